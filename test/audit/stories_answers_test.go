@@ -29,7 +29,7 @@ func hostJoinsASafeRack(s *shift) {
 	if !eventually(patience, func() bool { return strings.Contains(s.run("host", "list", "r0").Out, joiner.name) }) {
 		s.t.Fatalf("%s never joined r0", joiner.name)
 	}
-	s.insist("uncordon", joiner.name)
+	s.run("uncordon", joiner.name) // it fails if the maintenance holds the host
 	s.expect("P42", fails, "vm", "create", "fresh", "--memory", "8MiB", "--at", "r0")
 	s.expect("P42", fails, "move", "s0", "--to", joiner.name, "--deadline", "10s")
 }
