@@ -214,7 +214,7 @@ func (s *shift) harmStore(kind string) (undo func()) {
 	}
 	return func() {
 		if kind == "store-restore" {
-			s.expect("P67", succeeds, "store", "restore", backupFile(), "--config", s.configOf(unlucky))
+			s.restoreOn(unlucky, succeeds)
 		}
 		together(starts...)()
 	}
@@ -224,6 +224,10 @@ func backupFile() string { return filepath.Join(home, "ledger.backup") }
 
 func (s *shift) backUpStore() *record.Command {
 	return s.run("store", "backup", backupFile(), "--config", s.configOf(pick(s, s.stores...)))
+}
+
+func (s *shift) restoreOn(member *node, exits []int) {
+	inside(member.space, func() { s.expect("P67", exits, "store", "restore", backupFile(), "--config", s.configOf(member)) })
 }
 
 // configOf writes the file that a member would have on a machine of its own.

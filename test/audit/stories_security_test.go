@@ -25,13 +25,8 @@ import (
 	"github.com/tallowmere/ferry/test/audit/record"
 )
 
-// issueCertificates sets the fleet up as `ferry init` would have: its controllers have the authority's key.
-func (s *shift) issueCertificates() {
-	key := get(os.ReadFile(filepath.Join(home, "lab", "nodes", "authority", "authority.pem")))
-	for _, n := range s.controllers {
-		must(os.WriteFile(filepath.Join(*n.flag("certs"), "authority.pem"), key, 0o600))
-		s.inflict(blow{kind: "kill", on: n})()
-	}
+// actAsOnARealCluster lets the operator manage certificates, which a lab's configuration does not.
+func actAsOnARealCluster() {
 	config := filepath.Join(home, "operator.yaml")
 	must(os.WriteFile(config, bytes.ReplaceAll(get(os.ReadFile(config)), []byte("lab: true"), nil), 0o644))
 }
@@ -62,7 +57,7 @@ func (s *shift) joinFails(promise, why, token string, flags ...string) {
 
 // actBeyondARole tries a viewer's certificate, none, spent tokens, and the page's address.
 func actBeyondARole(s *shift) {
-	s.issueCertificates()
+	actAsOnARealCluster()
 	viewer := s.person("viewer", "vera")
 	s.expect("P116", succeeds, "vm", "list", viewer)
 	for _, line := range []string{
@@ -123,7 +118,7 @@ func (s *shift) changeThroughThePage() {
 
 // outliveARevocation revokes an operator and a host, and then restarts, restores and wipes the store.
 func outliveARevocation(s *shift) {
-	s.issueCertificates()
+	actAsOnARealCluster()
 	thief := s.person("operator", "thief")
 	spare := s.token(thief, "--role", "operator", "--name", "accomplice")
 	s.backUpStore()
@@ -153,7 +148,7 @@ func outliveARevocation(s *shift) {
 
 // rotateTheAuthority follows rotation.md, and moves a VM at each stage.
 func rotateTheAuthority(s *shift) {
-	s.issueCertificates()
+	actAsOnARealCluster()
 	next, forgotten := filepath.Join(home, "next"), s.person("operator", "forgotten")
 	oldToken := s.token("--role", "operator", "--name", "sleeper")
 	// Each machine's directory is as `ferry join` would have written it.

@@ -23,7 +23,7 @@ func (s *shift) awaitEveryHost() {
 func restoreABackup(s *shift) {
 	s.insist("drain", "r2", "--at", "1h", "--id", "tonight", "--detach")
 	s.require("P67", s.backUpStore().Exit == 0, "no backup can be taken")
-	s.expect("P67", fails, "store", "restore", backupFile(), "--config", s.configOf(s.stores[0])) // the members run
+	s.restoreOn(s.stores[0], fails) // the members run
 	s.insist("cancel", "tonight")
 	s.insist("move", "s0", "s1", "--to", "r2")
 	s.insist("move", "s0", "--to", "r1h0")
