@@ -1,4 +1,4 @@
-.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-upgrade test-all record-release vulnerabilities rig bench bench-faults bench-disk bench-network bench-pause generate generate-proto generate-ebpf docs
+.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-upgrade test-all audit record-release vulnerabilities rig bench bench-faults bench-disk bench-network bench-pause generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
@@ -89,6 +89,13 @@ test-simulation:
 test-hosts: rig
 	@echo "go test (the tests on real hosts)"
 	@$(LABS) ./test/hosts
+
+# audit plays every episode and story of test/audit, AT_ONCE labs at a time. Give each lab two cores.
+SEED = 1
+AT_ONCE = 2
+audit:
+	.ci/install
+	go test -count=1 -v -timeout 3h -parallel $(AT_ONCE) ./test/audit -args -stories . -seed $(SEED)
 
 # test-upgrade is one of test-hosts. It upgrades a fleet from the package of an earlier commit.
 FROM = HEAD^

@@ -99,6 +99,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Fault testing](fault-testing.md) | Agents hold a move at a phase, so that a fault lands exactly there. |
 | [The audits](audit.md) | A second set of checks shares no client, fault or judge with the lab. |
 | [What Ferry promised at 4cce483](promise-list.md) | The audit checks this list, whose promises are never edited. |
+| [The audit's results](audit-results.md) | Each of those promises is held, broken or not checked. |
 | [The last checks before 0.1](release-checks.md) | A soak, two audits and the simulation, with the six runs that failed. |
 | [Blind spots](blind-spots.md) | The soaks and audits shared four assumptions, and so missed thirteen defects. |
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
