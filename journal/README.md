@@ -135,8 +135,13 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 20: an emulated domain is committed with other memory](bug-20-emulated-domains.md) | Fixed. |
 | [Bug 21: a host that lost power in a move boots a second copy of a domain](bug-21-leftover-definitions.md) | Fixed. |
 | [Bug 23: a move deletes checkpoints, gives a disk to root, or overwrites the destination's definition](bug-23-what-a-move-destroyed.md) | Fixed. |
+| [Bug 4: after a wipe, `vm create` boots a second copy](bug-04-forgotten-vms.md) | Fixed. |
+| [Bug 6: a second machine with a host's certificate takes its place](bug-06-second-machine.md) | Fixed. |
 | [Bug 7: `recover --resume` overwrites flushed writes, and starts a second writer](bug-07-resume-on-a-used-disk.md) | Fixed. |
 | [Bug 9: a second VM can write a stopped VM's image](bug-09-one-vm-for-an-image.md) | Fixed. |
+| [Bug 10: `vm reboot` leaves VMs shut down, and says that nothing changed](bug-10-false-refusals.md) | Fixed. |
+| [Bug 12: a restore rolls back running VMs' settings](bug-12-restored-settings.md) | Fixed in part. |
+| [Bug 16: a wipe loses stopped VMs](bug-16-wiped-stopped-vms.md) | Open. |
 | [Bug 29: a tenant's image reads another tenant's disk as its backing file](bug-29-backing-files.md) | Fixed. |
 | [Bug 30: any process on any host can send into any tenant, and overhear it](bug-30-forged-vxlan.md) | Fixed. |
 | [Bug 36: a removed host stays admitted wherever an agent was down](bug-36-removed-host.md) | Fixed. |
@@ -144,6 +149,11 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 41: after a wipe or a restore, a VM is running and deaf](bug-41-stale-routes.md) | Fixed. |
 | [Bug 43: a host's new address leaves its VMs deaf](bug-43-new-address.md) | Fixed. |
 | [Bug 44: a dead port hides its VM's route](bug-44-dead-port.md) | Fixed. |
+| [Bug 34: a former host can have an unproven record moved](bug-34-unproven-moves.md) | Open. |
+| [Bug 41: after a wipe or a restore, a VM is running and deaf](bug-41-stale-routes.md) | Fixed. |
+| [Bug 43: a host's new address leaves its VMs deaf](bug-43-new-address.md) | Fixed. |
+| [Bug 45: `running` is the answer when Ferry does not know](bug-45-running-unknown.md) | Fixed. |
+| [Bug 49: an interrupted create lets the next VM have the same address](bug-49-interrupted-create.md) | Fixed. |
 | [Bug 54: a VM is moved to a host that has no routes](bug-54-host-without-routes.md) | Fixed. |
 | [Bug 2: a source deletes its copy although the other has never run](bug-02-source-deleted-too-soon.md) | Fixed. |
 | [Bug 5: an agent that misses its keepers vouches for their absence](bug-05-keepers-missed.md) | Fixed. |

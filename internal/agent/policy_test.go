@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 func (r *rig) setMaxSilence(limit time.Duration) {
@@ -40,5 +41,26 @@ func TestAChangedPolicyOutlivesTheAgentAndTheStore(t *testing.T) {
 	r.awaitRest()
 	if got := r.ledger.read().VM.Policy; got != (fleet.Policy{MaxSilence: time.Hour}) {
 		t.Errorf("the host gave the empty store the policy %+v", got)
+	}
+}
+
+func TestARestoredRecordDoesNotUndoARunningVMsPolicy(t *testing.T) {
+	bug := knownbug.Expect(t, 12, `the restore has put max_silence back`)
+	defer bug.End()
+	r := newRig(t)
+	r.awaitRest()
+	backup := r.ledger.read()
+	r.setMaxSilence(time.Hour)
+	r.a.copy().Recheck()
+	r.await("the copy to learn its policy", func() bool { return r.a.copy().Spec().Policy.MaxSilence == time.Hour })
+
+	r.a.killAgent()
+	backup.Incarnation = "restored"
+	r.ledger.edit(func() { r.ledger.entry = backup })
+	r.a.startAgent()
+	r.await("the host to claim the record", func() bool { return r.ledger.read().VM.Incarnation == "restored" })
+	r.awaitRest()
+	if got := r.ledger.read().VM.Policy.MaxSilence; got != time.Hour {
+		bug.Errorf("the restore has put max_silence back to %v", got)
 	}
 }

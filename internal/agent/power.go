@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,8 +19,13 @@ func (a *api) ShutDown(ctx context.Context, req *connect.Request[agentv1.ShutDow
 		a.sender.GiveWay(vm, "the VM is being shut down")
 		err = vm.ShutDown(ctx, req.Msg.Sequence, time.Duration(req.Msg.GraceNs))
 	}
-	if err == nil {
-		err = a.vms.RecordStops(ctx)
+	if err != nil {
+		return reply[agentv1.ShutDownResponse](nil, err)
+	}
+	// The VM has stopped, so no failure from here on is a refusal.
+	err = a.vms.RecordStop(ctx, req.Msg.Vm)
+	if err != nil && !errors.Is(err, localvm.ErrStoreUnavailable) {
+		err = connect.NewError(connect.CodeAborted, fmt.Errorf("%s has shut down, but that could not be recorded: %w", req.Msg.Vm, err))
 	}
 	return reply(&agentv1.ShutDownResponse{}, err)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
@@ -97,5 +98,23 @@ func TestAVMThatOnlyALaterVersionUnderstandsIsNotBooted(t *testing.T) {
 	r.ledger.edit(func() { r.ledger.entry.VM.Host, r.ledger.entry.VM.TooNew = "B", true })
 	if err := r.b.mover().vms.Boot(t.Context(), vmName); err == nil || !strings.Contains(err.Error(), "too old") {
 		t.Errorf("booting ended with %v", err)
+	}
+}
+
+func TestAHostPutsBackAStoppedVMThatTheStoreHasLost(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 16, `the stopped VM is gone`)
+	defer bug.End()
+	r := newRig(t)
+	must.Do(t, r.a.copy().ShutDown(t.Context(), math.MaxUint32, 0))
+	r.awaitStopped()
+	must.Do(t, r.a.mover().vms.RecordStops(t.Context()))
+
+	r.a.killAgent()
+	r.ledger.edit(func() { r.ledger.entry = wiped })
+	r.a.startAgent()
+	must.Do(t, r.a.mover().vms.RecordStops(t.Context()))
+	if !r.ledger.read().VM.Stopped {
+		bug.Error("after the wipe the stopped VM is gone")
 	}
 }

@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/controller"
+	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -50,6 +52,7 @@ func controllerCommand() *cobra.Command {
 		defer store.Close()
 		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store,
 			controller.Agents(node.Identity), reflector.NewClient(node.Identity, reflectors))
+		c.UseDisk(census.File(filepath.Join(node.Data, "hosts.json")))
 		c.Webhooks = webhooks
 		c.Connects = controller.AgentConnects
 		node.Check(c.Ready)

@@ -18,22 +18,58 @@ func init() { verbs = append(verbs, hostCommand) }
 
 func hostCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "host", Short: "List hosts, check whether they are safe to power off, or declare them down"}
-	cmd.AddCommand(hostListCommand(), hostCheckCommand(), hostAddCommand(), hostRemoveCommand(),
-		markCommand(&ferryv1.MarkHostsRequest{Down: new(true)}, "declared down", &cobra.Command{
-			Use:   "down RACK|HOST...",
-			Short: "Declare that hosts are powered off, so that Ferry stops waiting for them",
-			Long: `Down tells Ferry that the hosts are powered off. Ferry then sends them no VMs, and no
-longer waits for them to confirm routes before it calls a rack safe to power off.
-When the hosts are back, run "ferry host up".
-
-WARNING: Ferry cannot verify this. Do not declare a host down if only its agent has
-stopped: its VMs still run, and its kernel still forwards packets by its old routes.`,
-		}),
+	cmd.AddCommand(hostListCommand(), hostCheckCommand(), hostAddCommand(), hostRemoveCommand(), hostReaddressCommand(), hostDownCommand(),
 		markCommand(&ferryv1.MarkHostsRequest{Down: new(false)}, "no longer down", &cobra.Command{
 			Use:   "up RACK|HOST...",
 			Short: "Declare that hosts which were down are powered on again",
 		}))
 	return cmd
+}
+
+func hostDownCommand() *cobra.Command {
+	marks := &ferryv1.MarkHostsRequest{Down: new(true)}
+	cmd := &cobra.Command{
+		Use:   "down RACK|HOST...",
+		Short: "Declare that hosts are powered off, so that Ferry stops waiting for them",
+		Long: `Down tells Ferry that the hosts are powered off. Ferry then sends them no VMs, and no
+longer waits for them to confirm routes before it calls a rack safe to power off.
+When the hosts are back, run "ferry host up".
+
+After the store has been wiped or restored, a host that has not reported may run VMs that
+Ferry has forgotten, so no VM can be created. Add --fenced once you have seen that the host
+has no power.
+
+WARNING: Ferry cannot verify this. Do not declare a host down if only its agent has
+stopped: its VMs still run, and its kernel still forwards packets by its old routes.`,
+	}
+	cmd.Flags().BoolVar(&marks.Fenced, "fenced", false, "you have confirmed that the hosts are powered off, so no VM that the store has forgotten runs there")
+	return markCommand(marks, "declared down", cmd)
+}
+
+func hostReaddressCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "readdress HOST --addr ADDRESS",
+		Short: "Give a host a new address",
+		Long: `A host cannot change its own address, because a second machine with its certificate could
+then take its place. First restart the host's agent with the new address, and then run this.
+
+Readdress refuses unless the agent at the new address holds every VM that may be running on
+the host. If the machine has rebooted or been replaced, confirm that no machine runs at the old
+address, and pass --fenced.`,
+		Args: cobra.ExactArgs(1),
+	}
+	var request ferryv1.ReaddressHostRequest
+	cmd.Flags().StringVar(&request.Addr, "addr", "", "the host's new IPv4 `address`")
+	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "you have confirmed that no machine runs at the old address")
+	cmd.MarkFlagRequired("addr")
+	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
+		request.Name = args[0]
+		changed, err := c.ReaddressHost(ctx, &request)
+		if err != nil {
+			return err
+		}
+		return c.print(apiJSON{changed.Host}, func(w io.Writer) { fmt.Fprintf(w, "%s now has the address %s\n", args[0], request.Addr) })
+	})
 }
 
 func hostListCommand() *cobra.Command {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -83,18 +84,34 @@ func vmRebootCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "reboot VM|GROUP...",
 		Short: "Shut VMs down, and boot them again",
-		Long: `Reboot is "ferry vm stop" and then "ferry vm start", so each guest gets a new hypervisor.
-If the command is interrupted, the VMs may be left stopped.`,
+		Long: `Reboot shuts each VM down and starts it again, so each guest gets a new hypervisor.
+A VM that could not be started again is left running. If every host is closed or full by the
+time that a guest has shut down, it boots on its own host all the same.
+
+The controller finishes a reboot that it has begun, even if you interrupt this command.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	grace := graceFlags(cmd)
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
-		if _, err := c.StopVMs(ctx, &ferryv1.StopVMsRequest{Names: args, Grace: grace(), ToStartAgain: true}); err != nil {
-			return err
-		}
-		started, err := c.StartVMs(ctx, &ferryv1.StartVMsRequest{Names: args})
+		before, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args})
 		if err != nil {
 			return err
+		}
+		request := &ferryv1.StopVMsRequest{Names: args, Grace: grace(), ToStartAgain: true, Sequences: map[string]uint32{}}
+		for _, vm := range before.Vms {
+			request.Sequences[vm.Spec.Name] = vm.Sequence
+		}
+		rebooted, err := c.StopVMs(ctx, request)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(rebooted.Vms, func(vm *ferryv1.VM) bool { return vm.State == ferryv1.Stopped }) {
+			return c.printVMs(rebooted.Vms, show.VMs)
+		}
+		// A controller of release 0.1 leaves the start to its caller.
+		started, err := c.StartVMs(ctx, &ferryv1.StartVMsRequest{Names: args})
+		if err != nil {
+			return fmt.Errorf("the VMs were shut down, and not all have been started again: %v", plain(err))
 		}
 		return c.printVMs(started.Vms, show.VMs)
 	})

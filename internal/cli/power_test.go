@@ -23,6 +23,9 @@ func (a listAgent) ShutDown(ctx context.Context, req *connect.Request[agentv1.Sh
 		a.rig.hold(a.host, req.Msg.Vm, nil)
 		a.rig.editRecord(req.Msg.Vm, func(vm *fleet.VM) { vm.Stopped = true })
 	}
+	if then, set := a.rig.onShutDown.LoadAndDelete(req.Msg.Vm); set {
+		then.(func())()
+	}
 	return connect.NewResponse(&agentv1.ShutDownResponse{}), nil
 }
 

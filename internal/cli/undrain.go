@@ -69,7 +69,8 @@ func (c *console) undrain(ctx context.Context, place string) error {
 		list, _ := c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{}) // only for a reminder
 		show.StillToCome(w, place, list.GetMaintenances())
 	})
-	if err == nil && len(done.Lifted) == 0 && allClosed(done.Hosts) {
+	// If the call was repeated, its first try has lifted the maintenance.
+	if err == nil && len(done.Lifted) == 0 && allClosed(done.Hosts) && !c.hasEnded(ctx, before.Maintenances, place) {
 		return exitError{code: exitRefused}
 	}
 	return err
@@ -77,4 +78,12 @@ func (c *console) undrain(ctx context.Context, place string) error {
 
 func allClosed(hosts []*ferryv1.Host) bool {
 	return len(hosts) > 0 && !slices.ContainsFunc(hosts, func(h *ferryv1.Host) bool { return !h.Cordoned })
+}
+
+// hasEnded reports whether one of these maintenances of the place has ended, or may have.
+func (c *console) hasEnded(ctx context.Context, before []*ferryv1.Maintenance, place string) bool {
+	now, _ := c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{})
+	return slices.ContainsFunc(before, func(old *ferryv1.Maintenance) bool {
+		return old.Place == place && !slices.ContainsFunc(now.GetMaintenances(), func(m *ferryv1.Maintenance) bool { return m.Name == old.Name })
+	})
 }

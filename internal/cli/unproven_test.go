@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -231,4 +232,28 @@ func TestAVMThatMayRunOnAnUnheardHostIsNotDeleted(t *testing.T) {
 	r.expect(0, "vm delete here")
 	r.expect(0, "host down "+contradictedHost)
 	r.expect(0, "vm delete elsewhere")
+}
+
+// r0h0 may be a former host that has lied, and the VM may run on the host that is cut off. A permit
+// for a move would lock that host out.
+func TestAVMThatMayRunOnAnUnheardHostIsNotMoved(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 34, `the move of an unproven record is accepted`)
+	defer bug.End()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h0")
+	r.afterPowerCut(func() {
+		record := r.record("web")
+		r.store.Wipe()
+		r.setDead("r0h0", false)
+		r.setDead("r0h1", true)
+		r.register(rigHost("r0h0", 1))
+		record.Incarnation = must.Get(r.ledger.Incarnation(t.Context()))
+		record.Reclaimed = true
+		must.Do(t, r.ledger.Create(t.Context(), record))
+	})
+	r.expect(3, "vm reboot web", "r0h1")
+	if r.run("move web --to r1h0 --dry-run").code == 0 {
+		bug.Error("the move of an unproven record is accepted")
+	}
 }

@@ -28,9 +28,11 @@ The change takes effect while the VMs run. Exit code 0 means that their hosts ob
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		request.Names = args
 		if len(request.Allow)+len(request.Revoke) > 0 {
-			if _, err := c.SetVirtualIPs(ctx, request); err != nil {
+			changed, err := c.SetVirtualIPs(ctx, request)
+			if err != nil {
 				return err
 			}
+			return c.printVMs(changed.Vms, show.VirtualIPs)
 		}
 		list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args})
 		if err != nil {

@@ -177,9 +177,11 @@ and then shows the whole policy.`,
 	change := policyFlags(cmd.Flags())
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		if proto.Size(change) > 0 {
-			if _, err := c.SetPolicy(ctx, &ferryv1.SetPolicyRequest{Names: args, Policy: change}); err != nil {
+			changed, err := c.SetPolicy(ctx, &ferryv1.SetPolicyRequest{Names: args, Policy: change})
+			if err != nil {
 				return err
 			}
+			return c.printVMs(changed.Vms, show.Policies)
 		}
 		list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args})
 		if err != nil {

@@ -2,7 +2,7 @@
 // asked while it leads.
 //
 // All that it must remember is in the ledger, so any controller can take over
-// from any other. It is never on the path of a pause, and no promise about a
+// from any other. Its own disk only shows whether the store has forgotten anything. It is never on the path of a pause, and no promise about a
 // VM rests on it: the worst that a wrong or deposed controller can do is ask
 // for a move, which the two hosts then make safely or not at all.
 //
@@ -11,6 +11,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -23,6 +24,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/boundary"
+	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
@@ -47,13 +49,16 @@ type Controller struct {
 	ledger *ledger.Client
 	fleet  *inventory.Inventory // a standby keeps it too, to take over at once
 	routes Routes
+	census *census.Taker
 
 	confirmed *confirmations
 	reach     *reach.Candidate
 
 	authority *pki.Authority // signs permits
 
-	takingDisk sync.Mutex // held from finding that no VM has a disk until one does
+	takingDisk    sync.Mutex // held from finding that no VM has a disk until one does
+	addressing    sync.Mutex // held while a host's address is changed, or put back
+	savingVouched sync.Mutex
 
 	checks atomic.Int32 // how many calls are waiting for a place to be safe to power off
 
@@ -64,6 +69,7 @@ type Controller struct {
 // A term is one spell of leading.
 type term struct {
 	ctx    context.Context // ends with it, and fences writes to the ledger
+	resign func()
 	jobs   *jobs.Runner
 	events *events.Log
 	mender *routeMender
@@ -75,11 +81,14 @@ type term struct {
 func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
 	hosts := inventory.New(store, agents)
 	confirmed := &confirmations{routes: routes, inventory: hosts}
-	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, confirmed: confirmed, authority: authority}
+	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, census: census.NewTaker(store, hosts), confirmed: confirmed, authority: authority}
 	connects := func(ctx context.Context, h fleet.Host) bool { return c.Connects != nil && c.Connects(ctx, h) }
 	c.reach = &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts, confirmed, connects}}
 	return c
 }
+
+// UseDisk lets the list of hosts outlast a restart of the controller. Call it before Run.
+func (c *Controller) UseDisk(disk census.Disk) { c.census.UseDisk(disk) }
 
 // Agents reaches each host's agent at its port, and checks that it is that host.
 func Agents(id *pki.Identity) inventory.Dial {
@@ -92,6 +101,7 @@ func Agents(id *pki.Identity) inventory.Dial {
 func (c *Controller) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	background.Go(func() { c.fleet.Run(ctx) })
+	background.Go(func() { c.census.Run(ctx) })
 	background.Go(func() { c.reach.AnswerLeader(ctx) })
 	c.ledger.Lead(ctx, c.self, c.lead)
 	background.Wait()
@@ -102,14 +112,17 @@ func (c *Controller) lead(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer resign()
+	c.fleet.ExpireReports()
 	background.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
 	background.Go(func() { c.keepRetractingFalseDowns(ctx) })
 
-	if err := c.inheritVouched(ctx); err != nil {
+	// The last leader may have written a VM's record, and died before it raised the count.
+	if err := cmp.Or(c.raiseCount(ctx), c.inheritVouched(ctx)); err != nil {
 		slog.Warn("this controller was elected, but could not read which hosts have reported", "error", err)
 		return
 	}
 	background.Go(func() { c.keepSavingVouched(ctx) })
+	background.Go(func() { c.keepCompletingCensus(ctx) })
 
 	eventLog, err := events.Open(ctx, c.ledger, c.self.Name)
 	if err != nil {
@@ -133,7 +146,7 @@ func (c *Controller) lead(ctx context.Context) {
 	})
 	slog.Info("leading")
 	defer slog.Info("no longer leading")
-	t := &term{ctx: ctx, jobs: runner, events: eventLog, mender: newRouteMender()}
+	t := &term{ctx: ctx, resign: resign, jobs: runner, events: eventLog, mender: newRouteMender()}
 	background.Go(func() { c.keepMendingRoutes(t) })
 	background.Go(func() { c.keepCheckingMaintenances(t) })
 	c.term.Store(t)

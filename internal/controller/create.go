@@ -31,6 +31,9 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 	for _, wanted := range req.Vms {
 		names = append(names, wanted.Spec.GetName())
 	}
+	if err := c.checkNamesAreKnownOrFree(ctx, names); err != nil {
+		return nil, err
+	}
 	existing := c.currentVMs(ctx, names...) // before Booting, which hides their states
 	defer c.fleet.Booting(names...)()
 	if err := c.checkHostsAnswer(ctx, req.Vms); err != nil {
@@ -69,16 +72,29 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 	return response, err
 }
 
+// checkNamesAreKnownOrFree fails if a name has no record, and may belong to a VM that the store has forgotten.
+func (c *Controller) checkNamesAreKnownOrFree(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if _, known := c.fleet.VM(name); !known {
+			return c.checkLedgerIsWhole(ctx, "the name or the addresses of "+name)
+		}
+	}
+	return nil
+}
+
 // ensureRunning handles a request to create a VM that exists. It succeeds only if
 // the VM runs afterwards.
 func (c *Controller) ensureRunning(ctx context.Context, t *term, vm inventory.VM) (*ferryv1.VM, error) {
 	switch host, _ := c.fleet.Host(vm.Host); {
 	case vm.State == ferryv1.InDoubt:
 		return nil, errorf(connect.CodeFailedPrecondition, "%s exists, and is in doubt: the destination of its move vanished\n  try: ferry recover %[1]s", vm.Name)
-	case ferryv1.Runs(vm.State), vm.State == ferryv1.Moving && !host.Report.Silent():
+	case vm.State == ferryv1.Moving && !host.Report.Silent():
+		vm, err := c.awaitRunningCopy(ctx, vm)
+		return ferryv1.VMOf(vm.VM, vm.State), err
+	case ferryv1.Runs(vm.State):
 		return ferryv1.VMOf(vm.VM, vm.State), nil
 	case vm.Stopped:
-		err := c.startVM(ctx, t, vm.Name, &ferryv1.StartVMsRequest{})
+		err := c.startVM(ctx, t, vm.Name, startOptions{})
 		record, _ := c.fleet.VM(vm.Name)
 		return ferryv1.VMOf(record, ferryv1.Running), err
 	case vm.State == ferryv1.Lost:
@@ -90,7 +106,7 @@ func (c *Controller) ensureRunning(ctx context.Context, t *term, vm inventory.VM
 	case host.Report.Silent():
 		return nil, ownerSilent(vm.VM)
 	case host.Report.CopyOf(vm.Name) == nil:
-		if err := c.checkRunsNowhereElse(ctx, vm.VM, false); err != nil {
+		if err := c.checkMayBoot(ctx, vm.VM, false); err != nil {
 			return nil, err
 		}
 	}
@@ -216,11 +232,14 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 			records = append(records, vms[i].VM)
 		}
 	}
-	err := c.ledger.Create(ctx, records...)
+	if len(records) == 0 {
+		return nil
+	}
+	err := c.giveOut(ctx, func(ctx context.Context) error { return c.ledger.Create(ctx, records...) })
 	if errors.Is(err, ledger.ErrExists) {
 		return connect.NewError(connect.CodeAlreadyExists, err)
 	}
-	return cmp.Or(err, c.fleet.Sync(ctx))
+	return err
 }
 
 // bootNew boots a VM whose record has just been written. If its host refuses, the
@@ -258,6 +277,7 @@ func (c *Controller) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 	agent, err := c.fleet.Agent(vm.Host)
 	if err == nil {
 		_, err = agent.Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name}))
+		noteAction(ctx, vm.Name, err)
 	}
 	return vm, err
 }

@@ -42,6 +42,9 @@ func (c *Controller) recordDisk(ctx context.Context, vm fleet.VM) (fleet.VM, err
 	if err := c.checkRunsNowhereElse(ctx, vm, false); err != nil {
 		return vm, err
 	}
+	if err := c.checkLedgerIsWhole(ctx, "the disk "+vm.Guest.Disk); err != nil {
+		return vm, err
+	}
 	// This comes first, because the host marks the image that it identifies.
 	otherDisks, err := c.checkDiskIsFree(ctx, vm)
 	if err != nil {
@@ -63,7 +66,11 @@ func (c *Controller) recordDisk(ctx context.Context, vm fleet.VM) (fleet.VM, err
 		return vm, err
 	}
 	next.Permit = c.authority.PermitToRun(next)
-	_, swapped, err := c.ledger.Swap(ctx, ledger.Entry{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()}, next)
+	swapped := false
+	err = c.giveOut(ctx, func(ctx context.Context) (err error) {
+		_, swapped, err = c.ledger.Swap(ctx, ledger.Entry{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()}, next)
+		return err
+	})
 	if err != nil {
 		return vm, err
 	}

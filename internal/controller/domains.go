@@ -50,6 +50,14 @@ func (c *Controller) AdoptDomains(ctx context.Context, req *ferryv1.AdoptDomains
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 
+	var names []string
+	for _, domain := range found {
+		names = append(names, domain.Name)
+	}
+	if err := c.checkNamesAreKnownOrFree(ctx, names); err != nil {
+		return nil, err
+	}
+
 	failures := make([]error, len(found))
 	var adoptions errgroup.Group
 	adoptions.SetLimit(maxParallelVMs)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"path"
 	"time"
 
@@ -24,7 +25,7 @@ func (c *Controller) ListEvents(ctx context.Context, req *ferryv1.ListEventsRequ
 }
 
 // recordEvent gives an event to every call that is not declared to only read, so that a
-// new call cannot forget to.
+// new call cannot forget to. Nor can one be answered with a refusal after it has changed something.
 func (c *Controller) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		// A session on a console is recorded once, and without what is typed: that may be a password.
@@ -33,14 +34,16 @@ func (c *Controller) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 			return next(ctx, request)
 		}
 		t, err := c.leading()
-		if err != nil {
-			return nil, err
+		if notLeading := new(connect.Error); errors.As(err, &notLeading) {
+			notLeading.Meta().Set(ferryv1.NotBegunHeader, "true")
+			return nil, notLeading
 		}
 		// The caller's word that it continues a session is not enough.
 		session := consoleSession{daemon.Caller(ctx).Name, console.GetName()}
 		if _, recorded := t.consoles.Load(session); recorded && console.GetAfter() != nil {
 			return next(ctx, request)
 		}
+		changed := &changes{repeated: request.Header().Get(ferryv1.RepeatedHeader) != ""}
 		command := events.Command{Author: daemon.Caller(ctx).Name, Method: path.Base(request.Spec().Procedure), Request: request.Any().(proto.Message)}
 		received := time.Now()
 		err = t.events.Record(ctx, command, func() (any, error) {
@@ -48,9 +51,9 @@ func (c *Controller) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 				// A slow store must not put off the order's deadline.
 				submit.Waited = durationpb.New(submit.Waited.AsDuration() + time.Since(received))
 			}
-			response, err = next(ctx, request)
+			response, err = next(changed.track(ctx), request)
 			if err != nil {
-				return nil, err
+				return nil, changed.qualify(err)
 			}
 			if console != nil {
 				t.consoles.Store(session, true)

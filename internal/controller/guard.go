@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,9 +50,31 @@ func (c *Controller) begin(call context.Context) (context.Context, *term, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithCancel(t.ctx)
+	ctx, cancel := context.WithCancel(t.detach(call))
 	context.AfterFunc(call, cancel)
 	return ctx, t, c.fleet.Sync(ctx)
+}
+
+// detach returns a context for work that must go on if the caller gives up. It ends with the term.
+func (t *term) detach(call context.Context) context.Context { return changesOf(call).track(t.ctx) }
+
+// giveOut calls write, which gives out a name, an address or a device. The caller holds the lock
+// that keeps other calls from finding the same thing free.
+//
+// A write that is given up may still land, after the lock has been let go. So the caller cannot
+// interrupt it, and if its outcome stays unknown the term ends, which fences it.
+func (c *Controller) giveOut(call context.Context, write func(context.Context) error) error {
+	t, err := c.leading()
+	if err := cmp.Or(call.Err(), err); err != nil {
+		return err
+	}
+	ctx := t.detach(call)
+	errWrite := write(ctx)
+	errCount := c.raiseCount(ctx) // which also brings the inventory up to date
+	if errors.Is(errWrite, ledger.ErrUnavailable) || errCount != nil {
+		t.resign()
+	}
+	return cmp.Or(errWrite, errCount)
 }
 
 func errorf(code connect.Code, format string, args ...any) error {

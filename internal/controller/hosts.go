@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
@@ -54,7 +55,8 @@ func (c *Controller) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostRequ
 	if err != nil {
 		return nil, err
 	}
-	if _, known := c.fleet.Host(req.Name); !known {
+	host, known := c.fleet.Host(req.Name)
+	if !known {
 		return nil, errorf(connect.CodeNotFound, "no host is named %q; see `ferry host list`", req.Name)
 	}
 	held := c.fleet.VMs(func(vm fleet.VM) bool {
@@ -63,7 +65,47 @@ func (c *Controller) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostRequ
 	if len(held) > 0 {
 		return nil, errorf(connect.CodeFailedPrecondition, "%s still has VMs, such as %s; first drain the host, or delete its VMs", req.Name, held[0].Name)
 	}
-	return &ferryv1.RemoveHostResponse{}, c.ledger.RemoveHost(ctx, req.Name)
+	current, err := c.completeCensus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !current.IsWhole() && c.isUnvouched(req.Name) {
+		return nil, errorf(connect.CodeFailedPrecondition, "%s has not reported since the store was wiped or restored, and may run VMs that the ledger does not show\n  try: start its agent; or confirm that it is powered off, and run ferry host down %[1]s --fenced; then repeat this command", req.Name)
+	}
+	// Every controller hears of a record that is deleted, and then forgets the host.
+	if err := c.recordForgottenHosts(ctx, []inventory.Host{host}); err != nil {
+		return nil, err
+	}
+	if err := c.ledger.RemoveHost(ctx, req.Name); err != nil {
+		return nil, err
+	}
+	_, err = c.census.Update(ctx, func(next *census.Census) { next.Overrule(req.Name) })
+	return &ferryv1.RemoveHostResponse{}, err
+}
+
+// recordForgottenHosts writes the records that the store has lost, so that an operator's order can change them.
+func (c *Controller) recordForgottenHosts(ctx context.Context, hosts []inventory.Host) error {
+	var records []fleet.Host
+	for _, h := range hosts {
+		if h.Forgotten {
+			records = append(records, h.Host)
+		}
+	}
+	return c.ledger.RegisterHost(ctx, records...)
+}
+
+// checkMayFence refuses an operator's word that is plainly wrong.
+func (c *Controller) checkMayFence(ctx context.Context, req *ferryv1.MarkHostsRequest, names []string) error {
+	if !req.GetDown() {
+		return errorf(connect.CodeInvalidArgument, "only hosts that are being declared down can be fenced")
+	}
+	c.fleet.Ask(ctx, names...)
+	for _, name := range names {
+		if h, _ := c.fleet.Host(name); h.Report.Answered() {
+			return errorf(connect.CodeFailedPrecondition, "%s is not powered off: its agent answers\n  try: power it off, or wait until it has reported", name)
+		}
+	}
+	return ctx.Err()
 }
 
 // MarkHosts cordons hosts or declares them down, or takes either back.
@@ -83,6 +125,17 @@ func (c *Controller) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsReques
 	if err != nil {
 		return nil, err
 	}
+	if req.Fenced {
+		if err := c.checkMayFence(ctx, req, hostNames(hosts)); err != nil {
+			return nil, err
+		}
+	}
+	if req.Down != nil {
+		if err := c.recordForgottenHosts(ctx, hosts); err != nil {
+			return nil, err
+		}
+	}
+	incarnation := c.fleet.Incarnation()
 	now := time.Now().UTC()
 	mark := func(h *fleet.Host) {
 		for _, place := range req.Targets {
@@ -102,6 +155,10 @@ func (c *Controller) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsReques
 		return nil, err
 	}
 	described, err := c.describeChangedHosts(ctx, t, hostNames(hosts), req.GetDown())
+	if req.Fenced && err == nil {
+		c.fleet.Fence(incarnation, hostNames(hosts))
+		_, err = c.saveVouched(ctx)
+	}
 	return &ferryv1.MarkHostsResponse{Hosts: described}, err
 }
 

@@ -68,12 +68,15 @@ func (c *Controller) withNetworks(ctx context.Context, change func(context.Conte
 	if err != nil {
 		return err
 	}
+	if err := c.checkLedgerIsWhole(ctx, "an address of this tenant"); err != nil {
+		return err
+	}
 	return t.jobs.WithRoom(func(plan.Fleet) error {
 		book, err := c.addressBook(ctx, nil)
 		if err != nil {
 			return err
 		}
-		return change(ctx, book)
+		return c.giveOut(ctx, func(ctx context.Context) error { return change(ctx, book) })
 	})
 }
 

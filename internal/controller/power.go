@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A VM that does not run goes to another host in three steps, so that two hosts never run it:
@@ -29,7 +29,7 @@ import (
 //     it has confirmed that once, the record says "may be booting", and a host that is down needs --fenced.
 //  3. That same record is swapped for one that names the other host.
 
-// StopVMs shuts VMs down.
+// StopVMs shuts VMs down, or reboots them.
 func (c *Controller) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (*ferryv1.StopVMsResponse, error) {
 	ctx, t, err := c.begin(ctx)
 	if err != nil {
@@ -44,7 +44,10 @@ func (c *Controller) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (
 	}
 	vms, err := c.eachVM(ctx, req.Names, func(name string) error {
 		defer t.jobs.Unprepare(ctx, name, "the VM is being stopped")()
-		return c.stopVM(ctx, t, name, grace, req.ToStartAgain)
+		if req.ToStartAgain {
+			return c.rebootVM(ctx, t, name, grace, req.Sequences[name])
+		}
+		return c.stopVM(ctx, name, grace)
 	})
 	return &ferryv1.StopVMsResponse{Vms: vms}, err
 }
@@ -55,7 +58,8 @@ func (c *Controller) StartVMs(ctx context.Context, req *ferryv1.StartVMsRequest)
 	if err != nil {
 		return nil, err
 	}
-	vms, err := c.eachVM(ctx, req.Names, func(name string) error { return c.startVM(ctx, t, name, req) })
+	options := startOptions{at: req.At, fenced: req.Fenced, newDisk: req.NewDisk}
+	vms, err := c.eachVM(ctx, req.Names, func(name string) error { return c.startVM(ctx, t, name, options) })
 	return &ferryv1.StartVMsResponse{Vms: vms}, err
 }
 
@@ -101,29 +105,34 @@ func (c *Controller) currentVM(ctx context.Context, name string) (inventory.VM, 
 	return vm, nil
 }
 
-func (c *Controller) stopVM(ctx context.Context, t *term, name string, grace time.Duration, toStartAgain bool) error {
+func (c *Controller) stopVM(ctx context.Context, name string, grace time.Duration) error {
 	vm, err := c.currentVM(ctx, name)
-	host, _ := c.fleet.Host(vm.Host)
-	switch {
-	case err != nil || vm.State == ferryv1.Stopped:
+	if err != nil || vm.State == ferryv1.Stopped {
 		return err
+	}
+	if err := c.checkMayStop(ctx, vm); err != nil {
+		return err
+	}
+	return c.stopChecked(ctx, vm, grace)
+}
+
+func (c *Controller) checkMayStop(ctx context.Context, vm inventory.VM) error {
+	switch host, _ := c.fleet.Host(vm.Host); {
 	case vm.State == ferryv1.InDoubt:
 		return stillInDoubt(vm.Name)
 	case vm.State == ferryv1.Moving:
 		return stillMoving(vm.VM)
 	case host.Report.Silent():
 		return ownerSilent(vm.VM)
+	case host.Report.CopyOf(vm.Name) == nil:
+		return c.checkRunsNowhereElse(ctx, vm.VM, false)
 	}
-	if host.Report.CopyOf(vm.Name) == nil {
-		if err := c.checkRunsNowhereElse(ctx, vm.VM, false); err != nil {
-			return err
-		}
-	}
-	if toStartAgain {
-		if err := c.checkMayStartAgain(ctx, t, vm, host); err != nil {
-			return errorf(connect.CodeFailedPrecondition, "%s was left running, because it could not be started again: %s", vm.Name, messageOf(err))
-		}
-	}
+	return nil
+}
+
+// stopChecked stops a VM for which checkMayStop has passed.
+func (c *Controller) stopChecked(ctx context.Context, vm inventory.VM, grace time.Duration) (err error) {
+	name := vm.Name
 	if err := c.shutDown(ctx, vm.VM, grace); err != nil {
 		return err
 	}
@@ -141,24 +150,14 @@ func (c *Controller) stopVM(ctx context.Context, t *term, name string, grace tim
 	return err
 }
 
-// checkMayStartAgain foresees what would refuse the start of a VM that is about to be stopped.
-func (c *Controller) checkMayStartAgain(ctx context.Context, t *term, vm inventory.VM, host inventory.Host) error {
-	if err := c.checkRunsNowhereElse(ctx, vm.VM, false); err != nil || !host.Cordoned && !host.Down {
-		return err
-	}
-	return t.jobs.WithRoom(func(room plan.Fleet) error {
-		if _, err := newSite(room).place(vm.Spec, ""); err != nil {
-			return fmt.Errorf("%s is cordoned, and %s", vm.Host, messageOf(err))
-		}
-		return nil
-	})
-}
-
 func (c *Controller) shutDown(ctx context.Context, vm fleet.VM, grace time.Duration) error {
 	defer c.fleet.Booting(vm.Name)()
 	agent, err := c.fleet.Agent(vm.Host)
 	if err == nil {
 		_, err = agent.ShutDown(ctx, connect.NewRequest(&agentv1.ShutDownRequest{Vm: vm.Name, Sequence: vm.Sequence, GraceNs: int64(grace)}))
+		if host, _ := c.fleet.Host(vm.Host); host.Report.CopyOf(vm.Name) != nil {
+			noteAction(ctx, vm.Name, err)
+		}
 	}
 	if err != nil {
 		return fromAgent("stop "+vm.Name, vm.Host, err)
@@ -166,20 +165,34 @@ func (c *Controller) shutDown(ctx context.Context, vm fleet.VM, grace time.Durat
 	return nil
 }
 
+type startOptions struct {
+	at      string
+	fenced  bool
+	newDisk bool
+	mayStay bool // on its own host, if no host will take it: see stay
+}
+
 // startVM boots a VM in a place, or on its own host if the place is empty and that has room.
-func (c *Controller) startVM(ctx context.Context, t *term, name string, req *ferryv1.StartVMsRequest) error {
-	at := req.At
+func (c *Controller) startVM(ctx context.Context, t *term, name string, options startOptions) error {
+	at := options.at
 	vm, err := c.currentVM(ctx, name)
 	if err != nil {
 		return err
 	}
 	host, _ := c.fleet.Host(vm.Host)
-	if runs := ferryv1.Runs(vm.State) || vm.State == ferryv1.Moving && !host.Report.Silent(); runs && plan.In(host.Host, at) {
+	moving := vm.State == ferryv1.Moving && !host.Report.Silent()
+	if moving {
+		if vm, err = c.awaitRunningCopy(ctx, vm); err != nil {
+			return err
+		}
+		host, _ = c.fleet.Host(vm.Host)
+	}
+	if runs := moving || ferryv1.Runs(vm.State); runs && plan.In(host.Host, at) {
 		return nil
 	} else if runs {
 		return errorf(connect.CodeFailedPrecondition, "%s is already running, on %s\n  try: ferry move %[1]s --to %[3]s", name, vm.Host, at)
 	}
-	if err := c.checkNoCopyRuns(ctx, vm, req.Fenced); err != nil {
+	if err := c.checkMayStart(ctx, t, vm, options); err != nil {
 		return err
 	}
 	record := vm.VM
@@ -190,27 +203,72 @@ func (c *Controller) startVM(ctx context.Context, t *term, name string, req *fer
 		}
 	}
 	defer c.fleet.Booting(name)()
-	record, err = c.assign(ctx, t, record, at)
+	record, err = c.assign(ctx, t, record, options)
 	if err != nil {
 		return err
 	}
-	if at != "" {
-		t.jobs.ForgetHomes([]string{name})
-	}
-	if req.NewDisk && record.Guest.Disk != "" {
+	if options.newDisk && record.Guest.Disk != "" {
 		record, err = c.recordDisk(ctx, record)
 	}
 	if err == nil {
 		record, err = c.start(ctx, record)
 	}
+	if at != "" && !bootWasRefused(err) {
+		t.jobs.ForgetHomes([]string{name})
+	}
 	if err != nil {
 		c.noteFailedBoot(ctx, record, err)
+		c.giveBack(ctx, vm.VM)
 		return fromAgent("boot "+name, record.Host, err)
 	}
 	if vm.Stale || vm.Reclaimed {
 		c.outbidOldRoutes(ctx)
 	}
 	return nil
+}
+
+// checkMayStart makes the checks of a start that can be made before its first write.
+func (c *Controller) checkMayStart(ctx context.Context, t *term, vm inventory.VM, options startOptions) error {
+	if err := c.checkNoCopyRuns(ctx, vm, options.fenced); err != nil {
+		return err
+	}
+	if err := c.checkNoRivalRuns(vm.VM, options.newDisk); err != nil {
+		return err
+	}
+	if vm.Guest.Disk != "" && (vm.Guest.DiskID == "" || options.newDisk) {
+		if err := c.checkLedgerIsWhole(ctx, "the disk "+vm.Guest.Disk); err != nil {
+			return err
+		}
+	}
+	if vm.Stopped || options.mayStay {
+		return nil
+	}
+	// A lost VM is marked as stopped before it is placed, and until then takes room on its host.
+	return t.jobs.WithRoom(func(room plan.Fleet) error {
+		site := newSite(room)
+		site.vacate(vm.VM)
+		_, err := site.placeAgain(vm.Spec, options.at, vm.Host)
+		return err
+	})
+}
+
+// awaitRunningCopy is for a VM that is moving, and may be paused on its source with its
+// destination gone. It returns the VM once one of the two has said that it runs it.
+func (c *Controller) awaitRunningCopy(ctx context.Context, vm inventory.VM) (_ inventory.VM, err error) {
+	for until := time.Now().Add(reportsTimeout); err == nil; vm, err = c.currentVM(ctx, vm.Name) {
+		for _, name := range holders(vm.VM) {
+			if host, _ := c.fleet.Host(name); runs(host, vm.Name) {
+				return vm, nil
+			}
+		}
+		if vm.State == ferryv1.InDoubt {
+			return vm, stillInDoubt(vm.Name)
+		}
+		if time.Now().After(until) || !wait.For(ctx, reportsInterval) {
+			return vm, errorf(connect.CodeAborted, "%s was moving, and no host says that it runs now\n  try: check `ferry vm list %[1]s`, and repeat this command", vm.Name)
+		}
+	}
+	return vm, err
 }
 
 // noteFailedBoot leaves a VM stopped, and not lost, if its host has refused to boot it.
@@ -220,6 +278,15 @@ func (c *Controller) noteFailedBoot(ctx context.Context, vm fleet.VM, refusal er
 	}
 	if _, err := c.markStopped(ctx, vm); err != nil {
 		slog.Warn("a VM that failed to boot will be listed as lost", "vm", vm.Name, "error", err)
+	}
+}
+
+// giveBack returns a stopped VM to its host after another has refused to boot it, so that the refusal
+// changes nothing. If it cannot, the call's error says that the VM was changed.
+func (c *Controller) giveBack(ctx context.Context, before fleet.VM) {
+	now, _ := c.fleet.VM(before.Name)
+	if before.IsShutDown() && now.IsShutDown() && now.Host != before.Host {
+		_ = c.reassign(ctx, now, before.Host)
 	}
 }
 
@@ -263,13 +330,19 @@ func (c *Controller) markStopped(ctx context.Context, vm fleet.VM) (fleet.VM, er
 
 // assign is steps 2 and 3. It chooses the host that is to boot a stopped VM, and returns the
 // record under which that host may.
-func (c *Controller) assign(ctx context.Context, t *term, vm fleet.VM, at string) (next fleet.VM, err error) {
+func (c *Controller) assign(ctx context.Context, t *term, vm fleet.VM, options startOptions) (next fleet.VM, err error) {
 	if err := c.confirmAbsent(ctx, vm); err != nil {
 		return vm, err
 	}
 	err = t.jobs.WithRoom(func(room plan.Fleet) error {
-		host, err := newSite(room).placeAgain(vm.Spec, at, vm.Host)
-		if err == nil {
+		// Under the lock, so that of two rivals which are started at once only one passes.
+		if err := c.checkNoRivalRuns(vm, options.newDisk); err != nil {
+			return err
+		}
+		host, err := newSite(room).placeAgain(vm.Spec, options.at, vm.Host)
+		if err != nil && options.mayStay {
+			next, err = c.stay(ctx, vm)
+		} else if err == nil {
 			next, err = c.renew(ctx, vm, func(next *fleet.VM) { next.Host = host })
 		}
 		return err

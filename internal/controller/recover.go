@@ -175,13 +175,13 @@ func (c *Controller) checkDestinationGone(ctx context.Context, vm inventory.VM, 
 	case answered && to.Report.CopyOf(vm.Name) != nil:
 		return errorf(connect.CodeFailedPrecondition, "%s still holds a copy of %s, and its agent answers\n  try: restore the network between %[1]s and %[3]s, and the move finishes by itself", to.Name, vm.Name, vm.Host)
 	case fenced:
-		return nil
+		return c.checkNoRivalRuns(vm.VM, false)
 	case vm.Stale:
 		return errorf(connect.CodeFailedPrecondition, "the store was restored while %s was moving, so the VM may have moved on from %s\n  try: once every host has reported or is powered off, add --fenced", vm.Name, vm.Move.To)
 	case !answered:
 		return errorf(connect.CodeFailedPrecondition, "%s may be running on %s, whose agent does not answer\n  try: reboot %[2]s; or power it off, confirm that it is off, and add --fenced", vm.Name, vm.Move.To)
 	}
-	return c.checkRunsNowhereElse(ctx, vm.VM, false)
+	return c.checkMayBoot(ctx, vm.VM, false)
 }
 
 // checkLostMayBoot keeps a lost VM from being booted on a host that may soon lose power,
@@ -195,7 +195,7 @@ func (c *Controller) checkLostMayBoot(ctx context.Context, vm inventory.VM, fenc
   try: ferry status, to see what holds %[2]s; then reopen it, and repeat this command
   To boot it on another host: ferry vm start %[1]s`, vm.Name, vm.Host)
 	}
-	return c.checkRunsNowhereElse(ctx, vm.VM, fenced)
+	return c.checkMayBoot(ctx, vm.VM, fenced)
 }
 
 // reboot boots a VM afresh on the host that owns it, and returns its new record. The

@@ -88,6 +88,20 @@ func (s *site) placeAgain(vm fleet.Spec, at, home string) (string, error) {
 	return best.Name, nil
 }
 
+// vacate gives back the room of a VM that is to be placed again.
+func (s *site) vacate(vm fleet.VM) {
+	for i := range s.hosts {
+		if h := &s.hosts[i]; h.Name == vm.Host {
+			h.Used -= vm.Memory
+			h.UsedVCPUs -= vm.Guest.CPUs
+			h.Groups = maps.Clone(h.Groups) // the old map is the inventory's
+			if h.Groups[vm.Group] > 0 {
+				h.Groups[vm.Group]--
+			}
+		}
+	}
+}
+
 func free(h *plan.Host) fleet.Bytes { return h.Memory - h.Used }
 
 // fits reports whether a host has the memory, the vCPUs and the accelerator that a VM needs.

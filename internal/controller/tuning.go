@@ -62,6 +62,22 @@ const (
 	// saveVouchedInterval is the least time between two writes of the list of hosts that have
 	// vouched, which takes about 50 kB for 4,000 hosts. It is a guess.
 	saveVouchedInterval = 2 * time.Second
+
+	// completeCensusInterval is how often the leader looks whether every host has reported. It is a guess.
+	completeCensusInterval = time.Second
+
+	// A command waits reportsTimeout for hosts that have yet to report, and looks every reportsInterval.
+	// Both are guesses. A few hosts need about a second.
+	reportsTimeout  = 5 * time.Second
+	reportsInterval = 200 * time.Millisecond
+
+	// A reboot tries for startAgainTimeout to start the VM that it has stopped, every startAgainInterval.
+	// That is about how long 4,000 hosts take to report to a store that has restarted.
+	startAgainTimeout  = 30 * time.Second
+	startAgainInterval = 500 * time.Millisecond
+
+	// maxNamesInError keeps the error of a command on a large group readable.
+	maxNamesInError = 20
 )
 
 // maxGrace bounds how long a guest may be given to shut down, since it cannot be moved meanwhile.

@@ -1,12 +1,107 @@
 package controller
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/audit"
+	"github.com/tallowmere/ferry/internal/controller/census"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
+
+// This file is the guard. A missing record proves nothing, so whatever could lead to a second copy
+// of a VM, or to two VMs with one address or device, needs evidence from every host that could be
+// running one: the host has reported, or an operator has fenced it.
+
+// checkLedgerIsWhole must pass before a name, an address or a device is taken to be free because no
+// record has it. subject is what the caller is about to give out. It waits a little for hosts that
+// are about to report.
+func (c *Controller) checkLedgerIsWhole(ctx context.Context, subject string) error {
+	for until := time.Now().Add(reportsTimeout); ; {
+		mayPass, err := c.findGapInLedger(ctx, subject)
+		if !mayPass || err == nil || time.Now().After(until) || !wait.For(ctx, reportsInterval) {
+			return cmp.Or(ctx.Err(), err)
+		}
+	}
+}
+
+// findGapInLedger also says whether the gap may close without an operator.
+func (c *Controller) findGapInLedger(ctx context.Context, subject string) (mayPass bool, err error) {
+	current, err := c.completeCensus(ctx)
+	if err != nil {
+		return false, err
+	}
+	if !current.IsWhole() {
+		return c.blameUnvouched(subject)
+	}
+	if current.Searched {
+		return false, nil
+	}
+	switch addr, searched, err := c.fleet.FindForgottenVM(ctx); {
+	case err != nil:
+		return true, errorf(connect.CodeFailedPrecondition, "Ferry cannot tell whether the store has forgotten a VM that has %s: %v\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", subject, err)
+	case addr != "":
+		return true, errorf(connect.CodeFailedPrecondition, "routes lead to VMs at %s that the store has forgotten, and one of them may have %s\n  try: start that host's agent; or if it is powered off, ferry host down NAME --fenced, or ferry host add NAME --addr %[1]s if `ferry host list` lacks it; then repeat this command", addr, subject)
+	case searched:
+		_, err = c.census.Update(ctx, func(next *census.Census) { next.Searched = true })
+		return false, err
+	}
+	return false, nil
+}
+
+func (c *Controller) blameUnvouched(subject string) (mayPass bool, err error) {
+	hosts := c.fleet.Unvouched()
+	if len(hosts) == 0 {
+		return true, errorf(connect.CodeFailedPrecondition, "the store may have forgotten a VM that has %s, and the hosts are still reporting\n  try: repeat this command in a few seconds", subject)
+	}
+	h, others := hosts[0], ""
+	if len(hosts) > 1 {
+		others = fmt.Sprintf(", like %d more", len(hosts)-1)
+	}
+	return !h.Down, errorf(connect.CodeFailedPrecondition, "the store has been wiped or restored, and may have forgotten a VM that has %s: %s has not reported since%s\n  try: start the agent of %[2]s; or confirm that it is powered off, and run ferry host down %[2]s --fenced; then repeat this command", subject, h.Name, others)
+}
+
+func (c *Controller) isUnvouched(host string) bool {
+	return slices.ContainsFunc(c.fleet.Unvouched(), func(h inventory.Host) bool { return h.Name == host })
+}
+
+// checkMayBoot must pass before a VM that has a record is booted afresh.
+func (c *Controller) checkMayBoot(ctx context.Context, vm fleet.VM, fenced bool) error {
+	if err := c.checkRunsNowhereElse(ctx, vm, fenced); err != nil {
+		return err
+	}
+	return c.checkNoRivalRuns(vm, false)
+}
+
+// checkNoRivalRuns is for a VM that a restore has brought back from its deletion. Another VM may
+// since have been given its addresses or its device.
+func (c *Controller) checkNoRivalRuns(vm fleet.VM, newDisk bool) error {
+	var own audit.Addresses
+	own.Add(vm)
+	shared := func(other fleet.VM) string {
+		if !newDisk && vm.Guest.DiskID.IsDevice() && other.Guest.DiskID == vm.Guest.DiskID {
+			return "block device"
+		}
+		if _, address := own.Find(other.NICs()...); address != "" {
+			return "address " + address
+		}
+		return ""
+	}
+	for _, rival := range c.fleet.VMs(func(other fleet.VM) bool { return other.Name != vm.Name && !other.IsShutDown() && shared(other) != "" }) {
+		if c.fleet.State(rival) != ferryv1.Lost {
+			return errorf(connect.CodeFailedPrecondition, "%s cannot boot, because %s has its %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s; or stop %[2]s first", vm.Name, rival.Name, shared(rival))
+		}
+	}
+	return nil
+}
 
 // checkRunsNowhereElse must pass before a VM is booted afresh, and before its record gets a new
 // permit to run, which no host with an older one can overrule. A restored record does not show

@@ -28,13 +28,20 @@ func (c *Controller) SetVirtualIPs(ctx context.Context, req *ferryv1.SetVirtualI
 	if err != nil {
 		return nil, err
 	}
+	if len(req.Allow) > 0 {
+		if err := c.checkLedgerIsWhole(ctx, "the address "+req.Allow[0]); err != nil {
+			return nil, err
+		}
+	}
 	for _, vm := range vms {
 		defer t.jobs.Unprepare(ctx, vm.Name, "the VM's virtual IPs are being changed")()
 	}
 	var changed []fleet.VM
 	err = t.jobs.WithRoom(func(plan.Fleet) error { // so that no new VM is given an address meanwhile
-		changed, err = c.recordVirtualIPs(ctx, req.Names, change)
-		return cmp.Or(err, c.fleet.Sync(ctx))
+		return c.giveOut(ctx, func(ctx context.Context) (err error) {
+			changed, err = c.recordVirtualIPs(ctx, req.Names, change)
+			return err
+		})
 	})
 	errObey := c.enforceVirtualIPs(ctx, changed)
 	response := &ferryv1.SetVirtualIPsResponse{}

@@ -18,7 +18,8 @@ import (
 
 // ListVMs lists VMs by name.
 func (c *Controller) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (*ferryv1.ListVMsResponse, error) {
-	if _, _, err := c.begin(ctx); err != nil {
+	ctx, _, err := c.begin(ctx)
+	if err != nil {
 		return nil, err
 	}
 	hosts, err := c.fleet.HostsOf(req.At)
@@ -30,9 +31,14 @@ func (c *Controller) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (
 		return nil, err
 	}
 	there := map[string]bool{}
+	var unasked []string // by a leader that has just taken over
 	for _, h := range hosts {
 		there[h.Name] = true
+		if h.HasAgent() && h.VMs > 0 && h.Report.Asked.IsZero() && len(unasked) < hostsAskedAtOnce {
+			unasked = append(unasked, h.Name)
+		}
 	}
+	c.fleet.Ask(ctx, unasked...)
 	response := &ferryv1.ListVMsResponse{}
 	for _, vm := range vms {
 		if (req.At == "" || there[vm.Host]) && (req.Tenant == "" || vm.Tenant == req.Tenant) {
@@ -80,10 +86,12 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 // checkDeletionsReachTheVMs fails if a VM would go on running after its deletion, on a host
 // that a restored record does not name. As in stop, a host that is declared down is no obstacle.
 func (c *Controller) checkDeletionsReachTheVMs(ctx context.Context, names []string) error {
+	if err := c.checkNamesAreKnownOrFree(ctx, names); err != nil {
+		return err
+	}
 	unproven := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		vm, _ := c.fleet.VM(name)
-		_, mayRunElsewhere := c.fleet.MayAlsoRun(vm)
-		return !mayRunElsewhere || vm.Hypervisor == fleet.External
+		return !c.fleet.IsUnproven(vm) || vm.Hypervisor == fleet.External
 	})
 	for _, vm := range fleet.InOrder(c.currentVMs(ctx, unproven...)) {
 		if host, _ := c.fleet.Host(vm.Host); runs(host, vm.Name) {
@@ -129,6 +137,9 @@ func (c *Controller) stop(ctx context.Context, vm fleet.VM, fenced bool) error {
 		}
 		// A host that is declared down is asked all the same, in case it is not.
 		_, err = agent.Stop(ctx, connect.NewRequest(&agentv1.StopRequest{Vm: vm.Name}))
+		if err == nil {
+			noteAction(ctx, vm.Name, nil)
+		}
 		if err != nil && (connect.IsWireError(err) || !down(host)) {
 			return fromAgent("stop "+vm.Name, host, err)
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -35,14 +36,55 @@ func (c *Controller) keepSavingVouched(ctx context.Context) {
 		if vouched.Incarnation == saved.Incarnation && slices.Equal(vouched.Hosts, saved.Hosts) {
 			continue
 		}
-		document, err := json.Marshal(vouched)
-		if err == nil {
-			err = c.ledger.PutDocument(ctx, vouchedKey, document)
-		}
+		vouched, err := c.saveVouched(ctx)
 		if err != nil {
 			slog.Warn("cannot record which hosts have reported since the store last began", "error", err)
 			continue
 		}
 		saved = vouched
 	}
+}
+
+func (c *Controller) saveVouched(ctx context.Context) (inventory.Vouched, error) {
+	c.savingVouched.Lock()
+	defer c.savingVouched.Unlock()
+	vouched := c.fleet.Vouched()
+	document, err := json.Marshal(vouched)
+	if err == nil {
+		err = c.ledger.PutDocument(ctx, vouchedKey, document)
+	}
+	return vouched, err
+}
+
+// raiseCount must follow each write that gives out a name, an address or a device, and come
+// before any VM uses that. A store that loses the write is then found out.
+func (c *Controller) raiseCount(ctx context.Context) error {
+	_, err := c.census.Update(ctx, (*census.Census).Raise)
+	return err
+}
+
+// keepCompletingCensus notes when every host has reported, so that the death of one of them
+// afterwards stops nothing. It returns when the term ends.
+func (c *Controller) keepCompletingCensus(ctx context.Context) {
+	for wait.For(ctx, completeCensusInterval) {
+		current, err := c.completeCensus(ctx)
+		if len(current.Missing) > 0 {
+			err = c.restoreAddresses(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("cannot compare the ledger with the list of hosts", "error", err)
+		}
+	}
+}
+
+func (c *Controller) completeCensus(ctx context.Context) (census.Census, error) {
+	current, err := c.census.Update(ctx, nil) // which tells the inventory of the missing hosts
+	if err != nil || current.IsWhole() {
+		return current, err
+	}
+	return c.census.Update(ctx, func(next *census.Census) {
+		if len(next.Missing) == 0 && len(c.fleet.Unvouched()) == 0 {
+			next.NoteAllReported()
+		}
+	})
 }

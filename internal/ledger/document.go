@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"strings"
@@ -76,6 +77,24 @@ func (c *Client) PutDocuments(ctx context.Context, documents []Document) error {
 // may be called again, even with its own result. Nil stands for no document.
 func (c *Client) UpdateDocument(ctx context.Context, key string, edit func(old []byte) ([]byte, error)) error {
 	return c.update(ctx, []string{ledgerv1.DocumentPrefix + key}, func(_ int, old []byte) ([]byte, error) { return edit(old) })
+}
+
+// UpdateDocumentUnder is UpdateDocument for an edit that holds only under one incarnation. Under
+// any other it fails with ErrDeposed.
+func (c *Client) UpdateDocumentUnder(ctx context.Context, incarnation, key string, edit func(old []byte) ([]byte, error)) error {
+	found, err := c.read(ctx, hedgeOrdinary, ledgerv1.DocumentPrefix+key)
+	for found != nil {
+		if found.Incarnation != incarnation {
+			return ErrDeposed
+		}
+		old := found.Records[0]
+		value, errEdit := edit(old.Value)
+		if errEdit != nil || bytes.Equal(value, old.Value) {
+			return errEdit
+		}
+		found, err = c.write(ctx, hedgeOrdinary, incarnation, change(old, value))
+	}
+	return err
 }
 
 func (c *Client) set(ctx context.Context, key string, value []byte) error {

@@ -8,12 +8,13 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 )
 
-// Only controllers read networks, so each is a document. A host finds a VM's in the VM's record.
-const networkPrefix = ledgerv1.DocumentPrefix + "network/"
+// NetworkPrefix begins the key of each network. Only controllers read networks, so each is a
+// document. A host finds a VM's in the VM's record.
+const NetworkPrefix = ledgerv1.DocumentPrefix + "network/"
 
 // Networks reads every tenant's network.
 func (c *Client) Networks(ctx context.Context) ([]fleet.TenantNetwork, error) {
-	all, err := c.list(ctx, networkPrefix)
+	all, err := c.list(ctx, NetworkPrefix)
 	if err != nil {
 		return nil, fmt.Errorf("list the networks: %w", err)
 	}
@@ -22,10 +23,10 @@ func (c *Client) Networks(ctx context.Context) ([]fleet.TenantNetwork, error) {
 
 // PutNetwork writes a tenant's network, whatever was there.
 func (c *Client) PutNetwork(ctx context.Context, network fleet.TenantNetwork) error {
-	return c.set(ctx, networkPrefix+network.Tenant, encode(network))
+	return c.set(ctx, NetworkPrefix+network.Tenant, encode(network))
 }
 
 // DeleteNetwork forgets a tenant's network.
 func (c *Client) DeleteNetwork(ctx context.Context, tenant string) error {
-	return c.set(ctx, networkPrefix+tenant, nil)
+	return c.set(ctx, NetworkPrefix+tenant, nil)
 }

@@ -38,6 +38,9 @@ func (c *Client) write(ctx context.Context, hedge time.Duration, incarnation str
 	}
 	resp, err := ask(ctx, c, hedge, ledgerv1.LedgerClient.Write, req)
 	if found = resp.GetFound(); found == nil {
+		if !final(err) {
+			tellObserver(ctx, changes)
+		}
 		return nil, err
 	}
 	if len(found.Records) != len(req.Changes) {
@@ -48,6 +51,7 @@ func (c *Client) write(ctx context.Context, hedge time.Duration, incarnation str
 	}
 	found.Records = found.Records[:len(changes)]
 	if found.Incarnation == incarnation && made(changes, found.Records) {
+		tellObserver(ctx, changes)
 		return nil, nil // our own request got there first, through another member
 	}
 	return found, nil

@@ -26,6 +26,7 @@ type node struct {
 	process *process
 	real    *controller.Controller
 	api     ferryv1.FerryServiceClient
+	disk    []byte
 
 	clockAhead time.Duration
 	jumpedBy   time.Duration // at jumpedAt
@@ -47,7 +48,14 @@ func newNode(w *world, index int) *node {
 	return n
 }
 
-// start runs a controller that remembers nothing.
+func (n *node) Load() ([]byte, error) { return n.disk, nil }
+
+func (n *node) Save(data []byte) error {
+	n.disk = data
+	return nil
+}
+
+// start runs a controller that remembers only what is on its disk.
 func (n *node) start() {
 	if n.process.alive() {
 		return
@@ -56,6 +64,7 @@ func (n *node) start() {
 	store := n.w.store.clientForController(n.name, func() bool { return p.alive() && n.cutFromStore == 0 })
 	self := ledger.Leader{Name: n.name, Addr: netip.AddrFrom4([4]byte{192, 0, 2, byte(n.machine)})}
 	real := controller.New(self, n.w.authority, store, func(h fleet.Host) agentv1.AgentServiceClient { return n.dial(p, h) }, reflectors{n.w})
+	real.UseDisk(n)
 	p.handler = real.Handler()
 	n.process = p
 	n.real = real

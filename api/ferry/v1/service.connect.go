@@ -76,6 +76,9 @@ const (
 	FerryServiceAddHostProcedure = "/ferry.v1.FerryService/AddHost"
 	// FerryServiceRemoveHostProcedure is the fully-qualified name of the FerryService's RemoveHost RPC.
 	FerryServiceRemoveHostProcedure = "/ferry.v1.FerryService/RemoveHost"
+	// FerryServiceReaddressHostProcedure is the fully-qualified name of the FerryService's
+	// ReaddressHost RPC.
+	FerryServiceReaddressHostProcedure = "/ferry.v1.FerryService/ReaddressHost"
 	// FerryServiceMarkHostsProcedure is the fully-qualified name of the FerryService's MarkHosts RPC.
 	FerryServiceMarkHostsProcedure = "/ferry.v1.FerryService/MarkHosts"
 	// FerryServiceUndrainProcedure is the fully-qualified name of the FerryService's Undrain RPC.
@@ -155,6 +158,9 @@ type FerryServiceClient interface {
 	AddHost(context.Context, *AddHostRequest) (*AddHostResponse, error)
 	// RemoveHost forgets a host that has no VMs, and ends its sessions.
 	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
+	// ReaddressHost gives a host a new address. It is `failed_precondition` while a VM could
+	// still be running at the old one.
+	ReaddressHost(context.Context, *ReaddressHostRequest) (*ReaddressHostResponse, error)
 	// MarkHosts cordons hosts or declares them down, or takes either back.
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
 	// Undrain ends the maintenances that hold a rack or host, and moves nothing. Other
@@ -317,6 +323,12 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(ferryServiceMethods.ByName("RemoveHost")),
 			connect.WithClientOptions(opts...),
 		),
+		readdressHost: connect.NewClient[ReaddressHostRequest, ReaddressHostResponse](
+			httpClient,
+			baseURL+FerryServiceReaddressHostProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("ReaddressHost")),
+			connect.WithClientOptions(opts...),
+		),
 		markHosts: connect.NewClient[MarkHostsRequest, MarkHostsResponse](
 			httpClient,
 			baseURL+FerryServiceMarkHostsProcedure,
@@ -413,6 +425,7 @@ type ferryServiceClient struct {
 	listHosts        *connect.Client[ListHostsRequest, ListHostsResponse]
 	addHost          *connect.Client[AddHostRequest, AddHostResponse]
 	removeHost       *connect.Client[RemoveHostRequest, RemoveHostResponse]
+	readdressHost    *connect.Client[ReaddressHostRequest, ReaddressHostResponse]
 	markHosts        *connect.Client[MarkHostsRequest, MarkHostsResponse]
 	undrain          *connect.Client[UndrainRequest, UndrainResponse]
 	listMaintenances *connect.Client[ListMaintenancesRequest, ListMaintenancesResponse]
@@ -597,6 +610,15 @@ func (c *ferryServiceClient) RemoveHost(ctx context.Context, req *RemoveHostRequ
 	return nil, err
 }
 
+// ReaddressHost calls ferry.v1.FerryService.ReaddressHost.
+func (c *ferryServiceClient) ReaddressHost(ctx context.Context, req *ReaddressHostRequest) (*ReaddressHostResponse, error) {
+	response, err := c.readdressHost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // MarkHosts calls ferry.v1.FerryService.MarkHosts.
 func (c *ferryServiceClient) MarkHosts(ctx context.Context, req *MarkHostsRequest) (*MarkHostsResponse, error) {
 	response, err := c.markHosts.CallUnary(ctx, connect.NewRequest(req))
@@ -743,6 +765,9 @@ type FerryServiceHandler interface {
 	AddHost(context.Context, *AddHostRequest) (*AddHostResponse, error)
 	// RemoveHost forgets a host that has no VMs, and ends its sessions.
 	RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error)
+	// ReaddressHost gives a host a new address. It is `failed_precondition` while a VM could
+	// still be running at the old one.
+	ReaddressHost(context.Context, *ReaddressHostRequest) (*ReaddressHostResponse, error)
 	// MarkHosts cordons hosts or declares them down, or takes either back.
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
 	// Undrain ends the maintenances that hold a rack or host, and moves nothing. Other
@@ -901,6 +926,12 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(ferryServiceMethods.ByName("RemoveHost")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ferryServiceReaddressHostHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceReaddressHostProcedure,
+		svc.ReaddressHost,
+		connect.WithSchema(ferryServiceMethods.ByName("ReaddressHost")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ferryServiceMarkHostsHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceMarkHostsProcedure,
 		svc.MarkHosts,
@@ -1013,6 +1044,8 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceAddHostHandler.ServeHTTP(w, r)
 		case FerryServiceRemoveHostProcedure:
 			ferryServiceRemoveHostHandler.ServeHTTP(w, r)
+		case FerryServiceReaddressHostProcedure:
+			ferryServiceReaddressHostHandler.ServeHTTP(w, r)
 		case FerryServiceMarkHostsProcedure:
 			ferryServiceMarkHostsHandler.ServeHTTP(w, r)
 		case FerryServiceUndrainProcedure:
@@ -1118,6 +1151,10 @@ func (UnimplementedFerryServiceHandler) AddHost(context.Context, *AddHostRequest
 
 func (UnimplementedFerryServiceHandler) RemoveHost(context.Context, *RemoveHostRequest) (*RemoveHostResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.RemoveHost is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) ReaddressHost(context.Context, *ReaddressHostRequest) (*ReaddressHostResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ReaddressHost is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error) {

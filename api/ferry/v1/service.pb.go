@@ -511,8 +511,10 @@ type StopVMsRequest struct {
 	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	// How long a guest may take to shut down, before its power is cut. Left out: a minute.
 	Grace *durationpb.Duration `protobuf:"bytes,2,opt,name=grace,proto3" json:"grace,omitempty"`
-	// Refuse if no host could start the VM afterwards.
-	ToStartAgain  bool `protobuf:"varint,3,opt,name=to_start_again,json=toStartAgain,proto3" json:"to_start_again,omitempty"`
+	// Reboot: start each VM again once it has stopped, and leave it running if no host could start it.
+	ToStartAgain bool `protobuf:"varint,3,opt,name=to_start_again,json=toStartAgain,proto3" json:"to_start_again,omitempty"`
+	// For a reboot, each VM's sequence from before the first try. A repeated call then reboots no VM twice.
+	Sequences     map[string]uint32 `protobuf:"bytes,4,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +568,13 @@ func (x *StopVMsRequest) GetToStartAgain() bool {
 		return x.ToStartAgain
 	}
 	return false
+}
+
+func (x *StopVMsRequest) GetSequences() map[string]uint32 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
 }
 
 type StopVMsResponse struct {
@@ -1695,6 +1704,112 @@ func (*RemoveHostResponse) Descriptor() ([]byte, []int) {
 	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
+type ReaddressHostRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Its new IPv4 address.
+	Addr string `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
+	// The operator's word that no machine runs at the old address.
+	Fenced        bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReaddressHostRequest) Reset() {
+	*x = ReaddressHostRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReaddressHostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReaddressHostRequest) ProtoMessage() {}
+
+func (x *ReaddressHostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReaddressHostRequest.ProtoReflect.Descriptor instead.
+func (*ReaddressHostRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ReaddressHostRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReaddressHostRequest) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *ReaddressHostRequest) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+type ReaddressHostResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          *Host                  `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReaddressHostResponse) Reset() {
+	*x = ReaddressHostResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReaddressHostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReaddressHostResponse) ProtoMessage() {}
+
+func (x *ReaddressHostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReaddressHostResponse.ProtoReflect.Descriptor instead.
+func (*ReaddressHostResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ReaddressHostResponse) GetHost() *Host {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
 // A mark that is left out stays as it is.
 type MarkHostsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1705,14 +1820,17 @@ type MarkHostsRequest struct {
 	Cordoned *bool `protobuf:"varint,2,opt,name=cordoned,proto3,oneof" json:"cordoned,omitempty"`
 	Down     *bool `protobuf:"varint,3,opt,name=down,proto3,oneof" json:"down,omitempty"`
 	// Why the hosts are cordoned.
-	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	// With down: the operator has confirmed that the hosts are powered off, so Ferry may give out the
+	// names, addresses and devices of any VMs there that the store has forgotten.
+	Fenced        bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MarkHostsRequest) Reset() {
 	*x = MarkHostsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1842,7 @@ func (x *MarkHostsRequest) String() string {
 func (*MarkHostsRequest) ProtoMessage() {}
 
 func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[32]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1855,7 @@ func (x *MarkHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsRequest.ProtoReflect.Descriptor instead.
 func (*MarkHostsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MarkHostsRequest) GetTargets() []string {
@@ -1768,6 +1886,13 @@ func (x *MarkHostsRequest) GetReason() string {
 	return ""
 }
 
+func (x *MarkHostsRequest) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
 type MarkHostsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hosts         []*Host                `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
@@ -1777,7 +1902,7 @@ type MarkHostsResponse struct {
 
 func (x *MarkHostsResponse) Reset() {
 	*x = MarkHostsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1914,7 @@ func (x *MarkHostsResponse) String() string {
 func (*MarkHostsResponse) ProtoMessage() {}
 
 func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[33]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1927,7 @@ func (x *MarkHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkHostsResponse.ProtoReflect.Descriptor instead.
 func (*MarkHostsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MarkHostsResponse) GetHosts() []*Host {
@@ -1822,7 +1947,7 @@ type UndrainRequest struct {
 
 func (x *UndrainRequest) Reset() {
 	*x = UndrainRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1959,7 @@ func (x *UndrainRequest) String() string {
 func (*UndrainRequest) ProtoMessage() {}
 
 func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[34]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1972,7 @@ func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
 func (*UndrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UndrainRequest) GetPlace() string {
@@ -1869,7 +1994,7 @@ type UndrainResponse struct {
 
 func (x *UndrainResponse) Reset() {
 	*x = UndrainResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2006,7 @@ func (x *UndrainResponse) String() string {
 func (*UndrainResponse) ProtoMessage() {}
 
 func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[35]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2019,7 @@ func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
 func (*UndrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UndrainResponse) GetHosts() []*Host {
@@ -1919,7 +2044,7 @@ type ListMaintenancesRequest struct {
 
 func (x *ListMaintenancesRequest) Reset() {
 	*x = ListMaintenancesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2056,7 @@ func (x *ListMaintenancesRequest) String() string {
 func (*ListMaintenancesRequest) ProtoMessage() {}
 
 func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2069,7 @@ func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesRequest.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 type ListMaintenancesResponse struct {
@@ -1956,7 +2081,7 @@ type ListMaintenancesResponse struct {
 
 func (x *ListMaintenancesResponse) Reset() {
 	*x = ListMaintenancesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2093,7 @@ func (x *ListMaintenancesResponse) String() string {
 func (*ListMaintenancesResponse) ProtoMessage() {}
 
 func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2106,7 @@ func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesResponse.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListMaintenancesResponse) GetMaintenances() []*Maintenance {
@@ -2003,7 +2128,7 @@ type CheckPowerOffRequest struct {
 
 func (x *CheckPowerOffRequest) Reset() {
 	*x = CheckPowerOffRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2140,7 @@ func (x *CheckPowerOffRequest) String() string {
 func (*CheckPowerOffRequest) ProtoMessage() {}
 
 func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2153,7 @@ func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffRequest.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckPowerOffRequest) GetTarget() string {
@@ -2059,7 +2184,7 @@ type CheckPowerOffResponse struct {
 
 func (x *CheckPowerOffResponse) Reset() {
 	*x = CheckPowerOffResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2196,7 @@ func (x *CheckPowerOffResponse) String() string {
 func (*CheckPowerOffResponse) ProtoMessage() {}
 
 func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2209,7 @@ func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffResponse.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckPowerOffResponse) GetSafe() bool {
@@ -2116,7 +2241,7 @@ type ListLaggingRequest struct {
 
 func (x *ListLaggingRequest) Reset() {
 	*x = ListLaggingRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2253,7 @@ func (x *ListLaggingRequest) String() string {
 func (*ListLaggingRequest) ProtoMessage() {}
 
 func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2266,7 @@ func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingRequest.ProtoReflect.Descriptor instead.
 func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 type ListLaggingResponse struct {
@@ -2155,7 +2280,7 @@ type ListLaggingResponse struct {
 
 func (x *ListLaggingResponse) Reset() {
 	*x = ListLaggingResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2292,7 @@ func (x *ListLaggingResponse) String() string {
 func (*ListLaggingResponse) ProtoMessage() {}
 
 func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2305,7 @@ func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingResponse.ProtoReflect.Descriptor instead.
 func (*ListLaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListLaggingResponse) GetEndpoints() int32 {
@@ -2208,7 +2333,7 @@ type Laggard struct {
 
 func (x *Laggard) Reset() {
 	*x = Laggard{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2345,7 @@ func (x *Laggard) String() string {
 func (*Laggard) ProtoMessage() {}
 
 func (x *Laggard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2358,7 @@ func (x *Laggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
 func (*Laggard) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Laggard) GetName() string {
@@ -2258,7 +2383,7 @@ type AuditRoutesRequest struct {
 
 func (x *AuditRoutesRequest) Reset() {
 	*x = AuditRoutesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2395,7 @@ func (x *AuditRoutesRequest) String() string {
 func (*AuditRoutesRequest) ProtoMessage() {}
 
 func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2408,7 @@ func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesRequest.ProtoReflect.Descriptor instead.
 func (*AuditRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 type AuditRoutesResponse struct {
@@ -2300,7 +2425,7 @@ type AuditRoutesResponse struct {
 
 func (x *AuditRoutesResponse) Reset() {
 	*x = AuditRoutesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2437,7 @@ func (x *AuditRoutesResponse) String() string {
 func (*AuditRoutesResponse) ProtoMessage() {}
 
 func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2450,7 @@ func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesResponse.ProtoReflect.Descriptor instead.
 func (*AuditRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AuditRoutesResponse) GetEndpoints() int32 {
@@ -2371,7 +2496,7 @@ type WrongRecord struct {
 
 func (x *WrongRecord) Reset() {
 	*x = WrongRecord{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2508,7 @@ func (x *WrongRecord) String() string {
 func (*WrongRecord) ProtoMessage() {}
 
 func (x *WrongRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2521,7 @@ func (x *WrongRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRecord.ProtoReflect.Descriptor instead.
 func (*WrongRecord) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WrongRecord) GetVm() string {
@@ -2447,7 +2572,7 @@ type WrongRoute struct {
 
 func (x *WrongRoute) Reset() {
 	*x = WrongRoute{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2584,7 @@ func (x *WrongRoute) String() string {
 func (*WrongRoute) ProtoMessage() {}
 
 func (x *WrongRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2597,7 @@ func (x *WrongRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRoute.ProtoReflect.Descriptor instead.
 func (*WrongRoute) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *WrongRoute) GetSubject() string {
@@ -2536,7 +2661,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2673,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2686,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -2589,7 +2714,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2726,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2739,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -2633,7 +2758,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2770,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2783,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -2677,7 +2802,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2814,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2827,7 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
@@ -2729,7 +2854,7 @@ type SteerJobRequest struct {
 
 func (x *SteerJobRequest) Reset() {
 	*x = SteerJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2866,7 @@ func (x *SteerJobRequest) String() string {
 func (*SteerJobRequest) ProtoMessage() {}
 
 func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2879,7 @@ func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
 func (*SteerJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SteerJobRequest) GetId() string {
@@ -2795,7 +2920,7 @@ type SteerJobResponse struct {
 
 func (x *SteerJobResponse) Reset() {
 	*x = SteerJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +2932,7 @@ func (x *SteerJobResponse) String() string {
 func (*SteerJobResponse) ProtoMessage() {}
 
 func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +2945,7 @@ func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
 func (*SteerJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SteerJobResponse) GetJob() *Job {
@@ -2839,7 +2964,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +2976,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +2989,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -2883,7 +3008,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +3020,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +3033,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -2930,7 +3055,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3067,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3080,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -2981,7 +3106,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3118,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3131,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -3056,11 +3181,15 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\"1\n" +
 	"\x0fListVMsResponse\x12\x1e\n" +
-	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"}\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"\x82\x02\n" +
 	"\x0eStopVMsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12/\n" +
 	"\x05grace\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05grace\x12$\n" +
-	"\x0eto_start_again\x18\x03 \x01(\bR\ftoStartAgain\"1\n" +
+	"\x0eto_start_again\x18\x03 \x01(\bR\ftoStartAgain\x12E\n" +
+	"\tsequences\x18\x04 \x03(\v2'.ferry.v1.StopVMsRequest.SequencesEntryR\tsequences\x1a<\n" +
+	"\x0eSequencesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"1\n" +
 	"\x0fStopVMsResponse\x12\x1e\n" +
 	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"j\n" +
 	"\x0fStartVMsRequest\x12\x14\n" +
@@ -3121,12 +3250,19 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x04host\x18\x01 \x01(\v2\x0e.ferry.v1.HostR\x04host\"'\n" +
 	"\x11RemoveHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12RemoveHostResponse\"\x94\x01\n" +
+	"\x12RemoveHostResponse\"V\n" +
+	"\x14ReaddressHostRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x16\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\";\n" +
+	"\x15ReaddressHostResponse\x12\"\n" +
+	"\x04host\x18\x01 \x01(\v2\x0e.ferry.v1.HostR\x04host\"\xac\x01\n" +
 	"\x10MarkHostsRequest\x12\x18\n" +
 	"\atargets\x18\x01 \x03(\tR\atargets\x12\x1f\n" +
 	"\bcordoned\x18\x02 \x01(\bH\x00R\bcordoned\x88\x01\x01\x12\x17\n" +
 	"\x04down\x18\x03 \x01(\bH\x01R\x04down\x88\x01\x01\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reasonB\v\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06fenced\x18\x05 \x01(\bR\x06fencedB\v\n" +
 	"\t_cordonedB\a\n" +
 	"\x05_down\"9\n" +
 	"\x11MarkHostsResponse\x12$\n" +
@@ -3202,7 +3338,7 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xc0\x11\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\x92\x12\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
@@ -3225,7 +3361,8 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\tListHosts\x12\x1a.ferry.v1.ListHostsRequest\x1a\x1b.ferry.v1.ListHostsResponse\"\x03\x90\x02\x01\x12>\n" +
 	"\aAddHost\x12\x18.ferry.v1.AddHostRequest\x1a\x19.ferry.v1.AddHostResponse\x12G\n" +
 	"\n" +
-	"RemoveHost\x12\x1b.ferry.v1.RemoveHostRequest\x1a\x1c.ferry.v1.RemoveHostResponse\x12D\n" +
+	"RemoveHost\x12\x1b.ferry.v1.RemoveHostRequest\x1a\x1c.ferry.v1.RemoveHostResponse\x12P\n" +
+	"\rReaddressHost\x12\x1e.ferry.v1.ReaddressHostRequest\x1a\x1f.ferry.v1.ReaddressHostResponse\x12D\n" +
 	"\tMarkHosts\x12\x1a.ferry.v1.MarkHostsRequest\x1a\x1b.ferry.v1.MarkHostsResponse\x12>\n" +
 	"\aUndrain\x12\x18.ferry.v1.UndrainRequest\x1a\x19.ferry.v1.UndrainResponse\x12^\n" +
 	"\x10ListMaintenances\x12!.ferry.v1.ListMaintenancesRequest\x1a\".ferry.v1.ListMaintenancesResponse\"\x03\x90\x02\x01\x12U\n" +
@@ -3250,7 +3387,7 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),         // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),        // 1: ferry.v1.GetLeaderResponse
@@ -3284,153 +3421,160 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*AddHostResponse)(nil),          // 29: ferry.v1.AddHostResponse
 	(*RemoveHostRequest)(nil),        // 30: ferry.v1.RemoveHostRequest
 	(*RemoveHostResponse)(nil),       // 31: ferry.v1.RemoveHostResponse
-	(*MarkHostsRequest)(nil),         // 32: ferry.v1.MarkHostsRequest
-	(*MarkHostsResponse)(nil),        // 33: ferry.v1.MarkHostsResponse
-	(*UndrainRequest)(nil),           // 34: ferry.v1.UndrainRequest
-	(*UndrainResponse)(nil),          // 35: ferry.v1.UndrainResponse
-	(*ListMaintenancesRequest)(nil),  // 36: ferry.v1.ListMaintenancesRequest
-	(*ListMaintenancesResponse)(nil), // 37: ferry.v1.ListMaintenancesResponse
-	(*CheckPowerOffRequest)(nil),     // 38: ferry.v1.CheckPowerOffRequest
-	(*CheckPowerOffResponse)(nil),    // 39: ferry.v1.CheckPowerOffResponse
-	(*ListLaggingRequest)(nil),       // 40: ferry.v1.ListLaggingRequest
-	(*ListLaggingResponse)(nil),      // 41: ferry.v1.ListLaggingResponse
-	(*Laggard)(nil),                  // 42: ferry.v1.Laggard
-	(*AuditRoutesRequest)(nil),       // 43: ferry.v1.AuditRoutesRequest
-	(*AuditRoutesResponse)(nil),      // 44: ferry.v1.AuditRoutesResponse
-	(*WrongRecord)(nil),              // 45: ferry.v1.WrongRecord
-	(*WrongRoute)(nil),               // 46: ferry.v1.WrongRoute
-	(*SubmitJobRequest)(nil),         // 47: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),        // 48: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),          // 49: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),         // 50: ferry.v1.WatchJobResponse
-	(*SteerJobRequest)(nil),          // 51: ferry.v1.SteerJobRequest
-	(*SteerJobResponse)(nil),         // 52: ferry.v1.SteerJobResponse
-	(*GetJobRequest)(nil),            // 53: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 54: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 55: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 56: ferry.v1.ListJobsResponse
-	nil,                              // 57: ferry.v1.AdoptDomainsRequest.JoinEntry
-	nil,                              // 58: ferry.v1.AdoptDomainsRequest.IpsEntry
-	nil,                              // 59: ferry.v1.AdoptDomainsResponse.FailuresEntry
-	(*Policy)(nil),                   // 60: ferry.v1.Policy
-	(*VM)(nil),                       // 61: ferry.v1.VM
-	(*Spec)(nil),                     // 62: ferry.v1.Spec
-	(*durationpb.Duration)(nil),      // 63: google.protobuf.Duration
-	(*Host)(nil),                     // 64: ferry.v1.Host
-	(*Maintenance)(nil),              // 65: ferry.v1.Maintenance
-	(*Blocker)(nil),                  // 66: ferry.v1.Blocker
-	(*Order)(nil),                    // 67: ferry.v1.Order
-	(*Job)(nil),                      // 68: ferry.v1.Job
-	(*ListEventsRequest)(nil),        // 69: ferry.v1.ListEventsRequest
-	(*CreateNetworkRequest)(nil),     // 70: ferry.v1.CreateNetworkRequest
-	(*ListNetworksRequest)(nil),      // 71: ferry.v1.ListNetworksRequest
-	(*DeleteNetworkRequest)(nil),     // 72: ferry.v1.DeleteNetworkRequest
-	(*ListEventsResponse)(nil),       // 73: ferry.v1.ListEventsResponse
-	(*CreateNetworkResponse)(nil),    // 74: ferry.v1.CreateNetworkResponse
-	(*ListNetworksResponse)(nil),     // 75: ferry.v1.ListNetworksResponse
-	(*DeleteNetworkResponse)(nil),    // 76: ferry.v1.DeleteNetworkResponse
+	(*ReaddressHostRequest)(nil),     // 32: ferry.v1.ReaddressHostRequest
+	(*ReaddressHostResponse)(nil),    // 33: ferry.v1.ReaddressHostResponse
+	(*MarkHostsRequest)(nil),         // 34: ferry.v1.MarkHostsRequest
+	(*MarkHostsResponse)(nil),        // 35: ferry.v1.MarkHostsResponse
+	(*UndrainRequest)(nil),           // 36: ferry.v1.UndrainRequest
+	(*UndrainResponse)(nil),          // 37: ferry.v1.UndrainResponse
+	(*ListMaintenancesRequest)(nil),  // 38: ferry.v1.ListMaintenancesRequest
+	(*ListMaintenancesResponse)(nil), // 39: ferry.v1.ListMaintenancesResponse
+	(*CheckPowerOffRequest)(nil),     // 40: ferry.v1.CheckPowerOffRequest
+	(*CheckPowerOffResponse)(nil),    // 41: ferry.v1.CheckPowerOffResponse
+	(*ListLaggingRequest)(nil),       // 42: ferry.v1.ListLaggingRequest
+	(*ListLaggingResponse)(nil),      // 43: ferry.v1.ListLaggingResponse
+	(*Laggard)(nil),                  // 44: ferry.v1.Laggard
+	(*AuditRoutesRequest)(nil),       // 45: ferry.v1.AuditRoutesRequest
+	(*AuditRoutesResponse)(nil),      // 46: ferry.v1.AuditRoutesResponse
+	(*WrongRecord)(nil),              // 47: ferry.v1.WrongRecord
+	(*WrongRoute)(nil),               // 48: ferry.v1.WrongRoute
+	(*SubmitJobRequest)(nil),         // 49: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),        // 50: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),          // 51: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),         // 52: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),          // 53: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),         // 54: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),            // 55: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 56: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 57: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 58: ferry.v1.ListJobsResponse
+	nil,                              // 59: ferry.v1.AdoptDomainsRequest.JoinEntry
+	nil,                              // 60: ferry.v1.AdoptDomainsRequest.IpsEntry
+	nil,                              // 61: ferry.v1.AdoptDomainsResponse.FailuresEntry
+	nil,                              // 62: ferry.v1.StopVMsRequest.SequencesEntry
+	(*Policy)(nil),                   // 63: ferry.v1.Policy
+	(*VM)(nil),                       // 64: ferry.v1.VM
+	(*Spec)(nil),                     // 65: ferry.v1.Spec
+	(*durationpb.Duration)(nil),      // 66: google.protobuf.Duration
+	(*Host)(nil),                     // 67: ferry.v1.Host
+	(*Maintenance)(nil),              // 68: ferry.v1.Maintenance
+	(*Blocker)(nil),                  // 69: ferry.v1.Blocker
+	(*Order)(nil),                    // 70: ferry.v1.Order
+	(*Job)(nil),                      // 71: ferry.v1.Job
+	(*ListEventsRequest)(nil),        // 72: ferry.v1.ListEventsRequest
+	(*CreateNetworkRequest)(nil),     // 73: ferry.v1.CreateNetworkRequest
+	(*ListNetworksRequest)(nil),      // 74: ferry.v1.ListNetworksRequest
+	(*DeleteNetworkRequest)(nil),     // 75: ferry.v1.DeleteNetworkRequest
+	(*ListEventsResponse)(nil),       // 76: ferry.v1.ListEventsResponse
+	(*CreateNetworkResponse)(nil),    // 77: ferry.v1.CreateNetworkResponse
+	(*ListNetworksResponse)(nil),     // 78: ferry.v1.ListNetworksResponse
+	(*DeleteNetworkResponse)(nil),    // 79: ferry.v1.DeleteNetworkResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
-	57, // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
-	58, // 1: ferry.v1.AdoptDomainsRequest.ips:type_name -> ferry.v1.AdoptDomainsRequest.IpsEntry
-	60, // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
-	61, // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
-	59, // 4: ferry.v1.AdoptDomainsResponse.failures:type_name -> ferry.v1.AdoptDomainsResponse.FailuresEntry
+	59, // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
+	60, // 1: ferry.v1.AdoptDomainsRequest.ips:type_name -> ferry.v1.AdoptDomainsRequest.IpsEntry
+	63, // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
+	64, // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
+	61, // 4: ferry.v1.AdoptDomainsResponse.failures:type_name -> ferry.v1.AdoptDomainsResponse.FailuresEntry
 	5,  // 5: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	62, // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	61, // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	61, // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	63, // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
-	61, // 10: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
-	61, // 11: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
-	15, // 12: ferry.v1.UseConsoleRequest.after:type_name -> ferry.v1.ConsolePosition
-	15, // 13: ferry.v1.UseConsoleResponse.end:type_name -> ferry.v1.ConsolePosition
-	60, // 14: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	61, // 15: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	61, // 16: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
-	61, // 17: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	64, // 18: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	64, // 19: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
-	64, // 20: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	64, // 21: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
-	65, // 22: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
-	63, // 23: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	66, // 24: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	42, // 25: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	46, // 26: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	45, // 27: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
-	67, // 28: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	63, // 29: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	68, // 30: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	68, // 31: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	68, // 32: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	68, // 33: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	68, // 34: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 35: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	69, // 36: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
-	4,  // 37: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	2,  // 38: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
-	7,  // 39: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	9,  // 40: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
-	11, // 41: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
-	13, // 42: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
-	16, // 43: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	18, // 44: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
-	20, // 45: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	22, // 46: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
-	24, // 47: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	70, // 48: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
-	71, // 49: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
-	72, // 50: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
-	26, // 51: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	28, // 52: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	30, // 53: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	32, // 54: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	34, // 55: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
-	36, // 56: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
-	38, // 57: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	40, // 58: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	43, // 59: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	47, // 60: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	49, // 61: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	51, // 62: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	53, // 63: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	55, // 64: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 65: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	73, // 66: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	6,  // 67: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	3,  // 68: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
-	8,  // 69: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	10, // 70: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
-	12, // 71: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
-	14, // 72: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
-	17, // 73: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	19, // 74: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	21, // 75: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	23, // 76: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
-	25, // 77: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	74, // 78: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
-	75, // 79: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
-	76, // 80: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
-	27, // 81: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	29, // 82: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	31, // 83: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	33, // 84: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	35, // 85: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
-	37, // 86: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
-	39, // 87: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	41, // 88: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	44, // 89: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	48, // 90: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	50, // 91: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	52, // 92: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	54, // 93: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	56, // 94: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	65, // [65:95] is the sub-list for method output_type
-	35, // [35:65] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	65, // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	64, // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	64, // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	66, // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
+	62, // 10: ferry.v1.StopVMsRequest.sequences:type_name -> ferry.v1.StopVMsRequest.SequencesEntry
+	64, // 11: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
+	64, // 12: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
+	15, // 13: ferry.v1.UseConsoleRequest.after:type_name -> ferry.v1.ConsolePosition
+	15, // 14: ferry.v1.UseConsoleResponse.end:type_name -> ferry.v1.ConsolePosition
+	63, // 15: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	64, // 16: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	64, // 17: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
+	64, // 18: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	67, // 19: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	67, // 20: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	67, // 21: ferry.v1.ReaddressHostResponse.host:type_name -> ferry.v1.Host
+	67, // 22: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	67, // 23: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
+	68, // 24: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
+	66, // 25: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	69, // 26: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	44, // 27: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	48, // 28: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	47, // 29: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	70, // 30: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	66, // 31: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	71, // 32: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	71, // 33: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	71, // 34: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	71, // 35: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	71, // 36: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 37: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	72, // 38: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
+	4,  // 39: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	2,  // 40: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
+	7,  // 41: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	9,  // 42: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
+	11, // 43: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
+	13, // 44: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
+	16, // 45: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	18, // 46: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	20, // 47: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	22, // 48: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
+	24, // 49: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	73, // 50: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
+	74, // 51: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
+	75, // 52: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
+	26, // 53: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	28, // 54: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	30, // 55: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	32, // 56: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
+	34, // 57: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	36, // 58: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
+	38, // 59: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
+	40, // 60: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	42, // 61: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	45, // 62: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	49, // 63: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	51, // 64: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	53, // 65: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	55, // 66: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	57, // 67: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 68: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	76, // 69: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	6,  // 70: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	3,  // 71: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
+	8,  // 72: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	10, // 73: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
+	12, // 74: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
+	14, // 75: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
+	17, // 76: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	19, // 77: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	21, // 78: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	23, // 79: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
+	25, // 80: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	77, // 81: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
+	78, // 82: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
+	79, // 83: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
+	27, // 84: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	29, // 85: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	31, // 86: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	33, // 87: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
+	35, // 88: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	37, // 89: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	39, // 90: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	41, // 91: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	43, // 92: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	46, // 93: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	50, // 94: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	52, // 95: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	54, // 96: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	56, // 97: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	58, // 98: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	68, // [68:99] is the sub-list for method output_type
+	37, // [37:68] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -3442,15 +3586,15 @@ func file_api_ferry_v1_service_proto_init() {
 	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
 	file_api_ferry_v1_network_proto_init()
-	file_api_ferry_v1_service_proto_msgTypes[32].OneofWrappers = []any{}
-	file_api_ferry_v1_service_proto_msgTypes[51].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   60,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

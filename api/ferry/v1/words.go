@@ -162,3 +162,13 @@ func (m *Task) LastAttempt() *Attempt {
 	}
 	return nil
 }
+
+// A refusal says that nothing was changed, which a controller cannot know of an earlier try.
+const (
+	// RepeatedHeader marks a request of which an earlier try got no answer, and may have acted. The
+	// controller then answers `aborted` in place of a refusal.
+	RepeatedHeader = "Ferry-Repeated"
+
+	// NotBegunHeader marks the error of a controller that does not lead, and has done nothing.
+	NotBegunHeader = "Ferry-Not-Begun"
+)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -101,9 +102,17 @@ func (h *Host) keepRecordingStops() {
 // Without that they would be taken for lost.
 func (h *Host) RecordStops(ctx context.Context) (err error) {
 	for _, vm := range h.config.Keepers.StopNotes.VMs() {
-		err = errors.Join(err, h.whileAbsent(ctx, vm, func() error { return h.recordStop(ctx, vm) }))
+		err = errors.Join(err, h.RecordStop(ctx, vm))
 	}
 	return err
+}
+
+// RecordStop is RecordStops for one VM. It does nothing if that VM has left no note.
+func (h *Host) RecordStop(ctx context.Context, vm string) error {
+	if !slices.Contains(h.config.Keepers.StopNotes.VMs(), vm) {
+		return nil
+	}
+	return h.whileAbsent(ctx, vm, func() error { return h.recordStop(ctx, vm) })
 }
 
 // recordStop must be called with the VM's room reserved, as in whileAbsent. A launch removes the note, so the note never speaks

@@ -30,6 +30,7 @@ var kinds = map[string]string{
 	"DeleteNetwork": "network.delete",
 	"AddHost":       "host.add",
 	"RemoveHost":    "host.remove",
+	"ReaddressHost": "host.readdress",
 	"Undrain":       "maintenance.undrain",
 	"AuditRoutes":   "routes.audit",
 }

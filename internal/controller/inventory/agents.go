@@ -90,6 +90,16 @@ func (inv *Inventory) Poll(ctx context.Context, reconnect func(context.Context, 
 	}
 }
 
+// ExpireReports is for a controller that begins to lead. Nobody has kept its reports fresh, so each
+// host counts as not yet asked.
+func (inv *Inventory) ExpireReports() {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	for _, h := range inv.hosts { // any order
+		h.report.Asked = time.Time{}
+	}
+}
+
 // due picks the hosts to ask at this tick: those that have waited longest.
 func (inv *Inventory) due() (names []string) {
 	inv.mu.Lock()
@@ -153,7 +163,10 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		status := response.Msg
 		// An agent names no incarnation whenever it has a record to put right, as
 		// after any abort. That does not take back what it has vouched for.
-		vouched := cmp.Or(status.Incarnation, before.Incarnation)
+		vouched := status.Incarnation
+		if before.Addr == record.Addr {
+			vouched = cmp.Or(vouched, before.Incarnation)
+		}
 		h.report = Report{
 			Asked: asked, Addr: record.Addr, Copies: status.Copies, Spares: status.Spares, Incarnation: vouched,
 			// Plans add up the hosts' traffic, and no host may count for more than its link.
@@ -176,6 +189,19 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	if before.Silent() != h.report.Silent() || before.Incarnation != h.report.Incarnation || before.LacksRoutes != h.report.LacksRoutes {
 		inv.notify()
 	}
+}
+
+// AskAt asks for a host's copies at an address that is not yet its own, and keeps nothing of the answer.
+func (inv *Inventory) AskAt(ctx context.Context, host fleet.Host, addr netip.Addr) Report {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	host.Addr = addr
+	asked := time.Now()
+	response, err := inv.dial(host).Status(ctx, connect.NewRequest(&agentv1.StatusRequest{}))
+	if err != nil {
+		return Report{Asked: asked, Err: err}
+	}
+	return Report{Asked: asked, Addr: addr, Copies: response.Msg.Copies}
 }
 
 // DownButRunningVMs names the hosts that have said, since they were declared down,
@@ -209,9 +235,9 @@ func (inv *Inventory) disconnected(name string) (vms []fleet.VM) {
 }
 
 // hasVouched reports whether the ledger is known to show every VM that the host runs: the host has
-// a record, and its agent has said so under this incarnation of the store.
+// a record, and its agent has said so at its true address, under this incarnation of the store.
 func (inv *Inventory) hasVouched(h *host) bool {
-	return !h.forgotten && h.report.Incarnation == inv.incarnation
+	return !h.forgotten && h.report.Incarnation == inv.incarnation && h.report.Addr == h.Addr && !inv.hasFalseAddress(h)
 }
 
 // unsure reports whether jobs have to wait for the host to vouch. They do not wait for a host
@@ -230,6 +256,13 @@ func (inv *Inventory) MayAlsoRun(vm fleet.VM) (other fleet.Host, found bool) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
 	return inv.mayAlsoRun(vm)
+}
+
+// IsUnproven reports whether the store may have forgotten where the VM has moved or been started.
+func (inv *Inventory) IsUnproven(vm fleet.VM) bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.isUnproven(vm)
 }
 
 func (inv *Inventory) isUnproven(vm fleet.VM) bool { return inv.stale[vm.Name] || vm.Reclaimed }
@@ -270,12 +303,32 @@ func (inv *Inventory) Booting(names ...string) (done func()) {
 	return func() { count(-1) }
 }
 
-// BootingOn names the VMs that are being started or deleted on a host.
+// Rebooting says that a VM is to be started again on its host, until done is called.
+func (inv *Inventory) Rebooting(name string) (done func()) {
+	count := func(n int) {
+		inv.mu.Lock()
+		defer inv.mu.Unlock()
+		inv.rebooting[name] += n
+		if inv.rebooting[name] == 0 {
+			delete(inv.rebooting, name)
+		}
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
+// BootingOn names the VMs that are being started or deleted on a host, or may have been started
+// there since it last reported.
 func (inv *Inventory) BootingOn(host string) (names []string) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
-	for name := range inv.booting {
-		if vm := inv.vms[name]; vm.Host == host && vm.Hypervisor != fleet.External {
+	h := inv.hosts[host]
+	if h == nil {
+		return nil
+	}
+	for name, changed := range h.vms { // any order
+		vm := inv.vms[name]
+		if vm.Hypervisor != fleet.External && (inv.booting[name]+inv.rebooting[name] > 0 || !vm.Stopped && changed.After(h.report.Asked)) {
 			names = append(names, name)
 		}
 	}
@@ -317,8 +370,10 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return inv.stateWithoutCopy(vm)
 	case vm.Move.UnderWay() && !inv.ahead[vm.Move.ID]:
 		return ferryv1.Moving
-	case h.report.Silent() || vm.Incarnation != inv.incarnation || fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
+	case h.HasAgent() && !h.report.Answered() || vm.Incarnation != inv.incarnation || fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
 		return ferryv1.Unknown
+	case h.report.Asked.After(h.vms[vm.Name]) && h.report.CopyOf(vm.Name) == nil:
+		return ferryv1.Unknown // the host has yet to vouch, or the VM would be lost
 	case h.report.CopyOf(vm.Name).GetDiskError():
 		return ferryv1.DiskError
 	}

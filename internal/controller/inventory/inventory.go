@@ -10,6 +10,7 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -37,8 +38,10 @@ type Inventory struct {
 	ahead       map[string]bool // by id: the moves that only copy ahead of a drain
 	stale       map[string]bool // VMs that no host has vouched for under this incarnation
 	booting     map[string]int  // how many calls are starting each VM
+	rebooting   map[string]int  // how many are between a VM's stop and its start
 	hosts       map[string]*host
-	inherited   Vouched // from an earlier leader
+	trueAddrs   map[string]netip.Addr // by host: see ExpectHosts
+	inherited   Vouched               // from an earlier leader
 }
 
 // A host may be known only as the place of some VMs, and then has no name.
@@ -57,6 +60,8 @@ type host struct {
 	forgotten bool
 	// outlived means that it was known under an earlier incarnation.
 	outlived bool
+	// removed means that an operator has deleted its record.
+	removed bool
 	// lostHolds are those that the host had before the store was restored, and that its record lacks.
 	lostHolds []fleet.Hold
 
@@ -71,7 +76,7 @@ type host struct {
 func New(store *ledger.Client, dial Dial) *Inventory {
 	inv := &Inventory{
 		dial: dial, changed: make(chan struct{}, 1),
-		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, ahead: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, hosts: map[string]*host{},
+		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, ahead: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, hosts: map[string]*host{},
 	}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv
@@ -111,6 +116,7 @@ func (inv *Inventory) apply(u ledger.Update) {
 	}
 	for _, name := range u.RemovedHosts {
 		inv.host(name).Host = fleet.Host{}
+		inv.host(name).removed = true
 	}
 	for _, name := range u.DeletedVMs {
 		inv.remove(name)
@@ -265,6 +271,9 @@ type Host struct {
 	VMs       int
 	Report    Report
 	Vouched   bool // the ledger is known to show every VM that it runs
+
+	Forgotten    bool // the store has lost its record
+	FalseAddress bool // its record has an address that no operator has ordered
 }
 
 // Host returns one host.
@@ -278,7 +287,7 @@ func (inv *Inventory) Host(name string) (Host, bool) {
 }
 
 func (inv *Inventory) describeHost(h *host) Host {
-	return Host{h.Host, h.used, h.usedVCPUs, len(h.vms), h.report, inv.hasVouched(h)}
+	return Host{h.Host, h.used, h.usedVCPUs, len(h.vms), h.report, inv.hasVouched(h), h.forgotten, inv.hasFalseAddress(h)}
 }
 
 // Hosts returns the hosts of a place, by rack and name. A place is a host, a

@@ -266,3 +266,19 @@ func TestAnEndpointWithoutAnAgentIsNeverAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestAVMIsNotCalledRunningUntilItsHostHasAnsweredThisLeader(t *testing.T) {
+	withRig(t, allHosts, []fleet.VM{vmOn("r0h0", "db")}, func(_ *testing.T, r *rig) {
+		r.wantState("db", "running")
+		r.ExpireReports()
+		r.wantState("db", "unknown")
+		r.awaitPoll()
+		r.wantState("db", "running")
+
+		r.apply(ledger.Update{Hosts: []fleet.Host{hostAt(9, "new", "r1", fleet.GiB)}, VMs: []fleet.VM{vmOn("new", "web")}})
+		r.wantState("web", "unknown")
+		r.says("new", answer{}) // which has neither vouched nor a copy
+		r.awaitPoll()
+		r.wantState("web", "unknown")
+	})
+}

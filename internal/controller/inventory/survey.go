@@ -17,7 +17,7 @@ import (
 // VM of the place once it is in Sync, and for as long as the incarnation lasts.
 //
 // A wiped store knows only the hosts that have registered since, and a controller
-// that starts afterwards cannot tell that others are missing. Hosts' kernels can:
+// that has lost its own disk too cannot tell that others are missing. Hosts' kernels can:
 // their routes still lead to every host that had a VM.
 func (inv *Inventory) Survey(ctx context.Context, place string) []*ferryv1.Blocker {
 	unheardWitnesses, blockers := inv.survey(ctx, place)
@@ -41,12 +41,13 @@ func (inv *Inventory) survey(ctx context.Context, place string) (unheardWitnesse
 
 	hops, witnesses, unheardWitnesses := inv.nextHops(ctx, place)
 	inv.askUnproven(ctx, hops)
-	believed := inv.explainRoutes(ctx, witnesses, hops)
+	believed := inv.explainRoutes(ctx, witnesses, hops, func(h Host) bool { return !h.Report.Addr.IsValid() })
 	unregistered := maps.Clone(hops)
 	claimants := map[string]string{}
+	fenced := inv.downAndAccountedFor()
 	for _, h := range inv.Hosts("") {
 		// A host of the place is a blocker in its own right until it answers.
-		if addr := h.Addr.String(); h.provedItsAddress() || believed[h.Name] || !h.Down && plan.In(h.Host, place) {
+		if addr := h.Addr.String(); h.provedItsAddress() || believed[h.Name] || fenced[h.Name] || !h.Down && plan.In(h.Host, place) {
 			delete(unregistered, addr)
 		} else {
 			claimants[addr] = h.Name
@@ -59,7 +60,7 @@ func (inv *Inventory) survey(ctx context.Context, place string) (unheardWitnesse
 			if h.holdsVMs() {
 				blockers = append(blockers, withoutRack(h.Name, place))
 			}
-		case hops[h.Addr.String()] != "" && !h.Vouched:
+		case hops[h.Addr.String()] != "" && !h.Vouched, h.FalseAddress:
 			blockers = append(blockers, Unheard(h.Name))
 		}
 	}
@@ -74,10 +75,7 @@ func (inv *Inventory) survey(ctx context.Context, place string) (unheardWitnesse
 //
 // A search that finds none fails if a witness has not answered, since only that one may know of the host.
 func (inv *Inventory) FindForgottenHost(ctx context.Context, vm fleet.VM) (addr string, err error) {
-	inv.mu.RLock()
-	unproven := inv.isUnproven(vm)
-	inv.mu.RUnlock()
-	if !unproven {
+	if !inv.IsUnproven(vm) {
 		return "", nil
 	}
 	unheardWitnesses, blockers := inv.survey(ctx, vm.Host)
@@ -90,6 +88,18 @@ func (inv *Inventory) FindForgottenHost(ctx context.Context, vm fleet.VM) (addr 
 		return "", fmt.Errorf("%s has not shown its routes", unheardWitnesses[0].Subject)
 	}
 	return "", nil
+}
+
+// downAndAccountedFor has the hosts that are declared down, that this controller has never heard, and
+// that have been fenced or have vouched to an earlier leader.
+func (inv *Inventory) downAndAccountedFor() map[string]bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	found := map[string]bool{}
+	for name, h := range inv.hosts { // any order
+		found[name] = h.Down && !h.report.Addr.IsValid() && inv.hasVouchedToAnyLeader(h)
+	}
+	return found
 }
 
 // provedItsAddress reports whether a host's record explains all routes that lead to its

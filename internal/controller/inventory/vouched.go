@@ -30,10 +30,21 @@ func (inv *Inventory) InheritVouched(vouched Vouched) {
 	inv.inherited = vouched
 }
 
+// Fence takes an operator's word that hosts are powered off. They run no VM, and can boot only
+// those that the ledger gives them, which is as good as having vouched.
+func (inv *Inventory) Fence(incarnation string, hosts []string) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	if inv.inherited.Incarnation == incarnation {
+		hosts = slices.Concat(hosts, inv.inherited.Hosts)
+	}
+	inv.inherited = Vouched{incarnation, slices.Compact(slices.Sorted(slices.Values(hosts)))}
+}
+
 func (inv *Inventory) hasVouchedToAnyLeader(h *host) bool {
 	if inv.hasVouched(h) {
 		return true
 	}
 	_, listed := slices.BinarySearch(inv.inherited.Hosts, h.Name)
-	return listed && !h.forgotten && inv.inherited.Incarnation == inv.incarnation
+	return listed && !h.forgotten && !inv.hasFalseAddress(h) && inv.inherited.Incarnation == inv.incarnation
 }

@@ -23,7 +23,7 @@ func hostsToSample(hosts []Host, place string) (picked []Host) {
 	racks := map[string]bool{}
 	for _, h := range hosts {
 		switch {
-		case !h.HasAgent() || h.Down || h.Report.Silent():
+		case !h.mayWitness():
 		case plan.In(h.Host, place):
 			picked = append(picked, h)
 		case !racks[h.Rack] && len(racks) < otherRacksSampled:
@@ -33,6 +33,8 @@ func hostsToSample(hosts []Host, place string) (picked []Host) {
 	}
 	return picked
 }
+
+func (h Host) mayWitness() bool { return h.HasAgent() && !h.Down && !h.Report.Silent() }
 
 // nextHops gathers the addresses that the witnesses' routes lead to, each with a witness
 // that said so. One outside the place that does not answer is replaced once, or it could
@@ -90,16 +92,16 @@ func (inv *Inventory) readRoutes(ctx context.Context, hosts []Host, routesTo []s
 	return byHost
 }
 
-// explainRoutes names the hosts that this controller has never heard, but whose VMs in the
+// explainRoutes names those of the unheard hosts whose VMs in the
 // ledger account for every route to their address. If such hosts were not believed, every
 // dead host would hold up the drains of all other racks. A route that is left over belongs to
 // a VM that the store has forgotten, so its host's address has been taken.
-func (inv *Inventory) explainRoutes(ctx context.Context, witnesses []Host, hops map[string]string) (believed map[string]bool) {
+func (inv *Inventory) explainRoutes(ctx context.Context, witnesses []Host, hops map[string]string, unheard func(Host) bool) (believed map[string]bool) {
 	believed = map[string]bool{}
 	claimants := map[string][]string{} // by address
 	nics := map[string]map[routeKey]bool{}
 	for _, h := range inv.Hosts("") {
-		if addr := h.Addr.String(); h.HasAgent() && !h.Report.Addr.IsValid() && hops[addr] != "" {
+		if addr := h.Addr.String(); h.HasAgent() && unheard(h) && hops[addr] != "" {
 			nics[h.Name] = inv.nicsOn(h.Name)
 			claimants[addr] = append(claimants[addr], h.Name)
 			believed[h.Name] = len(nics[h.Name]) > 0

@@ -26,6 +26,8 @@ type Port struct {
 	Host *Node
 
 	Probes []traffic.Target // the VMs that a prober asks from here, if it has one
+
+	record fleet.VM // as the ledger first had it
 }
 
 // AskVM asks a VM for one answer.
@@ -135,6 +137,11 @@ func (b *Testbed) StartClients(ctx context.Context, clients []traffic.Config) ([
 		if err != nil {
 			return err
 		}
+		entry, err := b.Ledger.VM(starting, p.Spec.Name)
+		if err != nil {
+			return err
+		}
+		p.record = entry.VM
 		if config.Prober {
 			p.Probes = config.Targets
 		}
@@ -164,13 +171,21 @@ func (b *Testbed) keepPortsRegistered(ctx context.Context, ports []*Port) {
 
 // restorePort registers a port again if both the store and its host have forgotten
 // it. It tries until the run ends, where a port that is still missing is a leak.
+//
+// It writes the record itself. The controller would refuse while any other host is missing,
+// since it cannot know that nothing there has the port's address.
 func (b *Testbed) restorePort(ctx context.Context, p *Port) {
 	wait.For(ctx, portClaimDelay)
 	_ = wait.Until(ctx, func() error {
 		entry, err := b.Ledger.VM(ctx, p.Spec.Name)
-		if err == nil && !entry.Exists {
-			_, err = b.registerPort(ctx, p)
+		if err != nil || entry.Exists {
+			return err
 		}
-		return err
+		records := []fleet.VM{p.record}
+		records[0].Incarnation = entry.Incarnation
+		if err := b.permitToRun(records); err != nil {
+			return err
+		}
+		return b.Ledger.Create(ctx, records...)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 // bounds limit one history. Faults are agents' restarts, power losses, and the
@@ -289,8 +290,11 @@ func (s *stepper) formerOwner() {
 
 // This is a defect, which docs/threat-model.md lists. Once it is fixed, delete bounds.knownGap.
 func TestALiarThatUsesUpTheDriftLocksTheTrueHostOutAfterAnotherWipe(t *testing.T) {
-	_, problem := explore(bounds{faults: 2, liar: true, knownGap: true}, bug{})
-	if strings.Count(problem, "WIPED") != 2 || !strings.HasPrefix(problem, "the store refuses") {
+	known := knownbug.Expect(t, 34, `^after two wipes, the store refuses`)
+	defer known.End()
+	if _, problem := explore(bounds{faults: 2, liar: true, knownGap: true}, bug{}); strings.Count(problem, "WIPED") == 2 {
+		known.Errorf("after two wipes, %s", strings.SplitN(problem, "\n", 2)[0])
+	} else if problem != "" {
 		t.Errorf("the exploration found %q", problem)
 	}
 }

@@ -173,13 +173,14 @@ func checkVM(self *pki.Identity, host string, vm versions[fleet.VM], incarnation
 }
 
 // checkHost lets a host describe itself. Once it is registered, the changes that
-// would draw VMs to it or affect the plans for a rack need an operator's cordon.
+// would draw VMs to it or affect the plans for a rack need an operator's cordon. It cannot
+// change its address: the caller may be a second machine that has the host's certificate.
 func checkHost(name string, host versions[fleet.Host]) error {
 	next, old := *host.next, fleet.Host{}
 	if host.old != nil {
 		old = *host.old
 	}
-	reshaped := next.Memory > old.Memory || next.Link > old.Link || next.Rack != old.Rack || next.Uplink != old.Uplink || next.Addr != old.Addr
+	reshaped := next.Memory > old.Memory || next.Link > old.Link || next.Rack != old.Rack || next.Uplink != old.Uplink
 	switch {
 	case next.Name != name:
 		return errors.New("the record is another host's")
@@ -197,8 +198,10 @@ func checkHost(name string, host versions[fleet.Host]) error {
 		return fmt.Errorf("a rack's name has at most %d bytes", maxNameBytes)
 	case strings.ContainsFunc(next.Rack+string(next.Accelerator), func(r rune) bool { return !unicode.IsPrint(r) }):
 		return errors.New("a rack's name cannot hold control characters")
+	case host.old != nil && next.Addr != old.Addr:
+		return fmt.Errorf("%s has the address %s, and only an operator can give it another; if this machine is meant to be that host, run `ferry host readdress %[1]s --addr %[3]s`", name, old.Addr, next.Addr)
 	case host.old != nil && reshaped && !old.Cordoned:
-		return fmt.Errorf("a host must be cordoned to get more memory or a faster link, or another rack, uplink or address; run `ferry cordon %s`, and uncordon it once `ferry host list` shows the change", name)
+		return fmt.Errorf("a host must be cordoned to get more memory or a faster link, or another rack or uplink; run `ferry cordon %s`, and uncordon it once `ferry host list` shows the change", name)
 	}
 	return nil
 }

@@ -91,7 +91,7 @@ func TestWhatAHostMaySayOfItself(t *testing.T) {
 		always, ifCordoned bool
 	}{
 		{"less memory", func(h *fleet.Host) { h.Memory /= 2 }, true, true},
-		{"a new address, which may be another host's", func(h *fleet.Host) { h.Addr = h.Addr.Next() }, false, true},
+		{"a new address, which may be another host's", func(h *fleet.Host) { h.Addr = h.Addr.Next() }, false, false},
 		{"a rack whose name clears the operator's screen", func(h *fleet.Host) { h.Rack = "\x1b[2J" }, false, false},
 		{"more memory, to attract VMs", func(h *fleet.Host) { h.Memory *= 2 }, false, true},
 		{"another rack", func(h *fleet.Host) { h.Rack = "r1" }, false, true},

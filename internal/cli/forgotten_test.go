@@ -1,0 +1,187 @@
+package cli
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+func rigHost(name string, n byte) fleet.Host {
+	return fleet.Host{Name: name, Rack: name[:2], Addr: netip.AddrFrom4([4]byte{10, 0, 0, n}), Memory: fleet.GiB, Link: 10 * fleet.Gbit}
+}
+
+// afterPowerCut lets the store and the controller go down together. r0h0's agent stays away.
+func (r *rig) afterPowerCut(meanwhile func()) {
+	r.setDead("r0h0", true)
+	r.stopController()
+	meanwhile()
+	r.register(rigHost("r0h1", 2))
+	r.register(rigHost("r1h0", 3))
+	r.startController()
+	r.await("a controller leads", func() bool { return r.run("host list").code == 0 })
+}
+
+func (r *rig) await(what string, holds func() bool) {
+	r.Helper()
+	if !eventually(time.Minute, holds) {
+		r.Fatalf("it never came true that %s", what)
+	}
+}
+
+// No host has a route to r0h0, as if all had rebooted.
+func TestTheListOfHostsOutlastsAWipeAndARestartOfTheControllers(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0 --disk /dev/lun")
+	r.afterPowerCut(r.store.Wipe)
+
+	r.expect(3, "vm create db --disk /dev/lun", "r0h0 has not reported")
+	r.expect(0, "cordon r0h1")
+	r.expect(3, "host check r0 --wait 0s", "r0h0")
+	r.expect(3, "host remove r0h0", "--fenced")
+	r.expect(0, "host down r0h0")
+	r.expect(3, "vm create db --disk /dev/lun", "ferry host down r0h0 --fenced")
+	r.expect(3, "network create acme --subnet 10.1.0.0/24", "--fenced")
+
+	r.afterPowerCut(r.store.Restart) // which must not make the ledger pass for whole
+	r.expect(3, "vm create web", "--fenced")
+	r.wantBoots("db@r0h0")
+
+	r.expect(3, "host down r1h0 --fenced", "its agent answers")
+	r.expect(0, "host down r0h0 --fenced")
+	r.afterLeaderRestarts()
+	r.expect(0, "vm create db --disk /dev/lun")
+	r.expect(0, "host remove r0h0")
+	r.afterPowerCut(r.store.Wipe)
+	r.expect(0, "vm create web")
+}
+
+func (r *rig) afterLeaderRestarts() {
+	r.stopController()
+	r.startController()
+	r.await("a controller leads", func() bool { return r.run("host list").code == 0 })
+}
+
+func TestADeadHostStopsNoCreateUnlessTheStoreHasForgottenSomething(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.setDead("r0h0", true) // in a first installation, and before it has ever reported
+	r.expect(0, "vm create first --at r1h0")
+	r.afterPowerCut(r.store.Restart)
+	r.expect(0, "vm create second --at r1h0")
+	r.expect(0, "vm virtual-ip second --allow 100.64.0.200")
+}
+
+// All of the store's disks go back together, so the store cannot tell that from a restart.
+func TestAStoreThatHasGoneBackUnnoticedIsFoundOut(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r1h0")
+	earlier := must.Get(r.ledger.Document(t.Context(), "census"))
+	r.expect(0, "vm create db --at r0h0")
+	r.afterPowerCut(func() {
+		_, _, err := r.ledger.Delete(t.Context(), must.Get(r.ledger.VM(t.Context(), "db")))
+		must.Do(t, err)
+		must.Do(t, r.ledger.PutDocument(t.Context(), "census", earlier))
+		r.store.Restart()
+	})
+	r.expect(3, "vm create db", "r0h0 has not reported")
+	r.expect(3, "vm virtual-ip web --allow 100.64.0.2", "r0h0 has not reported")
+	r.setDead("r0h0", false)
+	r.expect(0, "vm create other")
+}
+
+func TestRoutesShowAForgottenHostToAControllerThatHasLostItsDiskToo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.afterPowerCut(func() {
+		r.store.Wipe()
+		must.Do(t, os.Remove(r.disk))
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.nextHops = []string{"10.0.0.1"}
+	})
+	r.expect(3, "vm create db", "10.0.0.1")
+	r.wantBoots("db@r0h0")
+}
+
+// twin returns what a second machine with r0h0's certificate says of itself.
+func (r *rig) twin() (fleet.Host, *ledger.Client) {
+	twin := rigHost("r0h0", 99)
+	r.machines.Store(twin.Addr, "twin")
+	return twin, r.store.Client(pki.Host, "r0h0")
+}
+
+func TestASecondMachineWithAHostsCertificateCannotTakeItsPlace(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	twin, store := r.twin()
+	r.expect(0, "cordon r0h0")
+	if err := store.RegisterHost(t.Context(), twin); !ledger.Denied(err) {
+		t.Errorf("the second machine has registered: %v", err)
+	}
+	r.expect(0, "vm start db", "r0h0", "running")
+	r.wantBoots("db@r0h0")
+
+	// An operator follows the advice in the second machine's log.
+	r.expect(3, "host readdress r0h0 --addr 10.0.0.99 --fenced", "still answers")
+	r.setDead("r0h0", true)
+	r.expect(3, "host readdress r0h0 --addr 10.0.0.99", "db may still be running")
+	r.expect(2, "host readdress r0h0 --addr 10.0.0.2 --fenced", "r0h1")
+
+	// The machine itself gets a new address.
+	r.hold("renumbered", "db", runningCopy(r.record("db")))
+	r.machines.Store(netip.MustParseAddr("10.0.0.50"), "renumbered")
+	for range 2 {
+		r.expect(0, "host readdress r0h0 --addr 10.0.0.50")
+	}
+	must.Do(t, store.RegisterHost(t.Context(), rigHost("r0h0", 50)))
+	r.expect(0, "vm list db", "running")
+}
+
+func TestASecondMachineCannotTakeAHostsPlaceInAWipedStore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	twin, store := r.twin()
+	r.afterPowerCut(func() {
+		r.store.Wipe()
+		must.Do(t, store.RegisterHost(t.Context(), twin))
+	})
+	r.expect(3, "vm create db", "r0h0 has not reported")
+	r.await("r0h0 has its address back", func() bool {
+		return must.Get(r.ledger.Host(t.Context(), "r0h0")).Addr == rigHost("r0h0", 1).Addr
+	})
+	r.wantBoots("db@r0h0")
+}
+
+// A restore brings back a VM that was deleted, and whose address a later VM has.
+func TestNoVMBootsWithTheAddressOfOneThatRuns(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create old --at r0h0")
+	r.expect(0, "vm create new --at r1h0")
+	r.hold("r0h0", "old", nil)
+	taken := r.record("new").IP
+	r.editRecord("old", func(vm *fleet.VM) { vm.IP = taken })
+	for _, command := range []string{"vm start old", "recover old --boot", "vm create old --at r0h0"} {
+		r.expect(3, command, fmt.Sprint("new has its address ", taken))
+	}
+	r.wantBoots("old@r0h0 new@r1h0")
+
+	r.expect(0, "vm stop old new")
+	r.expect(1, "vm start old new", "cannot boot")
+	if list := r.expect(0, "vm list"); strings.Count(list, "running") != 1 {
+		t.Errorf("after both were started at once:\n%s", list)
+	}
+}

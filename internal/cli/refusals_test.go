@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+func (r *rig) wantNoRefusalOnRecord() {
+	r.Helper()
+	if events := r.expect(0, "events"); strings.Contains(events, "refused") {
+		r.Errorf("an event says that nothing was changed:\n%s", events)
+	}
+}
+
+func TestACommandThatHasChangedOneVMOfAGroupIsNotRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --count 2 --at r0h0")
+	r.editRecord("web-1", func(vm *fleet.VM) { vm.Move = fleet.Move{ID: "m", From: "r0h0", To: "r1h0", State: fleet.Open} })
+	for _, command := range []string{"vm policy web --max-silence 1s", "vm virtual-ip web --allow 100.64.0.200", "vm reboot web", "vm stop web", "vm start web --at r1"} {
+		r.expect(1, command, "web-1", "did change web-0.")
+	}
+	r.wantNoRefusalOnRecord()
+	r.expect(3, "vm stop web-1")
+	r.expect(3, "vm policy web --max-silence 1s") // which web-0 has already
+}
+
+func TestARebootStartsItsVMAlthoughEveryHostIsClosedMeanwhile(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	check := make(chan result, 1)
+	r.onShutDown.Store("db", func() {
+		r.run("cordon r0 r1")
+		check <- r.run("host check r0 --wait 0s")
+	})
+	r.expect(0, "vm reboot db", "r0h0", "running")
+	r.wantBoots("db@r0h0 db@r0h0")
+	if got := <-check; got.code != 3 {
+		t.Errorf("between the stop and the start, Ferry said: %s", got.stdout)
+	}
+}
+
+func TestARebootStartsItsVMAlthoughItsCallerHasGone(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	before := r.record("db")
+	ctx, interrupt := context.WithCancel(t.Context())
+	gone := make(chan struct{})
+	r.onShutDown.Store("db", func() {
+		interrupt()
+		<-gone
+	})
+	_, _ = r.api(pki.Operator).StopVMs(ctx, &ferryv1.StopVMsRequest{Names: []string{"db"}, ToStartAgain: true})
+	close(gone)
+	r.await("db runs again", func() bool {
+		return r.record("db").Sequence > before.Sequence && listAgent{rig: r, host: "r0h0"}.holds("db")
+	})
+}
+
+// restartStoreAt ends the leader's term, and so loses its answer, once a VM has shut down.
+func (r *rig) restartStoreAt(vm string, meanwhile func()) {
+	r.onShutDown.Store(vm, func() {
+		meanwhile()
+		r.store.Restart()
+	})
+}
+
+func TestARebootOutlastsItsLeaderAndRebootsNoVMTwice(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create first --at r0h0")
+	r.expect(0, "vm create second --at r1h0")
+	first := r.record("first")
+	r.restartStoreAt("second", func() {
+		r.await("first runs again", func() bool {
+			return r.record("first").Sequence > first.Sequence && listAgent{rig: r, host: "r0h0"}.holds("first")
+		})
+	})
+	r.claimAfterRestart("first")
+	r.expect(0, "vm reboot first second")
+	r.wantBoots("first@r0h0 second@r1h0 first@r0h0 second@r1h0")
+}
+
+// claimAfterRestart does for a VM what its agent would, once the store has begun again.
+func (r *rig) claimAfterRestart(vm string) {
+	known := must.Get(r.ledger.Incarnation(r.Context()))
+	claimed := make(chan struct{})
+	r.Cleanup(func() { <-claimed })
+	go func() {
+		defer close(claimed)
+		if next, err := r.ledger.NextIncarnation(r.Context(), known); err == nil {
+			r.editRecord(vm, func(vm *fleet.VM) { vm.Incarnation = next })
+		}
+	}()
+}
+
+func TestACallThatIsRepeatedAfterALostAnswerIsNotRefused(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.restartStoreAt("db", func() {
+		r.editRecord("db", func(vm *fleet.VM) {
+			vm.Stopped = false
+			vm.Move = fleet.Move{ID: "m", From: "r0h0", To: "r1h0", State: fleet.Open}
+		})
+		r.hold("r0h0", "db", runningCopy(r.record("db")))
+	})
+	r.expect(1, "vm stop db", "db is moving", "An earlier try")
+	r.wantNoRefusalOnRecord()
+}
+
+func TestARebootStopsNoVMWhoseDiskADeadSourceMayStillLock(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r1h0 --disk /d")
+	r.editRecord("db", func(vm *fleet.VM) { vm.Move = fleet.Move{ID: "m", From: "r0h0", To: "r1h0", State: fleet.Settled} })
+	r.hold("r0h0", "db", &agentv1.Copy{Vm: "db", Gate: string(fleet.Released)})
+	r.run("host check r0h0 --wait 0s") // so that the controller has heard of that copy
+	r.setDead("r0h0", true)
+	r.expect(3, "vm reboot db", "was left running", "r0h0")
+}
+
+// The VM is paused on its source, and its destination has lost power.
+func TestAStartDoesNotCallAVMRunningThatNoHostRuns(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.editRecord("db", func(vm *fleet.VM) { vm.Move = fleet.Move{ID: "m", From: "r0h0", To: "r1h0", State: fleet.Open} })
+	r.expect(0, "vm start db")
+	r.hold("r0h0", "db", &agentv1.Copy{Vm: "db", Gate: string(fleet.Released)})
+	r.setDead("r1h0", true)
+	r.expect(1, "vm start db", "no host says that it runs")
+	r.expect(1, "vm create db --at r0h0", "no host says that it runs")
+}

@@ -1,0 +1,101 @@
+// Package census finds out whether the store has forgotten VMs or hosts.
+//
+// A store that begins again cannot tell whether it has lost anything. So every controller keeps
+// two things on its own disk: the list of hosts, and a count that the leader raises in the ledger
+// before a VM may use a new name, address or device. A store that comes back with a lower count has
+// forgotten something, and only the hosts can say what.
+//
+// The package decides nothing about VMs. The controller's guard does that.
+package census
+
+import (
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A Census is the document in the ledger, to which every controller adds what it remembers.
+type Census struct {
+	Incarnation string `json:"incarnation"`
+	Count       int64  `json:"count"`
+	CountFound  int64  `json:"count_found"` // when the incarnation began
+
+	// Confirmed means that a controller remembers just the count that was found, and Short that one
+	// remembers a higher count. Short lasts, through later incarnations, until all hosts have reported.
+	Confirmed bool `json:"confirmed,omitzero"`
+	Short     bool `json:"short,omitzero"`
+
+	// Searched means that the hosts' routes have shown no forgotten VM, under this incarnation.
+	Searched bool `json:"searched,omitzero"`
+
+	// Missing are the hosts that have no record, or whose record has another address.
+	Missing []fleet.Host `json:"missing,omitempty"`
+
+	// Overruled names the hosts that an operator has removed, or given a new address, under this
+	// incarnation. What a controller remembers of them is out of date.
+	Overruled []string `json:"overruled,omitempty"`
+}
+
+// A memory is what one controller last knew.
+type memory struct {
+	Incarnation string       `json:"incarnation"`
+	Count       int64        `json:"count"`
+	Hosts       []fleet.Host `json:"hosts"`
+}
+
+// IsWhole reports whether the ledger is known to have the name, the addresses and the device of
+// every VM that may be running.
+func (c Census) IsWhole() bool { return c.Confirmed && !c.Short }
+
+// NoteAllReported is for when every host has said what it runs, or has been fenced.
+func (c *Census) NoteAllReported() {
+	c.Confirmed = true
+	c.Short = false
+}
+
+// Raise makes every earlier copy of the ledger recognisably old.
+func (c *Census) Raise() { c.Count++ }
+
+// Overrule notes that an operator has removed a host, or given it a new address.
+func (c *Census) Overrule(host string) {
+	c.Missing = slices.DeleteFunc(c.Missing, func(h fleet.Host) bool { return h.Name == host })
+	if !slices.Contains(c.Overruled, host) {
+		c.Overruled = append(c.Overruled, host)
+	}
+	c.Raise()
+}
+
+// begin carries the document over into a new incarnation. It is zero if the store had none.
+func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
+	*c = Census{
+		Incarnation: incarnation, Count: c.Count, CountFound: c.Count, Missing: c.Missing,
+		Short: fromBackup || c.Count > 0 && !c.IsWhole(),
+	}
+	if c.Count == 0 {
+		// A count from before a wipe must not pass for a later one, even if no controller remembers it.
+		c.Count = now
+	}
+}
+
+// add takes in what a controller remembers from an earlier incarnation.
+func (c *Census) add(m memory) {
+	switch {
+	case m.Count > c.CountFound:
+		c.Short = true
+		c.Count = max(c.Count, m.Count)
+		c.Raise()
+	case m.Count == c.CountFound:
+		c.Confirmed = true
+	default:
+		return // the controller was away, and the ledger knows better
+	}
+	listed := map[string]bool{}
+	for _, h := range c.Missing {
+		listed[h.Name] = true
+	}
+	for _, h := range m.Hosts {
+		if !listed[h.Name] && !slices.Contains(c.Overruled, h.Name) {
+			c.Missing = append(c.Missing, h)
+		}
+	}
+}

@@ -1,0 +1,157 @@
+package census
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+const documentKey = "census"
+
+// updateInterval is how far a standby's disk may lag behind the ledger. It is a guess.
+const updateInterval = 500 * time.Millisecond
+
+// A Disk keeps a controller's memory through its restarts.
+type Disk interface {
+	Load() ([]byte, error)
+	Save([]byte) error
+}
+
+// A File is the Disk of a real controller.
+type File string
+
+// Load gives nil if there is no file yet.
+func (f File) Load() ([]byte, error) {
+	data, err := os.ReadFile(string(f))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
+}
+
+// Save replaces the file.
+func (f File) Save(data []byte) error { return durable.WriteFile(string(f), data) }
+
+// A Taker keeps the document, the inventory and one controller's memory in step, whether or
+// not that controller leads.
+type Taker struct {
+	ledger *ledger.Client
+	fleet  *inventory.Inventory
+
+	busy    chan struct{} // holds a token while the rest is in use
+	disk    Disk
+	memory  memory
+	unsaved bool
+}
+
+// NewTaker returns a taker that remembers nothing.
+func NewTaker(store *ledger.Client, hosts *inventory.Inventory) *Taker {
+	return &Taker{ledger: store, fleet: hosts, busy: make(chan struct{}, 1)}
+}
+
+// UseDisk reads what the controller knew when it last ran. Call it before any other method.
+func (t *Taker) UseDisk(disk Disk) {
+	t.disk = disk
+	data, err := disk.Load()
+	if err == nil && len(data) > 0 {
+		err = json.Unmarshal(data, &t.memory)
+	}
+	if err != nil {
+		t.memory = memory{}
+		slog.Error("this controller cannot read its list of hosts, and begins another", "error", err)
+	}
+}
+
+// Run returns when ctx ends.
+func (t *Taker) Run(ctx context.Context) {
+	for wait.For(ctx, updateInterval) {
+		if _, err := t.Update(ctx, nil); err != nil {
+			slog.Debug("cannot compare the ledger with this controller's list of hosts", "error", err)
+		}
+	}
+}
+
+// Update brings the census up to date, applies edit unless that is nil, and returns the census
+// once the inventory and this controller's disk reflect it.
+func (t *Taker) Update(ctx context.Context, edit func(*Census)) (Census, error) {
+	select {
+	case t.busy <- struct{}{}:
+		defer func() { <-t.busy }()
+	case <-ctx.Done():
+		return Census{}, ctx.Err()
+	}
+	if err := t.fleet.Sync(ctx); err != nil {
+		return Census{}, err
+	}
+	incarnation := t.fleet.Incarnation()
+	var census Census
+	err := t.ledger.UpdateDocumentUnder(ctx, incarnation, documentKey, func(old []byte) ([]byte, error) {
+		if json.Unmarshal(old, &census) != nil || census.Incarnation == "" {
+			census = Census{}
+		}
+		if err := t.catchUp(ctx, &census, incarnation); err != nil {
+			return nil, err
+		}
+		if edit != nil {
+			edit(&census)
+		}
+		return json.Marshal(census)
+	})
+	if err == nil && census.Count != t.memory.Count {
+		err = t.fleet.Sync(ctx) // the hosts that are remembered must be no older than the count
+	}
+	if err != nil {
+		return Census{}, err
+	}
+	hosts, current := t.fleet.ExpectHosts(incarnation, census.Missing)
+	if !current {
+		return Census{}, ledger.ErrDeposed
+	}
+	t.remember(memory{incarnation, census.Count, hosts})
+	return census, nil
+}
+
+func (t *Taker) catchUp(ctx context.Context, census *Census, incarnation string) error {
+	if census.Incarnation != incarnation {
+		marks, err := t.ledger.Documents(ctx, ledgerv1.RestoreMark)
+		if err != nil {
+			return err
+		}
+		census.begin(incarnation, len(marks) > 0, time.Now().UnixMicro())
+	}
+	if t.memory.Incarnation != incarnation {
+		census.add(t.memory)
+	}
+	census.Missing = slices.DeleteFunc(census.Missing, func(h fleet.Host) bool { return t.fleet.IsRecordedAt(incarnation, h.Name, h.Addr) })
+	return nil
+}
+
+// remember does not fail with the disk. A controller whose disk is full would otherwise create no VM.
+func (t *Taker) remember(next memory) {
+	if t.disk == nil || !t.unsaved && reflect.DeepEqual(next, t.memory) {
+		t.memory = next
+		return
+	}
+	t.memory = next
+	data, err := json.Marshal(next)
+	if err == nil {
+		err = t.disk.Save(data)
+	}
+	if err != nil && !t.unsaved {
+		slog.Error("this controller cannot save its list of hosts, and will keep trying", "error", err)
+	}
+	t.unsaved = err != nil
+}

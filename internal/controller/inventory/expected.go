@@ -1,0 +1,109 @@
+package inventory
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file is about the hosts that a controller remembers, and that the store may have forgotten.
+
+// ExpectHosts takes in the hosts whose records are missing or have a false address. It returns
+// every host that has an agent, by name and at its true address. It does nothing, and is not
+// current, if the store has begun again.
+func (inv *Inventory) ExpectHosts(incarnation string, missing []fleet.Host) (all []fleet.Host, current bool) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	if incarnation != inv.incarnation {
+		return nil, false
+	}
+	inv.trueAddrs = map[string]netip.Addr{}
+	for _, record := range missing {
+		inv.trueAddrs[record.Name] = record.Addr
+		if h := inv.host(record.Name); h.Name == "" && !h.removed {
+			h.Host = record
+			h.forgotten = true
+			h.outlived = true
+			inv.notify()
+		}
+	}
+	for _, h := range inv.hosts { // any order
+		if h.HasAgent() {
+			record := h.Host
+			record.Addr = cmp.Or(inv.trueAddrs[h.Name], h.Addr)
+			record.SetHolds(nil) // one that came back from an old disk could close a host for no reason
+			all = append(all, record)
+		}
+	}
+	slices.SortFunc(all, func(a, b fleet.Host) int { return cmp.Compare(a.Name, b.Name) })
+	return all, true
+}
+
+// IsRecordedAt reports whether, under this incarnation, the ledger has the host at that address.
+func (inv *Inventory) IsRecordedAt(incarnation, name string, addr netip.Addr) bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	h := inv.hosts[name]
+	return incarnation == inv.incarnation && h != nil && !h.forgotten && h.Addr == addr
+}
+
+// hasFalseAddress reports whether the host's record has an address that no operator has ordered. A
+// second machine with the host's certificate can register one while the store has no record.
+func (inv *Inventory) hasFalseAddress(h *host) bool {
+	addr, expected := inv.trueAddrs[h.Name]
+	return expected && addr != h.Addr
+}
+
+// Unvouched returns the hosts that may run VMs which the ledger does not show: those that have
+// neither vouched for their VMs since the store began again, nor been fenced. They are in order of
+// name, with those that are declared down last.
+func (inv *Inventory) Unvouched() []Host {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	var up, down []Host
+	for _, h := range fleet.InOrder(inv.hosts) {
+		switch {
+		case !h.HasAgent() || inv.hasVouchedToAnyLeader(h):
+		case h.Down:
+			down = append(down, inv.describeHost(h))
+		default:
+			up = append(up, inv.describeHost(h))
+		}
+	}
+	return append(up, down...)
+}
+
+// FindForgottenVM returns an address to which routes lead that neither a host's word nor the
+// ledger's records account for, or "". It is the only evidence left if the controllers have lost
+// their disks with the store's. searched is false if no host has routes to show.
+func (inv *Inventory) FindForgottenVM(ctx context.Context) (addr string, searched bool, err error) {
+	hosts := inv.Hosts("")
+	first := slices.IndexFunc(hosts, Host.mayWitness)
+	if first < 0 {
+		return "", false, nil
+	}
+	hops, witnesses, unheard := inv.nextHops(ctx, hosts[first].Name)
+	inv.askUnproven(ctx, hops)
+	unvouched := map[string]bool{}
+	for _, h := range inv.Unvouched() {
+		unvouched[h.Name] = true
+	}
+	explained := inv.explainRoutes(ctx, witnesses, hops, func(h Host) bool { return unvouched[h.Name] })
+	for _, h := range inv.Hosts("") {
+		if !unvouched[h.Name] || explained[h.Name] {
+			delete(hops, h.Addr.String())
+		}
+	}
+	switch {
+	case len(hops) > 0:
+		return slices.Min(slices.Collect(maps.Keys(hops))), true, nil
+	case len(unheard) > 0:
+		return "", false, fmt.Errorf("%s has not shown its routes", unheard[0].Subject)
+	}
+	return "", true, ctx.Err()
+}

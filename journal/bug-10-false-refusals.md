@@ -1,0 +1,20 @@
+# Bug 10: `vm reboot` leaves VMs shut down, and says that nothing changed
+
+**State:** fixed.
+
+**How it showed.** One VM of a group was moving. `ferry vm reboot` stopped the others, started none, and exited 3. It did the same if the hosts were closed, or the store restarted, between its two steps.
+Other commands passed on one VM's refusal, or that of a repeated call, as their own.
+
+**Cause.** A command reported its last step alone, and a reboot was two calls with nothing kept between them.
+
+**Fix.** Every write that a call makes to the ledger, and every boot or stop, is noted (`controller/changes.go`). One interceptor turns a refusal into a failure if anything differs
+afterwards, and names it. The client marks a call that it repeats after a lost answer, and that is never refused either.
+
+The controller now reboots each VM by itself, whether or not its caller waits (`controller/reboot.go`). It tries the start for 30 s. If no host will take the VM, it boots on its own
+host, which is not called safe meanwhile. A repeated call starts what is stopped, and reboots no VM twice. A reboot is refused beforehand if a dead source may still lock the disk.
+An agent no longer answers a shutdown with the errors of other VMs' notes.
+
+**Cost.** Some true refusals exit 1, when the call was repeated. A host that was cordoned during a reboot may keep that VM. A reboot is not stored: if the leader dies after the stop and the command
+has been interrupted too, or the start fails for 30 s, the VM stays stopped, and the command does not exit 0 or 3.
+
+**Tests.** `TestARebootThatFailsForOneVMLeavesNoOtherStopped`, and those in `cli/refusals_test.go`.
