@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/network/guesttap/guesttaptest"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -177,6 +178,25 @@ func TestTheFramesOfADeafGuestGoBackToThePort(t *testing.T) {
 	r.stop()
 	r.Release()
 	r.wantOnceAndInOrder(100)
+}
+
+// The guest takes every frame of one queue, and none of the other.
+func TestOneStuckQueueDoesNotSilenceTheOthersBeforeAPause(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 58, `the working queue got no frame`)
+	defer bug.End()
+	r := newRig(t, 2, 1)
+	working := r.Queues()[0]
+	r.Release()
+	r.Hold()
+	r.send(0, 100)
+	began := time.Now()
+	for !r.Drain(time.Millisecond) {
+		r.run(working, 100)
+	}
+	if waited := time.Since(began); len(r.received) == 0 && waited > time.Second {
+		bug.Errorf("the working queue got no frame for %v, which no max_silence bounds", waited.Round(time.Second))
+	}
 }
 
 func TestAGuestsWaitCountsOnlyIfItThenAnswersPromptly(t *testing.T) {

@@ -60,7 +60,7 @@ func (d *driver) stepToServed() (ready bool, err error) {
 	if err := d.rehearse(); err != nil {
 		return isReady(err)
 	}
-	err = d.endRehearsal()
+	err = d.endRehearsal(0)
 	if errors.As(err, new(tooSlow)) {
 		if d.route.slowSince.IsZero() {
 			d.route.slowSince = time.Now()
@@ -150,10 +150,10 @@ func (d *driver) stepToDirect() error {
 			return err
 		}
 	}
-	if err := d.disk.Hold(disk.PollTime, holdLease); err != nil {
+	if err := d.disk.TryHold(patienceFor(d.route.maxSilence), holdLease); err != nil {
 		return err
 	}
-	if err := d.endRehearsal(); err != nil {
+	if err := d.endRehearsal(probesPerLayer * len(d.disk.Layers())); err != nil {
 		d.disk.Release()
 		return err
 	}

@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -123,7 +124,13 @@ func (d *driver) prepareDisk(lease time.Duration) (ready bool, err error) {
 			return isReady(err)
 		}
 	}
-	return isReady(d.disk.Hold(disk.PollTime, lease))
+	return isReady(d.disk.TryHold(patienceFor(lease), lease))
+}
+
+// patienceFor is how long disk requests may be held for earlier ones. A pause has the other half
+// of max_silence, which is also the lease of a pause's preparations.
+func patienceFor(maxSilence time.Duration) time.Duration {
+	return cmp.Or(maxSilence, disk.StallLimit) / 2
 }
 
 var errUntracked = errors.New("the guest's disk may have written to its memory unseen, because the move did not prepare it for tracking")

@@ -89,7 +89,7 @@ func (d *driver) tendMigration() time.Duration {
 	}
 	// As a migration ends, QEMU waits for the guest's disk requests, and the guest stands still.
 	if d.disk != nil && d.migrating() {
-		if busy := new(disk.Busy); errors.As(d.disk.Hold(disk.PollTime, holdLease), busy) {
+		if busy := new(disk.Busy); errors.As(d.disk.TryHold(patienceFor(d.route.maxSilence), holdLease), busy) {
 			return min(busy.For/4, holdLease/2)
 		}
 		d.disk.Release()

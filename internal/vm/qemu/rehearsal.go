@@ -77,8 +77,9 @@ func (e tooSlow) Error() string {
 		"try again when the guest or its storage is less busy, or raise max_silence", e.expected.Round(time.Millisecond), e.path, e.limit)
 }
 
-// endRehearsal fails unless QEMU may switch now.
-func (d *driver) endRehearsal() error {
+// endRehearsal fails unless QEMU may switch now. The switch takes so many more reads than
+// the rehearsal did, one after another.
+func (d *driver) endRehearsal(reads int) error {
 	r := d.route.rehearsal
 	d.route.rehearsal = nil
 	took := time.Since(r.began)
@@ -86,7 +87,7 @@ func (d *driver) endRehearsal() error {
 	if err != nil {
 		return err
 	}
-	expected := took + requests.meanTimeSince(r.requests)
+	expected := took + requests.meanTimeSince(r.requests) + time.Duration(reads)*d.disk.ReadTime()
 	if limit := d.route.maxSilence; limit > 0 && expected > limit {
 		return tooSlow{d.machine.Spec.Guest.Disk, expected, limit}
 	}

@@ -62,6 +62,9 @@ const (
 	directDelay         = time.Second
 	directRetryInterval = 30 * time.Second
 
+	// probesPerLayer is how many reads QEMU 7.2 makes, in its main loop, to find the alignment of a file that it opens.
+	probesPerLayer = 2
+
 	// holdLease is how long requests stay held for a switch if the keeper is called away.
 	holdLease = 100 * time.Millisecond
 

@@ -22,10 +22,15 @@ func (d *Disk) Settle(work func()) error {
 		c := d.chain
 		d.mu.Unlock()
 		_ = d.unwritten.remove(c.lockFile) // so that no hold need wait for that; a hold reports its failure
+		began := time.Now()
 		_, err := c.top().readCopy(0, sectorSize)
+		d.readTime.Store(int64(time.Since(began)))
 		return err
 	})
 }
+
+// ReadTime is how long the storage took to answer the latest Settle.
+func (d *Disk) ReadTime() time.Duration { return time.Duration(d.readTime.Load()) }
 
 // ChecksUsers reports whether the storage judges fallocate by the user who calls it, and not
 // by the one who opened the file. It would then refuse QEMU's discards and its writes of zeros.

@@ -40,6 +40,7 @@ type Disk struct {
 	layers []Layer
 
 	fileSystem int64 // the magic number of the one that holds the image
+	readTime   atomic.Int64
 	failedRead atomic.Pointer[Failure]
 	unwritten  note
 
@@ -53,6 +54,7 @@ type Disk struct {
 	unread   unreadBlocks
 
 	hold       *hold // nil unless new requests wait
+	trials     trials
 	surveying  bool
 	returning  bool // requests go back to QEMU, which keeps them until the guest resumes
 	writeLimit int64
@@ -231,22 +233,27 @@ func (d *Disk) awaitTurn() error {
 
 // atStorage gives up the mutex while it carries out a request.
 func (d *Disk) atStorage(request func() error) error {
-	d.countActive()
+	trial := d.countActive()
 	d.mu.Unlock()
 	err := request()
 	d.mu.Lock()
-	d.countFinished()
+	d.countFinished(trial)
 	return err
 }
 
-func (d *Disk) countActive() {
+// countActive returns what countFinished needs.
+func (d *Disk) countActive() (trial int) {
 	d.active++
 	if d.active == 1 {
 		d.progress = time.Now()
 	}
+	return d.trials.failed
 }
 
-func (d *Disk) countFinished() {
+func (d *Disk) countFinished(trial int) {
+	if trial < d.trials.failed {
+		d.trials.overdue--
+	}
 	now := time.Now()
 	if d.paused && !d.resuming {
 		d.waitedInPause += now.Sub(d.progress)

@@ -8,7 +8,8 @@ import (
 
 // A hold is one spell in which new requests wait.
 type hold struct {
-	ends time.Time
+	ends    time.Time
+	onTrial bool // see TryHold
 
 	// What the storage said once it had answered the earlier requests.
 	surveyed bool
@@ -23,9 +24,16 @@ type hold struct {
 func (d *Disk) Hold(limit, lease time.Duration) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.hold != nil {
+		d.hold.onTrial = false
+	}
+	return d.awaitHold(limit, lease)
+}
+
+// awaitHold is Hold, for a caller that has the mutex.
+func (d *Disk) awaitHold(limit, lease time.Duration) error {
 	if d.hold == nil {
-		d.hold = new(hold)
-		go d.survey(d.hold)
+		d.beginHold(new(hold))
 	}
 	h := d.hold
 	began := time.Now()
@@ -52,6 +60,11 @@ func (d *Disk) Hold(limit, lease time.Duration) error {
 	return h.err
 }
 
+func (d *Disk) beginHold(h *hold) {
+	d.hold = h
+	go d.survey(h)
+}
+
 // Holding reports whether new requests wait.
 func (d *Disk) Holding() bool {
 	d.mu.Lock()
@@ -71,7 +84,7 @@ func (d *Disk) survey(h *hold) {
 	}
 	c := d.chain
 	d.surveying = true
-	d.countActive()
+	trial := d.countActive()
 	d.mu.Unlock()
 
 	stillNoted := d.unwritten.remove(c.lockFile) // a switch or a move may follow
@@ -79,9 +92,9 @@ func (d *Disk) survey(h *hold) {
 	size, noSize := c.top().currentSize()
 
 	d.mu.Lock()
-	*h = hold{ends: h.ends, surveyed: true, tables: found, size: size, err: errors.Join(stillNoted, err, noSize)}
+	h.surveyed, h.tables, h.size, h.err = true, found, size, errors.Join(stillNoted, err, noSize)
 	d.surveying = false
-	d.countFinished()
+	d.countFinished(trial)
 	d.changed.Broadcast()
 }
 
@@ -114,6 +127,7 @@ func (d *Disk) Return(stop func() error) error {
 	if d.hold != nil && d.hold.err == nil {
 		d.tables = d.hold.tables
 	}
+	d.trials.firstFailure = never
 	d.returning = true
 	d.paused = true
 	d.resuming = false
