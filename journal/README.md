@@ -164,6 +164,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 59: the throttle exceeds `max_slowdown`](bug-59-throttle-past-policy.md) | Fixed. |
 | [Bug 56: routes take seconds, because turns outrun the reflectors](bug-56-late-routes.md) | Fixed in part. |
 | [Bug 57: an older sequence wins](bug-57-older-sequence.md) | Fixed in part. |
+| [Bug 58: silence before the pause is charged to no budget](bug-58-silence-before-the-pause.md) | Open. Fixed for disk requests and the switch of path. |
+| [Bug 64: five limits at which something stops working](bug-64-limits-that-break.md) | Open. Three of the five are fixed. |
 | [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Open. |
 | [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Open. |
 | [Bug 3: a move crashes its source's QEMU](bug-03-half-done-handshake.md) | Fixed. |

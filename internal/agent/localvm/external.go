@@ -29,13 +29,18 @@ type note struct {
 
 // attachExternal connects an External VM's interface.
 func (h *Host) attachExternal(spec fleet.Spec, label Label) (*Copy, error) {
+	return h.holdExternal(spec, label, func(e external) error { return e.Relabel(label.bytes()) })
+}
+
+// holdExternal calls writeNote once the interface is connected.
+func (h *Host) holdExternal(spec fleet.Spec, label Label, writeNote func(external) error) (*Copy, error) {
 	port, err := h.config.Network.Attach(spec.Interface, spec.NIC)
 	if err != nil {
 		return nil, err
 	}
 	e := external{path: filepath.Join(h.config.ExternalsDir, url.PathEscape(spec.Name)+".json"), spec: spec, gone: make(chan struct{})}
 	e.destroy = sync.OnceValue(e.removeNote)
-	if err := e.Relabel(label.bytes()); err != nil {
+	if err := writeNote(e); err != nil {
 		port.Close()
 		return nil, err
 	}
@@ -82,7 +87,8 @@ func (h *Host) adoptExternal(path string) error {
 	if err := errors.Join(json.Unmarshal(text, &n), json.Unmarshal(n.Label, &label)); err != nil {
 		return err
 	}
-	c, err := h.attachExternal(n.Spec, label)
+	// The note is there already, and its directory may be full.
+	c, err := h.holdExternal(n.Spec, label, func(external) error { return nil })
 	if err != nil {
 		return err
 	}

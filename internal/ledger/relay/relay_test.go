@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -96,6 +97,30 @@ func TestAHostThatIsCutOffWritesAsItselfThroughARelay(t *testing.T) {
 	defer cancel()
 	must.Do(t, wait.Until(ctx, d.Check))
 	must.Get(client.Incarnation(ctx))
+}
+
+// The one member that the host reaches is cut off from the others: it takes connections, and serves nothing.
+func TestAHostThatReachesOnlyACutOffMemberUsesARelay(t *testing.T) {
+	bug := knownbug.Expect(t, 64, `tried no relay`)
+	defer bug.End()
+	store := storetest.Start(t)
+	relay := startRelay(t, store)
+	d := NewDialer(store.Identity(pki.Host, "h0"), slog.New(slog.DiscardHandler))
+	d.direct = func(_ context.Context, _, address string) (net.Conn, error) {
+		if address != "cut-off" {
+			return nil, errors.New("the path is cut")
+		}
+		conn, _ := net.Pipe()
+		return conn, nil
+	}
+	defer must.Get(d.Dial(t.Context(), "tcp", "cut-off")).Close()
+	d.HeardFrom(relay.Peer, relay.addr.Addr())
+	conn, err := d.Dial(t.Context(), "tcp", netip.AddrPortFrom(store.Addrs[0], fleet.StorePort).String())
+	if err != nil && !strings.Contains(err.Error(), "nor through") {
+		bug.Fatalf("the host tried no relay to a member that serves: %v", err)
+	}
+	must.Do(t, err)
+	conn.Close()
 }
 
 func TestARelayServesOnlyHostsAndLeadsOnlyToTheStore(t *testing.T) {

@@ -67,6 +67,7 @@ func (e *encoder) slot(index uint32) (slot []byte, known bool) {
 // startCache keeps the cache off Go's heap, so that it is given back at once and
 // never doubles the collector's goal. Without the memory, pages go whole.
 func (e *encoder) startCache(size fleet.Bytes) {
+	e.dropCache() // a move is planned again if its policy changes
 	cache, err := unix.Mmap(-1, 0, int(size)/page*page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err == nil {
 		unix.Madvise(cache, unix.MADV_HUGEPAGE)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -108,6 +109,21 @@ func TestATenantThatIsTooLargeFloodsToNobody(t *testing.T) {
 	}
 	sender.send(frame)
 	neighbour.expect(copyFor(vm, frame))
+}
+
+// Nothing refuses the VM that makes its tenant too large, although its virtual IPs depend on multicast.
+func TestOneMoreVMDoesNotEndItsTenantsBroadcasts(t *testing.T) {
+	bug := knownbug.Expect(t, 64, `no longer hears`)
+	defer bug.End()
+	a, b, _ := newHosts(t)
+	sender, neighbour := a.boot(client), a.boot(vm)
+	for n := range maxMembers - 1 {
+		announce(location.At(fillerOf(7, n), b.addr, 1), a)
+	}
+	sender.send(datagram(client, group, 0))
+	if neighbour.receive(time.Second) == nil && a.count("dropped_tenant_too_large") > 0 {
+		bug.Errorf("with %d VMs in its tenant, a VM no longer hears its neighbour's multicast", maxMembers+1)
+	}
 }
 
 func TestAPortThatFloodsTooMuchHarmsOnlyItself(t *testing.T) {
