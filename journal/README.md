@@ -142,6 +142,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 10: `vm reboot` leaves VMs shut down, and says that nothing changed](bug-10-false-refusals.md) | Fixed. |
 | [Bug 12: a restore rolls back running VMs' settings](bug-12-restored-settings.md) | Fixed in part. |
 | [Bug 16: a wipe loses stopped VMs](bug-16-wiped-stopped-vms.md) | Open. |
+| [Bug 14: a keeper's death kills its VM](bug-14-keeper-kills-vm.md) | Fixed in part. |
+| [Bug 15: a move commits a write that tracking has missed](bug-15-missed-write-committed.md) | Fixed in part. |
 | [Bug 29: a tenant's image reads another tenant's disk as its backing file](bug-29-backing-files.md) | Fixed. |
 | [Bug 30: any process on any host can send into any tenant, and overhear it](bug-30-forged-vxlan.md) | Fixed. |
 | [Bug 36: a removed host stays admitted wherever an agent was down](bug-36-removed-host.md) | Fixed. |

@@ -98,6 +98,14 @@ faults: [{when: {vm: db-0, phase: transferred}, do: freeze, target: source}]`,
 	},
 }
 
+// checksInTheWay takes out those of Ferry's own checks that would stop a bug before the judge could see its harm.
+var checksInTheWay = map[string][]plant{
+	"a lost dirty page":                    {noCheckOfTracking},
+	"a page sent wrong and hashed as sent": {noCheckOfTracking},
+}
+
+var noCheckOfTracking = plant{"agent/source/check.go", "c.sender.CheckTracking(c.ctx)", "error(nil)"}
+
 const (
 	plantedFleet = `
 name: planted
@@ -115,7 +123,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			l := newLab(t, plantedFleet+test.story)
 			l.run()
 
-			l.bin = binary(t, "-overlay", test.bug.overlay(t))
+			l.bin = binary(t, "-overlay", test.bug.overlay(t, checksInTheWay[test.name]...))
 			report, ended := l.judged()
 			caught := slices.ContainsFunc(report.Failures, func(f judge.Failure) bool {
 				return f.Check == test.breaks && !f.Waived && strings.Contains(f.Text, test.saying)
@@ -180,19 +188,22 @@ func TestPlantedStoreBugsAbortTheMove(t *testing.T) {
 }
 
 // overlay returns the argument for go build -overlay.
-func (p plant) overlay(t *testing.T) string {
-	original, err := filepath.Abs(filepath.Join("../internal", p.file))
-	must.Do(t, err)
-	source, err := os.ReadFile(original)
-	must.Do(t, err)
-	if n := strings.Count(string(source), p.old); n != 1 {
-		t.Fatalf("%s has %q %d times, not once; plant this bug where that code has gone", p.file, p.old, n)
+func (p plant) overlay(t *testing.T, others ...plant) string {
+	dir, replaced := t.TempDir(), map[string]string{}
+	for _, p := range append(others, p) {
+		original, err := filepath.Abs(filepath.Join("../internal", p.file))
+		must.Do(t, err)
+		source, err := os.ReadFile(original)
+		must.Do(t, err)
+		if n := strings.Count(string(source), p.old); n != 1 {
+			t.Fatalf("%s has %q %d times, not once; plant this bug where that code has gone", p.file, p.old, n)
+		}
+		replaced[original] = filepath.Join(dir, strings.ReplaceAll(p.file, "/", "-"))
+		must.Do(t, os.WriteFile(replaced[original], []byte(strings.Replace(string(source), p.old, p.new, 1)), 0o644))
 	}
 
-	dir := t.TempDir()
-	changed, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
-	must.Do(t, os.WriteFile(changed, []byte(strings.Replace(string(source), p.old, p.new, 1)), 0o644))
-	text, err := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
+	overlay := filepath.Join(dir, "overlay.json")
+	text, err := json.Marshal(map[string]any{"Replace": replaced})
 	must.Do(t, err)
 	must.Do(t, os.WriteFile(overlay, text, 0o644))
 	return overlay

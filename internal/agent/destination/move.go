@@ -162,6 +162,7 @@ func (m *move) nextEvent() (handover.Event, error) {
 		return handover.Overdue{}, nil
 	case <-m.keeperGone:
 		m.keeperGone = nil
+		m.unwanted.Store(true) // the kernel may have killed it for want of memory
 		m.noteError(fmt.Errorf("the staged copy died: %s", m.vm.CauseOfDeath()))
 		return handover.Failed{}, nil
 	case <-m.ctx.Done():

@@ -133,6 +133,13 @@ func (r *Receiver) serveConn(socket net.Conn) {
 			}
 			continue
 		}
+		if message.MissedWrite {
+			if !r.noteMissedWrite(link.Broken(), hello, from) {
+				return // the source asks again
+			}
+			link.Send(stream.Message{MissedWrite: true})
+			continue
+		}
 		if message.Disk != nil {
 			r.find(hello.VM, hello.Move, from).checkDisk(*message.Disk, link)
 			continue
@@ -260,6 +267,18 @@ func (r *Receiver) find(vm, id, from string) *move {
 		return m
 	}
 	return nil
+}
+
+// noteMissedWrite marks the copy that a move has brought, and reports whether it did.
+func (r *Receiver) noteMissedWrite(ctx context.Context, hello stream.Hello, from string) (noted bool) {
+	vm, _ := r.config.VMs.Find(hello.VM)
+	if vm == nil {
+		return false
+	}
+	if move := vm.State().Label.Move; move.ID != hello.Move || move.From != from {
+		return false
+	}
+	return vm.Do(ctx, func() error { vm.NoteMissedWrite(); return nil }) == nil
 }
 
 // answerWithoutCopy speaks of a move that has no staged copy here.

@@ -5,11 +5,31 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/reread"
+	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
+
+// checkTracking looks for a missed write while it can still do no harm: once in each move, before its
+// hot passes. A copy that has been compared while it waited for its drain needs no more.
+func (c *copier) checkTracking() error {
+	if now, _ := c.progress.read(); c.trackingChecked || now.Comparisons > 0 {
+		return nil
+	}
+	c.trackingChecked = true
+	// Nothing is sent meanwhile. A move that seemed to be in its first pass would be taken for stuck.
+	shown := make(chan struct{})
+	slow := time.AfterFunc(superviseEvery, func() { defer close(shown); c.progress.enter(control.Copied) })
+	err := c.sender.CheckTracking(c.ctx)
+	if !slow.Stop() {
+		<-shown
+	}
+	return err
+}
 
 // A memoryCheck compares the whole memory of a released copy with the pages that
 // were sent. The digest before the commit cannot see a write that tracking
@@ -58,4 +78,19 @@ func (m *Outbound) checkMemory(ctx context.Context, sent uint64) (uint64, error)
 		m.log.Error("the whole-memory check failed", "error", err)
 	}
 	return frozen, err
+}
+
+// tellOfMissedWrite has the VM's new host refuse to move it again. It gives up on a host that does not answer.
+func (m *Outbound) tellOfMissedWrite() {
+	ctx, cancel := context.WithTimeout(m.ctx, missedWriteTimeout)
+	defer cancel()
+	for ok := true; ok; ok = wait.For(ctx, lastRetry) {
+		m.peer.hangUp()
+		link := m.peer.call(ctx, stream.Ask)
+		link.Send(stream.Message{MissedWrite: true})
+		if answer := <-link.In; answer.MissedWrite {
+			return
+		}
+	}
+	m.log.Error("the VM's new host does not know that a write was missed, and may move the VM again", "to", m.move.To)
 }

@@ -36,13 +36,10 @@ func (h *sourceHandover) updateDoubt() {
 	}
 
 	reportAfter := reportSilentAfter
-	if h.machine.Vanished() {
+	if h.machine.Vanished() && h.check.made.Load() {
 		reportAfter = reportVanishedAfter
 	}
 	pastDeadline := !h.deadline.IsZero() && time.Now().After(h.deadline)
-	if !h.check.made.Load() {
-		reportAfter = max(reportAfter, reportUncheckedAfter)
-	}
 	if pastDeadline || time.Since(h.inDoubtSince) > reportAfter {
 		h.reportDoubt()
 	}

@@ -54,7 +54,9 @@ func (m *Outbound) handOver(machine handover.Source, last lastPass) (trace.Outco
 		return m.abort(takenBack{m.move.To, h.answer.Reason})
 	}
 	// The VM has moved even if the check fails, which is then the move's reason.
-	m.stats.Frozen, err = check.result()
+	if m.stats.Frozen, err = check.result(); err != nil && m.stats.Frozen != 0 { // so the check was made, and failed
+		m.tellOfMissedWrite()
+	}
 	return trace.Moved, err
 }
 

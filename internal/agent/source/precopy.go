@@ -61,6 +61,8 @@ type copier struct {
 
 	restoreWeight func() // nil unless the agent has given up its weight for this move
 
+	trackingChecked bool
+
 	expectedPauseAt time.Time     // when expectPause last acted
 	lastPagesTook   time.Duration // in the latest pause
 }
@@ -169,6 +171,9 @@ func (c *copier) planConvergence() {
 func (c *copier) convergeAndPause() (lastPass, error) {
 	c.reached(trace.Event{Phase: trace.Converging})
 	defer c.unthrottle()
+	if err := c.checkTracking(); err != nil {
+		return lastPass{}, err
+	}
 	for {
 		if err := c.converge(); err != nil {
 			return lastPass{}, err

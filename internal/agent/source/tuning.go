@@ -94,6 +94,9 @@ const (
 	// settle within 5ms, and the wait keeps the hashing away from their pause.
 	checkAfter = 250 * time.Millisecond
 
+	// missedWriteTimeout is how long a source tries to tell the destination that the check has failed.
+	missedWriteTimeout = 5 * time.Second
+
 	// doubtAfter is how long a destination may be silent before the VM is shown as
 	// in doubt.
 	doubtAfter = 2 * time.Second
@@ -103,9 +106,6 @@ const (
 	// VM settled, and reportVanishedAfter is time to read the ledger again.
 	reportSilentAfter   = 8 * time.Second
 	reportVanishedAfter = lastRetry
-
-	// reportUncheckedAfter is how long that report is put off for the check of the VM's memory.
-	reportUncheckedAfter = 2 * time.Second
 )
 
 // Checking the destination's disk.

@@ -135,6 +135,10 @@ func outcomeEvent(notice *ferryv1.Event, report trace.Report) *ferryv1.Event {
 	if report.Pause.Total > 0 {
 		details["pause"] = report.Pause.Total.Round(time.Microsecond).String()
 	}
+	if report.MissedAWrite() {
+		details["memory"] = "damaged"
+		report.Reason = "the whole-memory check failed: a write was missed, so the VM's memory may be corrupt"
+	}
 	return &ferryv1.Event{
 		Author: notice.Author, Kind: MoveOutcome, Subjects: notice.Subjects, Details: details,
 		Outcome: clip(string(report.Outcome)), Reason: clip(report.Reason),

@@ -1,11 +1,17 @@
 package pages
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
 	"fmt"
+	"sort"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -43,6 +49,55 @@ func (s *Sender) Compare(span memory.Span) error {
 		return fmt.Errorf("%w: one of its pages %d to %d no longer holds what was sent", ErrNotIdentical, span.First, span.End-1)
 	}
 	return nil
+}
+
+// CheckTracking reads the source's whole memory while the VM runs. Every page that is not known to be
+// dirty must be what was sent, or the error is ErrMissedWrite. It must be called as Compare is.
+func (s *Sender) CheckTracking(ctx context.Context) error {
+	if err := s.WaitAcked(0); err != nil {
+		return err
+	}
+	allocated, err := s.region.AllocatedSpans()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for channel := range s.channels {
+		group.Go(func() error {
+			var bulk priority.Bulk
+			bulk.Begin()
+			defer bulk.End()
+			check := s.keys.Check.Hasher()
+			for stripe := range stripes(s.region.Pages(), channel, len(s.channels)) {
+				for piece := range stripe.Pieces(trackingCheckPages) {
+					if err := cmp.Or(context.Cause(ctx), s.checkPiece(check, piece, allocated)); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// checkPiece does not read a piece that is all holes.
+func (s *Sender) checkPiece(check *keyed.Hasher, piece memory.Span, allocated []memory.Span) error {
+	var changed []int
+	compare := func(index int, hash uint64) {
+		if hash != s.digest.hashes[index] {
+			changed = append(changed, index)
+		}
+	}
+	next := sort.Search(len(allocated), func(i int) bool { return allocated[i].End > piece.First })
+	if next == len(allocated) || allocated[next].First >= piece.End {
+		for index := piece.First; index < piece.End; index++ {
+			compare(index, 0)
+		}
+	} else if err := hashPages(check, s.region, piece, compare); err != nil {
+		return err
+	}
+	return s.checkTracked(piece, changed)
 }
 
 // checkTracked makes sure that pages which were seen to have changed are known to be

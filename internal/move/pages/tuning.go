@@ -119,3 +119,6 @@ const (
 	firstLongPoint = 30 * time.Second
 	lastLongPoint  = 24 * time.Hour
 )
+
+// trackingCheckPages is how much CheckTracking reads for each scan of the page tables. It is one such table.
+const trackingCheckPages = 512

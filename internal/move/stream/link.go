@@ -31,6 +31,9 @@ type Message struct {
 	// Withdrawn means that the source has given the move up, and that no other is expected to follow.
 	Withdrawn bool `json:"withdrawn,omitzero"`
 
+	// MissedWrite means that the check after the commit has failed, or answers that the VM's new copy is marked.
+	MissedWrite bool `json:"missed_write,omitzero"`
+
 	// Patient, unless nil, tells the other host what SetPatient was told.
 	Patient *bool `json:"patient,omitzero"`
 
@@ -184,7 +187,7 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 		case m.Patient != nil:
 			l.retime(*m.Patient)
 			continue
-		case !m.Ready && !m.Withdrawn && !m.PauseIsNear && m.Disk == nil && m.Word == "" && m.Reason == "":
+		case !m.Ready && !m.Withdrawn && !m.PauseIsNear && !m.MissedWrite && m.Disk == nil && m.Word == "" && m.Reason == "":
 			continue
 		case m.Word != "" && m.Word == latest.Word && m.Pause == latest.Pause && len(in) > 0:
 			// The same word is still waiting to be read. Repeats could fill the queue, and

@@ -108,6 +108,11 @@ const NotIdentical = "the destination's memory is not identical to the source's"
 // is unharmed, but the cause is a bug or faulty hardware.
 func (r Report) AbortedAsNotIdentical() bool { return strings.Contains(r.Reason, NotIdentical) }
 
+// MissedAWrite reports whether the VM has moved, and the whole-memory check has then failed.
+func (r Report) MissedAWrite() bool {
+	return r.Outcome == Moved && r.Digest != 0 && r.Frozen != 0 && r.Digest != r.Frozen
+}
+
 // TooLate is part of the reason for a move that was aborted because it could not have
 // ended before its deadline.
 const TooLate = "its deadline is in"

@@ -298,7 +298,11 @@ func (k *keeper) unload() error {
 	// Starting a hypervisor and mapping its memory take too long for real-time priority.
 	priority.ResetThread()
 	defer priority.SetRealtime()
-	return k.driver.UnloadDevices()
+	if err := k.driver.UnloadDevices(); err != nil {
+		return err
+	}
+	k.steerOOMKiller()
+	return nil
 }
 
 // resume opens the gate first: if the hypervisor's answer is lost, the VM may
@@ -317,7 +321,11 @@ func (k *keeper) resume(label []byte) error {
 
 func (k *keeper) resumeHypervisor() error {
 	err := k.driver.Resume()
-	k.resumePending, k.hasRun = err != nil, k.hasRun || err == nil
+	k.resumePending = err != nil
+	if err == nil && !k.hasRun {
+		k.hasRun = true
+		k.steerOOMKiller()
+	}
 	return err
 }
 

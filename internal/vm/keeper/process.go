@@ -25,6 +25,7 @@ func init() {
 
 // keep is the life of a keeper.
 func keep() {
+	ignoreStraySignals()
 	var o order
 	files, err := ipc.New(os.Stdin).Receive(&o)
 	if err != nil || len(files) < 2 {
@@ -81,8 +82,12 @@ func (k *keeper) start() (err error) {
 	}
 	k.self = os.NewFile(uintptr(self), "keeper")
 
-	if k.driver, err = backends[k.machine.Spec.Hypervisor].Start(k.machine); err != nil || k.machine.Staged {
+	if k.driver, err = backends[k.machine.Spec.Hypervisor].Start(k.machine); err != nil {
 		return err
+	}
+	k.steerOOMKiller()
+	if k.machine.Staged {
+		return nil
 	}
 	return k.resume(k.gate.label)
 }
