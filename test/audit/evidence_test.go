@@ -34,7 +34,7 @@ func keepEvidence(t *testing.T, guest string) string {
 		}
 		keeper, _ := procNumber(p.pid, "status", "PPid")
 		run("ls", "-l", procPath(keeper, "fd"))
-		run("sh", "-c", fmt.Sprintf("grep '' /proc/%d/task/*/wchan /proc/%d/task/*/wchan /proc/%d/net/dev", keeper, p.pid, p.pid))
+		run("sh", "-c", fmt.Sprintf("grep '' /proc/%d/task/*/wchan /proc/%d/task/*/wchan /proc/%d/net/dev", keeper, p.pid, keeper))
 		if err := describeQEMU(&out, keeper, p); err != nil {
 			fmt.Fprintf(&out, "cannot ask QEMU: %v\n", err)
 		}

@@ -26,7 +26,7 @@ import (
 type process struct {
 	pid  int
 	args []string
-	net  string // names its network namespace
+	net  string // names its network namespace, or for QEMU, which has one of its own, its keeper's
 }
 
 func processes() (all []process) {
@@ -38,7 +38,12 @@ func processes() (all []process) {
 		line, _ := os.ReadFile(procPath(pid, "cmdline"))
 		space, _ := os.Readlink(procPath(pid, "ns/net"))
 		if args := strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00"); len(args) > 1 && space != "" {
-			all = append(all, process{pid, args, space})
+			p := process{pid, args, space}
+			if p.isQEMU() {
+				keeper, _ := procNumber(pid, "status", "PPid")
+				p.net, _ = os.Readlink(procPath(keeper, "ns/net"))
+			}
+			all = append(all, p)
 		}
 	}
 	return all

@@ -112,7 +112,7 @@ func (r *replica) writtenToTAP() (written int, ok bool) {
 	if r.tap == "" {
 		return 0, false
 	}
-	return procNumber(r.pid, "net/dev", r.tap)
+	return procNumber(r.keeper, "net/dev", r.tap)
 }
 
 // A watch follows every copy of every VM, and every host's routes.
@@ -169,8 +169,9 @@ func (w *watch) look(f func()) {
 	for _, p := range processes() {
 		if v := w.vms[p.runs()]; v != nil && !slices.ContainsFunc(v.copies, func(r *replica) bool { return r.pid == p.pid }) {
 			keeper, _ := procNumber(p.pid, "status", "PPid")
-			host := w.hosts[slices.IndexFunc(w.hosts, func(n *node) bool { return n.net == p.net })]
-			v.copies = append(v.copies, &replica{pid: p.pid, keeper: keeper, host: host, size: w.memory, isGuest: v.isGuest()})
+			if i := slices.IndexFunc(w.hosts, func(n *node) bool { return n.net == p.net }); i >= 0 { // or else it is dying with its keeper
+				v.copies = append(v.copies, &replica{pid: p.pid, keeper: keeper, host: w.hosts[i], size: w.memory, isGuest: v.isGuest()})
+			}
 		}
 	}
 	for _, v := range w.vms {
