@@ -135,6 +135,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 20: an emulated domain is committed with other memory](bug-20-emulated-domains.md) | Fixed. |
 | [Bug 21: a host that lost power in a move boots a second copy of a domain](bug-21-leftover-definitions.md) | Fixed. |
 | [Bug 23: a move deletes checkpoints, gives a disk to root, or overwrites the destination's definition](bug-23-what-a-move-destroyed.md) | Fixed. |
+| [Bug 26: a domain's state is wrong, and a suspend in mid-copy is undone](bug-26-states-of-domains.md) | Fixed in part. |
+| [Bug 27: a deaf domain holds much memory, and a domain's pause can be long or lose frames](bug-27-queues-and-pauses-of-domains.md) | Fixed in part. |
 | [Bug 4: after a wipe, `vm create` boots a second copy](bug-04-forgotten-vms.md) | Fixed. |
 | [Bug 6: a second machine with a host's certificate takes its place](bug-06-second-machine.md) | Fixed. |
 | [Bug 7: `recover --resume` overwrites flushed writes, and starts a second writer](bug-07-resume-on-a-used-disk.md) | Fixed. |

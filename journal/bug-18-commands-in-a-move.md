@@ -10,6 +10,8 @@ was confirmed and lost. `virsh resume` ran a released copy.
 **The fix.** The job stays open until the guest runs again or the copy has ended, and the seal is `SIGSTOP` (`vm/domain/seal.go`). A failed move is confirmed as failed, so libvirt resumes
 the guest before any waiting command. A move that succeeds is confirmed with `VIR_MIGRATE_UNDEFINE_SOURCE`, so waiting commands fail. That flag deletes a TPM's state, which is first saved in `departed/`.
 
+`virsh define` alone does not wait for the job. Before the seal it aborts the attempt. From the seal on it fails, because the keeper puts a directory where libvirt would write the new file (`vm/libvirt/edits.go`).
+
 **A first trial hung all of libvirtd** if the keeper died: libvirtd asks QEMU something when a job's connection closes, in its main thread. So the keeper now gives libvirtd its own end of that
 connection to hold (`virDomainFDAssociate`), and the next keeper ends the job from another connection. A duplicate in the agent was considered, but both can die. One parked in QEMU would hand a guest's process the rights of root.
 
@@ -17,4 +19,4 @@ connection to hold (`virDomainFDAssociate`), and the next keeper ends the job fr
 A libvirtd that restarts forgets the job, so a command that is given after that, to a sealed copy which is then resumed, can come before the resume.
 
 **Tests.** `TestWhatLibvirtConfirmsDuringAMoveIsKept`, `TestResizingADiskDuringAMoveLosesNoGuest`, `TestASourceGivesUpADefinitionThatHasSnapshots`, `TestResumingAReleasedCopyRunsNoSecond`,
-`TestLibvirtAnswersAfterTheKeeperOfASealedCopyHasDied` and `TestACommandThatWaitsLosesNoGuestWhenTheKeeperDies`. The exploration finds the bug if the job is closed: `TestADomainIsChangedAfterItWasSentIfItsJobIsClosed`.
+`TestAnEditOfADomainThatHasLeftIsNotConfirmed`, `TestLibvirtAnswersAfterTheKeeperOfASealedCopyHasDied` and `TestACommandThatWaitsLosesNoGuestWhenTheKeeperDies`. The exploration finds the bug if the job is closed: `TestADomainIsChangedAfterItWasSentIfItsJobIsClosed`.

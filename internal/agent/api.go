@@ -139,6 +139,7 @@ func ledgerAgrees(copy localvm.State, incarnation string) bool {
 func describeCopy(spec fleet.Spec, now localvm.State) *agentv1.Copy {
 	c := &agentv1.Copy{Vm: spec.Name, Gate: string(now.Gate), Sequence: now.Label.Sequence, Move: now.Label.Move.ID, Memory: int64(spec.Memory), InDoubt: now.InDoubt}
 	c.DiskError = now.DiskFault != ""
+	c.Suspended = now.Suspended
 	if now.Leaving.ID != "" {
 		c.Move, c.To = now.Leaving.ID, now.Leaving.To
 	}

@@ -258,7 +258,7 @@ func (c *Controller) closeLostMove(ctx context.Context, record fleet.VM) error {
 		return err
 	}
 	vm, err := c.currentVM(ctx, record.Name)
-	if err != nil || vm.VM != record || vm.State != ferryv1.Lost || !vm.Move.UnderWay() {
+	if err != nil || vm.VM != record || vm.State != ferryv1.Lost || vm.Stale || !vm.Move.UnderWay() {
 		return errors.Join(errRecordChanged, err)
 	}
 	if err := errors.Join(c.checkNoCopyRuns(ctx, vm, false), c.checkNotStrayed(record)); err != nil {

@@ -288,6 +288,7 @@ type VM struct {
 	Sequence uint32 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// `running`, `moving`, `stopped`, `in-doubt`, `lost` (its host holds no copy),
 	// `disk-error` (it waits for storage that is full or failing),
+	// `suspended` (libvirt has the domain paused),
 	// `disconnected` (it is external, and its interface is missing), or
 	// `unknown` (its host has not vouched for it lately).
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`

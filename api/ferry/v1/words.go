@@ -62,6 +62,9 @@ const (
 	// every other way it is Running.
 	DiskError = "disk-error"
 
+	// Suspended is the state of a domain that libvirt has paused, and not for a move. In every other way it is Running.
+	Suspended = "suspended"
+
 	// Disconnected is the state of an External VM whose interface is missing.
 	Disconnected = "disconnected"
 )
@@ -73,7 +76,7 @@ const DefaultGrace = time.Minute
 const MaxConsoleInput = 4096
 
 // Runs reports whether a VM in that state is alive on its host, and in no move.
-func Runs(state string) bool { return state == Running || state == DiskError }
+func Runs(state string) bool { return state == Running || state == DiskError || state == Suspended }
 
 // The kinds of Blocker that keep a host from being powered off. Those of a plan
 // are listed in job.proto.

@@ -1462,7 +1462,9 @@ type Copy struct {
 	// The move's destination, while the copy is released.
 	To string `protobuf:"bytes,7,opt,name=to,proto3" json:"to,omitempty"`
 	// The guest is stopped until its storage takes a request that failed.
-	DiskError     bool `protobuf:"varint,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	DiskError bool `protobuf:"varint,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	// libvirt has the domain paused, and not for a move.
+	Suspended     bool `protobuf:"varint,21,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1549,6 +1551,13 @@ func (x *Copy) GetTo() string {
 func (x *Copy) GetDiskError() bool {
 	if x != nil {
 		return x.DiskError
+	}
+	return false
+}
+
+func (x *Copy) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
 	}
 	return false
 }
@@ -3236,7 +3245,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\tdevicesNs\x12-\n" +
 	"\n" +
 	"warm_up_ns\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\xd7\x02\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\xf5\x02\n" +
 	"\x04Copy\x128\n" +
 	"\x02vm\x18\x01 \x01(\tB(\xbaH%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\x02vm\x12)\n" +
 	"\x04gate\x18\x02 \x01(\tB\x15\xbaH\x12r\x102\x0e^[a-z-]{1,32}$R\x04gate\x12#\n" +
@@ -3247,7 +3256,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\x12.\n" +
 	"\x02to\x18\a \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\x02to\x12\x1d\n" +
 	"\n" +
-	"disk_error\x18\b \x01(\bR\tdiskError\".\n" +
+	"disk_error\x18\b \x01(\bR\tdiskError\x12\x1c\n" +
+	"\tsuspended\x18\x15 \x01(\bR\tsuspended\".\n" +
 	"\x0fNextHopsRequest\x12\x1b\n" +
 	"\troutes_to\x18\x01 \x03(\tR\broutesTo\"u\n" +
 	"\x10NextHopsResponse\x12&\n" +

@@ -81,6 +81,7 @@ type State struct {
 	Profile precopy.Profile // the latest
 
 	DiskFault string // why the guest is waiting for its storage, if it is
+	Suspended bool   // libvirt has the domain paused, and not for a move
 }
 
 // A Label is all that the next agent will know of a copy.

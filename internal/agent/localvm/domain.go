@@ -138,6 +138,16 @@ func (c *Copy) ReceiveDomain(offer libvirt.Offer) (*domain.Receiving, error) {
 	return receiving, nil
 }
 
+// watchDomain keeps the State's Suspended true. It returns when the copy has ended or the agent stops.
+func (h *Host) watchDomain(c *Copy) {
+	for before := false; c.Domain() != nil && wait.For(h.ctx, diskWatchInterval) && c.State().Gate != ""; {
+		if suspended, err := c.Domain().Suspended(); err == nil {
+			c.update(func(s *State) { s.Suspended = suspended && before }) // libvirt tells of a move's resume a moment late
+			before = suspended
+		}
+	}
+}
+
 // profileDomain needs nothing of the copy's goroutine, since QEMU does the measuring.
 func (c *Copy) profileDomain(ctx context.Context) error {
 	dirtying, err := c.Domain().MeasureDirtying(ctx)

@@ -236,6 +236,7 @@ func (h *Host) Start(c *Copy, finishMove func()) (err error) {
 	}
 	h.room.occupy(c)
 	go h.watchDisk(c)
+	go h.watchDomain(c)
 	go func() {
 		if finishMove != nil {
 			finishMove()

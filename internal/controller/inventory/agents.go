@@ -376,6 +376,8 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.Unknown // the host has yet to vouch, or the VM would be lost
 	case h.report.CopyOf(vm.Name).GetDiskError():
 		return ferryv1.DiskError
+	case h.report.CopyOf(vm.Name).GetSuspended():
+		return ferryv1.Suspended
 	}
 	return ferryv1.Running
 }

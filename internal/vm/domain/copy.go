@@ -63,6 +63,7 @@ func Take(ctx context.Context, config Config, spec fleet.Spec, label []byte) (*C
 		return nil, err
 	}
 	n := note{Config: config, Spec: spec, Gate: fleet.Running, Label: label}
+	libvirt.AllowEdits(spec.Name) // a power cut may have left them forbidden
 	n.Owed.Autostart = config.Autostarts.has(spec)
 	_, n.Owed.Marker = config.Markers.Read(spec.Domain.UUID)
 	status, err := daemon.Status(n.handle())
@@ -326,6 +327,12 @@ func (c *Copy) TAPs() []tap.TAP {
 func (c *Copy) State() (gate fleet.Gate, label []byte, err error) {
 	r, err := c.call(request{Op: opState}, replyTimeout)
 	return r.Gate, r.Label, err
+}
+
+// Suspended reports whether libvirt has the guest paused, although its gate is open.
+func (c *Copy) Suspended() (bool, error) {
+	r, err := c.call(request{Op: opState}, replyTimeout)
+	return r.Suspended, err
 }
 
 // Relabel replaces the label and leaves the gate alone.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	virt "github.com/digitalocean/go-libvirt"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -45,6 +46,9 @@ type domainKeeper struct {
 
 	qemu     int  // a pidfd, or -1
 	qemuGone bool // it has exited
+
+	suspended bool                               // libvirt last said that the guest is paused
+	lastStop  *virt.DomainEventStoppedDetailType // why libvirt has stopped the domain, once it has said so
 
 	sending   *sending                   // nil unless libvirt may be sending the guest
 	hangUpJob context.CancelFunc         // from the start of sending until libvirt's job has ended
@@ -238,6 +242,7 @@ func (k *domainKeeper) checkSession(q request) error {
 // state needs the lock.
 func (k *domainKeeper) state() reply {
 	r := reply{Session: k.note.Session, Gate: k.note.Gate, Label: k.note.Label, TAPs: k.note.TAPs, Marks: true}
+	r.Suspended = k.suspended && k.note.Gate == fleet.Running && k.sending == nil
 	if k.note.Ending {
 		r.Gate = ""
 	}

@@ -101,12 +101,14 @@ func (c Config) Resolve(ctx context.Context, l Leftover, owner Owner) (resolved 
 
 // unmark is for a domain whose autostart flag is back, or belongs to the copy on another host.
 func (c Config) unmark(vm fleet.Spec) error {
+	libvirt.AllowEdits(vm.Name)
 	c.Autostarts.remove(vm)
 	return c.Markers.Remove(vm.Domain.UUID)
 }
 
 // markArrival notes any definition that this host has of its own. One that an earlier move has left is not that.
 func (c Config) markArrival(daemon *libvirt.Conn, vm fleet.Spec) error {
+	libvirt.AllowEdits(vm.Name) // a power cut may have left them forbidden
 	if _, marked := c.Markers.Read(vm.Domain.UUID); marked {
 		return nil
 	}

@@ -67,7 +67,8 @@ type reply struct {
 	Ended   string     `json:",omitempty"` // why
 	News    News       `json:",omitzero"`
 
-	Marks bool `json:",omitempty"` // the keeper writes markers, as one of Ferry 0.1 does not
+	Suspended bool `json:",omitempty"` // the gate is open, but libvirt has the guest paused
+	Marks     bool `json:",omitempty"` // the keeper writes markers, as one of Ferry 0.1 does not
 }
 
 // News is how far QEMU has come with a stream. One field is set.

@@ -40,7 +40,14 @@ func (k *domainKeeper) seal(s *sending, job *libvirt.Conn, n note) error {
 	if err == nil && status != libvirt.PausedForMove {
 		err = errors.New("libvirt has resumed the guest")
 	}
-	return cmp.Or(err, n.Disks.CheckUnchanged())
+	if err := cmp.Or(err, n.Disks.CheckUnchanged()); err != nil {
+		return err
+	}
+	err = libvirt.ForbidEdits(n.Spec.Name, s.edition)
+	if s.ctx.Err() != nil {
+		libvirt.AllowEdits(n.Spec.Name) // callOff may have come first
+	}
+	return err
 }
 
 func (k *domainKeeper) signal(signal unix.Signal) error {
@@ -57,6 +64,7 @@ func (k *domainKeeper) callOff(now situation) error {
 			return err
 		}
 	}
+	libvirt.AllowEdits(now.Spec.Name)
 	_ = k.signal(unix.SIGCONT) // fails only if QEMU has ended
 	if now.daemon == nil {
 		return libvirt.ErrNoAnswer

@@ -25,6 +25,8 @@ type sending struct {
 	daemon *libvirt.Conn // the keeper's, on which the events come
 	limits Limits
 
+	edition libvirt.Edition // of the definition that was offered
+
 	ctx    context.Context // ends when the attempt fails
 	cancel context.CancelFunc
 	stream *os.File
@@ -187,6 +189,7 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	if err := job.DomainMigrateSetMaxDowntime(domain, milliseconds(s.limits.Downtime), 0); err != nil {
 		return nil, err
 	}
+	s.edition = libvirt.EditionOf(domain.Name)
 	offer, err := job.Begin(domain)
 	if err != nil {
 		return nil, fmt.Errorf("libvirt will not move %s: %w", domain.Name, err)
@@ -347,7 +350,7 @@ func (k *domainKeeper) hearWhileSending(s *sending, event virt.DomainEventLifecy
 	case kind == virt.DomainEventSuspended && virt.DomainEventSuspendedDetailType(event.Detail) == virt.DomainEventSuspendedMigrated && s.stream != nil:
 		k.notePause(s)
 	case kind == virt.DomainEventDefined: // libvirt's job does not keep this out, and the destination has the old definition
-		k.abortSending(errors.New("the domain's definition was changed during its move"))
+		k.abortSending(libvirt.ErrEdited)
 	case kind == virt.DomainEventResumed && !s.deadline.IsZero():
 		k.abortSending(errors.New("libvirt has resumed the guest"))
 	}

@@ -1,6 +1,7 @@
 package domain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -46,15 +47,27 @@ func (k *domainKeeper) followConnection(ctx context.Context, socket libvirt.Daem
 		return
 	}
 	k.update(func() { k.daemon = daemon })
+	status, _ := daemon.Status(handle) // after an error, the events end too
+	k.update(func() { k.suspended = status == libvirt.Paused || status == libvirt.PausedForMove })
 	for event := range events {
-		if event.Dom.UUID != handle.UUID {
-			continue
+		if event.Dom.UUID == handle.UUID {
+			k.update(func() { k.hear(event) })
 		}
-		k.update(func() {
-			if s := k.sending; s != nil {
-				k.hearWhileSending(s, event)
-			}
-		})
+	}
+}
+
+// hear needs the lock.
+func (k *domainKeeper) hear(event virt.DomainEventLifecycleMsg) {
+	switch virt.DomainEventType(event.Event) {
+	case virt.DomainEventSuspended, virt.DomainEventCrashed:
+		k.suspended = true
+	case virt.DomainEventResumed:
+		k.suspended = false
+	case virt.DomainEventStopped:
+		k.lastStop = cmp.Or(k.lastStop, new(virt.DomainEventStoppedDetailType(event.Detail)))
+	}
+	if s := k.sending; s != nil {
+		k.hearWhileSending(s, event)
 	}
 }
 
@@ -232,7 +245,7 @@ func giveBackTAPs(n note) error {
 	return nil
 }
 
-// noteStop leaves word that a domain has ended on this host, unless it never ran here.
+// noteStop leaves word that a domain has ended on this host, unless it has crashed or never ran here.
 func (k *domainKeeper) noteStop(now situation) error {
 	if now.arriving() {
 		return k.undefineIfBrought(now)
@@ -242,10 +255,27 @@ func (k *domainKeeper) noteStop(now situation) error {
 			return err
 		}
 	}
-	if now.Ending {
+	if now.Ending || k.hasCrashed(now) {
 		return nil
 	}
 	return now.Config.StopNotes.Write(keeper.StopNote{Spec: now.Spec, Label: now.Label})
+}
+
+// hasCrashed is for a QEMU that has exited. One whose guest shuts down waits for libvirt to end it, so
+// one that exits while libvirt is away has died.
+func (k *domainKeeper) hasCrashed(now situation) bool {
+	k.mu.Lock()
+	k.await(stopEventWait, func() bool { return k.lastStop != nil })
+	stop, daemon := k.lastStop, k.daemon
+	k.mu.Unlock()
+	if stop != nil {
+		return *stop == virt.DomainEventStoppedFailed || *stop == virt.DomainEventStoppedCrashed
+	}
+	if daemon == nil {
+		return true
+	}
+	crashed, err := daemon.HasCrashed(now.handle()) // the event came before this keeper
+	return crashed || err != nil
 }
 
 // endCopy ends a copy that is staged or released, and takes the domain's definition off this host.

@@ -31,6 +31,9 @@ const (
 	// endingTime is how long a copy may take to end before `ferry audit` names it.
 	endingTime = 10 * time.Second
 
+	// stopEventWait is how long libvirt has to say why a QEMU has exited.
+	stopEventWait = 2 * time.Second
+
 	// redialInterval is how often a daemon or a keeper that is away is tried.
 	redialInterval = 50 * time.Millisecond
 

@@ -93,6 +93,16 @@ func (c *Conn) Status(domain virt.Domain) (Status, error) {
 	return Running, nil
 }
 
+// HasCrashed reports whether a domain is shut off because its QEMU has died.
+func (c *Conn) HasCrashed(domain virt.Domain) (bool, error) {
+	state, reason, err := c.DomainGetState(domain, 0)
+	if virt.IsNotFound(err) {
+		return false, nil
+	}
+	why := virt.DomainShutoffReason(reason)
+	return virt.DomainState(state) == virt.DomainShutoff && (why == virt.DomainShutoffCrashed || why == virt.DomainShutoffFailed || why == virt.DomainShutoffDaemon), err
+}
+
 // HasJob reports whether the daemon has a migration or another long job open for a running domain.
 func (c *Conn) HasJob(domain virt.Domain) (bool, error) {
 	kind, _, err := c.DomainGetJobStats(domain, 0)
@@ -117,7 +127,7 @@ func (c *Conn) Undefine(domain virt.Domain) error {
 
 // SyncDefinitions makes the definitions and autostart flags outlast a power cut. The daemon syncs the
 // files that it writes, but not their directories. One that keeps them elsewhere is not helped.
-func SyncDefinitions() error { return syncDirs("/etc/libvirt/qemu", "/etc/libvirt/qemu/autostart") }
+func SyncDefinitions() error { return syncDirs(definitions, definitions+"/autostart") }
 
 func syncDirs(paths ...string) error {
 	for _, path := range paths {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/system/namespace"
 )
@@ -30,13 +31,21 @@ func TestEveryFrameIsHandedOverOrDeliveredOnce(t *testing.T) {
 	for _, queues := range []int{1, 4} {
 		for _, beforeDecoys := range []int{0, 1, 50} {
 			t.Run(fmt.Sprint(queues, " queues, ", beforeDecoys, " frames before the decoys"), func(t *testing.T) {
-				must.Do(t, namespace.Fresh(func() error { return handOver(queues, beforeDecoys) }))
+				must.Do(t, namespace.Fresh(func() error { return pause(queues, beforeDecoys, false) }))
 			})
 		}
 	}
 }
 
-func handOver(queues, beforeDecoys int) error {
+func TestAPauseThatIsCalledOffLosesNoFrame(t *testing.T) {
+	bug := knownbug.Expect(t, 27, "of 141 frames")
+	defer bug.End()
+	if err := namespace.Fresh(func() error { return pause(1, 1, true) }); err != nil {
+		bug.Error(err)
+	}
+}
+
+func pause(queues, beforeDecoys int, calledOff bool) error {
 	device := &netlink.Tuntap{
 		LinkAttrs: netlink.LinkAttrs{Name: "vnet0"}, Mode: netlink.TUNTAP_MODE_TAP, NonPersist: true,
 		Queues: queues, Flags: netlink.TUNTAP_MULTI_QUEUE | netlink.TUNTAP_NO_PI | netlink.TUNTAP_VNET_HDR,
@@ -92,7 +101,14 @@ func handOver(queues, beforeDecoys int) error {
 	if err := unix.Bind(host, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: tap.Index}); err != nil {
 		return err
 	}
-	if err := backlog.HandOver(); err != nil {
+	if calledOff {
+		backlog.Close()
+		for queue := int(device.Fds[0].Fd()); take(queue, backlog.headerSize); {
+			if isDecoy(buffer[backlog.headerSize:][:len(decoy(0))]) {
+				arrived = arrived[:len(arrived)-1]
+			}
+		}
+	} else if err := backlog.HandOver(); err != nil {
 		return err
 	}
 	for take(host, 0) {

@@ -1,0 +1,55 @@
+package libvirt
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// This file keeps `virsh define` and `virsh edit` from a source that has been sent. They are the only
+// changes that do not wait for libvirt's job, and the destination would never hear of them.
+//
+// The daemon writes a definition to a new file, which it then renames. A directory of that name makes it refuse.
+
+// definitions is where the daemon keeps them.
+const definitions = "/etc/libvirt/qemu"
+
+func definitionFile(name string) string { return filepath.Join(definitions, name+".xml") }
+
+// ErrEdited means that the destination has an old definition.
+var ErrEdited = errors.New("the domain's definition was changed during its move")
+
+// An Edition tells one writing of a domain's definition from the next. It is empty if there is no such file.
+type Edition string
+
+// EditionOf returns the present one.
+func EditionOf(name string) Edition {
+	var stat unix.Stat_t
+	if unix.Stat(definitionFile(name), &stat) != nil {
+		return ""
+	}
+	return Edition(fmt.Sprint(stat.Ino, stat.Ctim.Nano()))
+}
+
+// ForbidEdits fails unless the definition is still of that edition. It then stays so until AllowEdits.
+func ForbidEdits(name string, sent Edition) error {
+	var err error
+	if sent != "" { // or else the domain is transient, or the daemon keeps its definitions elsewhere
+		err = os.Mkdir(definitionFile(name)+".new", 0o700)
+	}
+	if errors.Is(err, os.ErrExist) {
+		return fmt.Errorf("%w; if it was not, remove %s.new", ErrEdited, definitionFile(name))
+	}
+	if EditionOf(name) != sent {
+		return ErrEdited
+	}
+	return err
+}
+
+// AllowEdits can be called at any time.
+func AllowEdits(name string) {
+	_ = unix.Rmdir(definitionFile(name) + ".new") // seldom there
+}
