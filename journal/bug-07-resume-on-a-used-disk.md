@@ -1,6 +1,6 @@
 # Bug 7: `recover --resume` overwrites flushed writes, and starts a second writer
 
-**State:** fixed, for the guests that Ferry boots.
+**State:** fixed.
 
 **How it showed.** A guest wrote on its destination, which then lost power. After `--resume --fenced`, a counter that the guest had flushed as 42 read 16.
 With a destination that was only cut off, two guests wrote one sector in turn.
@@ -17,10 +17,13 @@ With a destination that was only cut off, two guests wrote one sector in turn.
 The note says "not written", and not "written", so that every failure leads to a refusal: a destination of 0.1.0, storage without attributes, or a VM that has moved on.
 The agent makes the check, so it also covers keepers that 0.1.0 started. A boot already refused an image that another copy had locked.
 
-We considered the file's time of change. A device has none, its clock is coarse, and the source would have to read it inside the pause.
+A libvirt domain had the same hole, and its QEMU writes its disks unseen. So its source notes each image's size and time of writing in the pause, where it looks at them anyway (`libvirt/unwritten.go`).
+It resumes only if those are unchanged, and no QEMU has a lock for writing. That is weaker than the note: it relies on the storage's clock having ticked between the source's last write and the destination's last.
 
 **Cost.** A guest's first write after a move waits for one more round trip to the storage, and a sync. Nothing is added to the pause.
 `--resume` is refused, and the memory lost, in some cases that would have been safe: in the three above, and if the guest ran on the destination for more than a second without writing.
+It is always refused for a domain that writes to a block device or a network disk, which keep no time, and for one whose keeper 0.1.0 started.
 On NFS it waits about 90 s for a dead host's lock. The check has not run on real NFS.
 
-**Tests.** `TestAnInDoubtGuestIsNotResumedOnADiskThatAnotherCopyHasUsed`, `TestAnInDoubtGuestIsResumedOnADiskThatNobodyHasWritten` and `TestTheStorageShowsWhetherAReleasedSourceMayRunAgain`.
+**Tests.** `TestAnInDoubtGuestIsNotResumedOnADiskThatAnotherCopyHasUsed`, `TestAnInDoubtGuestIsResumedOnADiskThatNobodyHasWritten`,
+`TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten` and `TestTheStorageShowsWhetherAReleasedSourceMayRunAgain`.

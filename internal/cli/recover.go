@@ -28,7 +28,7 @@ paused copy. There are two ways to bring the VM back on the source:
 
 The older memory would corrupt a disk that the VM has written on the destination. So
 Ferry refuses --resume unless the storage shows that the disk is unchanged, and that
-no other copy has it. It cannot yet tell that of a libvirt domain's disks.
+no other copy has it.
 
 Either way, the destination must not be running the VM. Ferry checks that by itself
 if the destination has rebooted. Otherwise power it off, and pass --fenced.

@@ -87,7 +87,7 @@ func (c *Controller) askForChoice(vm inventory.VM, fenced bool) error {
 		return errorf(connect.CodeFailedPrecondition, `%s may have written to its disks while it ran on %s
   Those writes are still on the disks. Resuming the older memory on %s would then corrupt its file systems.
   try: once %[2]s is powered off, ferry vm delete %[1]s discards the memory; then define and start the domain with virsh, and adopt it again
-  Pass --resume%[4]s instead only if you know that the disks have not changed since the VM was paused.`, vm.Name, vm.Move.To, vm.Host, flag)
+  To keep the memory, pass --resume%[4]s instead. Ferry refuses that unless the storage shows that the disks have not changed.`, vm.Name, vm.Move.To, vm.Host, flag)
 	}
 	return errorf(connect.CodeFailedPrecondition, `%s may have written to its disk, %s, while it ran on %s
   Those writes are still on the disk. Resuming the older memory on %s would then corrupt its file systems.

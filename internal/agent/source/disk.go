@@ -54,7 +54,10 @@ func (m *Outbound) diskIdentity() ([]byte, error) {
 }
 
 // checkDiskUnwritten asks the storage whether a released copy may run again, whatever an operator believes.
-func (m *Outbound) checkDiskUnwritten() error {
+func (m *Outbound) checkDiskUnwritten(ctx context.Context) error {
+	if kept := m.vm.Domain(); kept != nil {
+		return kept.CheckDisksUnwritten(ctx)
+	}
 	if m.spec.Guest.Disk == "" {
 		return nil
 	}

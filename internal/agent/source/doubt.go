@@ -71,7 +71,7 @@ var (
 // Recover asks that a released copy run again, although the other may have run.
 // fenced is the operator's word that the destination is powered off. The VM's disk overrules that.
 func (m *Outbound) Recover(ctx context.Context, fenced bool) error {
-	return m.request(ctx, operatorRequest{fenced: fenced, diskObjects: m.checkDiskUnwritten()})
+	return m.request(ctx, operatorRequest{fenced: fenced, diskObjects: m.checkDiskUnwritten(ctx)})
 }
 
 // Delete asks that a released copy be destroyed.

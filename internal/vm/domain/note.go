@@ -55,6 +55,9 @@ type note struct {
 	// Disks are as they were when that move began.
 	Disks libvirt.Disks `json:"disks,omitzero"`
 
+	// Stamps are nil until that move has sealed this copy. They are written with its release.
+	Stamps *libvirt.Stamps `json:"stamps,omitzero"`
+
 	Owed owed `json:"owed,omitzero"`
 
 	// Loaded means that a staged copy holds the whole guest, and Defined that its move may have

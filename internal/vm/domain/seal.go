@@ -43,6 +43,8 @@ func (k *domainKeeper) seal(s *sending, job *libvirt.Conn, n note) error {
 	if err := cmp.Or(err, n.Disks.CheckUnchanged()); err != nil {
 		return err
 	}
+	stamps := n.Disks.Stamp()
+	k.update(func() { k.note.Stamps = stamps })
 	err = libvirt.ForbidEdits(n.Spec.Name, s.edition)
 	if s.ctx.Err() != nil {
 		libvirt.AllowEdits(n.Spec.Name) // callOff may have come first

@@ -197,7 +197,8 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	offer.Autostart = autostart != 0
 	if err := k.lockAndEdit(func(n *note) {
 		n.SharesFiles = offer.SharesFiles
-		n.Disks = libvirt.Disks{Files: offer.Files, User: user}
+		n.Disks = libvirt.Disks{Files: offer.Files, User: user, Elsewhere: offer.WritesElsewhere}
+		n.Stamps = nil
 	}); err != nil {
 		return nil, err
 	}

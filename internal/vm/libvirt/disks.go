@@ -140,6 +140,9 @@ func (u User) checkOpen(pid int, path string) error {
 type Disks struct {
 	Files []File `json:"files"`
 	User  User   `json:"user"`
+
+	// Elsewhere means that the domain also writes a disk that has no path.
+	Elsewhere bool `json:"elsewhere,omitzero"`
 }
 
 // CheckFiles fails unless this host has the very files that a domain has open on another.

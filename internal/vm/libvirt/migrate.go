@@ -26,6 +26,9 @@ type Offer struct {
 	SharesFiles bool   `json:"shares_files,omitzero"`
 	Files       []File `json:"files,omitzero"`
 
+	// WritesElsewhere is for the source alone. See Disks.
+	WritesElsewhere bool `json:"-"`
+
 	// ReadOnlyFiles are apart, since Ferry 0.1 would refuse a host's own copy of one.
 	ReadOnlyFiles []File `json:"read_only_files,omitzero"`
 }
@@ -73,6 +76,7 @@ func (c *Conn) Begin(domain virt.Domain) (offer Offer, err error) {
 	if err != nil {
 		return offer, err
 	}
+	offer.WritesElsewhere = c.writesElsewhere(live)
 	files, err := c.identifyFiles(live)
 	offer.Files, offer.ReadOnlyFiles = divide(files)
 	return offer, err

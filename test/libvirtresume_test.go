@@ -1,0 +1,34 @@
+package test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// The destination loses power after the commit. Its guest writes at every tick, if it has run.
+func TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten(t *testing.T) {
+	for _, phase := range []trace.Phase{trace.Committed, trace.Resumed} {
+		t.Run(string(phase), func(t *testing.T) {
+			l, here, there := newLibvirtLab(t)
+			here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+			l.at(phase, func() {
+				// The guest prints a tick after each write.
+				for end := time.Now().Add(time.Minute); phase == trace.Resumed && len(there.ticks("db")) < 2 && time.Now().Before(end); {
+				}
+				there.cutPower()
+			})
+			l.try("move", "db", "--to", "r1h0", "--deadline", "20s")
+			there.boot()
+			l.eventually("the domain is in doubt", func() bool { return l.vm("db").State == "in-doubt" })
+			r := l.try("recover", "db", "--resume", "--fenced")
+			if phase == trace.Committed {
+				here.awaitTicks("db")
+			} else if r.code == 0 || !strings.Contains(r.String(), "has been written since") {
+				t.Errorf("the domain wrote on its destination, and ferry recover gave: %v", r)
+			}
+		})
+	}
+}
