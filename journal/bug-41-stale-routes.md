@@ -14,12 +14,12 @@
 until a pass finds nothing, and again when a host that it missed answers. That sign comes from the hosts, so a new leader carries on.
 
 - A route that is ahead of the ledger is outbid.
-- A forgotten route or tombstone gets a tombstone in the ledger. That would lock out a VM that does run, so it waits until the ledger is known to have every copy.
+- A forgotten route or tombstone gets a tombstone in the ledger. That would lock out a VM that does run, so it waits until every host has reported or is fenced.
 - The audit reads back each route's addresses, and puts back one that is missing. It calls nothing harmless.
 - A command that boots a VM succeeds only after a pass has found nothing wrong with that VM's route. After 35 s it fails with exit code 1, and the leader goes on trying.
 
 **Cost.** After the store has begun again, each new leader runs one audit until every host has rebooted. While a record that no host has claimed remains, such as that of
 a stopped VM, each command that boots VMs also waits for one. That takes up to 10 s if a reflector is frozen.
 
-**Tests.** `TestAForgottenVMsRouteDoesNotTakeANewVMsAddress`, `TestAVMThatIsCreatedAgainAfterAWipeIsReachable`, `TestACreationWaitsUntilAnOldRouteHasBeenOutbid`,
+**Tests.** `TestAForgottenVMsRouteDoesNotTakeANewVMsAddress`, `TestAVMThatIsCreatedAgainAfterAWipeIsReachable`, `TestACreationWaitsUntilAnOldRouteHasBeenOutbid`, `TestTheRouteOfAForgottenVMThatMayRunIsKept`,
 `cli.TestARouteToNoVMFailsAnAuditOnlyWhileItsVMMayRun` and `forwarder.TestAnAddressThatHasLostItsRouteIsFound`.

@@ -60,10 +60,15 @@ func (c *Controller) bury(ctx context.Context, t *term, differences []reflector.
 
 // addressesInUse fails unless the ledger is known to have every VM of which a host holds a copy.
 func (c *Controller) addressesInUse(ctx context.Context) (*audit.Addresses, error) {
-	for _, h := range c.fleet.Hosts("") {
-		if h.HasAgent() && !h.Vouched && !(h.Down && h.Report.Silent()) {
-			return nil, fmt.Errorf("its VM may run on %s, which has not reported since the store began again; %s", h.Name, inventory.Revive(h.Name))
-		}
+	census, err := c.completeCensus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if unvouched := c.fleet.Unvouched(); len(unvouched) > 0 {
+		return nil, fmt.Errorf("its VM may run on %s, which has not reported since the store began again; start that host's agent, or confirm that it is powered off, and run ferry host down %[1]s --fenced", unvouched[0].Name)
+	}
+	if !census.IsWhole() {
+		return nil, errors.New("the hosts are still reporting their VMs; audit again")
 	}
 	// Only now does the inventory show all that those hosts have claimed.
 	if err := c.fleet.Sync(ctx); err != nil {
@@ -95,7 +100,7 @@ func (m *routeMender) mayBury(d reflector.Difference, hosts []inventory.Host, ta
 	if !d.Has.Deleted() {
 		at := slices.IndexFunc(hosts, func(h inventory.Host) bool { return h.Addr == d.Has.Host })
 		if at < 0 {
-			return fmt.Errorf("its VM may run on the host at %s, which the store has forgotten; start that host's agent, or if it is gone, ferry host add NAME --addr %[1]s, and ferry host down NAME", d.Has.Host)
+			return fmt.Errorf("its VM may run on the host at %s, which the store has forgotten; start that host's agent, or if it is gone, ferry host add NAME --addr %[1]s, and ferry host down NAME --fenced", d.Has.Host)
 		}
 		if host := hosts[at]; host.HasAgent() && host.Report.Silent() && !host.Down {
 			return errors.New("if its VM runs, start its host's agent, which will claim it; if that host is powered off, declare it with `ferry host down`")

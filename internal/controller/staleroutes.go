@@ -208,9 +208,11 @@ func (c *Controller) confirmRoutes(next connect.UnaryFunc) connect.UnaryFunc {
 }
 
 func boots(request any) bool {
-	switch request.(type) {
+	switch request := request.(type) {
 	case *ferryv1.CreateVMsRequest, *ferryv1.StartVMsRequest, *ferryv1.RecoverVMRequest, *ferryv1.AdoptDomainsRequest:
 		return true
+	case *ferryv1.StopVMsRequest:
+		return request.ToStartAgain
 	}
 	return false
 }
