@@ -18,7 +18,7 @@ import (
 //	table ip ferry {
 //		chain tunnel_only {
 //			type filter hook postrouting priority 300
-//			udp dport 4789 ip saddr SELF iif != "ferry0" counter drop
+//			udp dport 4789 ip saddr SELF iifname != "ferry0" counter drop
 //		}
 //	}
 //
@@ -35,15 +35,14 @@ const (
 type firewall struct {
 	socket *os.File
 	self   netip.Addr
-	tunnel uint32 // its interface index
 }
 
-func openFirewall(self netip.Addr, tunnel int) (*firewall, error) {
+func openFirewall(self netip.Addr) (*firewall, error) {
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_NETFILTER)
 	if err != nil {
 		return nil, fmt.Errorf("open nftables: %w", err)
 	}
-	w := &firewall{os.NewFile(uintptr(fd), "nftables"), self, uint32(tunnel)}
+	w := &firewall{os.NewFile(uintptr(fd), "nftables"), self}
 	return w, w.install()
 }
 
@@ -65,13 +64,15 @@ func (w *firewall) keep() error {
 // install replaces the table in one step.
 func (w *firewall) install() error {
 	const udpDestination, ipSource = 2, 12
+	device := make([]byte, unix.IFNAMSIZ) // by name, or a saved copy of the rules could not be loaded at boot
+	copy(device, tunnelName)
 	table := text(unix.NFTA_TABLE_NAME, firewallTable)
 	hook := nested(unix.NFTA_CHAIN_HOOK, number(unix.NFTA_HOOK_HOOKNUM, unix.NF_INET_POST_ROUTING), number(unix.NFTA_HOOK_PRIORITY, firewallPriority))
 	rule := nested(unix.NFTA_RULE_EXPRESSIONS,
 		loadMeta(unix.NFT_META_L4PROTO), compare(unix.NFT_CMP_EQ, []byte{unix.IPPROTO_UDP}),
 		loadPayload(unix.NFT_PAYLOAD_TRANSPORT_HEADER, udpDestination, 2), compare(unix.NFT_CMP_EQ, binary.BigEndian.AppendUint16(nil, vxlanPort)),
 		loadPayload(unix.NFT_PAYLOAD_NETWORK_HEADER, ipSource, 4), compare(unix.NFT_CMP_EQ, w.self.AsSlice()),
-		loadMeta(unix.NFT_META_IIF), compare(unix.NFT_CMP_NEQ, binary.NativeEndian.AppendUint32(nil, w.tunnel)),
+		loadMeta(unix.NFT_META_IIFNAME), compare(unix.NFT_CMP_NEQ, device),
 		expression("counter"), dropVerdict(),
 	)
 	err := w.exchange(nftBatch(

@@ -94,7 +94,7 @@ func (f *Forwarder) open() (err error) {
 	if f.tunnel, err = openTunnel(f.links); err != nil {
 		return err
 	}
-	if f.firewall, err = openFirewall(f.self, f.tunnel.Attrs().Index); err != nil {
+	if f.firewall, err = openFirewall(f.self); err != nil {
 		return err
 	}
 	if err := f.load(); err != nil {
