@@ -16,7 +16,8 @@ func moveCommand() *cobra.Command {
 		Use:   "move VM|GROUP...",
 		Short: "Live-migrate VMs to another host, and wait for the outcome",
 		Long: `Move live-migrates VMs to another host. It then says where each VM runs, and for how
-long the VM was silent. If a move fails, the VM keeps running where it was.
+long the VM was silent. If a move is aborted, the VM stays where it was. If the hosts do
+not answer, the outcome may be unknown, and "ferry history" has it once they do.
 
 A VM that you move by hand has no home any more: "ferry undrain --return" leaves it alone.
 

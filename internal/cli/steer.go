@@ -92,6 +92,9 @@ func cancelCommand() *cobra.Command {
 have already moved stay on their new hosts, and a drained rack stays cordoned. Run
 "ferry undrain" to remove the cordon, and add --return to bring the VMs back.
 
+If a move's source does not answer, the move may still finish before the job's
+deadline. Cancel then names the move, and exits 1.
+
 Cancelling a preparation or a schedule frees its copies, and moves nothing.` + namingJobs,
 	}
 	return onJobs(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
@@ -104,7 +107,13 @@ Cancelling a preparation or a schedule frees its copies, and moves nothing.` + n
 		if err != nil {
 			return err
 		}
-		return c.print(apiJSON{job}, func(w io.Writer) { show.Outcome(w, job) })
+		if err := c.print(apiJSON{job}, func(w io.Writer) { show.Outcome(w, job) }); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(job.Moves, func(m *ferryv1.Task) bool { return m.State == ferryv1.Unknown }) {
+			return exitError{code: exitFailed}
+		}
+		return nil
 	})
 }
 

@@ -166,6 +166,10 @@ func (a *agent) Admit(context.Context, *connect.Request[agentv1.AdmitRequest]) (
 }
 
 func (a *agent) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
+	sentAfter := a.clock.SentAfter(req.Header(), time.Now())
+	if req.Msg.To != "" && !a.outlivesDelay() {
+		return errRefused
+	}
 	m := a.h.moves[req.Msg.Move]
 	if m == nil {
 		c := a.h.copies[req.Msg.Vm]
@@ -173,7 +177,7 @@ func (a *agent) Send(ctx context.Context, req *connect.Request[agentv1.SendReque
 			return errNotHere
 		}
 		m = a.h.send(c, req.Msg)
-		a.grant(ctx, m, req.Msg.Grant, a.clock.SentAfter(req.Header(), time.Now()))
+		a.grant(ctx, m, req.Msg.Grant, sentAfter)
 	}
 	for {
 		changed := m.changed.Next()
@@ -192,6 +196,22 @@ func (a *agent) Send(ctx context.Context, req *connect.Request[agentv1.SendReque
 			return ctx.Err()
 		}
 	}
+}
+
+// outlivesDelay holds an order back, as a frozen agent's socket does. It is then carried out,
+// although its sender may have hung up.
+func (a *agent) outlivesDelay() bool {
+	process := a.h.agent
+	if a.h.delaysOrders > 0 {
+		a.h.w.count("late orders")
+	}
+	for a.h.delaysOrders > 0 && process.alive() {
+		select {
+		case <-a.h.w.healed.Next():
+		case <-process.ctx.Done():
+		}
+	}
+	return process.alive()
 }
 
 func (a *agent) progress(m *move) *agentv1.Progress {

@@ -17,11 +17,10 @@ type eventBook struct {
 	commandEvents int
 	noticed       map[string]bool   // by move
 	unanswered    map[string]string // the VM of each move that has had a notice, and no outcome yet
-	arrived       map[string]bool   // each VM, with each host on which it has really run
 }
 
 func newEventBook() eventBook {
-	return eventBook{noticed: map[string]bool{}, unanswered: map[string]string{}, arrived: map[string]bool{}}
+	return eventBook{noticed: map[string]bool{}, unanswered: map[string]string{}}
 }
 
 // restoreEvents excuses the outcomes that a restored store may have lost.
@@ -38,12 +37,10 @@ func (w *world) noteDocument(key string, value []byte) {
 	case events.MovePrepare, events.MoveNotice:
 		w.noticed[move] = w.noticed[move] || event.Kind == events.MoveNotice
 		w.unanswered[move] = event.Subjects[0]
+		w.checkMoveEvent(event)
 	case events.MoveOutcome:
 		delete(w.unanswered, move)
-		wrong := event.Outcome == ferryv1.Committed && !w.arrived[event.Subjects[0]+" "+event.Details["to"]]
-		if wrong && w.restored.IsZero() {
-			w.fail(ruleEvents, "an event says that %s has moved to %s, and it has not", event.Subjects[0], event.Details["to"])
-		}
+		w.checkMoveEvent(event)
 	case events.MaintenanceStage:
 		w.note("the maintenance %s is %s %s", event.Subjects[0], event.Outcome, event.Reason)
 	default:

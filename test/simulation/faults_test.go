@@ -5,6 +5,9 @@ import (
 	"maps"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -21,6 +24,10 @@ var faults = []*kind{
 	{1, (*world).cutPower},
 	{2, (*world).cutHost},
 	{1, (*world).refuseVMs},
+	{1, (*world).delayOrders},
+	{1, (*world).addHost},
+	{1, (*world).growExcludedRack},
+	{1, (*world).loseSightOfMove},
 	{1, (*world).breakIn},
 	{1, (*world).changeSettings},
 	{1, (*world).jumpOneClock},
@@ -218,6 +225,49 @@ func (w *world) refuseVMs(d dice) {
 		counters = append(counters, &h.refusesVMs)
 	}
 	w.raise(d, "every destination refuses", counters...)
+}
+
+func (w *world) delayOrders(d dice) {
+	var counters []*int
+	for _, h := range w.hosts {
+		counters = append(counters, &h.delaysOrders)
+	}
+	w.raise(d, "orders to send reach their sources late", counters...)
+}
+
+// addHost puts a new machine in a rack, which is most often one that is held.
+func (w *world) addHost(d dice) { w.addHostTo(w.closedPlace(d, false)[:2]) }
+
+func (w *world) addHostTo(rack string) {
+	if len(w.hosts) < maxHosts {
+		w.note("%s joins %s", w.newHost(fmt.Sprint(rack, "h", len(w.hosts)), rack).Name, rack)
+		w.count("hosts that join")
+		w.troubled = time.Now()
+	}
+}
+
+// growExcludedRack adds a host to a rack between the order that excludes it and that order's window.
+func (w *world) growExcludedRack(d dice) {
+	o := w.newDrain(d)
+	o.Exclude = []string{pick(d, "r1", "r2")}
+	o.At = timestamppb.New(w.likelyLeader().wallClock().Add(3 * time.Second))
+	w.give(d, o)
+	w.addHostTo(o.Exclude[0])
+}
+
+// loseSightOfMove cuts the controllers off from the hosts during a move, which an operator then cancels.
+func (w *world) loseSightOfMove(d dice) {
+	o := w.newOrder(d)
+	o.Move = []string{w.someVM(d)}
+	w.give(d, o)
+	w.pass(d.between(0, 400*time.Millisecond))
+	var counters []*int
+	for _, h := range w.hosts {
+		counters = append(counters, &h.cutFromControllers)
+	}
+	w.raise(d, "every host is cut off from the controllers", counters...)
+	w.pass(d.between(0, time.Second))
+	w.steer(&ferryv1.SteerJobRequest{Id: o.Id, Cancel: true})
 }
 
 // breakIn does not disturb the calm: a liar excuses nothing that happens to other hosts' VMs.

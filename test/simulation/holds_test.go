@@ -189,6 +189,9 @@ func (w *world) checkMaintenances() {
 		if m.Stage == "safe" && time.Since(w.restored) > oldTermTimeout {
 			w.checkSafe("the maintenance "+m.Name, m.Hosts, false)
 		}
+		if m.Stage == "safe" && w.calmFor(settleTime) {
+			w.checkSafe("the maintenance "+m.Name, w.hostsIn(m.Place), false)
+		}
 	}
 }
 

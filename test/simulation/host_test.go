@@ -22,7 +22,7 @@ type host struct {
 	off   bool
 
 	// How many faults make each of these so.
-	cutFromControllers, cutFromStore, cutFromHosts, cutFromReflectors, refusesVMs int
+	cutFromControllers, cutFromStore, cutFromHosts, cutFromReflectors, refusesVMs, delaysOrders int
 
 	lie lie
 

@@ -99,7 +99,9 @@ func (m *move) open(c *vmCopy) {
 	}
 	if err != nil {
 		m.abort(err)
+		return
 	}
+	m.w.checkNotSaidOver(m, "opened")
 }
 
 func (m *move) stageCopy() {
@@ -182,6 +184,8 @@ func (m *move) endPause() {
 
 func (m *move) handOver() {
 	m.source.gate = fleet.Released
+	m.w.checkNotSaidOver(m, "handed over")
+	m.w.handedOver[m.ID], m.w.movedTo[m.spec.Name+" "+m.To] = true, true
 	m.w.noteMoved(m)
 	m.to.run(m.staged)
 	m.enter(control.Resumed)

@@ -28,6 +28,8 @@ type order struct {
 	hosts   []string // that were in its places then
 	returns []string // the VMs that it is sure to bring home
 
+	toMove []string // the VMs that it was accepted for
+
 	opened   bool      // a leader's clock has reached its window
 	ended    time.Time // when it was refused, cancelled or replaced, or was seen to be over
 	answered bool      // the operator is no longer repeating it
@@ -86,6 +88,11 @@ func (w *world) give(d dice, request *ferryv1.Order) {
 	case job != nil && job.Outcome != ferryv1.Refused:
 		o.certain = w.restored.Before(o.given)
 		o.paused = job.Paused
+		for _, task := range job.Moves {
+			if !task.Over() {
+				o.toMove = append(o.toMove, task.Vm)
+			}
+		}
 		w.noteAccepted(o, earlier)
 	}
 	for _, vm := range request.Move {
@@ -237,7 +244,9 @@ func (w *world) checkGrant(m *move, lasts time.Duration, sent dispatch) {
 		if !w.concerns(o, m) {
 			continue
 		}
-		if objection := w.objection(o, lasts, sent); objection != "" {
+		if racks := w.racks[m.To]; len(racks) == 1 && slices.Contains(o.Exclude, racks[0]) {
+			why = append(why, o.Id+" excludes "+racks[0])
+		} else if objection := w.objection(o, lasts, sent); objection != "" {
 			why = append(why, o.Id+" "+objection)
 		} else {
 			m.grantedBy = append(m.grantedBy, o)

@@ -72,6 +72,21 @@ var wrongAnswers = []struct {
 	{"deleting a queued VM makes the drain partial", []rule{ruleOutcome}, []edit{
 		{jobs + "job/waiting.go", "case deleted && task.Parent.byHand():", "case deleted:"},
 	}},
+	{"safe, although a host has joined the rack", []rule{ruleSafe}, []edit{
+		{jobs + "job/racks.go", "if !m.Has(name) {", "if !m.Has(name) && m.Stage() != maintenance.Safe {"},
+	}},
+	{"an excluded rack's new host takes VMs", []rule{ruleWindow}, []edit{
+		{jobs + "job/racks.go", "if named[h.Rack] {", "if named[h.Rack] && false {"},
+	}},
+	{"aborted, and then a late order opens the move", []rule{ruleOutcome}, []edit{
+		{jobs + "attempt/outcome.go", "if done && !open && !a.MustBeRevoked(e) {", "if done && !open {"},
+	}},
+	{"aborted, because the hosts are silent", []rule{ruleOutcome}, []edit{
+		{jobs + "attempt/outcome.go", "case a.cannotGoOn(e):", "case true:"},
+	}},
+	{"committed, of a return that was cut short", []rule{ruleOutcome}, []edit{
+		{jobs + "job/waiting.go", "case task.Parent.Ahead || s.book.HomeOf(vm.Name) != task.Within:", "case true:"},
+	}},
 }
 
 const (

@@ -44,6 +44,7 @@ func (w *world) checkJobs() {
 		}
 		response, err := peek(w, ferryv1.FerryServiceClient.GetJob, &ferryv1.GetJobRequest{Id: o.Id})
 		job := response.GetJob()
+		w.checkTasks(o, job)
 		switch {
 		case connect.CodeOf(err) == connect.CodeNotFound && o.certain:
 			w.fail(ruleProgress, "%s was accepted, and has vanished", o.Id)

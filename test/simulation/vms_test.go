@@ -98,7 +98,6 @@ func (w *world) hasLiar(hosts []string) bool {
 func (w *world) checkArrival(on *host, c *vmCopy) {
 	vm := c.spec
 	w.note("%s runs on %s", vm.Name, on.Name)
-	w.arrived[vm.Name+" "+on.Name] = true
 	if answer := w.saidSafe[on.Name]; answer != "" {
 		w.fail(ruleSafe, "%s has come to %s, after %s said safe", vm.Name, on.Name, answer)
 	}

@@ -26,7 +26,8 @@ import (
 
 // The fleet is small, so that commands collide. A VM takes half a second or a second to move.
 const (
-	hostsPerRack = 2
+	hostsPerRack = 2 // to begin with
+	maxHosts     = 10
 	hostMemory   = fleet.GiB
 	linkRate     = 2 * fleet.Gbit
 	smallVM      = 128 * fleet.MiB
@@ -56,6 +57,7 @@ type world struct {
 	homeBook
 	eventBook
 	vmBook
+	answerBook
 
 	broken     rule
 	result     result
@@ -95,19 +97,24 @@ func newWorld(ctx context.Context, s script, verbose bool) *world {
 	w.homeBook = newHomeBook()
 	w.eventBook = newEventBook()
 	w.vmBook = newVMBook()
+	w.answerBook = newAnswerBook()
 	w.store = newStore(w)
 	for i := range s.racks * hostsPerRack {
 		rack := fmt.Sprint("r", i/hostsPerRack)
-		name := fmt.Sprint(rack, "h", i%hostsPerRack)
-		settings := fleet.Host{Name: name, Rack: rack, Addr: netip.AddrFrom4([4]byte{198, 51, 100, byte(1 + i)}), Memory: hostMemory, Link: linkRate}
-		h := &host{Host: settings, w: w, ledger: w.store.clientForHost(name), copies: map[string]*vmCopy{}, moves: map[string]*move{}}
-		w.hosts = append(w.hosts, h)
-		h.startAgent()
-		h.tend()
+		w.newHost(fmt.Sprint(rack, "h", i%hostsPerRack), rack)
 	}
 	w.nodes = []*node{newNode(w, 0), newNode(w, 1)}
 	w.background.Go(w.tick)
 	return w
+}
+
+func (w *world) newHost(name, rack string) *host {
+	settings := fleet.Host{Name: name, Rack: rack, Addr: netip.AddrFrom4([4]byte{198, 51, 100, byte(1 + len(w.hosts))}), Memory: hostMemory, Link: linkRate}
+	h := &host{Host: settings, w: w, ledger: w.store.clientForHost(name), copies: map[string]*vmCopy{}, moves: map[string]*move{}}
+	w.hosts = append(w.hosts, h)
+	h.startAgent()
+	h.tend()
+	return h
 }
 
 // tick drives the hosts and their moves.

@@ -242,8 +242,9 @@ type Job struct {
 	Ended   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Empty until it has ended. Then `drained` or `committed` (every VM moved),
 	// `refused` (nothing was changed), `aborted` (started, and every VM runs
-	// where it was), `partial` (some moved), `in-doubt` or `lost` (none moved, and
-	// a VM is so), or `planned` (a dry run that would go ahead).
+	// where it was), `partial` (some moved), `in-doubt`, `lost` or `unknown` (none is
+	// known to have moved, and a move is so), or `planned` (a dry run that would go ahead).
+	// If a move ends after its job, the outcome is brought up to date.
 	//
 	// A preparation has an outcome before it ends: `prepared`, or `partial` if some VM
 	// has no copy at the deadline. It ends `taken-over` by a later job, `cancelled`
@@ -1321,7 +1322,8 @@ type Task struct {
 	To     string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	Memory int64  `protobuf:"varint,4,opt,name=memory,proto3" json:"memory,omitempty"`
 	// `queued` or `copying`, and in the end `committed`, `refused`, `aborted`,
-	// `in-doubt` or `lost`. In a preparation also `prepared`, and in the end `taken-over`.
+	// `in-doubt`, `lost` or `unknown` (the move could not be stopped, and may have gone on).
+	// In a preparation also `prepared`, and in the end `taken-over`.
 	// A `skipped` VM is no longer the job's to move: it was deleted, or its home is held.
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// Why it did not commit.
@@ -1594,7 +1596,7 @@ type Attempt struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	From  string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To    string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	// `committed`, `refused`, `aborted`, `in-doubt` or `lost`.
+	// `committed`, `refused`, `aborted`, `in-doubt`, `lost` or `unknown`.
 	Outcome  string                 `protobuf:"bytes,4,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Reason   string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	Sequence uint32                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`

@@ -11,7 +11,7 @@ import (
 // The API's states are strings rather than enums, so that curl, the command
 // line and the logs all show the operator the same words.
 
-// The outcomes of a Job. A Task ends Committed, Refused, Aborted, InDoubt or Lost.
+// The outcomes of a Job. A Task ends Committed, Refused, Aborted, InDoubt, Lost or Unknown.
 const (
 	Drained   = "drained"
 	Committed = "committed"

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
@@ -206,19 +207,40 @@ func (m *Outbound) abort(err error) (trace.Outcome, error) {
 	if m.ctx.Err() != nil {
 		return trace.Aborted, err
 	}
-	select {
-	case <-m.vm.Gone():
+	if m.hasEnded(err) {
 		if m.vm.WasShutDown() { // its host aborts the move as it records that
 			return trace.Aborted, fmt.Errorf("%s has shut down", m.spec.Name)
 		}
 		return trace.Lost, fmt.Errorf("%s died on %s: %s", m.spec.Name, m.move.From, m.vm.CauseOfDeath())
-	default:
 	}
 	m.vm.AbortMove(m.ctx)
 	if errors.As(err, new(refusal)) {
 		return trace.Refused, err
 	}
 	return trace.Aborted, err
+}
+
+// hasEnded reports whether the copy of a move that has failed is gone. A hypervisor's memory goes
+// at once, and its keeper tells of the death only when the kernel has freed it all.
+func (m *Outbound) hasEnded(failure error) bool {
+	var patience time.Duration
+	switch {
+	case errors.Is(failure, syscall.ESRCH):
+		patience = exitTimeout
+	case m.copying.Err() == nil && !errors.As(failure, new(destinationError)):
+		patience = suspectedExitTimeout
+	}
+	select {
+	case <-m.vm.Gone():
+	case <-time.After(patience):
+	case <-m.ctx.Done():
+	}
+	select {
+	case <-m.vm.Gone():
+		return true
+	default:
+		return false
+	}
 }
 
 // rootCause replaces an error that is only a symptom by what caused it.

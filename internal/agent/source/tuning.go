@@ -120,3 +120,10 @@ const (
 	diskPollTime      = time.Millisecond
 	diskAnswerTimeout = 20 * time.Second
 )
+
+// A move whose hypervisor is known to be exiting waits exitTimeout for the keeper to say why. One
+// that has failed on its own host in any other way waits suspectedExitTimeout. Both are guesses.
+const (
+	exitTimeout          = 20 * time.Second
+	suspectedExitTimeout = 100 * time.Millisecond
+)

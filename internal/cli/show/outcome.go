@@ -219,6 +219,13 @@ func leftBehind(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "  %s is in doubt: %s vanished while taking it over, and a complete copy is paused on %s\n", m.Vm, m.To, m.From)
 		fmt.Fprintf(w, "  try: ferry recover %s, once %s has rebooted or is powered off\n", m.Vm, m.To)
 	}
+	for _, m := range inState(job, ferryv1.Unknown) {
+		fmt.Fprintf(w, "  the move of %s to %s could not be stopped, and its outcome is not known: %s\n", m.Vm, m.To, m.Reason)
+	}
+	if len(inState(job, ferryv1.Unknown)) > 0 {
+		fmt.Fprintf(w, "  no VM is paused after the job's deadline, %s\n", Date(job.Due))
+		fmt.Fprintf(w, "  try: ferry explain %s, once the hosts answer again\n", job.Order.GetId())
+	}
 	stayed := slices.Concat(inState(job, ferryv1.Aborted), inState(job, ferryv1.Refused))
 	reason := func(m *ferryv1.Task) string {
 		if rest, named := strings.CutPrefix(m.Reason, m.Vm+" "); named {

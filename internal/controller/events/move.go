@@ -3,6 +3,7 @@ package events
 import (
 	"context"
 	"maps"
+	"strconv"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -12,6 +13,9 @@ import (
 )
 
 const moveDraft = "move/"
+
+// permitDetail is where a move's draft keeps its PermitSerial.
+const permitDetail = "permit"
 
 // The kinds of a move's events. Every move has one or both of the first two, and then its outcome.
 const (
@@ -26,6 +30,9 @@ type Announcement struct {
 	VM          fleet.Spec
 	Author, Job string
 	Record      fleet.VM // as it is now, which tells how an earlier move has ended
+
+	// PermitSerial is kept for the next leader, which may have to revoke the permit. No event has it.
+	PermitSerial int64
 
 	// Ahead means that the move only copies ahead, and will not pause its VM without another notice.
 	Ahead bool
@@ -50,6 +57,23 @@ type owed struct {
 
 func (o *owed) id() string { return o.notice.Details["move"] }
 
+func (o *owed) permitSerial() int64 {
+	serial, _ := strconv.ParseInt(o.notice.Details[permitDetail], 10, 64) // an older release kept none
+	return serial
+}
+
+// Owed returns the moves that have had a notice and no outcome. Of each VM it gives only the name.
+func (l *Log) Owed() (moves []Announcement) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for vm, o := range fleet.InOrder(l.moves) {
+		details := o.notice.Details
+		move := fleet.Move{ID: o.id(), From: details["from"], To: details["to"]}
+		moves = append(moves, Announcement{Move: move, VM: fleet.Spec{Name: vm}, Job: details["job"], PermitSerial: o.permitSerial()})
+	}
+	return moves
+}
+
 // Announce appends a move's notice unless it has had that notice, and returns when the
 // ledger has it. It must be called before the source is told to go on, and End after that.
 func (l *Log) Announce(ctx context.Context, m Announcement) error {
@@ -60,11 +84,19 @@ func (l *Log) Announce(ctx context.Context, m Announcement) error {
 			"tenant": m.VM.Tenant, "max_silence": m.VM.Policy.MaxSilence.String(),
 		},
 	}
-	written, err := l.announce(ctx, notice, m.Record)
+	written, err := l.announce(ctx, notice, m)
 	if err != nil {
 		return err
 	}
 	return l.await(ctx, written)
+}
+
+// Owes reports whether the move has had a notice of any kind, and no outcome.
+func (l *Log) Owes(m Announcement) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	o := l.moves[m.VM.Name]
+	return o != nil && o.id() == m.ID
 }
 
 // Announced reports whether the ledger has the move's notice.
@@ -83,7 +115,7 @@ func (l *Log) Announced(m Announcement) bool {
 	}
 }
 
-func (l *Log) announce(ctx context.Context, notice *ferryv1.Event, record fleet.VM) (<-chan struct{}, error) {
+func (l *Log) announce(ctx context.Context, notice *ferryv1.Event, m Announcement) (<-chan struct{}, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if ctx.Err() != nil {
@@ -93,12 +125,13 @@ func (l *Log) announce(ctx context.Context, notice *ferryv1.Event, record fleet.
 	switch earlier := l.moves[vm]; {
 	case earlier == nil:
 	case earlier.id() != notice.Details["move"]:
-		l.finish(earlier, earlier.outcomeBy(record))
+		l.finish(earlier, earlier.outcomeBy(m.Record))
 	case earlier.notice.Kind == notice.Kind:
 		earlier.unwatchedSince = time.Time{}
 		return earlier.written, nil
 	}
 	l.add(notice)
+	notice.Details[permitDetail] = strconv.FormatInt(m.PermitSerial, 10)
 	l.setDraft(moveDraft+vm, notice)
 	l.moves[vm] = &owed{notice: notice, written: l.newest.written}
 	return l.newest.written, nil
@@ -132,6 +165,7 @@ func (l *Log) finish(o *owed, report trace.Report) {
 func outcomeEvent(notice *ferryv1.Event, report trace.Report) *ferryv1.Event {
 	details := maps.Clone(notice.Details)
 	delete(details, "max_silence")
+	delete(details, permitDetail)
 	if report.Pause.Total > 0 {
 		details["pause"] = report.Pause.Total.Round(time.Microsecond).String()
 	}
@@ -153,6 +187,8 @@ func (o *owed) outcomeBy(record fleet.VM) trace.Report {
 		return trace.Report{Outcome: trace.Moved}
 	case !recorded && record.Host == o.notice.Details["to"]:
 		return trace.Report{Outcome: Unknown, Reason: "the move ended while no controller followed it; the VM now belongs to its destination"}
+	case !recorded && o.permitSerial() != 0 && record.Permit.Serial > o.permitSerial():
+		return trace.Report{Outcome: Unknown, Reason: "the move ended while no controller followed it, and the VM's record has been replaced since"}
 	}
 	return trace.Report{Outcome: trace.Aborted, Reason: "the move ended while no controller followed it"}
 }

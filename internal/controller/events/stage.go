@@ -31,10 +31,17 @@ func (l *Log) NoteStage(record proto.Message) {
 			Details: map[string]string{"owner": r.Owner, "job": r.Job, "reason": r.Reason},
 		}, r.Stage == "done" || r.Stage == ferryv1.Cancelled || r.Stage == ferryv1.Expired)
 	case *ferryv1.Job:
-		l.noteStage(&ferryv1.Event{
-			Kind: JobStage, Subjects: slices.Concat([]string{r.Order.GetId()}, r.Order.Places()), Outcome: stageOfJob(r),
-			Reason: clip(cmp.Or(r.AtRisk, r.Holdup).GetReason()), Details: map[string]string{"owner": r.User},
-		}, r.Over())
+		l.noteStage(jobStageEvent(r), r.Over())
+	}
+}
+
+// NoteRevisedJob appends the new outcome of a job that had ended before one of its moves.
+func (l *Log) NoteRevisedJob(j *ferryv1.Job) { l.Add(jobStageEvent(j)) }
+
+func jobStageEvent(j *ferryv1.Job) *ferryv1.Event {
+	return &ferryv1.Event{
+		Author: Ferry, Kind: JobStage, Subjects: slices.Concat([]string{j.Order.GetId()}, j.Order.Places()), Outcome: stageOfJob(j),
+		Reason: clip(cmp.Or(j.AtRisk, j.Holdup).GetReason()), Details: map[string]string{"owner": j.User},
 	}
 }
 

@@ -29,7 +29,7 @@ const (
 	// collectInterval is how often the leader looks for events that a standby has posted.
 	collectInterval = 2 * time.Second
 
-	// moveOpeningTimeout is how long a source may still open a move that an earlier leader
+	// moveOpeningTimeout is how long a source may still open a move that a leader of an older release
 	// asked for. If the source does so later, the move gets another notice and outcome.
 	moveOpeningTimeout = 20 * time.Second
 

@@ -327,6 +327,9 @@ func (inv *Inventory) Describe(name string) (VM, bool) {
 func (inv *Inventory) describe(vm fleet.VM) VM {
 	described := VM{VM: vm, State: inv.state(vm), Stale: vm.Incarnation != inv.incarnation}
 	described.Absent = inv.booting[vm.Name] == 0 && inv.isAbsent(vm)
+	if h := inv.hosts[vm.Host]; inv.hasFreshReport(h, vm) {
+		described.RunsOnHost = fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.Running
+	}
 	// A host's word counts only for a VM that was bound for it.
 	if to := inv.hosts[vm.Move.To]; to != nil && vm.Move.State == fleet.Aborted && slices.Contains(to.report.Spares, vm.Name) {
 		described.SpareAt = vm.Move.To

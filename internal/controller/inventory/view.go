@@ -46,7 +46,8 @@ func (inv *Inventory) View(scope job.Scope) *job.View {
 	}
 	for vm, name := range scope.Destinations {
 		if h := inv.hosts[name]; h != nil {
-			v.Destinations[vm] = attempt.Destination{Silent: h.report.Silent(), HasCopy: h.report.CopyOf(vm) != nil, PolledAt: h.report.Asked}
+			held := h.report.CopyOf(vm)
+			v.Destinations[vm] = attempt.Destination{Silent: h.report.Silent(), HasCopy: held != nil, Gate: fleet.Gate(held.GetGate()), PolledAt: h.report.Asked}
 		}
 	}
 	return v

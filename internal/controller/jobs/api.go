@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"time"
@@ -73,11 +74,23 @@ func (r *Runner) Watch(ctx context.Context, id string, send func(*ferryv1.Job) e
 	version := 0
 	ticks := time.Tick(tick)
 	for {
-		var update *ferryv1.Job
+		var (
+			update    *ferryv1.Job
+			endSaved  <-chan struct{}
+			revivable time.Duration
+		)
 		r.with(func(_ *job.State, now time.Time) {
 			update = j.ChangesSince(version, now)
 			version = j.Version
+			endSaved, revivable = j.endSaved, j.RevivableFor(now)
 		})
+		if endSaved != nil && revivable > 0 {
+			patience, cancel := context.WithTimeout(ctx, revivable)
+			err := await(patience, r.term, endSaved)
+			if cancel(); errors.Is(err, errDeposed) {
+				return err
+			}
+		}
 		if err := send(update); err != nil || update.Over() {
 			return err
 		}

@@ -17,6 +17,7 @@ type entry struct {
 	*job.Job
 	admitted chan struct{} // closed once the job is running, refused or forgotten
 	ended    chan struct{}
+	endSaved <-chan struct{} // closed once the ledger has the end; nil if this leader has saved none
 }
 
 func (e *entry) isAdmitted() bool {
@@ -29,7 +30,7 @@ func (e *entry) isAdmitted() bool {
 }
 
 func (c catalog) add(j *job.Job) *entry {
-	c[j.ID()] = &entry{j, make(chan struct{}), make(chan struct{})}
+	c[j.ID()] = &entry{Job: j, admitted: make(chan struct{}), ended: make(chan struct{})}
 	return c[j.ID()]
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -22,7 +21,9 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 	switch a := action.(type) {
 	case job.StartMove:
 		record, _ := r.fleet.VM(a.Task.VM.Name) // if it has just been deleted, the source refuses
-		r.follow(a.Task, a.Attempt, &start{a.Grant, r.permits.PermitToMove(record, a.Attempt.Move)})
+		permit := r.permits.PermitToMove(record, a.Attempt.Move)
+		a.Attempt.PermitSerial = permit.Serial
+		r.follow(a.Task, a.Attempt, &start{a.Grant, permit})
 	case job.AttachToMove:
 		slog.Info("attaching to a move", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID())
 		r.follow(a.Task, a.Attempt, nil)
@@ -39,7 +40,15 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 		r.fleet.SetCopyingAhead(a.Attempt.ID, false)
 		slog.Info("a move has ended", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID(), "outcome", a.Report.Outcome, "reason", a.Report.Reason)
 	case job.MoveLost:
-		r.events.End(a.VM, a.Move.ID, trace.Report{Outcome: trace.Lost, Reason: fmt.Sprintf("neither %s nor %s holds a copy of the VM", a.Move.From, a.Move.To)})
+		r.events.End(a.VM, a.Move, a.Report)
+	case job.RevokePermit:
+		r.startOnce("revoke "+a.VM, func() { r.revokePermit(a) })
+	case job.PollHost:
+		r.startOnce("poll "+a.Host, func() {
+			r.fleet.Ask(r.term, a.Host)
+			r.wakeLoop()
+			wait.For(r.term, tick) // a host that has been removed is never asked
+		})
 	case job.FetchProfiles:
 		r.startOnce("profile "+a.Host, func() {
 			if all := r.refreshProfiles(a.Tasks); !all {
@@ -64,9 +73,11 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 	case job.SaveJob:
 		r.records.save(a.Job, nil, now)
 	case job.JobEnded:
-		r.records.save(a.Job, nil, now)
+		r.known[a.Job.ID()].endSaved = r.records.save(a.Job, nil, now)
 		close(r.known[a.Job.ID()].ended)
 		slog.Info("a job has ended", "job", a.Job.ID(), "outcome", a.Job.Outcome, "took", now.Sub(a.Job.Started))
+	case job.JobRevised:
+		r.events.NoteRevisedJob(a.Job.Summary(now))
 	case job.WarnOfSlowHost:
 		slog.Warn("a host receives slowly, and moves will avoid it for a while", "host", a.Host, "rate", a.Rate.String())
 	default:
@@ -83,6 +94,19 @@ func (r *Runner) follow(t *job.Task, a *attempt.Attempt, first *start) {
 	r.fleet.SetCopyingAhead(a.ID, t.Parent.Ahead)
 	r.work.Go(func() { f.receiveReports(ctx, first) })
 	r.work.Go(func() { f.sendInstructions(ctx) })
+}
+
+// revokePermit races with the source's opening of the move. Whichever write comes second fails.
+func (r *Runner) revokePermit(a job.RevokePermit) {
+	entry, err := r.ledger.VM(r.term, a.VM)
+	if vm := entry.VM; err == nil && entry.Exists && vm.Incarnation == entry.Incarnation && !vm.Move.UnderWay() && vm.Permit.Serial < a.Serial {
+		vm.Permit.Serial = a.Serial // which the new one exceeds, whatever this controller's clock says
+		vm.Permit = r.permits.PermitToRun(vm)
+		_, _, err = r.ledger.Swap(r.term, entry, vm)
+	}
+	if wait.For(r.term, tick) && err != nil { // the next turn will ask again
+		slog.Warn("could not revoke the permit of a move whose source is silent, and will try again", "vm", a.VM, "error", err)
+	}
 }
 
 // startOnce does work in the background, unless work of that name is already being done.

@@ -47,6 +47,7 @@ type stage struct {
 	ledger    *ledger.Client
 	fleet     *inventory.Inventory
 	agents    map[string]*http.Client
+	events    *events.Log
 	depose    func()
 
 	mu       sync.Mutex
@@ -56,6 +57,7 @@ type stage struct {
 	moves    map[string]*act
 	gate     chan struct{}                             // moves finish only while it is closed
 	fate     func(vm, to string) (abort *trace.Report) // nil lets a move commit
+	late     map[string]*agentv1.SendRequest           // unless nil: by VM, the orders that their sources have yet to read
 	watch    func() []precopy.Point                    // how a VM writes; nil for not at all
 }
 
@@ -167,6 +169,7 @@ func (s *stage) elect() {
 	s.must(err)
 	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, eventLog, fastFabric{}, nil)
 	s.must(err)
+	s.events = eventLog
 	var running sync.WaitGroup
 	running.Go(func() { eventLog.Run(s.fleet.VM, nil) })
 	running.Go(runner.Run)
@@ -345,6 +348,16 @@ func (a actor) Profile(_ context.Context, req *connect.Request[agentv1.ProfileRe
 }
 
 func (a actor) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
+	var frozen bool
+	a.with(func() {
+		if frozen = a.late != nil; frozen && req.Msg.To != "" {
+			a.late[req.Msg.Vm] = req.Msg
+		}
+	})
+	if frozen {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	move := a.begin(req.Msg.Vm, fleet.Move{ID: req.Msg.Move, From: a.host, To: req.Msg.To})
 	if move == nil {
 		return connect.NewError(connect.CodeNotFound, fmt.Errorf("no move %s", req.Msg.Move))

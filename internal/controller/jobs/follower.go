@@ -61,7 +61,8 @@ type follower struct {
 func (f *follower) receiveReports(ctx context.Context, first *start) {
 	var notice events.Announcement
 	f.runner.with(func(*job.State, time.Time) { notice = f.notice() })
-	if f.runner.events.Announce(ctx, notice) != nil {
+	// A move that was found open may have had its outcome. It gets another notice only if it goes on.
+	if (first != nil || f.runner.events.Owes(notice)) && f.runner.events.Announce(ctx, notice) != nil {
 		return
 	}
 	for {
@@ -77,7 +78,10 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 			err = attempt.ErrUnknownMove
 		}
 		f.runner.pacer.loseContact(f.ticket)
-		f.runner.update(func(*job.State, time.Time) { job.ReleaseLinks(f.task, f.attempt) })
+		f.runner.update(func(*job.State, time.Time) {
+			job.ReleaseLinks(f.task, f.attempt)
+			f.attempt.RecordLastWord(report)
+		})
 
 		// The outcome is judged against the ledger, so the inventory must show all that the source wrote.
 		for f.runner.fleet.Sync(ctx) != nil {
@@ -101,7 +105,7 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 func (f *follower) notice() events.Announcement {
 	j := f.task.Parent
 	record, _ := f.runner.fleet.VM(f.vm)
-	return events.Announcement{Move: f.attempt.Move, VM: f.task.VM, Record: record, Author: j.User, Job: j.ID(), Ahead: j.Ahead}
+	return events.Announcement{Move: f.attempt.Move, VM: f.task.VM, Record: record, Author: j.User, Job: j.ID(), Ahead: j.Ahead, PermitSerial: f.attempt.PermitSerial}
 }
 
 func (f *follower) recordProgress(message *agentv1.Progress) {
@@ -176,18 +180,18 @@ func (f *follower) sendInstructions(ctx context.Context) {
 			notice       events.Announcement
 			cancelReason string
 			ended        bool
-			orphaned     bool
+			goesOn       bool
 		)
 		f.runner.with(func(*job.State, time.Time) {
 			grant = f.task.Grant()
 			notice = f.notice()
 			cancelReason = f.attempt.CancelReason()
 			ended = f.task.Attempt != f.attempt || f.attempt.HasReport()
-			orphaned = f.attempt.Orphaned()
+			goesOn = f.attempt.IsReporting()
 		})
 		switch {
 		case ended:
-		case cancelReason == "" && orphaned && !f.runner.events.Announced(notice): // it may have had its outcome
+		case cancelReason == "" && !goesOn && !f.runner.events.Announced(notice): // it may have had its outcome
 		case cancelReason == "" && !f.runner.events.Announced(notice): // as when a drain has taken the move over
 			if f.runner.events.Announce(ctx, notice) == nil {
 				wait.Wake(f.instruct) // the grant may have changed meanwhile

@@ -118,7 +118,28 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 		}
 	}
 	r.recordMissedMoves()
+	r.followOwedMoves()
 	return r, nil
+}
+
+// followOwedMoves takes over the moves that have had a notice and no outcome. No order goes to a
+// source before the ledger has its notice, so these are all that earlier leaders have left.
+func (r *Runner) followOwedMoves() {
+	owed := r.events.Owed()
+	r.with(func(s *job.State, now time.Time) {
+		scope := s.Scope()
+		for _, m := range owed {
+			scope.VMs = append(scope.VMs, m.VM.Name)
+		}
+		view := r.fleet.View(scope)
+		for _, m := range owed {
+			move := job.OwedMove{Move: m.Move, VM: m.VM.Name, PermitSerial: m.PermitSerial}
+			if j := r.known[m.Job]; j != nil {
+				move.Job = j.Job
+			}
+			s.FollowOwedMove(move, view, now)
+		}
+	})
 }
 
 // recordMissedMoves asks the sources about the moves whose end the last leader did not record,

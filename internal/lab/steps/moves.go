@@ -91,7 +91,7 @@ func outcomeOf(state string) scenario.Outcome {
 	switch state {
 	case ferryv1.InDoubt:
 		return scenario.Committed // ownership has passed, whatever became of the destination
-	case ferryv1.Lost:
+	case ferryv1.Lost, ferryv1.Unknown:
 		return scenario.Failed
 	}
 	return scenario.Outcome(state)

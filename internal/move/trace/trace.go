@@ -59,6 +59,9 @@ const (
 	Refused Outcome = "refused"  // the destination would not take it; nothing was copied
 	InDoubt Outcome = "in-doubt" // the destination vanished after the commit; the source's copy is whole
 	Lost    Outcome = "lost"     // the VM died on its source
+
+	// Unknown is a controller's word, for a move whose end neither its source nor the ledger can tell.
+	Unknown Outcome = "unknown"
 )
 
 // A Report is the source's account of one move.

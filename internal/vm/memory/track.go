@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"unsafe"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -155,7 +156,7 @@ func (t *Tracker) scan(s Span, flags uint64, runs []Span) ([]Span, error) {
 			return runs, fmt.Errorf("scan process %d for written pages: %w", t.region.Pid, err)
 		}
 		if arg.walkEnd <= start {
-			return runs, fmt.Errorf("scan process %d for written pages: the process has exited", t.region.Pid)
+			return runs, fmt.Errorf("scan process %d for written pages: %w", t.region.Pid, syscall.ESRCH)
 		}
 		for _, f := range found[:n] {
 			runs = append(runs, Span{page(f.start), page(f.end)})

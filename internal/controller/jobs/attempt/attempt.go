@@ -2,7 +2,8 @@
 // and decides from that whether the move is slow, stuck or over.
 //
 // An attempt is one move in the ledger. The source's agent reports on it, but the
-// ledger has the last word on how it ended. The package does no I/O and reads no
+// ledger has the last word on how it ended. Silence ends nothing: a source that does
+// not answer may still have its order. The package does no I/O and reads no
 // clock. Talking to the source is left to package jobs, and trying again to
 // package job.
 package attempt
@@ -38,11 +39,15 @@ type Attempt struct {
 	Started  time.Time
 	Progress Progress // the latest, or zero if the source has not reported yet
 
+	// PermitSerial is that of the permit with which the source may open the move. It is zero
+	// for a move that was found open.
+	PermitSerial int64
+
 	// Inherited is what was sent before the attempt's present job took it over from a preparation.
 	Inherited fleet.Bytes
 
 	prepared      bool      // the first pass was completed while the move copied ahead
-	heard         bool      // the source has reported, so it knows the move
+	heardAt       time.Time // zero until the source has reported, and so knows the move
 	lastSentAt    time.Time // when the source last sent any pages
 	shareRaisedAt time.Time
 	cancelReason  string
@@ -56,7 +61,15 @@ type Attempt struct {
 	report   *trace.Report
 	lostWith error
 
-	orphaned bool
+	// lastWord is the source's final report, even if the ledger cannot be read to bear it out.
+	lastWord *trace.Report
+
+	// What Review has seen.
+	recorded       fleet.MoveState // the latest that the ledger has shown; empty if none
+	openAtEnd      bool            // the ledger had the move open when its source was done
+	wasRevoked     bool            // the permit was unused when the source was done
+	jobCancelledAt time.Time
+	orphaned       bool
 }
 
 // New returns an attempt that begins now.
@@ -79,17 +92,21 @@ func (a *Attempt) RecordProgress(p Progress, now time.Time) (sentPages, instruct
 	}
 	a.prepared = a.prepared || p.Stage == control.Prepared || p.Stage == control.CatchingUp
 	a.Progress = p
-	a.heard = true
+	a.heardAt = now
 	a.undelivered = false
 	a.lostWith = nil
 	return sentPages, instruct
 }
+
+// RecordLastWord takes in the source's final report as soon as it comes. RecordEnd must follow.
+func (a *Attempt) RecordLastWord(report *trace.Report) { a.lastWord = report }
 
 // RecordEnd takes in the source's final report, or else the error with which
 // contact was lost. The caller's view of the ledger must already include all that
 // the source wrote, or a move that succeeded could be taken for aborted.
 func (a *Attempt) RecordEnd(report *trace.Report, err error) {
 	a.report = report
+	a.lastWord = report
 	a.lostWith = err
 }
 
@@ -102,6 +119,9 @@ func (a *Attempt) WasPrepared() bool { return a.prepared }
 // HasReport reports whether the source has said how the move ended.
 func (a *Attempt) HasReport() bool { return a.report != nil }
 
+// IsReporting reports whether the source knows the move, and is still in touch about it.
+func (a *Attempt) IsReporting() bool { return !a.heardAt.IsZero() && !a.SourceIsDone() }
+
 // SourceIsDone reports whether the source has ended the move or cannot be reached.
 func (a *Attempt) SourceIsDone() bool { return a.report != nil || a.lostWith != nil }
 
@@ -111,8 +131,8 @@ func (a *Attempt) ChangeShare(from, to fleet.Rate, now time.Time) (instruct bool
 	if to > from*notableRaise {
 		a.shareRaisedAt = now
 	}
-	a.undelivered = a.undelivered || !a.heard
-	return a.heard
+	a.undelivered = a.undelivered || a.heardAt.IsZero()
+	return !a.heardAt.IsZero()
 }
 
 // Cancel notes that the source should abort the move, and reports whether that is

@@ -24,12 +24,23 @@ func record(host string, state fleet.MoveState) fleet.VM {
 	return vm
 }
 
+// permit is the serial of the move's permit.
+const permit = 100
+
+// unopened is a record on the source that does not show the move, and has a permit with that serial.
+func unopened(serial int64) fleet.VM {
+	return fleet.VM{Spec: fleet.Spec{Name: "a"}, Host: "src", Permit: fleet.Permit{Serial: serial}}
+}
+
 func TestReview(t *testing.T) {
 	var (
 		open, settled = record("src", fleet.Open), record("dst", fleet.Settled)
 		polled        = start.Add(time.Second)
 		hasCopy       = Destination{HasCopy: true, PolledAt: polled}
 		empty         = Destination{PolledAt: polled}
+		runs          = func(at time.Duration) Destination {
+			return Destination{HasCopy: true, Gate: fleet.Running, PolledAt: start.Add(at)}
+		}
 	)
 	tests := []struct {
 		name        string
@@ -45,27 +56,34 @@ func TestReview(t *testing.T) {
 		{name: "copying", record: open, destination: hasCopy, want: UnderWay},
 		{name: "settled, and the source is still checking", record: settled, destination: hasCopy, want: UnderWay},
 		{name: "settled and reported", report: &trace.Report{}, record: settled, want: Closed},
-		{name: "never opened, and the source is gone", lost: errUnreachable, want: Closed},
+		{name: "never opened, and the source is gone", lost: errUnreachable, record: unopened(permit - 1), want: UnderWay},
+		{name: "never opened, and the permit is revoked", lost: errUnreachable, record: unopened(permit + 1), want: Closed},
+		{name: "never opened, and the source has said so", report: &trace.Report{}, record: unopened(permit - 1), want: Closed},
+		{name: "never opened, and the VM is deleted", lost: errUnreachable, want: Closed},
 		{name: "only the controller has lost the source", lost: errUnreachable, record: open, destination: hasCopy, want: UnderWay},
 		{name: "the destination was polled before the last pages", lost: errUnreachable, record: open, want: UnderWay},
 		{name: "the source is gone, and the destination has nothing", lost: errUnreachable, record: open, destination: empty, want: Stuck, orphaned: true},
 		{name: "both hosts are silent", lost: errUnreachable, record: open, destination: Destination{Silent: true}, want: Stuck},
 		{name: "reported, and still open in the ledger", report: &trace.Report{}, record: open, destination: hasCopy, want: Stuck},
 		{name: "resumed a moment ago", resumed: true, record: open, at: time.Second, want: UnderWay},
-		{name: "resumed long ago", resumed: true, record: open, at: 11 * time.Second, want: Unsettled},
+		{name: "resumed long ago", resumed: true, record: open, destination: runs(11 * time.Second), at: 11 * time.Second, want: Unsettled},
+		{name: "resumed, and the destination was last heard long ago", resumed: true, record: open, destination: runs(time.Second), at: time.Minute, want: UnderWay},
+		{name: "resumed, and the destination is silent", resumed: true, record: open, destination: Destination{Silent: true, Gate: fleet.Running, PolledAt: start.Add(time.Minute)}, at: time.Minute, want: UnderWay},
 		{name: "a live source is given a little overtime", record: open, at: 61 * time.Second, want: UnderWay},
 		{name: "but only a little", record: open, at: 62 * time.Second, want: Overdue},
-		{name: "a lost source is given none", lost: errUnreachable, record: open, destination: hasCopy, at: time.Minute, want: Overdue},
+		{name: "a lost source is given none", lost: errUnreachable, record: open, destination: runs(time.Minute), at: time.Minute, want: Overdue},
+		{name: "unless its destination has yet to be asked", lost: errUnreachable, record: open, destination: hasCopy, at: time.Minute, want: UnderWay},
 	}
 	for _, test := range tests {
 		a := New(move, start)
+		a.PermitSerial = permit
 		stage := control.Copying
 		if test.resumed {
 			stage = control.Resumed
 		}
 		a.RecordProgress(Progress{Stage: stage, Sent: 1}, start)
 		a.RecordEnd(test.report, test.lost)
-		evidence := Evidence{test.record, test.destination, start.Add(59 * time.Second), start.Add(time.Minute)}
+		evidence := Evidence{Record: test.record, Destination: test.destination, Cutoff: start.Add(59 * time.Second), Due: start.Add(time.Minute)}
 		if got := a.Review(evidence, start.Add(test.at)); got != test.want || a.Orphaned() != test.orphaned {
 			t.Errorf("%s: got status %d and orphaned %t, want %d and %t", test.name, got, a.Orphaned(), test.want, test.orphaned)
 		}
@@ -74,49 +92,89 @@ func TestReview(t *testing.T) {
 
 // "Aborted" tells the operator that the VM runs where it was, so it must never be a guess.
 func TestLikelyOutcome(t *testing.T) {
+	cutoff := start.Add(time.Minute)
+	var (
+		silent     = Destination{Silent: true, PolledAt: cutoff.Add(time.Second)}
+		empty      = Destination{PolledAt: start.Add(time.Second)}
+		staged     = Destination{HasCopy: true, Gate: fleet.Staged, PolledAt: start.Add(time.Second)}
+		stagedLate = Destination{HasCopy: true, Gate: fleet.Staged, PolledAt: cutoff.Add(time.Second)}
+		runsLate   = Destination{HasCopy: true, Gate: fleet.Running, PolledAt: cutoff.Add(time.Second)}
+	)
 	tests := []struct {
 		name          string
 		stage         control.Stage
 		report        *trace.Report
 		ledger        fleet.MoveState
+		destination   Destination
 		vmState, want string
 	}{
-		{"the source vanished while copying", control.Copying, nil, fleet.Open, ferryv1.Moving, ferryv1.Aborted},
-		{"the source vanished after the last page", control.Paused, nil, fleet.Open, ferryv1.Moving, ferryv1.InDoubt},
-		{"the source's keeper is in doubt", control.Converging, nil, fleet.Open, ferryv1.InDoubt, ferryv1.InDoubt},
-		{"the source has reported doubt", control.Paused, &trace.Report{Outcome: trace.InDoubt}, fleet.Open, ferryv1.Moving, ferryv1.InDoubt},
-		{"the ledger has settled", control.Copying, nil, fleet.Settled, ferryv1.Running, ferryv1.Committed},
-		{"no host has a copy", control.Paused, nil, fleet.Open, ferryv1.Lost, ferryv1.Lost},
+		{"the source vanished while copying, and its copy has gone", control.Copying, nil, fleet.Open, empty, ferryv1.Moving, ferryv1.Aborted},
+		{"the source vanished before it had staged a copy", control.Staging, nil, fleet.Open, empty, ferryv1.Moving, ferryv1.Unknown},
+		{"both hosts are silent", control.Copying, nil, fleet.Open, silent, ferryv1.Moving, ferryv1.Unknown},
+		{"the copy is still staged", control.Copying, nil, fleet.Open, staged, ferryv1.Moving, ferryv1.Unknown},
+		{"the copy is still staged after the cutoff", control.Copying, nil, fleet.Open, stagedLate, ferryv1.Moving, ferryv1.Aborted},
+		{"the copy runs", control.Copying, nil, fleet.Open, runsLate, ferryv1.Moving, ferryv1.Committed},
+		{"the source vanished after the last page", control.Paused, nil, fleet.Open, empty, ferryv1.Moving, ferryv1.InDoubt},
+		{"the destination vanished after it had resumed", control.Resumed, nil, fleet.Open, silent, ferryv1.Moving, ferryv1.InDoubt},
+		{"the source's keeper is in doubt", control.Converging, nil, fleet.Open, empty, ferryv1.InDoubt, ferryv1.InDoubt},
+		{"the source has reported doubt", control.Paused, &trace.Report{Outcome: trace.InDoubt}, fleet.Open, silent, ferryv1.Moving, ferryv1.InDoubt},
+		{"the source has aborted, and the store is down", control.Copying, &trace.Report{Outcome: trace.Aborted}, fleet.Open, silent, ferryv1.Moving, ferryv1.Aborted},
+		{"the ledger has settled", control.Copying, nil, fleet.Settled, silent, ferryv1.Running, ferryv1.Committed},
+		{"no host has a copy", control.Paused, nil, fleet.Open, empty, ferryv1.Lost, ferryv1.Lost},
 	}
 	for _, test := range tests {
 		a := New(move, start)
 		a.RecordProgress(Progress{Stage: test.stage}, start)
-		a.RecordEnd(test.report, nil)
-		if got := a.LikelyOutcome(record("src", test.ledger), test.vmState); got.State != test.want {
+		a.RecordLastWord(test.report)
+		e := Evidence{Record: record("src", test.ledger), State: test.vmState, Destination: test.destination, Cutoff: cutoff}
+		a.Review(e, start)
+		if got := a.Outcome(e); got.State != test.want {
 			t.Errorf("%s: got %v, want %s", test.name, got, test.want)
 		}
 	}
 }
 
 func TestTheLedgerCorrectsTheFinalReport(t *testing.T) {
+	var (
+		open, settled, aborted = record("src", fleet.Open), record("dst", fleet.Settled), record("src", fleet.Aborted)
+		bootedOn               = func(host string) fleet.VM {
+			vm := unopened(permit + 1)
+			vm.Host = host
+			return vm
+		}
+		says = func(outcome trace.Outcome) *trace.Report { return &trace.Report{Outcome: outcome} }
+	)
 	tests := []struct {
-		name   string
-		report *trace.Report
-		host   string // in the ledger
-		stale  bool
-		want   trace.Outcome
+		name    string
+		report  *trace.Report
+		records []fleet.VM // as the ledger shows them, in order
+		stale   bool
+		want    trace.Outcome
 	}{
-		{"both say moved", &trace.Report{Outcome: trace.Moved}, "dst", false, trace.Moved},
-		{"the source is gone, and the VM has arrived", nil, "dst", false, trace.Moved},
-		{"the source is gone, and the VM has not", nil, "src", false, trace.Aborted},
-		{"the VM was recovered on its source", &trace.Report{Outcome: trace.InDoubt}, "src", false, trace.Aborted},
-		{"a restored record is from before the move", &trace.Report{Outcome: trace.Moved}, "src", true, trace.Moved},
-		{"a restored record is of an earlier stay", &trace.Report{Outcome: trace.Aborted}, "dst", true, trace.Aborted},
+		{"both say moved", says(trace.Moved), []fleet.VM{settled}, false, trace.Moved},
+		{"the source is gone, and the VM has arrived", nil, []fleet.VM{settled}, false, trace.Moved},
+		{"the source is gone, and the VM has not", nil, []fleet.VM{aborted}, false, trace.Aborted},
+		{"the VM was recovered on its source", says(trace.InDoubt), []fleet.VM{aborted}, false, trace.Aborted},
+		{"a restored record is from before the move", says(trace.Moved), []fleet.VM{bootedOn("src")}, true, trace.Moved},
+		{"a restored record is of an earlier stay", says(trace.Aborted), []fleet.VM{bootedOn("dst")}, true, trace.Aborted},
+		{"the VM moved, and was then booted elsewhere", says(trace.Moved), []fleet.VM{settled, bootedOn("src")}, false, trace.Moved},
+		{"the VM stayed, and was then booted on the destination", nil, []fleet.VM{aborted, bootedOn("dst")}, false, trace.Aborted},
+		{"the VM died in the move, and was booted on the destination", nil, []fleet.VM{open, bootedOn("dst")}, false, trace.Lost},
+		{"the VM was in doubt, and was booted afresh", says(trace.InDoubt), []fleet.VM{open, bootedOn("src")}, false, trace.Lost},
+		{"the permit was revoked", nil, []fleet.VM{unopened(permit - 1), unopened(permit + 1)}, false, trace.Aborted},
+		{"the source boasts of a move that never began", says(trace.Moved), []fleet.VM{unopened(permit - 1)}, false, trace.Aborted},
+		{"nothing shows what happened", nil, []fleet.VM{bootedOn("dst")}, false, trace.Unknown},
 	}
 	for _, test := range tests {
 		a := New(move, start)
+		a.PermitSerial = permit
 		a.RecordEnd(test.report, errUnreachable)
-		if got := a.FinalReport(fleet.VM{Host: test.host}, test.stale, start); got.Outcome != test.want {
+		var e Evidence
+		for _, record := range test.records {
+			e = Evidence{Record: record, Stale: test.stale}
+			a.Review(e, start)
+		}
+		if got := a.FinalReport(e, start); got.Outcome != test.want {
 			t.Errorf("%s: got %s (%s), want %s", test.name, got.Outcome, got.Reason, test.want)
 		}
 	}

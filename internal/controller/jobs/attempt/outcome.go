@@ -15,18 +15,27 @@ import (
 
 // Evidence is what the controller knows about a move, apart from what its source says.
 type Evidence struct {
-	Record      fleet.VM // in the ledger
+	Record      fleet.VM // in the ledger; zero if the VM has been deleted
 	Destination Destination
 	Cutoff      time.Time // by when the job's moves must have ended
 	Due         time.Time // the job's deadline
+
+	State      string // of the VM, in the API's words
+	RunsOnHost bool   // the host that the record names has said that it runs the VM
+	Stale      bool   // no host has confirmed the record since the store was restored
+	Ahead      bool   // the job only copies ahead, so the move may not pause its VM
+	Cancelled  bool   // an operator has cancelled the job
 }
 
 // A Destination is what the destination's agent said when it was last polled.
 type Destination struct {
 	Silent   bool // it did not answer
 	HasCopy  bool
+	Gate     fleet.Gate // of that copy
 	PolledAt time.Time
 }
+
+func (d Destination) answeredAfter(t time.Time) bool { return !d.Silent && d.PolledAt.After(t) }
 
 // A Status says what the job should make of an attempt.
 type Status int
@@ -34,36 +43,47 @@ type Status int
 const (
 	// UnderWay means that the move may still finish, and the job waits for it.
 	UnderWay Status = iota
-	// Closed means that the source is done and the ledger has closed the move.
-	// Only now may the memory that was booked for it be used again.
+	// Closed means that the source is done, and that the ledger has closed the move or will
+	// never open it. Only now may the memory that was booked for it be used again.
 	Closed
 	// Unsettled means that the VM has moved for good, but its destination has
-	// taken too long to tell the ledger. The job takes the source's word.
+	// taken too long to tell the ledger. The job takes the word of both hosts.
 	Unsettled
-	// Overdue means that the job can wait no longer, and reports LikelyOutcome.
+	// Overdue means that the job can wait no longer, and reports its Outcome so far.
 	Overdue
-	// Stuck means that nobody is working on the move, but the ledger has it open.
+	// Stuck means that nobody seems to be working on the move, but the ledger has it open.
 	Stuck
 )
 
 // Review decides the attempt's status, and whether it is Orphaned.
 func (a *Attempt) Review(e Evidence, now time.Time) Status {
 	done := a.SourceIsDone()
-	if openInLedger := e.Record.Move.ID == a.ID && e.Record.Move.UnderWay(); done && !openInLedger {
+	open := e.Record.Move.ID == a.ID && e.Record.Move.UnderWay()
+	if e.Record.Move.ID == a.ID {
+		a.recorded = e.Record.Move.State
+		a.openAtEnd = done && open
+	}
+	a.wasRevoked = a.wasRevoked || a.MustBeRevoked(e)
+	if done && !open && !a.MustBeRevoked(e) {
 		return Closed
+	}
+	if e.Cancelled && a.jobCancelledAt.IsZero() {
+		a.jobCancelledAt = now
 	}
 	to := e.Destination
 	mayHaveCopy := !to.Silent && (to.HasCopy || to.PolledAt.Before(a.lastSentAt))
-	a.orphaned = done && !to.Silent && !mayHaveCopy
+	a.orphaned = done && open && !to.Silent && !mayHaveCopy
 
-	switch late := now.After(e.Cutoff); {
-	case !done && a.Progress.Stage == control.Resumed:
-		if late || now.Sub(a.lastSentAt) > settleTimeout {
-			return Unsettled
-		}
-	case now.After(e.Due.Add(handoverGrace)) || done && late:
+	settleBy := a.lastSentAt.Add(settleTimeout)
+	resumed := !done && a.Progress.Stage == control.Resumed && to.Gate == fleet.Running
+	switch {
+	case resumed && (to.answeredAfter(e.Cutoff) || to.answeredAfter(settleBy)):
+		return Unsettled
+	case now.After(e.Due.Add(handoverGrace)), a.outlastsCancellation(now):
 		return Overdue
-	case done && (a.report != nil || !mayHaveCopy):
+	case done && now.After(e.Cutoff) && a.Outcome(e).State != ferryv1.Unknown:
+		return Overdue
+	case done && open && (a.report != nil || !mayHaveCopy):
 		// While the destination holds a copy, a source that only the controller
 		// cannot reach may still finish the move.
 		return Stuck
@@ -71,47 +91,99 @@ func (a *Attempt) Review(e Evidence, now time.Time) Status {
 	return UnderWay
 }
 
+// MustBeRevoked reports whether the source has fallen silent, and could still open the move. Its
+// order may be waiting in a socket. The store refuses it once the record has a later permit.
+func (a *Attempt) MustBeRevoked(e Evidence) bool {
+	unused := e.Record.Name != "" && !e.Stale && e.Record.Move.ID != a.ID && e.Record.Permit.Serial < a.PermitSerial
+	return a.lostWith != nil && a.report == nil && unused
+}
+
+// outlastsCancellation reports whether the operator who cancelled the job has waited long enough.
+// A move that has settled is left to finish its memory check.
+func (a *Attempt) outlastsCancellation(now time.Time) bool {
+	patience := cancelTimeout
+	if a.SourceIsDone() {
+		patience = silentCancelTimeout
+	}
+	return !a.jobCancelledAt.IsZero() && a.recorded != fleet.Settled && now.Sub(a.jobCancelledAt) > patience
+}
+
 // An Outcome is the last state of a VM's move, in the API's words, and the reason for it.
 type Outcome struct{ State, Reason string }
 
-// LikelyOutcome is the most that can be said of an attempt that is not Closed.
-// vmState is the VM's state in the API's words.
-func (a *Attempt) LikelyOutcome(record fleet.VM, vmState string) Outcome {
-	switch recorded := record.Move.ID == a.ID; {
-	case recorded && record.Move.State == fleet.Settled:
+// Outcome is the most that can be said of an attempt that is not Closed.
+func (a *Attempt) Outcome(e Evidence) Outcome {
+	to := e.Destination
+	switch {
+	case a.recorded == fleet.Settled:
 		return Outcome{ferryv1.Committed, ""}
-	case vmState == ferryv1.Lost:
-		return Outcome{ferryv1.Lost, fmt.Sprintf("neither %s nor %s holds a copy of the VM", a.From, a.To)}
-	case a.report != nil && a.report.Outcome != trace.Moved:
-		return Outcome{string(a.report.Outcome), a.report.Reason}
-	case recorded && (vmState == ferryv1.InDoubt || a.Progress.Stage >= control.Paused):
+	case e.State == ferryv1.Lost:
+		return Outcome{ferryv1.Lost, a.LostReason()}
+	case a.lastWord != nil && a.lastWord.Outcome != trace.Moved:
+		return Outcome{string(a.lastWord.Outcome), a.lastWord.Reason}
+	case a.recorded == fleet.Aborted:
+		return Outcome{ferryv1.Aborted, a.From + " has not said why the move was aborted"}
+	case a.recorded == fleet.Open && to.Gate == fleet.Running && to.answeredAfter(e.Cutoff):
+		return Outcome{ferryv1.Committed, ""}
+	case a.recorded == fleet.Open && (e.State == ferryv1.InDoubt || a.Progress.Stage >= control.Paused):
 		return Outcome{ferryv1.InDoubt, a.From + " has released the VM, and " + a.To + " has not told the ledger that the VM runs there"}
+	case a.cannotGoOn(e):
+		return Outcome{ferryv1.Aborted, a.From + " has not said how the move ended, but the move cannot go on"}
 	}
-	return Outcome{ferryv1.Aborted, a.From + " has not said how the move ended"}
+	return Outcome{ferryv1.Unknown, a.From + " has not said how the move ended, and may have gone on with it"}
 }
 
-// FinalReport says how a Closed attempt ended. It is the source's report, corrected
-// where the ledger disagrees. A stale record, which no host has confirmed since the
-// store was restored, corrects nothing: it may be of an earlier stay at the destination.
-func (a *Attempt) FinalReport(record fleet.VM, stale bool, now time.Time) trace.Report {
+// cannotGoOn reports whether something shows that the VM has not been handed over, and never will be.
+// A source stages only one copy for a move, and begins no pause that could outlast the cutoff.
+func (a *Attempt) cannotGoOn(e Evidence) bool {
+	to := e.Destination
+	sourceHasRestarted := a.recorded == fleet.Open && errors.Is(a.lostWith, ErrUnknownMove) && e.RunsOnHost
+	copyHasGone := a.Progress.Stage > control.Staging && !to.HasCopy && to.answeredAfter(a.heardAt)
+	notArrivedInTime := (!to.HasCopy || to.Gate == fleet.Staged) && to.answeredAfter(e.Cutoff)
+	notPausedInTime := a.heardAt.After(e.Cutoff)
+	return e.Ahead || sourceHasRestarted || a.Progress.Stage < control.Paused && (copyHasGone || notArrivedInTime || notPausedInTime)
+}
+
+// LostReason is for a move whose VM is on neither of its hosts.
+func (a *Attempt) LostReason() string {
+	return fmt.Sprintf("neither %s nor %s holds a copy of the VM", a.From, a.To)
+}
+
+// Replaced is the reason for a move that only an operator's boot or deletion of its VM has ended.
+const Replaced = "the VM was booted afresh or deleted before its move had ended"
+
+// FinalReport says how an attempt ended, once Review has found it Closed. It is the source's report,
+// corrected by what the ledger has shown of this move. Where the record has the VM now proves
+// nothing, since an operator may have booted it there. Nor does a stale record correct anything.
+func (a *Attempt) FinalReport(e Evidence, now time.Time) trace.Report {
 	report := trace.Report{Outcome: trace.Aborted, Started: a.Started, Took: now.Sub(a.Started), Sent: a.Progress.Sent}
 	switch {
 	case a.report != nil:
 		report = *a.report
 	case errors.Is(a.lostWith, ErrUnknownMove):
-		report.Reason = "the agent on " + a.From + " restarted during the move"
+		report.Reason = "the agent on " + a.From + " has restarted, or did not get its order"
 	default:
 		report.Reason = fmt.Sprintf("%s does not answer: %v", a.From, a.lostWith)
 	}
+	correct := func(outcome trace.Outcome, reason string) { report.Outcome, report.Reason = outcome, reason }
+	handedOver := report.Outcome == trace.Moved || report.Outcome == trace.InDoubt
+	neverOpened := a.recorded == "" && (a.wasRevoked && e.Record.Host == a.From || e.Record.Name != "" && e.Record.Permit.Serial < a.PermitSerial)
 	switch {
-	case stale:
-	case record.Host == a.To:
-		report.Outcome = trace.Moved
-		report.Reason = ""
-		report.Sequence = record.Sequence
-	case report.Outcome == trace.Moved || report.Outcome == trace.InDoubt:
-		report.Outcome = trace.Aborted
-		report.Reason = fmt.Sprintf("the VM was handed over to %s, and then recovered on its source", a.To)
+	case e.Stale && a.report != nil:
+	case a.recorded == fleet.Settled && !e.Stale:
+		correct(trace.Moved, "")
+		if e.Record.Move.ID == a.ID {
+			report.Sequence = e.Record.Sequence
+		}
+	case a.recorded == fleet.Aborted && handedOver:
+		correct(trace.Aborted, fmt.Sprintf("the VM was handed over to %s, and then recovered on its source", a.To))
+	case neverOpened && handedOver:
+		correct(trace.Aborted, "the ledger shows that the move never began")
+	case a.recorded == fleet.Aborted, neverOpened && !e.Stale:
+	case a.openAtEnd && !e.Stale && (handedOver || a.report == nil):
+		correct(trace.Lost, Replaced)
+	case a.report == nil:
+		correct(trace.Unknown, report.Reason+"; and the VM's record has been replaced since")
 	}
 	return report
 }

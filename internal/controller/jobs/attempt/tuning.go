@@ -30,6 +30,11 @@ const (
 	// the VM runs there. It is a guess at how long the store takes to recover.
 	settleTimeout = 10 * time.Second
 
+	// A cancelled job waits cancelTimeout for a source to end its move, which is enough for a
+	// handover to settle or be in doubt. For a silent source it waits only silentCancelTimeout.
+	cancelTimeout       = 15 * time.Second
+	silentCancelTimeout = 3 * time.Second
+
 	// handoverGrace is how long after its deadline a job waits to hear how a handover
 	// has ended. It was chosen so that the job's answer is under two seconds late.
 	handoverGrace = 1500 * time.Millisecond

@@ -7,8 +7,8 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-// An Action is something for the caller to do. FetchProfiles, Survey, OpenWindow and
-// EditHosts are repeated at every turn until they have had their effect.
+// An Action is something for the caller to do. FetchProfiles, Survey, OpenWindow, RevokePermit,
+// PollHost and EditHosts are repeated at every turn until they have had their effect.
 type Action interface{ action() }
 
 type (
@@ -42,6 +42,16 @@ type (
 		Report  trace.Report
 	}
 
+	// RevokePermit gives the VM's record a later permit than the one with that serial, unless
+	// the record has a move open. The store then lets no source open the move that it was for.
+	RevokePermit struct {
+		VM     string
+		Serial int64
+	}
+
+	// PollHost asks a host which copies it holds, ahead of the routine poll.
+	PollHost struct{ Host string }
+
 	// FetchProfiles asks a host how the tasks' VMs write: see State.SetProfile.
 	FetchProfiles struct {
 		Host  string
@@ -72,6 +82,9 @@ type (
 	// JobEnded writes the job to the ledger, and tells its watchers.
 	JobEnded struct{ Job *Job }
 
+	// JobRevised tells of the new outcome of a job that had ended before one of its moves.
+	JobRevised struct{ Job *Job }
+
 	// WarnOfSlowHost tells the operator that a host has been marked slow.
 	WarnOfSlowHost struct {
 		Host string
@@ -93,6 +106,9 @@ func (TakeOverMove) action()   {}
 func (SaveJob) action()        {}
 func (SaveTask) action()       {}
 func (JobEnded) action()       {}
+func (JobRevised) action()     {}
+func (RevokePermit) action()   {}
+func (PollHost) action()       {}
 func (WarnOfSlowHost) action() {}
 
 // Grant is what the source of the task's attempt may do now. This is the one place that lets a

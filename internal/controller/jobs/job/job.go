@@ -192,6 +192,15 @@ func (j *Job) End(outcome Outcome, now time.Time) {
 	j.Ended = now
 }
 
+// RevivableFor is how much longer another leader would go on moving the VMs that the job has given
+// up, if the ledger lacked the job's end. For so long, the job's answer waits for the ledger.
+func (j *Job) RevivableFor(now time.Time) time.Duration {
+	if j.Outcome == JobDrained || j.Outcome == JobCommitted || j.Ahead {
+		return 0
+	}
+	return j.Cutoff().Sub(now)
+}
+
 // Result is the outcome of a job whose tasks are all over.
 func (j *Job) Result() Outcome {
 	ended := map[TaskState]int{}
@@ -211,6 +220,8 @@ func (j *Job) Result() Outcome {
 		return JobLost
 	case ended[TaskInDoubt] > 0:
 		return JobInDoubt
+	case ended[TaskUnknown] > 0:
+		return JobUnknown
 	}
 	return JobAborted
 }

@@ -2,6 +2,7 @@ package job
 
 import (
 	"slices"
+	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
@@ -22,7 +23,7 @@ func (s *State) MissedMoves(known []*Job, v *View) (missed []MissedMove) {
 		move := v.VMs[name].Move
 		recorded := func(j *Job) bool {
 			t := j.ByVM[name]
-			return t != nil && slices.ContainsFunc(t.attempts, func(a *ferryv1.Attempt) bool { return a.Id == move.ID })
+			return t != nil && t.hasRecorded(move.ID)
 		}
 		if move.ID != "" && !move.UnderWay() && task.mayCarryOn(move, v) && !slices.ContainsFunc(known, recorded) {
 			missed = append(missed, MissedMove{move, task})
@@ -43,4 +44,44 @@ func (s *State) RecordMissed(m MissedMove, report trace.Report) {
 	}
 	m.Task.RecordAttempt(a.Describe(report))
 	s.out.add(SaveTask{m.Task})
+}
+
+func (t *Task) hasRecorded(move string) bool {
+	return slices.ContainsFunc(t.attempts, func(a *ferryv1.Attempt) bool { return a.Id == move })
+}
+
+// An OwedMove was ordered by an earlier leader, which did not see it end.
+type OwedMove struct {
+	fleet.Move
+	VM           string
+	PermitSerial int64
+	Job          *Job // nil if it is not known
+}
+
+// FollowOwedMove is for a new leader. The ledger's open moves are followed anyway. This adds a move
+// that a source could still open, and one whose task ended before it did. The view must show the VM.
+func (s *State) FollowOwedMove(m OwedMove, v *View, now time.Time) {
+	vm, exists := v.VMs[m.VM]
+	recorded := vm.Move.ID == m.ID
+	if !exists || vm.Stale || !recorded && vm.Move.UnderWay() {
+		return
+	}
+	task := m.taskThatEndedFirst()
+	if task == nil && !recorded && vm.Permit.Serial < m.PermitSerial {
+		task = taskToCarryOn(s.nextTasks()[m.VM], vm, m.Move, v, now)
+	}
+	if task != nil {
+		s.attach(task, vm, m.Move, now)
+		task.Attempt.PermitSerial = m.PermitSerial
+	}
+}
+
+func (m OwedMove) taskThatEndedFirst() *Task {
+	if m.Job == nil || m.Job.Ahead {
+		return nil
+	}
+	if t := m.Job.ByVM[m.VM]; t != nil && t.Over() && t.To == m.To && !t.hasRecorded(m.ID) {
+		return t
+	}
+	return nil
 }

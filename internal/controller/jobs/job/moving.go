@@ -39,18 +39,27 @@ func (s *State) attachToOpenMoves(t turn) {
 		if !vm.Move.UnderWay() || s.moving[name] != nil {
 			continue
 		}
-		task := next[name]
-		if task == nil || !task.mayCarryOn(vm.Move, t.view) {
-			task = New(nil, "", t.now).Add(vm.Spec, vm.Move.From)
-			task.SetState(TaskAborted, "no job asks for this move")
-		}
-		task.VM = task.Parent.specOf(vm.Spec)
-		if !task.Profiled {
-			task.AssumeIdle()
-		}
-		s.addAttempt(task, vm.Move, t.now)
-		s.out.add(AttachToMove{task, task.Attempt})
+		s.attach(taskToCarryOn(next[name], vm, vm.Move, t.view, t.now), vm, vm.Move, t.now)
 	}
+}
+
+// taskToCarryOn returns next, which may be nil, if the move will do for it.
+func taskToCarryOn(next *Task, vm VM, move fleet.Move, v *View, now time.Time) *Task {
+	if next != nil && next.mayCarryOn(move, v) && vm.State != ferryv1.Lost {
+		return next
+	}
+	task := New(nil, "", now).Add(vm.Spec, move.From)
+	task.SetState(TaskAborted, "no job asks for this move")
+	return task
+}
+
+func (s *State) attach(task *Task, vm VM, move fleet.Move, now time.Time) {
+	task.VM = task.Parent.specOf(vm.Spec)
+	if !task.Profiled {
+		task.AssumeIdle()
+	}
+	s.addAttempt(task, move, now)
+	s.out.add(AttachToMove{task, task.Attempt})
 }
 
 func (s *State) addAttempt(t *Task, move fleet.Move, now time.Time) {
@@ -113,14 +122,23 @@ func (s *State) reviewAttempts(t turn) {
 	for name, task := range fleet.InOrder(s.moving) {
 		a := task.Attempt
 		vm := t.view.VMs[name]
-		evidence := attempt.Evidence{Record: vm.VM, Destination: t.view.Destinations[name], Cutoff: task.Parent.Cutoff(), Due: task.Parent.GiveUpAt()}
+		j := task.Parent
+		evidence := attempt.Evidence{
+			Record: vm.VM, State: vm.State, RunsOnHost: vm.RunsOnHost, Stale: vm.Stale, Destination: t.view.Destinations[name],
+			Cutoff: j.Cutoff(), Due: j.GiveUpAt(), Ahead: j.Ahead, Cancelled: j.Cancellation() != nil,
+		}
 		status := a.Review(evidence, t.now)
 		if status == attempt.Closed {
-			s.closeAttempt(task, a.FinalReport(vm.VM, vm.Stale, t.now), t.now)
+			s.closeAttempt(task, a.FinalReport(evidence, t.now), t.now)
 			continue
 		}
+		if a.MustBeRevoked(evidence) {
+			s.out.add(RevokePermit{name, a.PermitSerial})
+		}
 		if a.Orphaned() && vm.State == ferryv1.Lost {
-			s.out.add(MoveLost{name, a.Move})
+			lost := trace.Report{Outcome: trace.Lost, Reason: a.LostReason()}
+			s.out.add(MoveLost{name, a.ID, lost})
+			s.revise(task, lost)
 		}
 
 		if reason := s.cancelReason(task, next[name], t); reason != "" {
@@ -133,15 +151,16 @@ func (s *State) reviewAttempts(t turn) {
 			continue
 		}
 		task.SetInDoubt(vm.State == ferryv1.InDoubt)
-		switch status {
+		if t.now.After(evidence.Cutoff) && !evidence.Destination.PolledAt.After(evidence.Cutoff) {
+			s.out.add(PollHost{a.To})
+		}
+		switch outcome := a.Outcome(evidence); status {
 		case attempt.Unsettled:
 			s.commit(task) // its memory stays booked, and a drain waits for the ledger
 		case attempt.Overdue:
-			likely := a.LikelyOutcome(vm.VM, vm.State)
-			s.out.finish(task, TaskState(likely.State), likely.Reason)
+			s.out.finish(task, TaskState(outcome.State), outcome.Reason)
 		case attempt.Stuck:
-			likely := a.LikelyOutcome(vm.VM, vm.State)
-			s.failIfStuck(task, TaskState(likely.State), likely.Reason, t)
+			s.failIfStuck(task, TaskState(outcome.State), outcome.Reason, t)
 		}
 	}
 }
@@ -226,8 +245,12 @@ func (s *State) closeAttempt(t *Task, report trace.Report, now time.Time) {
 		return // no job's report should mention it
 	}
 	t.RecordAttempt(a.Describe(report))
+	if report.Reason == attempt.Replaced && !t.Parent.byHand() && t.Parent.Outcome == "" {
+		report.Outcome = trace.Unknown // the job wants only to know where the VM is now, which the ledger says
+	}
 	switch {
 	case t.Over():
+		s.revise(t, report)
 	case report.Outcome == trace.Moved:
 		s.commit(t)
 	case report.Outcome == trace.Lost:
@@ -236,6 +259,43 @@ func (s *State) closeAttempt(t *Task, report trace.Report, now time.Time) {
 		s.retry(t, a, report, now)
 	}
 	s.out.add(SaveTask{t})
+}
+
+// revise corrects a task that had to be given its last state before its attempt had ended, so
+// that the history says what the events do.
+func (s *State) revise(t *Task, report trace.Report) {
+	j := t.Parent
+	if !t.Over() || t.State == TaskLost || j.Ahead || j.ID() == "" {
+		return
+	}
+	switch {
+	case report.Outcome == trace.Moved && t.State == TaskCommitted:
+		return
+	case report.Outcome == trace.Moved:
+		s.commit(t)
+	case report.Outcome == trace.Lost:
+		s.out.finish(t, TaskLost, report.Reason)
+	case t.State == TaskAborted, t.State == TaskRefused:
+		return
+	case j.Outcome == "" && !j.byHand():
+		t.SetState(TaskQueued, report.Reason)
+		t.To = ""
+	case report.Outcome == trace.Unknown:
+		return
+	default:
+		s.out.finish(t, TaskAborted, report.Reason)
+	}
+	if j.Outcome == "" {
+		return
+	}
+	before := j.Outcome
+	if !j.HasPlace() && j.Holdup == nil {
+		j.Outcome = j.Result()
+	}
+	s.out.add(SaveJob{j})
+	if j.Outcome != before {
+		s.out.add(JobRevised{j})
+	}
 }
 
 // commit ends a task whose VM has moved.
@@ -310,8 +370,8 @@ func retryDelay(t *Task) time.Duration {
 // MoveLost says that neither host of a move holds its VM. The ledger has such a move open until an
 // operator boots or deletes the VM, and the action is repeated at every turn until then.
 type MoveLost struct {
-	VM   string
-	Move fleet.Move
+	VM, Move string
+	Report   trace.Report
 }
 
 func (MoveLost) action() {}

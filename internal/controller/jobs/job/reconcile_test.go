@@ -64,6 +64,9 @@ func newStory(order *ferryv1.Order) *story {
 
 func (s *story) view() *View {
 	v := &View{Fleet: plan.Fleet{}, VMs: map[string]VM{"a": s.vm}, SilentSince: map[string]time.Time{}}
+	if to := s.hosts[s.vm.Move.To]; to != nil && to.Silent {
+		v.Destinations = map[string]attempt.Destination{"a": {Silent: true, PolledAt: s.now}}
+	}
 	for name, h := range s.hosts {
 		if v.Fleet[name] = new(*h); h.Silent {
 			v.SilentSince[name] = s.job.Started
@@ -89,6 +92,10 @@ func (s *story) turn(after time.Duration) string {
 			if a.Attempt.CancelReason() != "" {
 				did = append(did, "cancel")
 			}
+		case RevokePermit:
+			did = append(did, "revoke")
+		case JobRevised:
+			did = append(did, "revise to "+string(a.Job.Outcome))
 		case OpenWindow:
 			did = append(did, "open")
 		case FetchProfiles:
@@ -145,6 +152,17 @@ func TestStories(t *testing.T) {
 			return func(s *story) { s.vm.Move = fleet.Move{ID: "old", From: "r0h0", To: to, State: fleet.Open} }
 		}
 		cancelJob = func(s *story) { s.job.Steer(&ferryv1.SteerJobRequest{Cancel: true}, "bob", s.now) }
+		vanishes  = func(s *story) { s.task.Attempt.RecordEnd(nil, errors.New("no route to host")) }
+		bothCut   = func(s *story) {
+			s.hosts["r0h0"].Silent, s.hosts["r1h0"].Silent = true, true
+			vanishes(s)
+		}
+		neverOpens = func(s *story) {
+			s.task.Attempt.PermitSerial, s.vm.Move = 1, fleet.Move{}
+			s.hosts["r0h0"].Silent = true
+			vanishes(s)
+		}
+		bootedOn = func(host string) func(*story) { return func(s *story) { s.vm.Host = host } }
 	)
 	tests := []struct {
 		name  string
@@ -193,6 +211,25 @@ func TestStories(t *testing.T) {
 		{"a move that no job wants is cancelled", named(), []step{{change: openMove("r2h0"), want: "attach to old"}, {want: "cancel"}}},
 		{"a cancelled job waits for its move, which may still commit", named(), []step{
 			starts, {change: cancelJob, want: "cancel"}, {change: commits, want: "end committed"},
+		}},
+		{"a move whose hosts are silent is waited for", named(), []step{
+			starts, {change: runsFast}, {change: bothCut}, {after: 2 * blockedTimeout}, {after: time.Second}, {change: commits, want: "end committed"},
+		}},
+		{"at its deadline its outcome is not known, until the ledger shows it", named(), []step{
+			starts, {change: runsFast}, {change: bothCut}, {after: 2 * time.Minute, want: "cancel, end unknown"}, {change: commits, want: "revise to committed"},
+		}},
+		{"a cancel does not wait for it, nor call it aborted", named(), []step{
+			starts, {change: runsFast}, {change: bothCut}, {change: cancelJob, want: "cancel"}, {after: 5 * time.Second, want: "end unknown"},
+			{change: aborts, want: "revise to aborted"},
+		}},
+		{"an order that a silent source may still have is revoked", named(), []step{
+			starts, {change: neverOpens, want: "revoke"}, {change: cancelJob, want: "revoke, cancel"},
+			{change: func(s *story) { s.vm.Permit.Serial = 2 }, want: "end aborted"},
+		}},
+		{"a VM that is booted on its destination has not moved", named(), []step{{change: bootedOn("r1h0"), want: "end lost"}}},
+		{"but a drain is rid of it", drain(), []step{{change: bootedOn("r1h0"), want: "end drained"}}},
+		{"a VM is not already there unless it runs there", &ferryv1.Order{Move: []string{"a"}, To: "r0h0"}, []step{
+			{change: func(s *story) { s.vm.State = ferryv1.Unknown }}, {change: func(s *story) { s.vm.State = ferryv1.Running }, want: "end committed"},
 		}},
 		{"a restored record puts a lost VM at its destination", named(), []step{
 			{change: func(s *story) { s.vm.Host, s.vm.Stale, s.vm.State = "r1h0", true, ferryv1.Lost }},

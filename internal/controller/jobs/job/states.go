@@ -7,7 +7,8 @@ import ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 // A TaskState is how far a task has come.
 //
 //	queued ⇄ copying → prepared    a failed attempt queues the task again
-//	   any of those → any other    which is final, unless the VM comes back to a drain's place
+//	   any of those → any other    which is final, unless the VM comes back to a drain's place,
+//	                               or the task's last attempt ends later, and otherwise
 type TaskState string
 
 // The states of a task.
@@ -21,6 +22,7 @@ const (
 	TaskAborted   TaskState = ferryv1.Aborted
 	TaskInDoubt   TaskState = ferryv1.InDoubt
 	TaskLost      TaskState = ferryv1.Lost
+	TaskUnknown   TaskState = ferryv1.Unknown   // its move could not be stopped, and may have gone on
 	TaskSkipped   TaskState = ferryv1.Skipped   // the VM is no longer the job's to move
 	TaskTakenOver TaskState = ferryv1.TakenOver // another job has its copy
 )
@@ -36,6 +38,7 @@ const (
 	JobAborted   Outcome = ferryv1.Aborted
 	JobInDoubt   Outcome = ferryv1.InDoubt
 	JobLost      Outcome = ferryv1.Lost
+	JobUnknown   Outcome = ferryv1.Unknown
 	JobRefused   Outcome = ferryv1.Refused
 	JobPlanned   Outcome = ferryv1.Planned
 

@@ -58,6 +58,9 @@ type VM struct {
 	// then still unknown, and not lost, if some other host has not reported since a restore.
 	Absent bool
 
+	// RunsOnHost means that Host has said so, since the record last changed.
+	RunsOnHost bool
+
 	SpareAt string // the host that has kept the memory of its last move, if one has
 }
 

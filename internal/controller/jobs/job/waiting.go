@@ -55,13 +55,32 @@ func (s *State) compareWithLedger(task *Task, t turn) {
 	case vm.State == ferryv1.Lost: // wherever its record says that it is
 		s.failIfStuck(task, TaskLost, vm.Host+" holds no copy of the VM", t)
 	case task.SatisfiedBy(here.Host):
+		s.endWithoutMove(task, vm, t)
+	case s.whyNotHome(task, t.view) == "":
+		s.prepare(task, vm, t)
+	case task.Parent.Ahead || s.book.HomeOf(vm.Name) != task.Within:
+		s.out.finish(task, TaskSkipped, s.whyNotHome(task, t.view))
+	default: // the return was accepted for this VM, and something has cut it short
+		s.out.finish(task, TaskAborted, s.whyNotHome(task, t.view))
+	}
+}
+
+// endWithoutMove is for a task whose VM is where the task wants it, through no attempt of its own.
+// That is as good as a move only if the VM has kept its memory, and is known to have run there.
+func (s *State) endWithoutMove(task *Task, vm VM, t turn) {
+	cameSince := task.Origin != "" && task.Origin != vm.Host
+	booted := cameSince && vm.Move.ID == "" && !vm.Reclaimed
+	switch reason := "the VM has been booted afresh on " + vm.Host; {
+	case booted && task.Parent.byHand():
+		s.out.finish(task, TaskLost, reason)
+	case booted:
+		s.out.finish(task, TaskSkipped, reason)
+	case cameSince || task.Parent.HasPlace() || ferryv1.Runs(vm.State):
 		task.Origin = cmp.Or(task.Origin, task.From, vm.Host)
 		task.To = vm.Host
 		s.commit(task)
-	case s.whyNotHome(task, t.view) != "":
-		s.out.finish(task, TaskSkipped, s.whyNotHome(task, t.view))
 	default:
-		s.prepare(task, vm, t)
+		s.failIfStuck(task, TaskAborted, vm.Host+" has not said that it runs the VM", t)
 	}
 }
 
@@ -118,11 +137,13 @@ func (s *State) mightPauseWithItsGroup(task *Task) bool {
 }
 
 // failIfStuck marks a task as blocked, and ends it in that state once it has been blocked
-// for too long. A drain or a return waits until its deadline for a host to come back, but not for a VM
-// that is lost or in doubt, nor for a source that the operator has declared down.
+// for too long. A drain or a return waits until its deadline for a host to come back, and any job
+// does so to learn an outcome. None waits for a VM that is lost or in doubt, nor for a source that
+// the operator has declared down.
 func (s *State) failIfStuck(task *Task, state TaskState, reason string, t turn) {
 	task.MarkBlocked(reason, t.now)
-	if from := t.view.Fleet[task.From]; !task.Parent.byHand() && state == TaskAborted && from != nil && !from.Down {
+	worthWaiting := state == TaskUnknown || state == TaskAborted && !task.Parent.byHand()
+	if from := t.view.Fleet[task.From]; worthWaiting && from != nil && !from.Down {
 		return
 	}
 	timeout := blockedTimeout
@@ -157,7 +178,7 @@ func (s *State) failIfTooLate(task *Task, now time.Time) {
 }
 
 // stopIfCancelled ends the tasks of a cancelled job. A task that has an attempt ends with
-// that attempt, since the VM may be past the point of no return.
+// that attempt, or when that is overdue, since the VM may be past the point of no return.
 func (s *State) stopIfCancelled(j *Job) {
 	cancellation := j.Cancellation()
 	if cancellation == nil || j.Ahead {

@@ -1,0 +1,107 @@
+package jobs_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+)
+
+func (s *stage) cancel(id string) {
+	_, err := s.Steer(s.t.Context(), &ferryv1.SteerJobRequest{Id: id, Cancel: true}, "tester")
+	s.must(err)
+}
+
+func TestALateOrderCannotOpenAMoveThatWasCalledAborted(t *testing.T) {
+	for name, meanwhile := range map[string]func(*stage){"one leader": func(*stage) {}, "a new leader": (*stage).elect} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+				s.with(func() { s.late = map[string]*agentv1.SendRequest{} })
+				s.submit(&ferryv1.Order{Id: "j", Move: []string{"a"}})
+				var order *agentv1.SendRequest
+				s.await("the order is on its way", func() bool {
+					s.with(func() { order = s.late["a"] })
+					return order != nil
+				})
+				storeWouldOpen := func() bool {
+					entry, err := s.ledger.VM(t.Context(), "a")
+					s.must(err)
+					record := handover.Record(entry)
+					return handover.CheckWrite("r0h0", record, handover.Open(record, order.Permit.Fleet())) == nil
+				}
+				if !storeWouldOpen() {
+					t.Fatal("the order was never good")
+				}
+				s.cancel("j")
+				meanwhile(s)
+				if s.expect("j", ferryv1.Aborted); storeWouldOpen() {
+					t.Error("the job is aborted, and the store would still let its source open the move")
+				}
+			})
+		})
+	}
+}
+
+func TestANewLeaderDoesNotRepeatTheEventsOfALostVMsMove(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.hold()
+		s.submit(&ferryv1.Order{Id: "j", Move: []string{"a"}, To: "r1h0"})
+		s.awaitOpen("a")
+		s.with(func() { s.dead["r0h0"] = true })
+		time.Sleep(time.Second)
+		s.with(func() { // the host is back from a power cut
+			clear(s.copies)
+			clear(s.moves)
+			s.dead["r0h0"] = false
+		})
+		s.expect("j", ferryv1.Lost)
+		s.elect()
+		time.Sleep(10 * time.Second)
+		list, err := s.events.List(t.Context(), &ferryv1.ListEventsRequest{})
+		s.must(err)
+		var story []string
+		for _, event := range list.Events {
+			if strings.HasPrefix(event.Kind, "move.") {
+				story = append(story, event.Kind+" "+event.Outcome)
+			}
+		}
+		if got := strings.Join(story, ", "); got != "move.notice , move.outcome lost" {
+			t.Errorf("the move's events are %s", got)
+		}
+	})
+}
+
+func TestAMoveThatGoesOnUnheardIsUnknownAndThenCommitted(t *testing.T) {
+	for name, meanwhile := range map[string]func(*stage){"one leader": func(*stage) {}, "a new leader": (*stage).elect} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+				release := s.hold()
+				s.submit(&ferryv1.Order{Id: "j", Move: []string{"a"}, To: "r1h0", Deadline: durationpb.New(time.Hour)})
+				s.awaitOpen("a")
+				time.Sleep(time.Second) // for the move to be allowed to finish
+				s.with(func() { s.dead["r0h0"], s.dead["r1h0"] = true, true })
+				time.Sleep(30 * time.Second)
+				if job, _ := s.Get("j"); job.Over() {
+					t.Fatalf("the move may still finish, and its job is %s", job.Outcome)
+				}
+				s.cancel("j")
+				s.expect("j", ferryv1.Unknown)
+
+				meanwhile(s)
+				s.with(func() { s.dead["r1h0"] = false })
+				release()
+				s.await("a has moved", func() bool { return s.record("a").Move.State == fleet.Settled })
+				time.Sleep(time.Second)
+				s.expect("j", ferryv1.Committed)
+				s.elect()
+				s.expect("j", ferryv1.Committed)
+			})
+		})
+	}
+}
