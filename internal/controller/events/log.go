@@ -224,22 +224,37 @@ func (l *Log) write(b *batch) {
 		documents = append(documents, ledger.Document{Key: l.slot(next.Next), Value: encode(event)})
 		next.Next++
 	}
+	saved, _ := json.Marshal(next) // of plain fields, so it cannot fail
+	documents = append(documents, ledger.Document{Key: headKey, Value: saved})
 	for key, draft := range b.drafts {
 		documents = append(documents, ledger.Document{Key: draftPrefix + key, Value: encode(draft)})
 	}
-	saved, _ := json.Marshal(next) // of plain fields, so it cannot fail
-	documents = append(documents, ledger.Document{Key: headKey, Value: saved})
 
-	for l.store.PutDocuments(l.term, documents) != nil {
-		if !wait.For(l.term, retryInterval) {
-			return
-		}
+	if !l.put(documents) {
+		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.durable = next
 	l.advanced.Tell()
 	close(b.written)
+}
+
+// put reports false if the term ends first. It splits a write that is too large for the store, which
+// no single document is. If the leader dies between the parts, an event is repeated and not lost,
+// because the drafts come last.
+func (l *Log) put(documents []ledger.Document) bool {
+	for {
+		err := l.store.PutDocuments(l.term, documents)
+		switch half := len(documents) / 2; {
+		case err == nil:
+			return true
+		case ledger.Hopeless(err) && half > 0:
+			return l.put(documents[:half]) && l.put(documents[half:])
+		case !wait.For(l.term, retryInterval):
+			return false
+		}
+	}
 }
 
 // head returns the head that the ledger has, and a channel that is closed when it has another.
