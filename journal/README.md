@@ -172,6 +172,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 64: five limits at which something stops working](bug-64-limits-that-break.md) | Open. Three of the five are fixed. |
 | [Bug 39: a move is called `aborted`, or cancelled, and then happens](bug-39-aborted-and-then-moved.md) | Fixed. |
 | [Bug 40: `committed` is said of a VM that runs nowhere, and `aborted` of one that died](bug-40-an-outcome-is-the-moves-own.md) | Fixed. |
+| [Bug 60: one guest that no host can run keeps its rack's drain from beginning](bug-60-a-guest-that-no-host-can-run.md) | Fixed. |
 | [Bug 61: one oversized command stops every later command](bug-61-an-oversized-command.md) | Fixed. |
 | [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Open. |
 | [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Open. |

@@ -232,7 +232,7 @@ func (r *Runner) admit(draft *job.Job, decide func(*job.Trial) error) error {
 			r.profile(pending, step.Tasks, false)
 			wait.For(r.term, time.Until(next))
 		case job.CheckHosts:
-			r.checkHosts(pending, step.Tasks)
+			r.checkHosts(pending, step)
 		case job.WaitForHosts:
 			wait.For(r.term, tick)
 		}
@@ -292,14 +292,14 @@ func (r *Runner) profile(pending *job.Admission, tasks []*job.Task, useCache boo
 	pending.AddProfiles(tasks, profiles, len(cached) == 0)
 }
 
-// checkHosts asks the tasks' destinations whether they can run the VMs.
-func (r *Runner) checkHosts(pending *job.Admission, tasks []*job.Task) {
-	r.askNeeds(tasks)
+// checkHosts asks hosts whether they can run the VMs that the step offers them.
+func (r *Runner) checkHosts(pending *job.Admission, step job.Step) {
+	r.askNeeds(step.Tasks)
 	byHost := map[string][]string{}
 	needs := map[string][]byte{}
-	for _, t := range tasks {
-		byHost[t.To] = append(byHost[t.To], t.VM.Name)
-		needs[t.VM.Name] = t.Needs
+	for _, o := range step.Offers {
+		byHost[o.Host] = append(byHost[o.Host], o.Task.VM.Name)
+		needs[o.Task.VM.Name] = o.Task.Needs
 	}
 	answers := askAll(r.term, r.fleet, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.AdmitResponse], error) {
 		request := &agentv1.AdmitRequest{Vms: vms, Needs: map[string][]byte{}}
@@ -308,8 +308,8 @@ func (r *Runner) checkHosts(pending *job.Admission, tasks []*job.Task) {
 		}
 		return agent.Admit(ctx, connect.NewRequest(request))
 	})
-	for _, t := range tasks {
-		pending.SetCompatibility(t, answers[t.To].GetObstacles()[t.VM.Name])
+	for _, o := range step.Offers {
+		pending.SetCompatibility(o, answers[o.Host].GetObstacles()[o.Task.VM.Name])
 	}
 }
 

@@ -2,6 +2,7 @@ package job
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ type Admission struct {
 	draft *Job
 
 	profileRounds int // how often the hosts have given new profiles
+	offerRounds   int // how often they have been asked whether they can run the VMs
 }
 
 // NewAdmission begins the admission of a draft, which has a task for each of its VMs.
@@ -38,8 +40,15 @@ func NewAdmission(draft *Job) *Admission {
 
 // A Step is what the caller has to do next.
 type Step struct {
-	Kind  StepKind
-	Tasks []*Task // those to ask about
+	Kind   StepKind
+	Tasks  []*Task // those to ask about
+	Offers []Offer // for CheckHosts
+}
+
+// An Offer is a VM, and a host that is to say whether it can run that.
+type Offer struct {
+	Task *Task
+	Host string
 }
 
 // A StepKind is one of the things that the caller may have to do.
@@ -52,7 +61,7 @@ const (
 	// Have their hosts profile them, and call AddProfiles.
 	ProfileAgain
 	// CheckHosts means that the tasks' destinations have not said whether they can run
-	// the VMs. Ask them, and call SetCompatibility.
+	// the VMs. Make the offers, and call SetCompatibility for each.
 	CheckHosts
 	// WaitForHosts means that the job is blocked only because hosts do not answer.
 	WaitForHosts
@@ -66,10 +75,11 @@ func (a *Admission) Next(t *Trial, now time.Time) Step {
 	watchedEnough := a.profileRounds >= minProfileRounds && elapsed > burstWatchTime
 
 	if hot := a.blockedByWriting(t, left); len(hot) > 0 && !watchedEnough && !outOfTime {
-		return Step{ProfileAgain, hot}
+		return Step{Kind: ProfileAgain, Tasks: hot}
 	}
-	if unchecked := a.withUncheckedHosts(); len(unchecked) > 0 {
-		return Step{CheckHosts, unchecked}
+	if unchecked := a.withUncheckedHosts(); len(unchecked) > 0 && (a.offerRounds < minOfferRounds || !outOfTime) {
+		a.offerRounds++
+		return Step{CheckHosts, unchecked, a.offers(unchecked, t.view)}
 	}
 	if t.blockedBySilentHost && !outOfTime && !a.draft.isRedraft { // a schedule is soon planned again anyway
 		return Step{Kind: WaitForHosts}
@@ -102,13 +112,52 @@ func (a *Admission) withUncheckedHosts() (tasks []*Task) {
 	return tasks
 }
 
-// SetCompatibility notes why a task's destination cannot run its VM. The obstacle is
-// empty if the destination can, or has not said: it is asked again when the move begins.
-func (a *Admission) SetCompatibility(t *Task, obstacle string) {
-	if t.Incompatible == nil {
-		t.Incompatible = map[string]string{}
+// offers asks each task's destination. A VM that several hosts have refused is offered to many
+// more at once, or planning the job again for each of thousands would take half an hour.
+func (a *Admission) offers(unchecked []*Task, v *View) (offers []Offer) {
+	var unwelcome []*Task
+	for _, t := range unchecked {
+		offers = append(offers, Offer{t, t.To})
+		if t.refusals() >= refusalsBeforeWideOffer {
+			unwelcome = append(unwelcome, t)
+		}
 	}
-	t.Incompatible[t.To] = obstacle
+	if len(unwelcome) == 0 {
+		return offers
+	}
+	hosts := slices.Sorted(maps.Keys(v.Fleet))
+	for _, t := range unwelcome {
+		full := len(offers) + maxWideOffers/len(unwelcome)
+		for _, name := range hosts {
+			if len(offers) >= full {
+				break
+			}
+			h := v.Fleet[name]
+			if _, asked := t.Incompatible[name]; !asked && name != t.To && name != t.From && h.Open() && plan.In(h.Host, t.Within) {
+				offers = append(offers, Offer{t, name})
+			}
+		}
+	}
+	return offers
+}
+
+// refusals counts the hosts that have said that they cannot run the task's VM.
+func (t *Task) refusals() (n int) {
+	for _, obstacle := range t.Incompatible { // any order
+		if obstacle != "" {
+			n++
+		}
+	}
+	return n
+}
+
+// SetCompatibility notes why a host cannot run a VM that it was offered. The obstacle is
+// empty if the host can, or has not said: it is asked again when the move begins.
+func (a *Admission) SetCompatibility(o Offer, obstacle string) {
+	if o.Task.Incompatible == nil {
+		o.Task.Incompatible = map[string]string{}
+	}
+	o.Task.Incompatible[o.Host] = obstacle
 }
 
 // Conclude gives the draft the trial's plan. It ends the draft if that is refused or is a dry

@@ -67,7 +67,7 @@ func TestWhenTheVerdictIsFirm(t *testing.T) {
 		}
 		if test.obstacle != nil {
 			task.To = "r1h0"
-			a.SetCompatibility(task, *test.obstacle)
+			a.SetCompatibility(Offer{task, task.To}, *test.obstacle)
 		}
 
 		now := start.Add(test.elapsed)

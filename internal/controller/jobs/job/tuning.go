@@ -105,6 +105,13 @@ const (
 	// at how long an agent takes to restart.
 	admissionTimeout = 10 * time.Second
 
+	// Destinations are asked whether they can run the VMs for at least minOfferRounds rounds, and
+	// then until admissionTimeout. VMs that refusalsBeforeWideOffer hosts have refused share
+	// maxWideOffers more offers in each round, which is the whole of a large fleet for one VM.
+	minOfferRounds          = 5
+	refusalsBeforeWideOffer = 2
+	maxWideOffers           = 4096
+
 	// A job whose estimate is over writingOverhead times its wire bound is taken to be
 	// slowed by its VMs' writing, and not by its links alone. This is a guess.
 	writingOverhead = 1.25
