@@ -37,6 +37,7 @@ var commands = []*kind{
 	{2, (*world).deleteVM},
 	{2, (*world).stopOrStartVM},
 	{1, (*world).setPolicy},
+	{1, (*world).createBesideCopy},
 	{1, (*world).markDownOrUp},
 	{1, (*world).recoverVMs},
 }
@@ -307,6 +308,8 @@ func (w *world) newVM(d dice, at string) *ferryv1.CreateVMsRequest {
 	case group == 0:
 		spec.Group = "byhost"
 		spec.Policy = &ferryv1.Policy{Spread: new(true)}
+	case group == 2 && w.created > 4 && d.oneIn(3):
+		spec.Group = "byhost" // which the others' policy spreads
 	case group == 1:
 		spec.Group = "byrack"
 		spec.Policy = &ferryv1.Policy{SpreadRacks: new(true)}
@@ -325,6 +328,18 @@ func (w *world) createVM(d dice) {
 		w.note("a tenant creates %s at %q: %v", request.Vms[0].Spec.Name, request.Vms[0].At, r.err)
 		w.creating--
 	})
+}
+
+// createBesideCopy boots a VM of a spread group on a host to which another is being copied.
+func (w *world) createBesideCopy(d dice) {
+	for _, m := range w.moves {
+		if m.spec.MustSpread() {
+			request := w.newVM(d, m.To)
+			request.Vms[0].Spec.Group, request.Vms[0].Spec.Policy = m.spec.Group, ferryv1.PolicyOf(m.spec.Policy)
+			tell(w, ferryv1.FerryServiceClient.CreateVMs, request)
+			return
+		}
+	}
 }
 
 func (w *world) deleteVM(d dice) {

@@ -84,6 +84,9 @@ var wrongAnswers = []struct {
 	{"aborted, because the hosts are silent", []rule{ruleOutcome}, []edit{
 		{jobs + "attempt/outcome.go", "case a.cannotGoOn(e):", "case true:"},
 	}},
+	{"a prepared copy joins a VM of its spread group", []rule{ruleSpread}, []edit{
+		{jobs + "job/spread.go", "if !t.VM.MustSpread() ||", "if true ||"},
+	}},
 	{"committed, of a return that was cut short", []rule{ruleOutcome}, []edit{
 		{jobs + "job/waiting.go", "case task.Parent.Ahead || s.book.HomeOf(vm.Name) != task.Within:", "case true:"},
 	}},

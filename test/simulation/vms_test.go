@@ -94,6 +94,10 @@ func (w *world) hasLiar(hosts []string) bool {
 	return slices.ContainsFunc(hosts, func(name string) bool { return w.host(name).lie != honest })
 }
 
+// spreadSlack is how long before a handover a VM may have been booted beside its destination. That
+// boot is then what joins the two: the move has had its turn, or gets it before the ledger shows the boot.
+const spreadSlack = time.Second
+
 // checkArrival is told of each copy as it begins to run.
 func (w *world) checkArrival(on *host, c *vmCopy) {
 	vm := c.spec
@@ -103,12 +107,12 @@ func (w *world) checkArrival(on *host, c *vmCopy) {
 	}
 	for _, h := range w.hosts {
 		for name, other := range h.copies {
-			near := vm.Policy.Spread && h == on || vm.Policy.SpreadRacks && h.Rack == on.Rack && !w.reshaped
+			near := (vm.Policy.Spread || other.spec.Policy.Spread) && h == on || vm.Policy.SpreadRacks && h.Rack == on.Rack && !w.reshaped
 			switch {
 			case other == c || other.gate != fleet.Running:
 			case name == vm.Name:
 				w.fail(ruleOneCopy, "%s runs on both %s and %s", name, h.Name, on.Name)
-			case c.move != nil && near && other.spec.Group == vm.Group && w.restored.IsZero() && other.since.Before(c.move.started):
+			case c.move != nil && near && other.spec.Group == vm.Group && w.restored.IsZero() && (other.since.Before(c.move.started) || time.Since(other.since) > spreadSlack):
 				w.fail(ruleSpread, "a move puts %s on %s, while %s of its group runs on %s", vm.Name, on.Name, name, h.Name)
 			}
 		}
@@ -119,7 +123,7 @@ func (w *world) checkArrival(on *host, c *vmCopy) {
 func (w *world) checkPause(m *move) {
 	w.checkNoticeCameFirst(m)
 	for _, other := range w.moves {
-		sameGroup := other != m && m.spec.Group != "" && other.spec.Group == m.spec.Group
+		sameGroup := other != m && m.spec.Group != "" && other.spec.Group == m.spec.Group && (m.spec.MustSpread() || other.spec.MustSpread())
 		if sameGroup && other.stage == control.Paused {
 			w.fail(ruleSpread, "%s and %s are paused at once", m.spec.Name, other.spec.Name)
 		}

@@ -103,7 +103,7 @@ func (r *room) obstacle(spec fleet.Spec, needs fleet.Bytes, moving bool) (tempor
 }
 
 func keptApart(comes, other fleet.Spec) bool {
-	return comes.MustSpread() && other.Group == comes.Group
+	return (comes.MustSpread() || other.MustSpread()) && other.Group == comes.Group
 }
 
 func (r *room) add(spec fleet.Spec) *reservation {

@@ -40,9 +40,13 @@ type Inventory struct {
 	booting     map[string]int  // how many calls are starting each VM
 	rebooting   map[string]int  // how many are between a VM's stop and its start
 	hosts       map[string]*host
-	trueAddrs   map[string]netip.Addr // by host: see ExpectHosts
-	inherited   Vouched               // from an earlier leader
+	spread      map[string]spreadCount // by group
+	trueAddrs   map[string]netip.Addr  // by host: see ExpectHosts
+	inherited   Vouched                // from an earlier leader
 }
+
+// A spreadCount is how many VMs of a group ask for each kind of spread.
+type spreadCount struct{ hosts, racks int }
 
 // A host may be known only as the place of some VMs, and then has no name.
 type host struct {
@@ -77,6 +81,7 @@ func New(store *ledger.Client, dial Dial) *Inventory {
 	inv := &Inventory{
 		dial: dial, changed: make(chan struct{}, 1),
 		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, ahead: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, hosts: map[string]*host{},
+		spread: map[string]spreadCount{},
 	}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv
@@ -145,6 +150,7 @@ func (inv *Inventory) reset(incarnation string) {
 	restored := inv.incarnation != incarnation
 	inv.incarnation = incarnation
 	clear(inv.vms)
+	clear(inv.spread)
 	clear(inv.underWay)
 	clear(inv.stale)
 	for name, h := range inv.hosts {
@@ -183,16 +189,35 @@ func (inv *Inventory) add(vm fleet.VM, changed time.Time) {
 	h.vms[vm.Name] = changed
 	h.heldVMs = h.heldVMs || vm.Memory > 0
 	h.count(vm, 1)
+	inv.countSpread(vm, 1)
 }
 
 func (inv *Inventory) remove(name string) {
 	if vm, known := inv.vms[name]; known {
 		h := inv.host(vm.Host)
 		h.count(vm, -1)
+		inv.countSpread(vm, -1)
 		delete(h.vms, name)
 		delete(inv.vms, name)
 		delete(inv.underWay, name)
 		delete(inv.stale, name)
+	}
+}
+
+func (inv *Inventory) countSpread(vm fleet.VM, n int) {
+	if !vm.MustSpread() {
+		return
+	}
+	count := inv.spread[vm.Group]
+	if vm.Policy.Spread {
+		count.hosts += n
+	}
+	if vm.Policy.SpreadRacks {
+		count.racks += n
+	}
+	inv.spread[vm.Group] = count
+	if count == (spreadCount{}) {
+		delete(inv.spread, vm.Group)
 	}
 }
 
@@ -330,6 +355,7 @@ func (inv *Inventory) describe(vm fleet.VM) VM {
 	if h := inv.hosts[vm.Host]; inv.hasFreshReport(h, vm) {
 		described.RunsOnHost = fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.Running
 	}
+	described.GroupSpread, described.GroupSpreadRacks = inv.spread[vm.Group].hosts > 0, inv.spread[vm.Group].racks > 0
 	// A host's word counts only for a VM that was bound for it.
 	if to := inv.hosts[vm.Move.To]; to != nil && vm.Move.State == fleet.Aborted && slices.Contains(to.report.Spares, vm.Name) {
 		described.SpareAt = vm.Move.To

@@ -55,6 +55,7 @@ func taskToCarryOn(next *Task, vm VM, move fleet.Move, v *View, now time.Time) *
 
 func (s *State) attach(task *Task, vm VM, move fleet.Move, now time.Time) {
 	task.VM = task.Parent.specOf(vm.Spec)
+	task.adoptSpread(vm)
 	if !task.Profiled {
 		task.AssumeIdle()
 	}
@@ -123,6 +124,7 @@ func (s *State) reviewAttempts(t turn) {
 		a := task.Attempt
 		vm := t.view.VMs[name]
 		j := task.Parent
+		task.adoptSpread(vm)
 		evidence := attempt.Evidence{
 			Record: vm.VM, State: vm.State, RunsOnHost: vm.RunsOnHost, Stale: vm.Stale, Destination: t.view.Destinations[name],
 			Cutoff: j.Cutoff(), Due: j.GiveUpAt(), Ahead: j.Ahead, Cancelled: j.Cancellation() != nil,
@@ -185,6 +187,8 @@ func (s *State) cancelReason(task, next *Task, t turn) string {
 		return "a drain of " + a.To + " is being prepared"
 	case !t.view.Fleet.MayGoTo(&task.Transfer, a.To):
 		return a.To + " has been cordoned or declared down"
+	case t.view.joinsItsGroup(task):
+		return "another VM of " + task.VM.Group + " has come too near " + a.To
 	case slices.Contains(task.Parent.excluded, a.To):
 		return a.To + " has joined a rack that is excluded"
 	case next != nil && next != task && (notBegun || task.Parent.Ahead || !next.mayEndOn(to)):

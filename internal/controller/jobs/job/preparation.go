@@ -101,7 +101,7 @@ func (t *Task) CanTakeOver(earlier *Task, v *View) bool {
 	}
 	a := earlier.Attempt
 	chosenAnother := t.To != "" && t.To != a.To
-	return a.CancelReason() == "" && !chosenAnother && v.Fleet.MayGoTo(&t.Transfer, a.To) && t.mayCarryOn(a.Move, v)
+	return a.CancelReason() == "" && !chosenAnother && v.Fleet.MayGoTo(&t.Transfer, a.To) && !v.joinsItsGroup(earlier) && t.mayCarryOn(a.Move, v)
 }
 
 // TakeOver moves a preparation's attempt to the task, and accounts for what it has cost so far.

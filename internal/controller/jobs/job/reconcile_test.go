@@ -231,6 +231,10 @@ func TestStories(t *testing.T) {
 		{"a VM is not already there unless it runs there", &ferryv1.Order{Move: []string{"a"}, To: "r0h0"}, []step{
 			{change: func(s *story) { s.vm.State = ferryv1.Unknown }}, {change: func(s *story) { s.vm.State = ferryv1.Running }, want: "end committed"},
 		}},
+		{"a move is cancelled once another VM of its spread group has come to its destination", drain(), []step{
+			{change: func(s *story) { s.vm.Group, s.vm.GroupSpread = "db", true }, want: "start to r1h0"},
+			{change: func(s *story) { s.hosts["r1h0"].Groups = map[string]int{"db": 1} }, want: "cancel"}, {change: aborts, want: "start to r2h0"},
+		}},
 		{"a restored record puts a lost VM at its destination", named(), []step{
 			{change: func(s *story) { s.vm.Host, s.vm.Stale, s.vm.State = "r1h0", true, ferryv1.Lost }},
 			{after: lostVMTimeout + time.Second, want: "end lost"},

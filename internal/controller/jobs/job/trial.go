@@ -61,6 +61,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 		task.SetState(TaskQueued, "")
 		vm := v.VMs[task.VM.Name]
 		task.SpareAt = vm.SpareAt
+		task.adoptSpread(vm)
 		if vm.Stale {
 			task.Origin = "" // the VM may have moved since its record was written
 		}

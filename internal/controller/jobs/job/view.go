@@ -46,6 +46,8 @@ type View struct {
 	// showHolds sets these, by host.
 	sealed map[string]fleet.Hold // what makes the store refuse moves to the host
 	edits  map[string]HostEdit   // that the ledger has yet to get
+
+	racks map[string][]*plan.Host // see joinsItsGroup
 }
 
 // A VM is a record in the ledger, and what the hosts say about it.
@@ -57,6 +59,9 @@ type VM struct {
 	// Absent means that the hosts which the record names are known to hold no copy. The state is
 	// then still unknown, and not lost, if some other host has not reported since a restore.
 	Absent bool
+
+	// These are the kinds of spread that any VM of its group asks for.
+	GroupSpread, GroupSpreadRacks bool
 
 	// RunsOnHost means that Host has said so, since the record last changed.
 	RunsOnHost bool

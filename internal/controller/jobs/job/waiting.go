@@ -93,11 +93,13 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 		task.To = ""
 		s.PlaceAgain()
 	}
-	spec := task.Parent.specOf(vm.Spec)
-	if task.VM.Policy != spec.Policy {
+	before := task.VM.Policy
+	task.VM = task.Parent.specOf(vm.Spec)
+	task.adoptSpread(vm)
+	if task.VM.Policy != before {
 		task.SetProfile(task.Profile()) // this drops the forecasts that were made under the old policy
+		s.PlaceAgain()
 	}
-	task.VM = spec
 	task.Origin = cmp.Or(task.Origin, vm.Host)
 	if seal, sealed := t.view.sealed[task.To]; sealed && task.Within != "" {
 		s.failIfStuck(task, TaskAborted, fmt.Sprintf("%s is held by %v", task.To, seal), t)
