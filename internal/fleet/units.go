@@ -121,3 +121,12 @@ func (b Bytes) Per(d time.Duration) Rate {
 	}
 	return Rate(float64(b) / d.Seconds())
 }
+
+// ClockSteps is how far the wall clock has been stepped between two readings of time.Now. It is
+// zero if either has no monotonic reading. Less than half a second is taken for a slow reading.
+func ClockSteps(from, to time.Time) time.Duration {
+	if steps := to.Round(0).Sub(from.Round(0)) - to.Sub(from); steps.Abs() > time.Second/2 {
+		return steps
+	}
+	return 0
+}

@@ -4,11 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // The ledger's clock is the first leader's, handed on from each leader to the
 // next in the heartbeats. A time that is stored by it means the same to every
-// controller, however far apart their own clocks are. Safety never rests on it.
+// controller, however far apart their own clocks are. It takes no part in a step of a
+// leader's wall clock. Safety never rests on it.
 
 type heartbeat struct {
 	ID    string        `json:"id"`
@@ -51,13 +54,22 @@ func (c *clock) forget() { *c = clock{} }
 
 type aheadKey struct{}
 
-func (c *clock) attach(term context.Context) context.Context {
-	return context.WithValue(term, aheadKey{}, c.ahead)
+// An offset is how far the ledger's clock was ahead of this machine's, at one time.
+type offset struct {
+	ahead time.Duration
+	at    time.Time
 }
 
-// Ahead is how far the ledger's clock is ahead of this machine's, during a term
-// of Lead. It is zero in a fleet whose clocks have always agreed.
+func (c *clock) attach(term context.Context) context.Context {
+	return context.WithValue(term, aheadKey{}, offset{c.ahead, time.Now()})
+}
+
+// Ahead is how far the ledger's clock is ahead of this machine's wall clock, during a term
+// of Lead. It is zero in a fleet whose clocks have always agreed, and have never been stepped.
 func Ahead(term context.Context) time.Duration {
-	ahead, _ := term.Value(aheadKey{}).(time.Duration)
-	return ahead
+	o, found := term.Value(aheadKey{}).(offset)
+	if !found {
+		return 0
+	}
+	return o.ahead - fleet.ClockSteps(o.at, time.Now())
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -33,6 +34,7 @@ var faults = []*kind{
 	{1, (*world).jumpOneClock},
 	{1, (*world).scheduleByFastClock},
 	{1, (*world).leapAhead},
+	{1, (*world).correctClocksAroundFailover},
 }
 
 // weather is what has gone wrong in a run. A rule that demands an outcome waits for calm.
@@ -41,6 +43,7 @@ type weather struct {
 	troubled  time.Time // when the last of them ended
 	restored  time.Time
 	clockSkew time.Duration // the sum of all jumps
+	unled     time.Duration // for how long in all no controller has led
 	reshaped  bool          // an agent has changed its settings
 }
 
@@ -325,6 +328,26 @@ func (w *world) scheduleByFastClock(d dice) {
 	w.scheduleDrain(d)
 	w.note("the clock of %s is corrected", n.name)
 	w.jumpClocks(-time.Minute, n)
+}
+
+// correctClocksAroundFailover puts the clocks back during a drain, before or after its leader dies.
+// The destinations refuse meanwhile, so that the drain still has moves to make.
+func (w *world) correctClocksAroundFailover(d dice) {
+	w.refuseVMs(d)
+	w.drain(d)
+	events := []func(){
+		func() { w.killLeader(d) },
+		func() {
+			w.note("FAULT all clocks jump back by a minute")
+			w.jumpClocks(-time.Minute, w.nodes...)
+		},
+	}
+	if d.oneIn(2) {
+		slices.Reverse(events)
+	}
+	events[0]()
+	w.pass(4 * time.Second)
+	events[1]()
 }
 
 // leapAhead moves every clock on, which is also how a run comes to a window that is hours away.

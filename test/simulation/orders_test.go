@@ -25,8 +25,9 @@ const (
 type order struct {
 	*ferryv1.Order
 	given   time.Time
-	hosts   []string // that were in its places then
-	returns []string // the VMs that it is sure to bring home
+	unled   time.Duration // the world's, then
+	hosts   []string      // that were in its places then
+	returns []string      // the VMs that it is sure to bring home
 
 	toMove []string // the VMs that it was accepted for
 
@@ -72,7 +73,7 @@ func (w *world) give(d dice, request *ferryv1.Order) {
 		dryRun, _ = w.submit(dry)
 	}
 
-	o := &order{Order: request, given: time.Now(), opened: request.At == nil, returns: w.awayFrom(request.ReturnTo)}
+	o := &order{Order: request, given: time.Now(), unled: w.unled, opened: request.At == nil, returns: w.awayFrom(request.ReturnTo)}
 	for _, place := range request.Places() {
 		o.hosts = append(o.hosts, w.hostsIn(place)...)
 	}
@@ -288,18 +289,23 @@ func (w *world) objection(o *order, lasts time.Duration, sent dispatch) string {
 		return "is scheduled for later"
 	case o.At != nil && wall.Add(lasts-rounding).After(o.closes()):
 		return "has a window that closes sooner"
-	case o.At == nil && sent.at.Sub(o.given)+lasts-rounding > o.Deadline.AsDuration()+w.clockSkew+w.slowStart():
+	case o.At == nil && sent.at.Sub(o.given)+lasts-rounding > o.Deadline.AsDuration()+w.unseenSteps(o):
 		return "has a deadline that comes sooner"
 	}
 	return ""
 }
 
-// slowStart is how late the ledger's clock may put a deadline after a change of leader.
-func (w *world) slowStart() time.Duration {
-	if w.clockSkew > 0 {
-		return 2 * time.Second
+// unseenSteps is how far a deadline may be put off by steps of the clocks that no controller could
+// measure, which is bug 47: at most by the time for which none has led, unless the store began again.
+func (w *world) unseenSteps(o *order) time.Duration {
+	const slowStart = 2 * time.Second // the ledger's clock puts so small a difference down to a slow write
+	switch {
+	case w.clockSkew == 0:
+		return 0
+	case w.restored.After(o.given):
+		return w.clockSkew + slowStart
 	}
-	return 0
+	return min(w.clockSkew, w.unled-o.unled) + slowStart
 }
 
 // A savedOrder is one that a backup may hold.

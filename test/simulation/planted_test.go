@@ -87,6 +87,12 @@ var wrongAnswers = []struct {
 	{"a prepared copy joins a VM of its spread group", []rule{ruleSpread}, []edit{
 		{jobs + "job/spread.go", "if !t.VM.MustSpread() ||", "if true ||"},
 	}},
+	{"a clock that is corrected after a change of leader shifts a window", []rule{ruleWindow}, []edit{
+		{jobs + "job/state.go", "*t = now.Add(t.Sub(now))", "_ = t"},
+	}},
+	{"a clock that is corrected before a change of leader shifts a window", []rule{ruleWindow}, []edit{
+		{"ledger/clock.go", "o.ahead - fleet.ClockSteps(o.at, time.Now())", "o.ahead + 0*fleet.ClockSteps(o.at, time.Now())"},
+	}},
 	{"committed, of a return that was cut short", []rule{ruleOutcome}, []edit{
 		{jobs + "job/waiting.go", "case task.Parent.Ahead || s.book.HomeOf(vm.Name) != task.Within:", "case true:"},
 	}},

@@ -120,6 +120,9 @@ func (w *world) newHost(name, rack string) *host {
 // tick drives the hosts and their moves.
 func (w *world) tick() {
 	for last := time.Now(); wait.For(w.ctx, w.dice.between(20*time.Millisecond, 100*time.Millisecond)); last = time.Now() {
+		if w.leader() == nil {
+			w.unled += time.Since(last)
+		}
 		for _, h := range w.hosts {
 			h.tend()
 		}

@@ -14,7 +14,7 @@ import (
 
 // Maintenances describes the maintenances that have not ended, oldest first.
 func (r *Runner) Maintenances() (list []*ferryv1.Maintenance) {
-	r.with(func(s *job.State, _ time.Time) { list = s.Maintenances() })
+	r.with(func(s *job.State, now time.Time) { list = s.Maintenances(now) })
 	return list
 }
 

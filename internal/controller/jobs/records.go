@@ -40,6 +40,7 @@ const (
 type records struct {
 	ledger      *ledger.Client
 	incarnation func() string
+	ahead       func() time.Duration       // see ledger.Ahead
 	saved       func(record proto.Message) // is told of each, once the ledger has it
 	wake        chan struct{}
 
@@ -50,11 +51,13 @@ type records struct {
 // A write is documents that are written all or none, by key.
 type write struct {
 	messages map[string]proto.Message
+	ahead    time.Duration // when the messages were made
 	written  chan struct{}
 }
 
-func newRecords(store *ledger.Client, incarnation func() string, saved func(proto.Message)) *records {
-	return &records{ledger: store, incarnation: incarnation, saved: saved, wake: make(chan struct{}, 1)}
+func newRecords(term context.Context, store *ledger.Client, incarnation func() string, saved func(proto.Message)) *records {
+	ahead := func() time.Duration { return ledger.Ahead(term) }
+	return &records{ledger: store, ahead: ahead, incarnation: incarnation, saved: saved, wake: make(chan struct{}, 1)}
 }
 
 // save writes a job, which may be nil, and maintenances. It returns a channel that is closed
@@ -101,7 +104,7 @@ func (r *records) put(messages map[string]proto.Message) <-chan struct{} {
 	defer wait.Wake(r.wake)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	w := &write{messages, make(chan struct{})}
+	w := &write{messages, r.ahead(), make(chan struct{})}
 	r.queue = append(r.queue, w)
 	return w.written
 }
@@ -133,7 +136,7 @@ func (r *records) write(term context.Context, w *write) {
 	var documents []ledger.Document
 	for key, message := range fleet.InOrder(w.messages) {
 		if strings.HasPrefix(key, prefix) {
-			message = shifted(message, ledger.Ahead(term))
+			message = shifted(message, w.ahead)
 		}
 		value, err := marshalToFit(message)
 		if err != nil {

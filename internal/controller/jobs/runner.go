@@ -77,7 +77,7 @@ type Reassigner func(ctx context.Context, vm fleet.VM, to string) error
 func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority, eventLog *events.Log, fabric Fabric, reassign Reassigner) (*Runner, error) {
 	r := &Runner{
 		term: term, ledger: store, fleet: hosts, permits: permits, events: eventLog, reassign: reassign,
-		records: newRecords(store, hosts.Incarnation, eventLog.NoteStage), profiler: newProfiler(hosts), pacer: newPacer(fabric),
+		records: newRecords(term, store, hosts.Incarnation, eventLog.NoteStage), profiler: newProfiler(hosts), pacer: newPacer(fabric),
 		changed: make(chan struct{}, 1), health: health.NewTracker(), known: catalog{}, followers: map[*attempt.Attempt]*follower{},
 	}
 	saved, errJobs := r.records.load(term)

@@ -17,7 +17,7 @@ import (
 // Summary describes the job without its tasks.
 func (j *Job) Summary(now time.Time) *ferryv1.Job {
 	out := &ferryv1.Job{
-		Order: j.Order, User: j.User, Serial: j.serial, Started: timestamppb.New(j.Started), Opens: timestamppb.New(j.Opens), Due: timestamppb.New(j.Due),
+		Order: j.Order, User: j.User, Serial: j.serial, Started: byPresentClock(j.Started, now), Opens: byPresentClock(j.Opens, now), Due: byPresentClock(j.Due, now),
 		Outcome: string(j.Outcome), Plan: j.Plan, Progress: j.progress(now), Holdup: j.Holdup,
 		Bandwidth: float64(j.Limit), Paused: j.Paused && j.Outcome == "", Interventions: slices.Clip(j.Interventions),
 		CopiedAhead: j.copiedAhead, AtRisk: j.atRisk(), Excluded: j.excluded, Replaces: j.replaces,
@@ -30,9 +30,14 @@ func (j *Job) Summary(now time.Time) *ferryv1.Job {
 		out.Outcome = string(cmp.Or(j.Outcome, j.Preparation.Answer))
 	}
 	if j.Outcome != "" {
-		out.Ended = timestamppb.New(j.Ended)
+		out.Ended = byPresentClock(j.Ended, now)
 	}
 	return out
+}
+
+// byPresentClock corrects a time by the monotonic clock for the steps of the wall clock since.
+func byPresentClock(t, now time.Time) *timestamppb.Timestamp {
+	return timestamppb.New(t.Add(fleet.ClockSteps(t, now)))
 }
 
 // ChangesSince describes the job, and the tasks that have changed since it had that

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
@@ -164,7 +163,7 @@ func (s *State) NoteCheck(place string, blockers []*ferryv1.Blocker, began, now 
 }
 
 // Maintenances describes the maintenances that have not ended, oldest first.
-func (s *State) Maintenances() (list []*ferryv1.Maintenance) {
+func (s *State) Maintenances(now time.Time) (list []*ferryv1.Maintenance) {
 	for _, m := range s.book.Live() {
 		described := m.Summary()
 		if j := s.jobOf(m); j != nil {
@@ -172,8 +171,8 @@ func (s *State) Maintenances() (list []*ferryv1.Maintenance) {
 			described.Paused = j.Paused
 			described.AtRisk = j.atRisk().GetReason()
 			if !j.Ahead || j.Scheduled() {
-				described.Opens = timestamppb.New(j.Opens)
-				described.Closes = timestamppb.New(j.Due)
+				described.Opens = byPresentClock(j.Opens, now)
+				described.Closes = byPresentClock(j.Due, now)
 			}
 		}
 		list = append(list, described)

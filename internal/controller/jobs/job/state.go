@@ -64,6 +64,11 @@ func (s *State) Accept(j *Job, now time.Time) {
 // Resume adds a job that an earlier leader accepted. Call it for the oldest job first.
 func (s *State) Resume(j *Job, now time.Time) {
 	s.lastSerial = max(s.lastSerial, j.serial)
+	if j.Order.At == nil { // a record's times have no monotonic reading
+		for _, t := range []*time.Time{&j.Started, &j.Opens, &j.Due} {
+			*t = now.Add(t.Sub(now))
+		}
+	}
 	s.waiting = append(s.waiting, j)
 	s.Start(j, now)
 }
