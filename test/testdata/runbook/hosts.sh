@@ -65,6 +65,7 @@ make_client_interface
 eventually reaches 100.64.0.10
 
 : 'A new host takes the address of a retired one, whose name is removed afterwards.'
+ferry undrain r0 # or its maintenance would hold the new host too
 powercut $r0h0
 ferry host down r0h0
 ssh $r0h0 rm -r /etc/ferry
