@@ -27,7 +27,8 @@ stage is one of:
   partial    its hosts are closed but NOT safe to power off, and no job is draining them
   returning  a return of its VMs is scheduled, prepared or under way
 
-A schedule is AT RISK if its dry run would be refused now, or if it is paused.
+A schedule is AT RISK if its dry run would be refused now, if one of its sources does
+not answer, or if it is paused.
 
 --json prints only the maintenances. "ferry host list --json" has each host's cordons.`,
 		Args: cobra.NoArgs,

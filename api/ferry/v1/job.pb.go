@@ -1132,7 +1132,7 @@ func (x *Plan) GetUnmanaged() []*Blocker {
 // A Blocker is one reason to refuse, for one VM or host or for the whole job.
 type Blocker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What to group it by: `deadline`, `room`, `spread`, `policy`, `hypervisor`,
+	// What to group it by: `deadline`, `room`, `spread`, `policy`, `hypervisor`, `window` (a VM's pause could outlast it),
 	// `host` (cordoned, down or unreachable), `busy`, `schedule` (the place has one), `open` (nothing holds
 	// the host), `copy` (a host still holds one), `domain` (libvirt runs one without Ferry),
 	// `routes` (an endpoint has not confirmed them) or `stranger` (routes

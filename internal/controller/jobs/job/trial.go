@@ -15,6 +15,9 @@ import (
 // busy is the kind of blocker for a VM that is in no state to be moved.
 const busy plan.Kind = "busy"
 
+// shortWindow is the kind for a VM whose pause may last longer than its job's whole window.
+const shortWindow plan.Kind = "window"
+
 // A Trial is a new job planned beside those that are running. It goes by the link rates
 // that are configured, and ignores package health, whose findings expire sooner than a job ends.
 type Trial struct {
@@ -157,6 +160,7 @@ func (t *Trial) Plan() {
 			t.tooSlow[b.Transfer] = b.Transfer.TooSlowAt()
 		}
 	}
+	t.checkPausesFitWindow()
 	t.Blockers = append(t.unmovable, t.Blockers...)
 
 	// The job also lasts as long as the other jobs that are moving its VMs for it.
@@ -167,6 +171,32 @@ func (t *Trial) Plan() {
 			if ours(m) && ends[i] < fleet.Forever {
 				t.Estimate = max(t.Estimate, ends[i])
 			}
+		}
+	}
+}
+
+// checkPausesFitWindow finds the VMs that their sources would never pause, since no pause begins that
+// could outlast the deadline. A schedule is only at risk for one, until its window opens.
+func (t *Trial) checkPausesFitWindow() {
+	j, window := t.draft, t.draft.Order.WindowLength()
+	tooLateAnyway := slices.ContainsFunc(t.Blockers, func(b plan.Blocker) bool { return b.Kind == plan.Deadline && b.Transfer == nil })
+	if tooLateAnyway || j.Ahead && !j.Scheduled() {
+		return
+	}
+	for _, m := range t.wanted {
+		if m.VM.Policy.MaxSilence < window || m.To == "" {
+			continue
+		}
+		b := plan.Blocker{
+			Kind: shortWindow, Transfer: m,
+			Reason: fmt.Sprintf("%s may be paused for its max_silence of %v, and the window lasts only %v", m.VM.Name, m.VM.Policy.MaxSilence, window),
+			Detail: "no pause begins that could outlast the deadline",
+			Cure:   fmt.Sprintf("raise --deadline, or lower the limit with `ferry vm policy %s --max-silence`", m.VM.Name),
+		}
+		if j.Scheduled() {
+			t.risk = cmp.Or(t.risk, describeBlocker(b))
+		} else {
+			t.Blockers = append(t.Blockers, b)
 		}
 	}
 }
@@ -201,6 +231,7 @@ func (t *Trial) planSchedule() {
 		t.risk = t.outage.risk(t.clones, t.wanted)
 	}
 	j.Ahead = true
+	t.risk = cmp.Or(t.silentSource(), t.risk)
 
 	t.Estimate = 0 // of copying ahead
 	for _, end := range plan.Simulate(t.view.Fleet, t.wanted) {
@@ -235,6 +266,20 @@ func (t *Trial) planSchedule() {
 	} else {
 		t.risk = describeBlocker(late)
 	}
+}
+
+// silentSource is the risk from a host that could not send its VMs if the window opened now, or nil.
+// It refuses no order, since the host may well be back by then.
+func (t *Trial) silentSource() *ferryv1.Blocker {
+	for _, m := range t.wanted {
+		if _, silent := t.view.SilentSince[m.From]; silent {
+			return &ferryv1.Blocker{
+				Kind: ferryv1.BlockedByHost, Subject: m.From,
+				Reason: m.From + " does not answer, so its VMs cannot be moved", Cure: "start the agent on " + m.From + ", or repair its link to the controllers",
+			}
+		}
+	}
+	return nil
 }
 
 // StillRefuses reports whether the trial refuses its job because of a VM that is too hot, even
