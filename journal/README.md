@@ -161,6 +161,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 46: moves break `spread`](bug-46-moves-break-spread.md) | Fixed. |
 | [Bug 47: a corrected clock shifts a window](bug-47-a-corrected-clock-shifts-a-window.md) | Fixed in part. |
 | [Bug 48: a schedule looks healthy, and is sure to end `partial`](bug-48-a-schedule-that-cannot-succeed.md) | Fixed in part. |
+| [Bug 50: events are missing or skipped, and other small wrong answers](bug-50-gaps-in-the-record.md) | Fixed. |
 | [Bug 54: a VM is moved to a host that has no routes](bug-54-host-without-routes.md) | Fixed. |
 | [Bug 2: a source deletes its copy although the other has never run](bug-02-source-deleted-too-soon.md) | Fixed. |
 | [Bug 5: an agent that misses its keepers vouches for their absence](bug-05-keepers-missed.md) | Fixed. |

@@ -61,7 +61,5 @@ There was again no false "safe to power off", no move outside a window, and no m
 
 - With the agent of a drained host dead, `status` says `safe`, which is a latch, while `host check` says no. The guide now says so.
 - `status` gives the time of a maintenance's first order, even after `--now`, and a return says "its home" of several VMs.
-- Giving a stopped VM to another host leaves no event, and `vm policy` lists a `max_silence` under 0.05 ms as `0ms`.
-- An id that was given before a host or VM of that name existed still hides that name.
-- A return that a drain has cut short is `committed` in the history, although its command exits 1.
+- `vm policy` lists a `max_silence` under 0.05 ms as `0ms`.
 - After a new incarnation of the store, cancelling a preparation once reported that nothing had been sent. That was not traced.

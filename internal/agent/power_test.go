@@ -1,8 +1,10 @@
 package agent
 
 import (
+	"context"
 	"math"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -33,6 +35,24 @@ func TestAShutdownIsRecordedThoughTheAgentAndTheStoreWereAway(t *testing.T) {
 	r.ledger.edit(func() { r.ledger.failures = 3 })
 	r.a.startAgent()
 	r.awaitStopped()
+}
+
+func TestSeveralBootsOfOneVMAtOnceAllSucceed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	must.Do(t, r.a.copy().Stop(t.Context()))
+	r.await("the copy to have gone", func() bool { return r.a.copy() == nil })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var boots sync.WaitGroup
+	for range 8 {
+		boots.Go(func() {
+			if err := r.a.mover().vms.Boot(ctx, vmName); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	boots.Wait()
 }
 
 // The write of "stopped" may be on its way, and would land beside the new copy.

@@ -204,6 +204,9 @@ func (c *console) findJobToSteer(ctx context.Context, name string) (*ferryv1.Job
 		return nil, err
 	}
 	job, err := c.findJob(ctx, name)
+	if errors.Is(err, errTwoMeanings) {
+		return nil, err
+	}
 	for _, m := range list.Maintenances {
 		if m.Name == name && m.Job != "" && (err != nil || job.Over()) {
 			return c.findJob(ctx, m.Job)
@@ -223,6 +226,8 @@ func (c *console) findJobToSteer(ctx context.Context, name string) (*ferryv1.Job
 	return job, err
 }
 
+var errTwoMeanings = errors.New("could mean two jobs")
+
 // findJob finds what the operator means by a name, or by none: the job with
 // that id, or the one under way, or the one schedule, or else the newest. It never guesses between two.
 func (c *console) findJob(ctx context.Context, name string) (*ferryv1.Job, error) {
@@ -230,12 +235,21 @@ func (c *console) findJob(ctx context.Context, name string) (*ferryv1.Job, error
 	if err != nil {
 		return nil, err
 	}
+	concerns := func(job *ferryv1.Job) bool {
+		return slices.Contains(job.Order.Places(), name) || slices.Contains(job.Order.Move, name)
+	}
+	// A rack, host or VM may have got its name after a job was given it as an id.
+	namesake := slices.IndexFunc(list.Jobs, func(job *ferryv1.Job) bool { return !job.Over() && concerns(job) })
 	var named, underWay []*ferryv1.Job
 	for _, job := range list.Jobs {
 		switch o := job.Order; {
-		case o.Id == name:
+		case o.Id == name && namesake < 0:
 			return job, nil
-		case name == "" || slices.Contains(o.Places(), name) || slices.Contains(job.Maintenances, name) || slices.Contains(o.Move, name):
+		case o.Id == name && !job.Over():
+			other := list.Jobs[namesake].Order
+			return nil, badInput(fmt.Errorf("%q %w: the job with that id, which is to %s, or job %s, which is to %s\n  try: name the first by its rack, host or VM, or the second by its id",
+				name, errTwoMeanings, show.Subject(o), other.Id, show.Subject(other)))
+		case name == "" || concerns(job) || slices.Contains(job.Maintenances, name) && namesake < 0:
 			named = append(named, job)
 			if !job.Over() {
 				underWay = append(underWay, job)

@@ -29,3 +29,23 @@ func TestARefusalNamesTheCommandThatWouldHelp(t *testing.T) {
 	r.expect(0, "cordon r1h0")
 	r.expect(3, "move db --to r1h0", "ferry uncordon r1h0,")
 }
+
+func TestAnIDDoesNotHideAVMThatGetsItsName(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "drain r1 --at 24h --id db --detach")
+	r.expect(0, createDB)
+	r.expect(0, "move db --to r0h1 --id away --detach")
+	r.expect(2, "pause db", "could mean two jobs", "job away")
+	r.expect(0, "cancel r1", "cancelled")
+	r.expect(0, "pause db", "(job away)")
+}
+
+func TestANewTimeDoesNotResumeAPausedSchedule(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "drain r0 --at 24h --id night --detach")
+	r.expect(0, "pause night")
+	r.expect(0, "drain r0 --at 48h --id night --detach")
+	r.expect(0, "status", "AT RISK", "it was paused by ann")
+}

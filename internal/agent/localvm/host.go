@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"sync"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/compress"
@@ -94,6 +95,7 @@ type Host struct {
 	room   *room
 
 	allowances allowances
+	booting    sync.Map // by VM: a channel that is closed when its boot has ended
 
 	claimRounds *claimRounds
 	keeperEnded chan struct{} // the keeper may have left a note that its VM has shut down
@@ -113,6 +115,11 @@ func (h *Host) All() []*Copy { return h.room.all() }
 
 // Boot starts a VM that the ledger gives to this host, unless it runs already.
 func (h *Host) Boot(ctx context.Context, name string) error {
+	done, err := h.awaitOtherBoots(ctx, name)
+	if err != nil {
+		return err
+	}
+	defer done()
 	if c, err := h.Find(name); err != nil || c != nil && c.State().Gate == fleet.Running {
 		return err
 	}
@@ -150,6 +157,26 @@ func (h *Host) Boot(ctx context.Context, name string) error {
 		return err
 	}
 	return h.Start(c, nil)
+}
+
+// awaitOtherBoots lets one boot of a VM go on at a time. Another would take the first one's
+// reservation for a lack of room.
+func (h *Host) awaitOtherBoots(ctx context.Context, name string) (done func(), err error) {
+	ended := make(chan struct{})
+	for {
+		other, busy := h.booting.LoadOrStore(name, ended)
+		if !busy {
+			return func() {
+				h.booting.Delete(name)
+				close(ended)
+			}, nil
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // Stage reserves room for a VM that is to move here, and launches a copy. That is empty,

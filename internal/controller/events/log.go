@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 
@@ -46,6 +47,25 @@ type head struct {
 	// incarnation. First is the number of the first event under that one.
 	Incarnation string `json:"incarnation"`
 	First       int64  `json:"first"`
+
+	// Earlier has the latest incarnations before that one, oldest first.
+	Earlier []beginning `json:"earlier,omitzero"`
+}
+
+// A beginning is the number of the first event under one incarnation of the store.
+type beginning struct {
+	Epoch string `json:"epoch"`
+	First int64  `json:"first"`
+}
+
+// under returns the head of the log as it goes on under a new incarnation.
+func (h head) under(incarnation string) head {
+	next := head{Next: h.Next, Incarnation: incarnation, First: h.Next}
+	if h.Incarnation != "" {
+		kept := h.Earlier[max(len(h.Earlier)-keptBeginnings+1, 0):]
+		next.Earlier = append(slices.Clone(kept), beginning{h.epoch(), h.First})
+	}
+	return next
 }
 
 // A Log is the events of the fleet, as one term of leadership writes and reads them.
@@ -96,7 +116,7 @@ func Open(term context.Context, store *ledger.Client, leader string) (*Log, erro
 	l.opened = l.durable.Next
 	restored := l.durable.Incarnation != incarnation && l.durable.Next > 0
 	if l.durable.Incarnation != incarnation {
-		l.durable = head{Next: l.durable.Next, Incarnation: incarnation, First: l.durable.Next}
+		l.durable = l.durable.under(incarnation)
 	}
 	if restored {
 		l.add(&ferryv1.Event{Author: Ferry, Kind: "store.restore", Reason: "the store has begun again, and may have lost the latest events and changes"})

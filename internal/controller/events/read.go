@@ -3,6 +3,7 @@ package events
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,16 +19,16 @@ func (h head) id(number int64) string { return fmt.Sprintf("%d-%s", number, h.ep
 func (h head) epoch() string { return strings.ToLower(h.Incarnation[:min(len(h.Incarnation), 6)]) }
 
 // after is the number of the event that follows the one with an id. If the store has been
-// restored to before that event, it is the first that was written since.
+// restored to before that event, it is the first that was written since. If the log has never
+// heard of the id's incarnation, any of its events may be news, and some may be repeated.
 func (h head) after(id string) (int64, error) {
 	number, epoch, err := parseID(id)
-	switch {
-	case err != nil:
+	if err != nil {
 		return 0, err
-	case epoch != h.epoch():
-		return min(number+1, h.First), nil
 	}
-	return min(number+1, h.Next), nil
+	beginnings := append(slices.Clone(h.Earlier), beginning{h.epoch(), h.First}, beginning{First: h.Next})
+	known := slices.IndexFunc(beginnings, func(b beginning) bool { return b.Epoch == epoch })
+	return min(number+1, beginnings[known+1].First), nil
 }
 
 func parseID(id string) (number int64, epoch string, err error) {

@@ -13,6 +13,9 @@ const (
 	maxSubjects  = 100
 	maxTextBytes = 512
 
+	// keptBeginnings is for how many incarnations of the store the log knows where they began.
+	keptBeginnings = 32
+
 	// maxBatch bounds the documents of one write, which moves' swaps may queue behind.
 	maxBatch = 128
 

@@ -204,6 +204,9 @@ func (r *Runner) admit(draft *job.Job, decide func(*job.Trial) error) error {
 	if err := r.addTasks(draft); err != nil {
 		return err
 	}
+	if err := checkFits(draft); err != nil {
+		return err
+	}
 	pending := job.NewAdmission(draft)
 	var measuring sync.WaitGroup
 	measuring.Go(func() { r.pacer.measure(r.term) })

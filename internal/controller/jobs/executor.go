@@ -9,6 +9,7 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -165,7 +166,12 @@ func (r *Runner) openWindow(j *job.Job) {
 }
 
 func (r *Runner) reassignStopped(a job.Reassign) {
-	if err := r.reassign(r.term, a.VM, a.To); err != nil && wait.For(r.term, surveyInterval) {
+	if err := r.reassign(r.term, a.VM, a.To); err == nil {
+		r.events.Add(&ferryv1.Event{
+			Author: events.Ferry, Kind: "vm.reassign", Subjects: []string{a.VM.Name}, Outcome: events.Done,
+			Details: map[string]string{"tenant": a.VM.Tenant, "from": a.VM.Host, "to": a.To},
+		})
+	} else if wait.For(r.term, surveyInterval) {
 		slog.Warn("could not give a stopped VM to another host, and will try again", "vm", a.VM.Name, "to", a.To, "error", err)
 	}
 }

@@ -2,15 +2,18 @@ package jobs
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"strings"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -18,11 +21,26 @@ import (
 // Documents are written in order, so one that the store can never take would hold up every
 // job. This file sees to it that there is none.
 
+// taskBytes is about what a task takes in its job's record, besides the names in it.
+const taskBytes = 64
+
 // A record that is too large keeps this much of each move's history.
 const (
 	abridgedAttempts    = 10
 	abridgedReasonBytes = 200
 )
+
+// checkFits refuses a draft whose record the store could not take, once it has a plan and outcomes.
+func checkFits(draft *job.Job) error {
+	size := 0
+	for _, t := range draft.Tasks {
+		size += len(t.VM.Name) + 2*len(t.Origin) + taskBytes
+	}
+	if size > ledger.MaxDocumentBytes {
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("the order concerns %d VMs, which is more than one job's record can hold; split it into several orders", len(draft.Tasks)))
+	}
+	return nil
+}
 
 // marshalToFit encodes a record. If hosts' reports have made it too large for the store, it
 // leaves out most of what they said.

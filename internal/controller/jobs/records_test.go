@@ -1,6 +1,7 @@
 package jobs
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 )
 
@@ -48,5 +50,21 @@ func TestNoClockShiftsASchedule(t *testing.T) {
 	j := job.Restore(shifted(old.Describe(time.Time{}), time.Minute), &maintenance.Book{})
 	if !j.Opens.Equal(old.Opens) || !j.Due.Equal(old.Due) || !j.Cutoff().Equal(old.Cutoff()) {
 		t.Errorf("the window was %v to %v, and is %v to %v", old.Opens, old.Due, j.Opens, j.Due)
+	}
+}
+
+func TestAnOrderIsRefusedUnlessItsRecordFits(t *testing.T) {
+	draft := job.New(&ferryv1.Order{Id: "j", Drain: "r0"}, "ann", time.Time{})
+	for _, vms := range []int{12_000, 100_000} {
+		for len(draft.Tasks) < vms {
+			draft.Add(fleet.Spec{Name: fmt.Sprint("a-tenants-database-", len(draft.Tasks)), Memory: fleet.GiB}, "r10h10").To = "r20h20"
+		}
+		record := draft.Describe(time.Time{})
+		for _, m := range record.Moves {
+			m.Policy = nil // as when it is saved
+		}
+		if size, err := proto.Size(record), checkFits(draft); (err == nil) != (size <= ledger.MaxDocumentBytes) {
+			t.Errorf("the record of %d VMs takes %d bytes, and the verdict is %v", vms, size, err)
+		}
 	}
 }

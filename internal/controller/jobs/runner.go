@@ -101,8 +101,6 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 		// A restart of the store loses its last moments at most, so only a schedule waits after one.
 		if fromBackup || record.Scheduled() && record.Incarnation != hosts.Incarnation() {
 			j.AwaitOperator(time.Now())
-		}
-		if fromBackup {
 			r.records.save(j, nil, time.Now())
 		}
 		r.state.Resume(j, time.Now())

@@ -21,6 +21,9 @@ var validID = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$`)
 // maxKeep only keeps sums of times from overflowing.
 const maxKeep = 365 * 24 * time.Hour
 
+// lastYear leaves room for the longest window to end before 10000, after which no time can be written.
+const lastYear = 9000
+
 // maxReasonBytes bounds a text that is copied into the record of every host that it closes.
 const maxReasonBytes = 200
 
@@ -55,7 +58,7 @@ func CheckOrder(order *ferryv1.Order) error {
 		return errors.New("only a move can go beyond its VMs' policies, and not beyond `spread`")
 	case order.Policy != nil && order.Reason == "":
 		return errors.New("a move beyond a VM's policy is kept on record, and needs a reason; add --reason")
-	case order.At != nil && !order.At.IsValid():
+	case order.At != nil && (!order.At.IsValid() || order.At.AsTime().Year() > lastYear):
 		return errors.New("the time in `at` is out of range")
 	case order.Keep.AsDuration() < 0 || order.Keep.AsDuration() > maxKeep:
 		return fmt.Errorf("copies cannot be kept for %v; give a duration such as 24h, and at most %v", order.Keep.AsDuration(), maxKeep)

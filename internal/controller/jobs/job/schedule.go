@@ -145,6 +145,7 @@ func (s *State) Replan(j, draft *Job, now time.Time) bool {
 	if draft.Order.At != nil {
 		draft.Started = j.Started // or else it is when the window opens
 		draft.serial = j.serial
+		draft.Paused = j.Paused
 	}
 	draft.Interventions = j.Interventions
 
