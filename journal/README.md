@@ -129,6 +129,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 
 | Entry | State |
 | --- | --- |
+| [Bug 22: a source gets root on its destination](bug-22-definitions-from-sources.md) | Fixed. |
+| [Bug 24: any local user can reach an arriving QEMU](bug-24-arriving-qemu.md) | Fixed. |
 | [Bug 17: `recover --resume` runs a domain beside one that libvirt has booted](bug-17-autostart-before-settling.md) | Fixed. |
 | [Bug 18: a `virsh` command in mid-copy runs on the sealed source](bug-18-commands-in-a-move.md) | Fixed. |
 | [Bug 19: a domain is committed onto another backing file or a replaced image](bug-19-a-domains-disks.md) | Fixed. |

@@ -42,6 +42,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 )
@@ -59,6 +60,9 @@ type Config struct {
 
 	// GuestDirs are the only places from which guests' files are opened.
 	GuestDirs guestfile.Dirs
+
+	// DomainsMayUse is what an arriving domain may have besides. See vet.Rules.
+	DomainsMayUse []string
 
 	// Libvirt is the daemon whose domains may be adopted. It need not be installed.
 	Libvirt libvirt.Daemon
@@ -120,6 +124,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	domains := domain.Config{
 		Daemon: config.Libvirt, Dir: filepath.Join(config.Run, "domains"), StopNotes: stopNotes, MoveEmulated: config.MoveEmulated,
 		Departed: filepath.Join(node.Data, "departed"), Autostarts: domain.Autostarts(filepath.Join(node.Data, "autostart")), Markers: libvirt.MarkersIn(node.Data),
+		Arrivals: vet.Rules{GuestDirs: config.GuestDirs, Allowed: config.DomainsMayUse},
 	}
 	mover, err := startMover(ctx, node.Identity, storeDialer.HeardFrom, localvm.Config{
 		Self: self, Records: localvm.Records{Ledger: store}, Network: kernelNetwork{kernel}, Routes: routes, Log: node.Log, Compression: compression,

@@ -58,5 +58,8 @@ func (c Config) Admit(ctx context.Context, vm fleet.Spec, needs libvirt.Needs) e
 	if err := daemon.CheckHook(c.Markers); err != nil {
 		return err
 	}
+	if err := daemon.VetNeeds(c.Arrivals, needs); err != nil {
+		return err
+	}
 	return daemon.Admit(needs)
 }

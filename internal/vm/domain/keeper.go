@@ -1,7 +1,6 @@
 package domain
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -213,7 +212,9 @@ func (k *domainKeeper) hold(conn *ipc.Conn, q request) {
 		k.abortSending(errors.New("the agent has restarted"))
 		err = k.edit(func(n *note) {
 			n.Session++
-			n.Config = cmp.Or(q.Config, n.Config)
+			if q.Config.Dir != "" { // an agent of Ferry 0.1 sends none
+				n.Config = q.Config
+			}
 		})
 	} else {
 		err = k.checkSession(q)

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/domain/tap"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
 
 // Config is how a host keeps its domains.
@@ -28,6 +29,9 @@ type Config struct {
 	Departed   string
 	Autostarts Autostarts
 	Markers    libvirt.Markers `json:",omitzero"`
+
+	// Arrivals is what a domain that another host sends may have.
+	Arrivals vet.Rules `json:",omitzero"`
 
 	// MoveEmulated is for labs, which have no KVM.
 	MoveEmulated bool `json:",omitzero"`

@@ -5,12 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
-	"strconv"
-	"strings"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
@@ -44,6 +39,9 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) er
 	if err != nil {
 		return err
 	}
+	if offer, err = job.Vet(n.Config.Arrivals, offer); err != nil {
+		return err
+	}
 	if err := n.checkOffer(job, offer); err != nil {
 		return err
 	}
@@ -55,9 +53,9 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) er
 		return err
 	}
 	var cookie []byte
-	var address string
+	var socket string
 	err = n.Config.Markers.Admitting(n.Spec.Domain.UUID, func() error {
-		cookie, address, err = job.Prepare(offer)
+		cookie, socket, err = job.Prepare(n.handle(), offer)
 		return err
 	})
 	if err != nil {
@@ -66,13 +64,13 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) er
 	if err := k.takeQEMU(job, &n); err != nil {
 		return err
 	}
-	if err := disks.CheckOpen(n.QEMU.Pid); err != nil {
+	if err := errors.Join(disks.CheckOpen(n.QEMU.Pid), job.VetQEMU(n.Config.Arrivals, n.QEMU.Pid)); err != nil {
 		return err
 	}
 	if err := define(job, n, offer); err != nil {
 		return err
 	}
-	if err := k.connect(agent, n, address, cookie); err != nil {
+	if err := k.connect(agent, n, socket, cookie); err != nil {
 		return err
 	}
 	if err := job.Finish(n.handle()); err != nil {
@@ -182,17 +180,14 @@ func (k *domainKeeper) takeQEMU(job *libvirt.Conn, found *note) error {
 }
 
 // connect gives the agent QEMU's stream. The keeper holds it too, to end it if the copy is given up.
-func (k *domainKeeper) connect(agent *ipc.Conn, n note, address string, cookie []byte) error {
-	if listening, err := netip.ParseAddrPort(address); err == nil {
-		k.shrinkReceiveBuffer(n.QEMU.Pid, int(listening.Port()))
-	}
-	conn, err := net.Dial("tcp", address)
+func (k *domainKeeper) connect(agent *ipc.Conn, n note, socket string, cookie []byte) error {
+	conn, err := net.Dial("unix", socket)
 	if err != nil {
 		return fmt.Errorf("connect to the QEMU of %s: %w", n.Spec.Name, err)
 	}
 	defer conn.Close()
-	_ = conn.(*net.TCPConn).SetWriteBuffer(loopbackBuffer) // only speed depends on it
-	stream, err := conn.(*net.TCPConn).File()
+	_ = conn.(*net.UnixConn).SetWriteBuffer(streamBuffer) // only speed depends on it
+	stream, err := conn.(*net.UnixConn).File()
 	if err != nil {
 		return err
 	}
@@ -203,26 +198,4 @@ func (k *domainKeeper) connect(agent *ipc.Conn, n note, address string, cookie [
 	}
 	defer file.Close()
 	return agent.Send(reply{TAPs: n.TAPs}, file, stream)
-}
-
-// shrinkReceiveBuffer acts on QEMU's listening socket. The kernel would let megabytes wait for a QEMU that is
-// slower than the link, as one is that must first touch each page, and the pause would wait for them all.
-func (k *domainKeeper) shrinkReceiveBuffer(pid, port int) {
-	open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid)) // only speed depends on any of this
-	for _, entry := range open {
-		number, _ := strconv.Atoi(entry.Name())
-		// Closing a borrowed file could flush it, or drop its locks.
-		if target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, number)); !strings.HasPrefix(target, "socket:") {
-			continue
-		}
-		fd, err := unix.PidfdGetfd(k.qemu, number, 0)
-		if err != nil {
-			continue
-		}
-		name, _ := unix.Getsockname(fd)
-		if inet, ok := name.(*unix.SockaddrInet4); ok && inet.Port == port {
-			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, loopbackBuffer)
-		}
-		unix.Close(fd)
-	}
 }

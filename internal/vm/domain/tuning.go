@@ -47,5 +47,5 @@ const (
 	resumeWait = time.Second
 )
 
-// loopbackBuffer is each of the two buffers between an agent and its destination's QEMU. It holds two of the loopback's packets.
-const loopbackBuffer = 128 << 10
+// streamBuffer is the buffer between an agent and its destination's QEMU. A pause waits for what is in it.
+const streamBuffer = 128 << 10

@@ -121,6 +121,8 @@ func obstacleToJoining(card libvirtxml.DomainInterface) string {
 		return "its type is not bridge, network or ethernet"
 	case card.VirtualPort != nil:
 		return "it is a port of Open vSwitch or another switch"
+	case card.PortOptions != nil && card.PortOptions.Isolated == "yes", card.VLan != nil:
+		return "its port is isolated or in a VLAN, which a release would not restore"
 	case card.FilterRef != nil:
 		return "it has a network filter, which a tenant's network would bypass"
 	case card.Bandwidth != nil:

@@ -3,7 +3,8 @@ package libvirt
 import (
 	"errors"
 	"fmt"
-	"net/url"
+	"os"
+	"path/filepath"
 	"slices"
 
 	virt "github.com/digitalocean/go-libvirt"
@@ -113,22 +114,23 @@ func (c *Conn) checkRecords(domain virt.Domain) error {
 	return errors.Join(snapshotsErr, checkpointsErr)
 }
 
-// Prepare starts the destination's QEMU, which then waits for its stream at a loopback address.
-// A unix socket would need a rule in the host's AppArmor or SELinux policy.
-func (c *Conn) Prepare(offer Offer) (cookie []byte, address string, err error) {
-	params := []virt.TypedParam{text("destination_xml", offer.Running), text("migrate_uri", "tcp://127.0.0.1"), text("listen_address", "127.0.0.1")}
-	cookie, uri, err := c.DomainMigratePrepare3Params(params, offer.Cookie, uint32(migration&^virt.MigrateChangeProtection))
+// Prepare starts the destination's QEMU, which then waits for its stream at a unix socket. libvirt asks
+// nobody who connects for proof, so the socket is in a directory that only root and QEMU's user can enter.
+func (c *Conn) Prepare(domain virt.Domain, offer Offer) (cookie []byte, socket string, err error) {
+	user, err := c.QEMUUser()
 	if err != nil {
 		return nil, "", err
 	}
-	if len(uri) == 0 {
-		return nil, "", fmt.Errorf("libvirt has not said where its QEMU listens")
-	}
-	parsed, err := url.Parse(uri[0])
-	if err != nil {
+	// libvirt's AppArmor profile lets a domain have a socket of this name, and no other domain. With
+	// the longest name of a VM, the path just fits a socket's address.
+	dir := filepath.Join(c.daemon.pidFiles(), "in")
+	socket = filepath.Join(dir, "f.tunnelmigrate.dest."+domain.Name)
+	if err := errors.Join(os.MkdirAll(dir, 0o700), os.Chown(dir, user.UID, -1), os.RemoveAll(socket)); err != nil {
 		return nil, "", err
 	}
-	return cookie, parsed.Host, nil
+	params := []virt.TypedParam{text("destination_xml", offer.Running), text("migrate_uri", "unix://"+socket)}
+	cookie, _, err = c.DomainMigratePrepare3Params(params, offer.Cookie, uint32(migration&^virt.MigrateChangeProtection))
+	return cookie, socket, err
 }
 
 // Perform has the source's QEMU write its stream to a unix socket. It returns when QEMU has paused the

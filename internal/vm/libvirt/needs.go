@@ -30,6 +30,8 @@ type Needs struct {
 	// These are as in an Offer.
 	Files         []File `json:"files,omitzero"`
 	ReadOnlyFiles []File `json:"read_only_files,omitzero"`
+	Running       []byte `json:"running,omitzero"`
+	Persistent    []byte `json:"persistent,omitzero"`
 }
 
 // NeedsOf fails if the domain can move nowhere.
@@ -47,6 +49,9 @@ func (c *Conn) NeedsOf(domain virt.Domain) (needs Needs, err error) {
 		return needs, err
 	}
 	if needs, err = c.needsOf(definition); err != nil {
+		return needs, err
+	}
+	if needs.Running, needs.Persistent, err = c.definitionsForDryRun(domain); err != nil {
 		return needs, err
 	}
 	files, err := c.identifyFiles(definition)

@@ -16,3 +16,7 @@ const (
 	// unlimitedBandwidth, in MiB a second, is a terabyte. Ferry paces the stream itself.
 	unlimitedBandwidth = 1 << 20
 )
+
+// maxDryRunBytes keeps a domain's Needs within the 64 KiB that a controller takes. The two
+// definitions of a domain from virt-install have about 14 KiB. Larger ones are checked only by the move.
+const maxDryRunBytes = 40 << 10

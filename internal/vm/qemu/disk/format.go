@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"path/filepath"
 )
 
@@ -99,6 +100,18 @@ func (h header) backingFile() (name string, format Format, err error) {
 		return "", "", fmt.Errorf("the image must say that its backing file %s is raw or qcow2; use qemu-img rebase -u -b FILE -F FORMAT", name)
 	}
 	return name, format, nil
+}
+
+// BackingFile is backingFile for a qcow2 image that somebody else is to open.
+func BackingFile(image io.ReaderAt) (name string, format Format, err error) {
+	h := make(header, headerSize)
+	if _, err := image.ReadAt(h, 0); err != nil && err != io.EOF {
+		return "", "", err
+	}
+	if string(h[:4]) != qcow2Magic {
+		return "", "", errors.New("the file is not a qcow2 image")
+	}
+	return h.backingFile()
 }
 
 const backingFormatExtension = 0xe2792aca

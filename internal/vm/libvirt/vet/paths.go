@@ -1,0 +1,176 @@
+package vet
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// This file says where each kind of file may be. What libvirt writes as root, such as a log, is
+// never on the guests' storage, where the other host could turn it into a link at any moment.
+
+// The directories that libvirt and the distributions use.
+var (
+	programDirs  = []string{"/usr/bin", "/usr/libexec", "/usr/local/bin"}
+	firmwareDirs = []string{
+		"/usr/share/OVMF", "/usr/share/ovmf", "/usr/share/edk2", "/usr/share/edk2-ovmf", "/usr/share/qemu", "/usr/share/qemu-kvm",
+		"/usr/share/seabios", "/usr/share/ipxe", "/usr/lib/ipxe", "/usr/share/virtio-win",
+	}
+	socketDirs = []string{"/var/lib/libvirt/qemu", "/var/lib/libvirt/qemu/channel/target", "/run/libvirt/qemu/channel"}
+)
+
+const (
+	imageDir = "/var/lib/libvirt/images"
+	nvramDir = "/var/lib/libvirt/qemu/nvram"
+	logDir   = "/var/log/libvirt"
+)
+
+// An outsideError is about a file that is not where such a file may be.
+type outsideError struct {
+	path string // without symbolic links
+	dirs []string
+}
+
+func (e outsideError) Error() string {
+	return fmt.Sprintf("leads to %.200q, which is outside %s", e.path, strings.Join(e.dirs, ", "))
+}
+
+// Disk fails unless a domain may have the image or the block device at a path.
+func (r Rules) Disk(host Host, path string, readOnly bool) error {
+	if err := (&checker{Rules: r, host: host}).image(path, readOnly); err != nil {
+		return fmt.Errorf("the domain's disk %w; add its directory to guest-dirs in this agent's configuration", err)
+	}
+	return nil
+}
+
+func (c *checker) image(path string, readOnly bool) error {
+	err := c.guestFile(path)
+	if err != nil && readOnly && c.firmware(path) == nil {
+		return nil
+	}
+	return err
+}
+
+func (c *checker) guestFile(path string) error { return c.within(path, c.guestDirs()...) }
+func (c *checker) firmware(path string) error  { return c.within(path, firmwareDirs...) }
+func (c *checker) log(path string) error       { return c.within(path, logDir) }
+
+// guestDirs leaves libvirt's own directory out if it is local, and so holds only this host's disks.
+func (c *checker) guestDirs() []string {
+	if c.host.IsShared(imageDir) {
+		return append(slices.Clone(c.GuestDirs), imageDir)
+	}
+	return c.GuestDirs
+}
+
+// nvram keeps a domain from the variables of the others, which are in the same directory.
+func (c *checker) nvram(path string) error {
+	own := filepath.Join(nvramDir, c.domain.child("name").text+"_VARS")
+	if filepath.Dir(path) == nvramDir && strings.TrimSuffix(path, filepath.Ext(path)) == own {
+		return nil
+	}
+	return c.guestFile(path)
+}
+
+// socket keeps a domain from replacing another's, by asking for its name or its UUID in the file's.
+func (c *checker) socket(path string) error {
+	fields := "." + filepath.Base(path) + "."
+	isOwn := strings.Contains(fields, "."+c.domain.child("name").text+".") || strings.Contains(fields, c.domain.child("uuid").text)
+	if isOwn && path == filepath.Clean(path) && slices.Contains(socketDirs, filepath.Dir(path)) {
+		return nil
+	}
+	if err := c.within(path); err != nil {
+		return fmt.Errorf("is not named after the domain in %s, and %w", socketDirs[0], err)
+	}
+	return nil
+}
+
+func (c *checker) emulator(path string) error {
+	var arch string
+	if os := c.domain.child("os"); os != nil {
+		arch = os.child("type").get("arch")
+	}
+	ours, err := c.host.Emulator(c.domain.get("type"), arch)
+	if err != nil {
+		return fmt.Errorf("cannot be checked: %w", err)
+	}
+	if path == ours || path == filepath.Clean(path) && slices.Contains(programDirs, filepath.Dir(path)) && c.isSame(path, ours) {
+		return nil
+	}
+	if c.isUnder(path, c.allowedPaths()) && path == filepath.Clean(path) {
+		return nil
+	}
+	return outsideError{path, []string{ours}}
+}
+
+func (c *checker) isSame(a, b string) bool {
+	a, errA := c.host.Resolve(a)
+	b, errB := c.host.Resolve(b)
+	return errA == nil && errB == nil && a == b
+}
+
+func (c *checker) allowedPaths() []string {
+	return slices.DeleteFunc(slices.Clone(c.Allowed), func(entry string) bool { return !filepath.IsAbs(entry) })
+}
+
+// within fails unless a path leads into one of the directories, or to a place that the operator allows.
+func (c *checker) within(path string, dirs ...string) error {
+	if !filepath.IsAbs(path) || slices.Contains(strings.Split(path, "/"), "..") {
+		return fmt.Errorf("names %.200q, which is not a plain, absolute path", path)
+	}
+	if slices.Contains(c.GuestDirs, "/") {
+		return nil // the operator has confined guests to nothing
+	}
+	target, err := c.locate(path)
+	if err != nil {
+		return fmt.Errorf("cannot be checked: %w", err)
+	}
+	if !c.isUnder(target, slices.Concat(dirs, c.allowedPaths())) {
+		return outsideError{target, append(slices.Clone(dirs), "what the operator allows")}
+	}
+	return nil
+}
+
+// locate says where a file is, or would be once libvirt had made it.
+func (c *checker) locate(path string) (string, error) {
+	target, err := c.host.Resolve(path)
+	if errors.Is(err, fs.ErrNotExist) && path != "/" {
+		target, err = c.locate(filepath.Dir(path))
+		target = filepath.Join(target, filepath.Base(path))
+	}
+	return target, err
+}
+
+func (c *checker) isUnder(target string, dirs []string) bool {
+	return slices.ContainsFunc(dirs, func(dir string) bool {
+		dir, err := c.locate(dir)
+		if err != nil {
+			return false
+		}
+		relative, err := filepath.Rel(dir, target)
+		return err == nil && filepath.IsLocal(relative)
+	})
+}
+
+// What any QEMU opens by itself, on a host that has users in a directory, Ceph or huge pages.
+var (
+	readByQEMU    = []string{"/usr", "/proc", "/sys", "/var/lib/sss"}
+	writtenByQEMU = []string{"/var/log", "/dev/shm", "/run/libvirt", "/var/lib/libvirt/qemu"}
+)
+
+// Opened fails unless an arriving domain's QEMU may have a file open. That is not settled by its
+// definition: the other host can swap a file for a link after the check, or name a file in an image's header.
+func (r Rules) Opened(host Host, target string, writable bool) error {
+	c := &checker{Rules: r, host: host}
+	dirs := slices.Concat(c.guestDirs(), c.allowedPaths(), writtenByQEMU)
+	if !writable {
+		dirs = append(dirs, readByQEMU...)
+	}
+	if !c.isUnder(target, dirs) {
+		return fmt.Errorf("the domain's QEMU has opened %.200q, which its definition may not name; if that is right, add it to domains-may-use in this agent's configuration", target)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+// Package vet checks the definition of a domain that another host has sent.
+//
+// libvirt runs as root, and does whatever a definition says: it runs programs, and opens and
+// gives away files. So a definition passes only if it has nothing but the elements in listed.go,
+// and each path in it leads into a directory that this host has set aside for that use. libvirt
+// is then given what this package has written, and never the other host's text.
+package vet
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// Rules are what a host's operator lets arriving domains have.
+type Rules struct {
+	// GuestDirs may hold their disks, kernels and initrds.
+	GuestDirs []string `json:"guest_dirs,omitzero"`
+
+	// Allowed has more directories or files, for any use, and more elements, such as
+	// devices/filesystem. Nothing within such an element is checked.
+	Allowed []string `json:"allowed,omitzero"`
+}
+
+// A Host is where a definition is to run.
+type Host interface {
+	// Emulator is the program with which libvirt would run such a domain.
+	Emulator(domainType, arch string) (string, error)
+
+	// VolumePath finds a volume in one of libvirt's storage pools.
+	VolumePath(pool, volume string) (string, error)
+
+	// BackingFile reads the header of a qcow2 image. The Path is empty if that names none.
+	BackingFile(image string) (Backing, error)
+
+	// Resolve follows the symbolic links in a path.
+	Resolve(path string) (string, error)
+
+	// IsShared reports whether a directory is on a file system that several hosts can mount.
+	IsShared(dir string) bool
+
+	// HasInterface reports whether a network device has that name.
+	HasInterface(name string) bool
+}
+
+// Running checks the definition with which a domain is to go on running, and writes it anew.
+func (r Rules) Running(host Host, text string) (string, error) {
+	return (&checker{Rules: r, host: host, running: true}).rewrite(text)
+}
+
+// Persistent is Running for the definition with which the domain would next start.
+func (r Rules) Persistent(host Host, text string) (string, error) {
+	return (&checker{Rules: r, host: host}).rewrite(text)
+}
+
+// A checker goes through one definition.
+type checker struct {
+	Rules
+	host    Host
+	running bool
+	domain  *element
+}
+
+func (c *checker) rewrite(text string) (string, error) {
+	var err error
+	if c.domain, err = parse(text); err != nil {
+		return "", fmt.Errorf("read the domain's definition: %w", err)
+	}
+	if c.domain.name != "domain" || c.domain.get("xmlns") != "" || c.domain.child("name") == nil || c.domain.child("uuid") == nil {
+		return "", errors.New("the definition is not that of a domain")
+	}
+	if err := c.domain.checkSingle("seclabel", "sysinfo"); err != nil {
+		return "", fmt.Errorf("the domain's definition %w", err)
+	}
+	if err := c.checkChildren(c.domain, ""); err != nil {
+		return "", err
+	}
+	var out strings.Builder
+	c.domain.write(&out)
+	return out.String(), nil
+}
+
+func (c *checker) checkChildren(parent *element, parentPath string) error {
+	for _, child := range parent.children {
+		if err := c.check(child, strings.TrimPrefix(parentPath+"/"+child.name, "/")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// check takes the element's path from <domain>, such as devices/disk/source.
+func (c *checker) check(e *element, path string) error {
+	if path == "metadata" || slices.Contains(c.Allowed, path) {
+		return nil // libvirt only stores metadata
+	}
+	if err := c.checkItself(e, kindOf(path)); err != nil {
+		cure := path
+		if outside := (outsideError{}); errors.As(err, &outside) {
+			cure = filepath.Dir(outside.path)
+		}
+		return fmt.Errorf("the domain's %.100q %w; change the domain, or add %.200q to domains-may-use in this agent's configuration", path, err, cure)
+	}
+	return c.checkChildren(e, path)
+}
+
+func (c *checker) checkItself(e *element, kind string) error {
+	if !isListed(kind) {
+		return errors.New("is not among the parts that another host may send")
+	}
+	if rule := elementRules[kind]; rule != nil {
+		if err := rule(c, e); err != nil {
+			return err
+		}
+	}
+	for _, a := range e.attributes {
+		if strings.Contains(a.name, ":") || a.name == "xmlns" {
+			return errors.New("has a namespace of its own")
+		}
+		if err := c.checkValue(kind+"@"+a.name, a.value); err != nil {
+			return err
+		}
+	}
+	if e.text == "" {
+		return nil
+	}
+	return c.checkValue(kind, e.text)
+}
+
+// checkValue takes any value with a slash for a path. So a setting that nobody has thought
+// of, as in a later libvirt, can name no file.
+func (c *checker) checkValue(kind, value string) error {
+	if rule := valueRules[kind]; rule != nil {
+		return rule(c, value)
+	}
+	if strings.Contains(value, "/") {
+		return fmt.Errorf("names %.200q, where another host may name no file", value)
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+package vet
+
+import (
+	"fmt"
+	"io/fs"
+	"strings"
+	"testing"
+)
+
+// A fakeHost has every file but those named new, and a few links.
+type fakeHost struct{ sharesImages bool }
+
+var links = map[string]string{
+	"/guests/planted": "/etc/shadow",
+	"/guests/dir":     "/etc/cron.d",
+	"/guests/qemu":    "/usr/bin/qemu-system-x86_64",
+	"/usr/bin/kvm":    "/usr/bin/qemu-system-x86_64",
+}
+
+func (fakeHost) Emulator(string, string) (string, error) { return "/usr/bin/qemu-system-x86_64", nil }
+func (h fakeHost) IsShared(string) bool                  { return h.sharesImages }
+func (fakeHost) HasInterface(name string) bool           { return name == "tap-bank" || name == "vnet0" }
+
+func (fakeHost) VolumePath(pool, volume string) (string, error) {
+	return "/" + pool + "/" + volume, nil
+}
+
+func (fakeHost) BackingFile(image string) (Backing, error) {
+	return map[string]Backing{
+		"/guests/overlay": {Path: "/guests/base", Format: "qcow2"},
+		"/guests/thief":   {Path: "/dev/sda", Format: "raw", IsDevice: true},
+		"/guests/loop":    {Path: "/guests/loop", Format: "qcow2"},
+	}[image], nil
+}
+
+func (fakeHost) Resolve(path string) (string, error) {
+	if strings.HasSuffix(path, "/new") {
+		return "", fs.ErrNotExist
+	}
+	if target, ok := links[path]; ok {
+		return target, nil
+	}
+	return path, nil
+}
+
+var rules = Rules{GuestDirs: []string{"/guests"}}
+
+func domain(parts string) string {
+	return `<domain type='kvm' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'><name>db</name><uuid>1234</uuid>` + parts + `</domain>`
+}
+
+func device(text string) string { return "<devices>" + text + "</devices>" }
+
+func disk(format, source, more string) string {
+	return device(fmt.Sprintf(`<disk type='file'><driver type='%s'/><source %s/>%s</disk>`, format, source, more))
+}
+
+func TestWhatAnotherHostMayNotSend(t *testing.T) {
+	tests := []struct{ story, parts, refusal string }{
+		{"a second name", `<name>other</name>`, "two <name>"},
+		{"a second UUID", `<uuid>5678</uuid>`, "two <uuid>"},
+		{"a second list of devices", device("") + device(""), "two <devices>"},
+		{"an attribute twice", device(`<interface type='bridge' type='user'/>`), "twice"},
+		{"an entity", `<title>&secret;</title>`, "entity"},
+		{"a tag that closes another", `<os></devices>`, "not open"},
+		{"endless nesting", strings.Repeat("<cpu>", 1000), "too deeply"},
+		{"QEMU's arguments", `<qemu:commandline><qemu:arg value='-runas'/></qemu:commandline>`, `add "qemu:commandline"`},
+		{"or under another prefix", `<cpu><x:commandline xmlns:x='urn:x'/></cpu>`, "not among"},
+		{"an attribute in a namespace", device(`<interface x:type='user'/>`), "namespace"},
+
+		{"its own emulator", device(`<emulator>/guests/program</emulator>`), "outside"},
+		{"another of the host's programs", device(`<emulator>/usr/bin/sh</emulator>`), "outside"},
+		{"a link that it can change", device(`<emulator>/guests/qemu</emulator>`), "outside"},
+		{"an emulator behind a comment", device(`<emulator>/usr/bin/kvm<!-- -->x</emulator>`), "outside"},
+		{"a script", device(`<interface type='ethernet'><script path='run'/></interface>`), `"devices/interface/script"`},
+		{"a script for later", device(`<interface type='ethernet'><downscript path='run'/></interface>`), "not among"},
+		{"a boot loader", `<bootloader>sh</bootloader>`, "not among"},
+		{"QEMU as root", `<seclabel type='static' model='dac'><label>+0:+0</label></seclabel>`, "QEMU's user"},
+		{"QEMU unconfined", `<seclabel type='none'/>`, "confinement"},
+		{"QEMU in another domain of SELinux", `<seclabel type='dynamic'><baselabel>x</baselabel></seclabel>`, "not among"},
+		{"another cgroup", `<resource><partition>/machine/../system</partition></resource>`, "may not choose"},
+
+		{"the host's files", device(`<filesystem><source dir='etc'/></filesystem>`), `"devices/filesystem"`},
+		{"the host's devices", device(`<hostdev/>`), "not among"},
+		{"another domain's memory", device(`<shmem name='bank'/>`), "not among"},
+		{"a file as memory", device(`<memory model='nvdimm'/>`), "may not choose"},
+		{"the host's TPM", device(`<tpm><backend type='passthrough'/></tpm>`), "may not choose"},
+		{"a file as randomness", device(`<rng><backend model='random'>/etc/shadow</backend></rng>`), "may not choose"},
+		{"a path where none is known", device(`<controller><novelty file='/etc/shadow'/></controller>`), "may name no file"},
+		{"an option inside a value", `<os><type machine='pc,firmware=/etc/shadow'/></os>`, "may name no file"},
+
+		{"a disk of the host's", disk("raw", `file='/etc/shadow'`, ""), `add "/etc"`},
+		{"or its block device", disk("raw", `dev='/dev/sda'`, ""), "outside"},
+		{"by a link", disk("raw", `file='/guests/planted'`, ""), `"/etc/shadow"`},
+		{"by dots", disk("raw", `file='/guests/../etc/shadow'`, ""), "not a plain"},
+		{"by a relative path", disk("raw", `file='vmlinuz'`, ""), "not a plain"},
+		{"by a longer name", disk("raw", `file='/guests2/db'`, ""), "outside"},
+		{"by a storage pool", disk("raw", `pool='dev' volume='sda'`, ""), `"/dev/sda"`},
+		{"by a second source", disk("raw", `file='/guests/db'`, `<source file='/etc/shadow'/>`), "two <source>"},
+		{"as a backing file", disk("qcow2", `file='/guests/db'`, `<backingStore type='file'><format type='raw'/><source file='/etc/shadow'/></backingStore>`), "outside"},
+		{"or one that only the image names", disk("qcow2", `file='/guests/thief'`, ""), `"/dev/sda"`},
+		{"or that the backing file names", disk("qcow2", `file='/guests/db'`, `<backingStore type='file'><format type='qcow2'/><source file='/guests/thief'/></backingStore>`), `"/dev/sda"`},
+		{"or that another format names", disk("vmdk", `file='/guests/db'`, ""), "which backing file"},
+		{"a header to read in place of the disk's", disk("qcow2", `file='/guests/db' dev='/guests/thief'`, ""), "two sources"},
+		{"an image that backs itself", disk("qcow2", `file='/guests/loop'`, ""), "too many"},
+		{"another domain's local image", disk("raw", `file='/var/lib/libvirt/images/bank'`, ""), "outside"},
+		{"firmware to write", disk("raw", `file='/usr/share/OVMF/OVMF_CODE.fd'`, ""), "outside"},
+		{"or to write as firmware", `<os><loader type='pflash'>/usr/share/OVMF/OVMF_CODE.fd</loader></os>`, "write this host's firmware"},
+		{"raw access to devices", device(`<disk type='block' rawio='yes'/>`), "may not choose"},
+		{"a socket as a disk", device(`<disk type='network'><driver type='raw'/><source protocol='nbd'><host transport='unix'/></source></disk>`), "may not choose"},
+		{"a kernel of the host's", `<os><initrd>/etc/shadow</initrd></os>`, "outside"},
+		{"a file as firmware's data", `<sysinfo type='fwcfg'><entry name='opt/x' file='/etc/shadow'/></sysinfo>`, "outside"},
+		{"a template that root copies", `<os><nvram template='/guests/db'/></os>`, "outside"},
+		{"another domain's variables", `<os><nvram>/var/lib/libvirt/qemu/nvram/db-2_VARS.fd</nvram></os>`, "outside"},
+		{"new variables behind a link", `<os><nvram>/guests/dir/new</nvram></os>`, `"/etc/cron.d/new"`},
+
+		{"a console that root writes anywhere", device(`<serial type='file'><source path='/etc/cron.d/new'/></serial>`), "outside"},
+		{"or where the other host can plant a link", device(`<console type='file'><source path='/guests/new'/></console>`), "outside"},
+		{"or a log there", device(`<channel type='pty'><log file='/guests/new'/></channel>`), "outside"},
+		{"libvirt's own socket", device(`<channel type='unix'><source mode='connect' path='/run/libvirt/libvirt-sock'/></channel>`), "would connect"},
+		{"another domain's socket", device(`<channel type='unix'><source mode='bind' path='/var/lib/libvirt/qemu/bank.sock'/></channel>`), "not named after"},
+		{"a service on the host", device(`<parallel type='tcp'><source host='127.0.0.1' service='22'/></parallel>`), "would connect"},
+		{"the host's own network", device(`<interface type='user'/>`), "may not choose"},
+		{"a route on the host", device(`<interface type='ethernet'><source><route address='10.0.0.0'/></source></interface>`), "not among"},
+		{"another guest's TAP", device(`<interface type='ethernet'><target dev='tap-bank'/></interface>`), "in use here"},
+	}
+	for _, test := range tests {
+		if _, err := rules.Running(fakeHost{}, domain(test.parts)); err == nil || !strings.Contains(err.Error(), test.refusal) {
+			t.Errorf("%s: got %v, want %q", test.story, err, test.refusal)
+		}
+	}
+}
+
+func TestWhatOrdinaryDomainsHave(t *testing.T) {
+	for _, parts := range []string{
+		`<title>a/b</title><metadata><app:x xmlns:app='http://example.org/'><app:script path='/bin/sh'/></app:x></metadata>`,
+		`<clock offset='timezone' timezone='Europe/Paris'/><sysinfo type='smbios'><bios><entry name='date'>01/02/2026</entry></bios></sysinfo>`,
+		`<seclabel type='dynamic' model='apparmor'><label>libvirt-1234</label></seclabel><seclabel type='none' model='none'/>`,
+		`<os><loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE.fd</loader>
+			<nvram template='/usr/share/OVMF/OVMF_VARS.fd'>/var/lib/libvirt/qemu/nvram/db_VARS.fd</nvram>
+			<kernel>/guests/vmlinuz</kernel><cmdline>root=/dev/vda</cmdline><boot dev='hd'/><boot dev='cdrom'/></os>`,
+		device(`<emulator>/usr/bin/kvm</emulator><tpm><backend type='emulator'/></tpm><graphics type='vnc' passwd='a/b'/>`),
+		device(`<interface type='network'><source network='default' bridge='virbr0'/><target dev='vnet0'/></interface>`),
+		device(`<serial type='pty' tty='/dev/pts/1'><source path='/dev/pts/1'/><log file='/var/log/libvirt/qemu/new'/></serial>`),
+		device(`<channel type='unix'><source mode='bind' path='/var/lib/libvirt/qemu/org.qemu.guest_agent.0.db.sock'/></channel>`),
+		device(`<disk type='network'><driver type='raw'/><source protocol='rbd' name='pool/db'><host name='ceph'/></source></disk>`),
+		disk("qcow2", `file='/guests/db'`, `<backingStore type='file'><format type='qcow2'/><source file='/guests/base'/><backingStore/></backingStore>`),
+		disk("raw", `pool='guests' volume='db'`, ""),
+		disk("raw", `file='/usr/share/virtio-win/drivers.iso'`, "<readonly/>"),
+		disk("raw", `file='/var/lib/libvirt/images/db'`, ""),
+	} {
+		if _, err := rules.Running(fakeHost{sharesImages: true}, domain(parts)); err != nil {
+			t.Errorf("%s: %v", parts, err)
+		}
+	}
+	if _, err := rules.Persistent(fakeHost{}, domain(disk("qcow2", `file='/guests/new'`, ""))); err != nil {
+		t.Errorf("a persistent definition need name no backing file, nor only files that exist: %v", err)
+	}
+}
+
+func TestLibvirtIsLeftNoHeaderToRead(t *testing.T) {
+	const chain = `<backingStore type="file"><format type="qcow2"></format><source file="/guests/base"></source><backingStore></backingStore></backingStore>`
+	if got, err := rules.Running(fakeHost{}, domain(disk("qcow2", `file='/guests/overlay'`, ""))); !strings.Contains(got, chain) {
+		t.Errorf("got %s, %v", got, err)
+	}
+}
+
+func TestAnOperatorCanAllowMore(t *testing.T) {
+	generous := Rules{Allowed: []string{"qemu:commandline", "devices/filesystem", "/srv/consoles", "/opt/qemu"}}
+	parts := `<qemu:commandline><qemu:arg value='/x'/></qemu:commandline>` +
+		device(`<emulator>/opt/qemu/qemu</emulator><filesystem><source dir='/srv'/></filesystem><serial type='file'><source path='/srv/consoles/new'/></serial>`)
+	if _, err := generous.Running(fakeHost{}, domain(parts)); err != nil {
+		t.Error(err)
+	}
+	if _, err := generous.Running(fakeHost{}, domain(device(`<hostdev/>`))); err == nil {
+		t.Error("that allowed a device of the host too")
+	}
+}
+
+func TestWhatAnArrivingQEMUMayHaveOpen(t *testing.T) {
+	tests := []struct {
+		path              string
+		writable, allowed bool
+	}{
+		{"/guests/db", true, true},
+		{"/usr/share/OVMF/OVMF_CODE.fd", false, true},
+		{"/usr/bin/sh", true, false},
+		{"/etc/ferry/agent/identity.pem", false, false},
+		{"/dev/sda", false, false},
+	}
+	for _, test := range tests {
+		if err := rules.Opened(fakeHost{}, test.path, test.writable); (err == nil) != test.allowed {
+			t.Errorf("%+v: got %v", test, err)
+		}
+	}
+}
+
+// What libvirt is given must mean what was checked, so a second reading must find the same.
+func FuzzWhatPassesIsWrittenOneWay(f *testing.F) {
+	f.Add(`<?xml version='1.0'?><!DOCTYPE domain [<!ATTLIST disk rawio CDATA "yes">]>` + domain("<title>a<!-- b --><![CDATA[<c>]]>&#10;</title>"))
+	f.Add(domain(disk("raw", `file='/guests/db'`, "")))
+	f.Fuzz(func(t *testing.T, text string) {
+		first, err := rules.Running(fakeHost{}, text)
+		if err != nil {
+			return
+		}
+		if second, err := rules.Running(fakeHost{}, first); err != nil || second != first || strings.Contains(first, "<!") || strings.Contains(first, "<?") {
+			t.Errorf("%q became %q, and then %q: %v", text, first, second, err)
+		}
+	})
+}

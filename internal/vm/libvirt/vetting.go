@@ -1,0 +1,185 @@
+package libvirt
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	virt "github.com/digitalocean/go-libvirt"
+	"golang.org/x/sys/unix"
+	"libvirt.org/go/libvirtxml"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
+)
+
+// This file puts what another host says of a domain through package vet.
+
+// Vet returns an offer with definitions that this host has checked and written itself.
+func (c *Conn) Vet(rules vet.Rules, offer Offer) (Offer, error) {
+	host, err := c.thisHost()
+	if err != nil {
+		return offer, err
+	}
+	if offer.Running, err = rules.Running(host, offer.Running); err != nil {
+		return offer, err
+	}
+	if offer.Persistent != "" {
+		if offer.Persistent, err = rules.Persistent(host, offer.Persistent); err != nil {
+			return offer, fmt.Errorf("in its persistent definition, %w", err)
+		}
+	}
+	return offer, host.vetFiles(rules, offer.AllFiles())
+}
+
+// VetNeeds is Vet for a dry run. Neither definition says more there than a persistent one
+// does, and the source may have left both out.
+func (c *Conn) VetNeeds(rules vet.Rules, needs Needs) error {
+	host, err := c.thisHost()
+	if err != nil {
+		return err
+	}
+	for _, definition := range [][]byte{needs.Running, needs.Persistent} {
+		if len(definition) == 0 {
+			continue
+		}
+		if _, err := rules.Persistent(host, string(definition)); err != nil {
+			return err
+		}
+	}
+	return host.vetFiles(rules, slices.Concat(needs.Files, needs.ReadOnlyFiles))
+}
+
+// vetFiles comes before this host looks at them, and so tells the source of their size or their contents.
+func (h thisHost) vetFiles(rules vet.Rules, files []File) error {
+	for _, file := range files {
+		if err := rules.Disk(h, file.Path, file.ReadOnly); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VetQEMU checks the files that an arriving domain's QEMU has opened, before it is given any of the guest.
+func (c *Conn) VetQEMU(rules vet.Rules, pid int) error {
+	host, err := c.thisHost()
+	if err != nil {
+		return err
+	}
+	dir := fmt.Sprintf("/proc/%d/fd", pid)
+	descriptors, err := os.ReadDir(dir)
+	if err != nil {
+		return fmt.Errorf("list the files that QEMU has open: %w", err)
+	}
+	for _, descriptor := range descriptors {
+		path := filepath.Join(dir, descriptor.Name())
+		var link, file unix.Stat_t
+		target, err := os.Readlink(path)
+		if err = errors.Join(err, unix.Lstat(path, &link), unix.Stat(path, &file)); errors.Is(err, os.ErrNotExist) {
+			continue // it has just been closed
+		}
+		kind := file.Mode & unix.S_IFMT
+		isStored := kind == unix.S_IFBLK || kind == unix.S_IFREG && file.Nlink > 0 && filepath.IsAbs(target)
+		if err != nil || isStored {
+			if err := rules.Opened(host, target, link.Mode&unix.S_IWUSR != 0); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// definitionsForDryRun returns what an Offer would, without its passwords.
+func (c *Conn) definitionsForDryRun(domain virt.Domain) (running, persistent []byte, err error) {
+	text, err := c.DomainGetXMLDesc(domain, virt.DomainXMLMigratable)
+	if err != nil {
+		return nil, nil, err
+	}
+	running = []byte(text)
+	if is, err := c.DomainIsPersistent(domain); err != nil {
+		return nil, nil, err
+	} else if is != 0 {
+		if text, err = c.DomainGetXMLDesc(domain, virt.DomainXMLInactive|virt.DomainXMLMigratable); err != nil {
+			return nil, nil, err
+		}
+		persistent = []byte(text)
+	}
+	if len(running)+len(persistent) > maxDryRunBytes {
+		return nil, nil, nil
+	}
+	return running, persistent, nil
+}
+
+// thisHost implements vet.Host.
+type thisHost struct {
+	conn *Conn
+	user User
+}
+
+func (c *Conn) thisHost() (thisHost, error) {
+	user, err := c.QEMUUser()
+	return thisHost{c, user}, err
+}
+
+func (h thisHost) Emulator(domainType, arch string) (string, error) {
+	text, err := h.conn.ConnectGetDomainCapabilities(nil, virt.OptString{arch}, nil, virt.OptString{domainType}, 0)
+	if err != nil {
+		return "", err
+	}
+	var capabilities libvirtxml.DomainCaps
+	err = capabilities.Unmarshal(text)
+	return capabilities.Path, err
+}
+
+func (h thisHost) VolumePath(pool, volume string) (string, error) {
+	return h.conn.volumePath(&libvirtxml.DomainDiskSourceVolume{Pool: pool, Volume: volume})
+}
+
+func (h thisHost) BackingFile(image string) (backing vet.Backing, err error) {
+	file, err := h.user.open(image)
+	if err != nil {
+		return backing, err
+	}
+	defer file.Close()
+	name, format, err := disk.BackingFile(file)
+	if name == "" {
+		return backing, err
+	}
+	if !filepath.IsAbs(name) {
+		if name, err = h.Resolve(filepath.Dir(image) + "/" + name); err != nil {
+			return backing, err
+		}
+	}
+	stat, err := h.user.stat(name)
+	return vet.Backing{Path: name, Format: string(format), IsDevice: stat.Mode&unix.S_IFMT == unix.S_IFBLK}, err
+}
+
+func (h thisHost) Resolve(path string) (target string, err error) {
+	err = h.user.look(func() error {
+		// The links in /proc could lead into another mount namespace, whose paths mislead.
+		found, err := unix.Openat2(unix.AT_FDCWD, path, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_MAGICLINKS})
+		if err != nil {
+			if _, dangling := os.Readlink(path); dangling == nil && err == unix.ENOENT {
+				return fmt.Errorf("%q is a link to nothing", path)
+			}
+			return &os.PathError{Op: "find", Path: path, Err: err}
+		}
+		defer unix.Close(found)
+		target, err = os.Readlink(fmt.Sprint("/proc/thread-self/fd/", found))
+		return err
+	})
+	return target, err
+}
+
+func (h thisHost) IsShared(dir string) bool {
+	shared, _ := h.user.isShared(dir) // there may be no such directory
+	return shared
+}
+
+func (thisHost) HasInterface(name string) bool {
+	_, err := net.InterfaceByName(name)
+	return err == nil
+}

@@ -1,0 +1,32 @@
+# Bug 22: a source gets root on its destination
+
+**State:** fixed.
+
+**How it showed.** A source plugged an interface with a `<script>` into a domain. At the next move the script ran on the destination as root, so each weekly
+drain would spread a break-in. A definition with two `<name>` and two `<uuid>` also passed the check for one domain, and defined another.
+
+**The cause.** The destination handed the source's text to libvirt. Ferry's parser took the last of two elements, and libvirt's the first.
+
+**The fix** is package `vm/libvirt/vet`, which the dry run and the move both use.
+
+1. It parses both definitions, refuses repeated elements where that matters, and gives libvirt only what it has written itself.
+2. Only listed elements pass. Any value with a slash counts as a path, and is refused unless a rule says where it may lead. So a later libvirt's new settings can name no file.
+3. What libvirt writes as root, such as a console's log, may not be on shared storage, where the source could turn it into a link.
+4. libvirt would read each qcow2 header for a backing file, and give that file to QEMU's user. The destination now reads the headers itself, checks the chain,
+   and writes it into the definition.
+5. Before QEMU gets any of the guest, the keeper checks every file that it has open. That finds an external data file, or an image that became a link after step 2.
+6. The paths that the source asks the destination to compare are confined in the same way.
+
+A signed digest of the definition was only considered. The source supplies the text at adoption too, and edits are allowed.
+
+**What no check of a definition can close.** libvirt opens files by their paths. A host that replaces an image by a link at the right moment can still have libvirt
+give the link's target to QEMU's user, although step 5 then ends that QEMU. Any host that shares the storage can do the same at every `virsh start`, with or
+without Ferry. The mount option `nosymfollow` stops both, and the threat model says so.
+
+A source can also choose its destination, by needing a bridge that only one host has. A planner must respect what a domain needs, so the threat model's
+sentence that denied this is corrected, and the review's test of that sentence was not kept.
+
+**The cost.** A domain with other parts or paths no longer moves until the operator allows them in `domains-may-use`. A qcow2 image must name the format of its backing file.
+A dry run carries both definitions, which is about 20 KiB for each domain.
+
+**The tests:** `TestASourceCannotRunAProgramOnItsDestination`, `TestASourceCannotReadAFileOfItsDestination`, `TestADomainFromVirtInstallMoves`, and the stories in package `vet`.

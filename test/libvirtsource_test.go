@@ -1,0 +1,73 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// In these tests the source has been broken into, or has an ordinary domain that must not be taken for an attack.
+
+// confine gives a host the guest-dirs of a real one. A lab's hosts allow every path.
+func (h *libvirtHost) confine(mayUse ...string) {
+	h.agent[slices.Index(h.agent, "--guest-dirs")+1] = h.shared
+	h.agent = append(h.agent, "--domains-may-use", strings.Join(append(mayUse, "/var/log/db.console"), ","))
+	h.kill(h.pids(h.bin)...)
+	h.startAgent()
+}
+
+func TestASourceCannotRunAProgramOnItsDestination(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	program := "#!/bin/sh\nid -u >/var/log/intruder\n"
+	must.Do(t, os.WriteFile(filepath.Join(l.behind, "program"), []byte(program), 0o755))
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	// Whoever has broken into the source does this, long after the adoption.
+	here.sh(`echo "<interface type='ethernet'><script path='%s/program'/><model type='virtio'/><rom enabled='no'/></interface>" >/run/card.xml
+		virsh attach-device db /run/card.xml --live`, l.shared)
+	there.awaitRefusal("devices/interface/script", "domains-may-use")
+
+	// A source that lies says nothing of that in the dry run. So does one whose definition is this long.
+	here.sh("virsh desc db --live %s", strings.Repeat("x", 50_000))
+	moved := l.try("move", "db", "--to", "r1h0", "--deadline", "20s")
+	if user, err := there.attempt("cat /var/log/intruder"); err == nil {
+		t.Errorf("the source's program has run on the destination, as user %s. The move: %v", user, moved)
+	}
+	if !strings.Contains(moved.String(), "devices/interface/script") || here.awaitTicks("db") == "" {
+		t.Errorf("the move must say why it failed, and leave the guest running: %v", moved)
+	}
+}
+
+// The definition names only an image on the shared storage. QEMU finds the other file in that image's header.
+func TestASourceCannotReadAFileOfItsDestination(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	there.confine()
+	there.sh("yes secret | head -c 1M >/var/lib/secret")
+	here.sh("qemu-img create -q -f qcow2 -o data_file=/var/lib/secret,data_file_raw=on %s/loot.qcow2 1M", l.shared)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "") + diskXML(l.shared+"/loot.qcow2", "qcow2", "vdb", ""))
+	moved := l.try("move", "db", "--to", "r1h0", "--deadline", "20s")
+	if l.vm("db").Host != here.name || !strings.Contains(moved.String(), `has opened "/var/lib/secret"`) {
+		t.Errorf("the source's guest may now read the destination's file: %v", moved)
+	}
+}
+
+func TestADomainFromVirtInstallMoves(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.confine()
+	there.confine()
+	here.sh("qemu-img create -q -f qcow2 -b %s -F raw %s/db.qcow2", l.image("base.raw", 'A'), l.shared)
+	here.start("db", strings.NewReplacer(
+		"DISK", l.shared+"/db.qcow2",
+		`<console type="pty"/>`, `<console type="pty"><log file="/var/log/db.console" append="on"/></console>`,
+	).Replace(string(must.Get(os.ReadFile("testdata/virt-install.xml")))))
+	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
+	for _, to := range []*libvirtHost{there, here} {
+		l.ferry("move", "db", "--to", to.name)
+		if to.awaitTicks("db") == "" {
+			t.Errorf("the guest does not run on %s", to.name)
+		}
+	}
+}
