@@ -191,6 +191,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 28: a token outlasts a revocation and a rotation](bug-28-lasting-tokens.md) | Fixed. |
 | [Bug 31: a VM is handed to a revoked host](bug-31-move-to-revoked-host.md) | Fixed. |
 | [Bug 32: revocations are forgotten with the store](bug-32-forgotten-revocations.md) | Fixed. |
+| [Bug 68: a busy VM falls behind during its move](bug-68-busy-vm-falls-behind.md) | Fixed in part. |
 | [Bug 69: root on a host can send frames into any tenant](bug-69-blind-injection.md) | Open. |
 
 ## Writing an entry

@@ -44,6 +44,7 @@ type story struct {
 	counter func(ms int, value uint64) uint64 // what it holds before a request
 	writing func(ms int) uint64               // pages, of those due
 	due     func(ms int) uint64
+	behind  func(ms int) time.Duration // how long a request waits in its port; nil for no time
 	stalled time.Duration
 	repeats []record.Request // second replies that the prober heard
 
@@ -284,6 +285,9 @@ func (s *story) judge(options Options) *Report {
 			if when := s.answeredAt(at(ms)); !when.IsZero() && !s.lose(c.Host, ms) {
 				state.Value++
 				state.At = when.UnixNano() + 1000
+				if s.behind != nil {
+					state.At += int64(s.behind(ms))
+				}
 				request.Reply = state
 			}
 			c.Requests = append(c.Requests, request)

@@ -54,7 +54,7 @@ func (t *TAP) Drain(limit time.Duration) bool {
 	d := &t.drain
 	for began := time.Now(); !d.done; {
 		switch {
-		case t.state.flow.Load()&underWay == 0 && t.resendRefused() && !t.framesWait():
+		case t.state.flow.Load()&underWay == 0 && t.resendRefused() && !t.FramesWait():
 			d.done = d.marked || !t.sendMarkers()
 			d.marked = true
 		case time.Since(began) < limit:
@@ -77,8 +77,8 @@ func (t *TAP) resendRefused() bool {
 	return t.replay.refused == nil || t.forward(t.replay.refused)
 }
 
-// framesWait reports whether any queue of the guest's TAP has a frame.
-func (t *TAP) framesWait() bool {
+// FramesWait reports whether any queue of the guest's TAP has a frame.
+func (t *TAP) FramesWait() bool {
 	fds := make([]unix.PollFd, len(t.queues))
 	for i, queue := range t.queues {
 		fds[i] = unix.PollFd{Fd: int32(queue), Events: unix.POLLIN}

@@ -92,6 +92,9 @@ type Execution interface {
 	// stall may end early, since safety does not depend on it.
 	Stall()
 	Unstall(stalled time.Duration)
+
+	// FramesWait reports whether the guest has frames that it has yet to take. It must not wait either.
+	FramesWait() bool
 }
 
 // Lifetime is how a copy ends.

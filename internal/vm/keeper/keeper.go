@@ -85,6 +85,9 @@ func (k *keeper) runTimers() {
 	if k.throttle.wait(now) > 0 {
 		return
 	}
+	if !k.throttle.stalled && k.throttle.putOffStall(now, k.driver.FramesWait()) {
+		return
+	}
 	k.throttle.flip(now)
 	if k.throttle.stalled {
 		k.driver.Stall()

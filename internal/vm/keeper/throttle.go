@@ -15,6 +15,9 @@ type throttle struct {
 	stalled bool
 	since   time.Time     // when stalled last changed
 	stall   time.Duration // the length of the last stall
+
+	caughtUp  time.Time // when the VM was last seen with no frame waiting
+	notBefore time.Time // the next stall has been put off until then
 }
 
 func (t *throttle) set(share float64, expires time.Time) {
@@ -33,9 +36,22 @@ func (t *throttle) wait(now time.Time) time.Duration {
 		return 0
 	case leased:
 		run := min(float64(t.stall)*(1-t.share)/t.share, float64(fleet.Forever))
-		return t.since.Add(time.Duration(run)).Sub(now)
+		return max(t.since.Add(time.Duration(run)).Sub(now), t.notBefore.Sub(now))
 	}
 	return fleet.Forever
+}
+
+// putOffStall is asked when a stall is due. A VM that has fallen behind its traffic runs on until it has
+// caught up, or its clients would wait ever longer, and its port would at last drop their frames.
+func (t *throttle) putOffStall(now time.Time, framesWait bool) bool {
+	if !framesWait {
+		t.caughtUp = now
+	}
+	if now.Sub(t.caughtUp) < maxBehind {
+		return false
+	}
+	t.notBefore = now.Add(catchUpCheckInterval)
+	return true
 }
 
 // flip notes that a stall has begun or ended.

@@ -16,6 +16,10 @@ const (
 	// in. That is a guess.
 	maxShare = 0.95
 
+	// A throttled VM may have frames waiting for maxBehind, which is a fifth of the default max_silence. It
+	// then runs freely, and is looked at every catchUpCheckInterval. Both are guesses.
+	maxBehind, catchUpCheckInterval = 10 * time.Millisecond, 200 * time.Microsecond
+
 	// resumeRetryInterval is how often a hypervisor that has not resumed is told
 	// again. It is a guess.
 	resumeRetryInterval = 100 * time.Millisecond

@@ -88,6 +88,8 @@ func (c *CommandLine) addNetdev(g fleet.Guest, tap *guesttap.TAP) {
 	c.Add("-netdev", netdev)
 }
 
+func (d *driver) FramesWait() bool { return d.network.tap.FramesWait() }
+
 // prepare holds the guest's new frames, and reports whether it has taken the earlier ones.
 // They are released unless a pause follows within the lease.
 func (n *network) prepare(lease time.Duration) (ready bool) {

@@ -60,6 +60,7 @@ type driver struct {
 	*hypervisor.Process
 	hypervisor.Diskless
 	conn    *ipc.Conn
+	tap     *os.File
 	sent    int
 	running bool // as it was last told
 	stolen  *atomic.Int64
@@ -106,7 +107,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if err := process.AttachMemory(ram, m.Staged); err != nil {
 		return nil, err
 	}
-	d := &driver{Process: process, conn: conn, stolen: stolen}
+	d := &driver{Process: process, conn: conn, tap: m.TAP, stolen: stolen}
 	d.console = hypervisor.NewNotice(fmt.Sprintf("%s is a stand-in with %v of memory. It has no operating system, and reads no input.\r\n", m.Spec.Name, m.Spec.Memory))
 	// This changes nothing. The first command is slow at both ends, and for a staged
 	// copy it would otherwise be the resume.
@@ -143,6 +144,12 @@ func (d *driver) PressPowerButton() error {
 func (d *driver) Unstall(stalled time.Duration) {
 	d.stolen.Add(int64(stalled))
 	d.Process.Unstall(stalled)
+}
+
+func (d *driver) FramesWait() bool {
+	tap := []unix.PollFd{ipc.Readable(ipc.Descriptor(d.tap))}
+	ipc.Poll(tap, 0)
+	return tap[0].Revents&unix.POLLIN != 0
 }
 
 func (d *driver) setRunning(run bool) error {
