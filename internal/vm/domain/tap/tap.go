@@ -49,8 +49,10 @@ func Find(name string, guest fleet.MAC, queues int) (TAP, error) {
 	return t, nil
 }
 
-// Take takes the device out of its bridge, and makes room for the frames of a pause. It can be
-// repeated, and must be: libvirtd puts the device back whenever it starts.
+// Take takes the device out of its bridge, and makes room for the frames of a pause. It can be repeated.
+//
+// libvirtd puts the device back whenever it starts. So the device gets a pin, with which it can join
+// no bridge. On a kernel without macvlans, only repeating Take helps.
 func (t TAP) Take() error {
 	link, err := netlink.LinkByIndex(t.Index)
 	if err == nil && link.Attrs().MasterIndex != 0 {
@@ -62,7 +64,13 @@ func (t TAP) Take() error {
 	if err != nil {
 		return fmt.Errorf("take %s out of its bridge: %w", t.Name, err)
 	}
+	_ = netlink.LinkAdd(t.pin()) // it may be there already
 	return nil
+}
+
+// pin is a macvlan on the device. It stays down, and goes when the device does.
+func (t TAP) pin() *netlink.Macvlan {
+	return &netlink.Macvlan{LinkAttrs: netlink.LinkAttrs{Name: fmt.Sprint("fpin", t.Index), ParentIndex: t.Index}}
 }
 
 // GiveBack undoes Take, and takes the forwarder's program off the device.
@@ -74,6 +82,7 @@ func (t TAP) GiveBack() error {
 	if err != nil {
 		return err
 	}
+	_ = netlink.LinkDel(t.pin()) // there may be none
 	hook := &netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: t.Index, Parent: netlink.HANDLE_CLSACT, Handle: netlink.MakeHandle(0xffff, 0)}}
 	if err := netlink.QdiscDel(hook); err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EINVAL) {
 		return fmt.Errorf("take the forwarder off %s: %w", t.Name, err)
