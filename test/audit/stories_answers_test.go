@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/test/audit/record"
 )
 
@@ -104,12 +105,29 @@ func askWithNobodyToAnswer(s *shift) {
 	}
 	gaveUp := s.expect("P49", []int{1}, "cordon", "r2")
 	s.require("P49", gaveUp.To-gaveUp.From < 20, "%v took too long to give up", gaveUp)
-	for _, n := range append(s.controllers, host) {
-		s.require("P106", eventually(patience, func() bool { return !n.healthy() }), "%s is healthy without a store or a reflector", n.name)
-	}
+	s.require("P106", eventually(patience, func() bool { return !host.healthy() }), "%s is healthy without a store or a reflector", host.name)
 	s.require("P18", s.answers(v), "%s does not answer without a control plane", v.name)
 	together(restarts...)()
 	s.comesToRest()
+}
+
+// askForHealthWithoutAStore gives the daemons longer to notice than a command takes to give up.
+func askForHealthWithoutAStore(s *shift) {
+	t := s.t
+	bug := knownbug.Expect(t, 70, `says ok at /healthz`)
+	defer bug.End()
+	var restarts []func()
+	for _, member := range s.stores {
+		restarts = append(restarts, s.inflict(blow{kind: "kill", on: member}))
+	}
+	sleep(20)
+	for _, n := range []*node{s.controllers[0], s.reflectors[0]} {
+		if eventually(10, n.healthy) {
+			bug.Errorf("%s says ok at /healthz, and has had no store for 20 s", n.name)
+		}
+	}
+	together(restarts...)()
+	s.insist("status")
 }
 
 // drainThroughLastingCuts drains a host through each cut that P54 lists, both ways or one way.

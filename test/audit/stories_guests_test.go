@@ -134,6 +134,23 @@ func liveAGuestsLife(s *shift) {
 	s.require("P84", s.answers(v), "%s does not boot again", v.name)
 }
 
+// resumeOverNewerWrites asks for the paused memory of a guest that has since confirmed writes on its destination.
+func resumeOverNewerWrites(s *shift) {
+	v := s.vms[0]
+	to, muted := s.elsewhere(s.hostOf(v)), make(chan func(), 1)
+	s.atNext(v.name, "committed", func(record.Phase) { muted <- s.inflict(blow{kind: "no-ledger", on: to}) })
+	s.insist("move", v.name, "--to", to.name, "--detach")
+	if !eventually(patience, func() bool { return len(muted) > 0 }) || !s.answers(v) {
+		s.t.Fatalf("%s never ran on %s", v.name, to.name)
+	}
+	powerOn := together(s.inflict(blow{kind: "crash", on: to}), <-muted)
+	if eventually(patience, func() bool { return s.listed(v.name).State == "in-doubt" }) {
+		s.expect("P10", refused, "recover", v.name, "--resume", "--fenced")
+	}
+	powerOn()
+	s.comesToRest()
+}
+
 // stallQEMUAsItsMoveBegins stops a QEMU that has only just arrived, for longer than its own timers run.
 func stallQEMUAsItsMoveBegins(s *shift) {
 	v := s.vms[0]

@@ -43,6 +43,15 @@ func restoreABackup(s *shift) {
 	}
 }
 
+// restoreOlderSettings has the backup hold a laxer policy than its VM has now.
+func restoreOlderSettings(s *shift) {
+	s.backUpStore()
+	s.insist("vm", "policy", "s0", "--max-silence", "150ms")
+	s.loseStore("store-restore")
+	kept := eventually(20, func() bool { return s.listed("s0").Policy.MaxSilence == "0.150s" })
+	s.require("P64", kept, "the host has not corrected the policy of a VM that it runs: %+v", s.listed("s0"))
+}
+
 // startAfterTwoRestores starts a VM whose record is far behind its route, while the reflectors do not answer.
 func startAfterTwoRestores(s *shift) {
 	v := s.vms[0]
@@ -107,7 +116,12 @@ func reuseAMACAfterAWipe(s *shift) {
 func createAgainAfterAWipe(s *shift) {
 	v := s.vms[0]
 	restart := s.inflict(blow{kind: "kill", on: s.hostOf(v)})
-	s.loseStore("store-wipe")
+	var powerOn []func()
+	for _, n := range slices.Concat(s.controllers, s.reflectors) { // so that no memory but a disk's has the host
+		powerOn = append(powerOn, s.inflict(blow{kind: "crash", on: n}))
+	}
+	together(s.inflict(blow{kind: "store-wipe", on: s.stores[0]}), together(powerOn...))()
+	s.insist("host", "list")
 	sleep(10)
 	s.run(createNetwork...)
 	created := s.create(v)
