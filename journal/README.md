@@ -195,6 +195,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 68: a busy VM falls behind during its move](bug-68-busy-vm-falls-behind.md) | Fixed in part. |
 | [Bug 69: root on a host can send frames into any tenant](bug-69-blind-injection.md) | Open. |
 | [Bug 70: a controller or a reflector that has lost the store says that it is healthy](bug-70-healthy-without-a-store.md) | Open. |
+| [Bug 71: after libvirtd restarts in a pause, a command can kill the guest](bug-71-a-command-after-libvirtd-restarts.md) | Fixed. |
 
 ## Writing an entry
 

@@ -16,7 +16,7 @@ the guest before any waiting command. A move that succeeds is confirmed with `VI
 connection to hold (`virDomainFDAssociate`), and the next keeper ends the job from another connection. A duplicate in the agent was considered, but both can die. One parked in QEMU would hand a guest's process the rights of root.
 
 **The cost.** A query that needs the sealed QEMU waits until the copy ends or resumes, which is long for a domain in doubt, and it holds one of libvirtd's workers meanwhile. A libvirtd that is told to stop then may have to be killed.
-A libvirtd that restarts forgets the job, so a command that is given after that, to a sealed copy which is then resumed, can come before the resume.
+A libvirtd that restarts forgets the job, which was [bug 71](bug-71-a-command-after-libvirtd-restarts.md).
 
 **Tests.** `TestWhatLibvirtConfirmsDuringAMoveIsKept`, `TestResizingADiskDuringAMoveLosesNoGuest`, `TestASourceGivesUpADefinitionThatHasSnapshots`, `TestResumingAReleasedCopyRunsNoSecond`,
 `TestAnEditOfADomainThatHasLeftIsNotConfirmed`, `TestLibvirtAnswersAfterTheKeeperOfASealedCopyHasDied` and `TestACommandThatWaitsLosesNoGuestWhenTheKeeperDies`. The exploration finds the bug if the job is closed: `TestADomainIsChangedAfterItWasSentIfItsJobIsClosed`.

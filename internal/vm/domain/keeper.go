@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -51,6 +52,7 @@ type domainKeeper struct {
 
 	sending   *sending                   // nil unless libvirt may be sending the guest
 	hangUpJob context.CancelFunc         // from the start of sending until libvirt's job has ended
+	monitor   net.Conn                   // see monitor.go
 	backlogs  map[fleet.MAC]*tap.Backlog // from the start of sending until the guest runs again
 	inbound   *os.File                   // the stream, while a staged copy is being loaded
 	staging   bool                       // a request is filling the staged copy

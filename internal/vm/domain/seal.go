@@ -68,6 +68,7 @@ func (k *domainKeeper) callOff(now situation) error {
 	}
 	libvirt.AllowEdits(now.Spec.Name)
 	_ = k.signal(unix.SIGCONT) // fails only if QEMU has ended
+	k.activateDisks(now.note)
 	if now.daemon == nil {
 		return libvirt.ErrNoAnswer
 	}

@@ -31,6 +31,9 @@ func (k *domainKeeper) followDaemon() {
 		k.followConnection(ctx, config.Daemon, handle)
 		hangUp()
 		k.update(func() {
+			if k.daemon != nil {
+				k.queueAtMonitor()
+			}
 			k.daemon = nil
 			k.abortSending(libvirt.ErrNoAnswer)
 		})
@@ -130,6 +133,7 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 	case now.Ending:
 		return "Ferry has released the domain", giveBackTAPs(now.note)
 	}
+	k.leaveMonitor()
 	for _, device := range now.TAPs {
 		_ = device.Take() // the interface may have been unplugged
 	}

@@ -34,6 +34,9 @@ const (
 	// stopEventWait is how long libvirt has to say why a QEMU has exited.
 	stopEventWait = 2 * time.Second
 
+	// monitorWait is how long a QEMU has to make its disks active again, while libvirt is kept from it.
+	monitorWait = 5 * time.Second
+
 	// redialInterval is how often a daemon or a keeper that is away is tried.
 	redialInterval = 50 * time.Millisecond
 

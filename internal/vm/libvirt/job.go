@@ -31,10 +31,17 @@ const (
 var phaseInStatus = regexp.MustCompile(`<job [^>]*async='migration out'[^>]* phase='(\w+)'`)
 
 // Phase is empty unless the domain is being sent away. It reads the daemon's file, since no call tells.
-func (d Daemon) Phase(name string) Phase {
+func (d Daemon) Phase(name string) Phase { return Phase(d.findInStatus(name, phaseInStatus)) }
+
+var monitorInStatus = regexp.MustCompile(`<monitor path='([^']*)'`)
+
+// Monitor is the socket through which the daemon commands a domain's QEMU.
+func (d Daemon) Monitor(name string) string { return d.findInStatus(name, monitorInStatus) }
+
+func (d Daemon) findInStatus(name string, pattern *regexp.Regexp) string {
 	status, _ := os.ReadFile(filepath.Join(d.pidFiles(), name+".xml")) // the domain may have ended
-	if match := phaseInStatus.FindSubmatch(status); match != nil {
-		return Phase(match[1])
+	if match := pattern.FindSubmatch(status); match != nil {
+		return string(match[1])
 	}
 	return ""
 }

@@ -1,0 +1,74 @@
+package domain
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"time"
+)
+
+// This file is for a source that has been sent when libvirt dies.
+//
+// The next libvirt has no job to hold commands back, and QEMU aborts on some while its disks are inactive. QEMU's
+// monitor serves one client at a time, in order. So the keeper gets in ahead of that libvirt, and has the
+// disks made active again before it lets libvirt in. Only a guest that stays here needs that.
+
+// queueAtMonitor is called when libvirt has gone. The caller holds the lock.
+func (k *domainKeeper) queueAtMonitor() {
+	n := k.note
+	if k.monitor != nil || !n.Owed.Abort || k.qemuGone || n.Config.Daemon.Phase(n.Spec.Name) == "" {
+		return
+	}
+	// This does not wait. Without it, a command may come before the resume.
+	k.monitor, _ = net.Dial("unix", fmt.Sprintf("/proc/%d/root%s", n.QEMU.Pid, n.Config.Daemon.Monitor(n.Spec.Name)))
+}
+
+// leaveMonitor is for a place that was taken just as the guest ran again.
+func (k *domainKeeper) leaveMonitor() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.monitor != nil && !k.note.Owed.Abort {
+		k.monitor.Close()
+		k.monitor = nil
+	}
+}
+
+func (k *domainKeeper) takeMonitor() (monitor net.Conn) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	monitor, k.monitor = k.monitor, nil
+	return monitor
+}
+
+// activateDisks is for a QEMU that is not stopped, and whose gate is open. The guest runs for a moment, but is
+// left for libvirt to resume, which may have leases to take for it.
+func (k *domainKeeper) activateDisks(n note) {
+	monitor := k.takeMonitor()
+	if monitor == nil {
+		return
+	}
+	defer monitor.Close()
+	_ = monitor.SetDeadline(time.Now().Add(monitorWait)) // fails only if it is closed
+	answers := json.NewDecoder(monitor)
+	ask := func(command string) (status string) {
+		fmt.Fprintf(monitor, `{"execute": %q, "id": "ferry"}`, command)
+		for {
+			var answer struct {
+				ID     string
+				Return struct{ Status string }
+			}
+			if err := answers.Decode(&answer); err != nil || answer.ID == "ferry" {
+				return answer.Return.Status
+			}
+		}
+	}
+	ask("qmp_capabilities")
+	status := ask("query-status")
+	for status == "finish-migrate" {
+		status = ask("query-status")
+	}
+	if status == "postmigrate" && n.Disks.CheckUnchanged() == nil {
+		ask("cont")
+		ask("stop")
+	}
+}
