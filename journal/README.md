@@ -176,6 +176,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 56: routes take seconds, because turns outrun the reflectors](bug-56-late-routes.md) | Fixed in part. |
 | [Bug 57: an older sequence wins](bug-57-older-sequence.md) | Fixed in part. |
 | [Bug 58: silence before the pause is charged to no budget](bug-58-silence-before-the-pause.md) | Open. Fixed for disk requests and the switch of path. |
+| [Bug 62: a stuck keeper holds a move until its deadline, and `ferry cancel` hangs](bug-62-waits-without-limit.md) | Fixed. |
 | [Bug 64: five limits at which something stops working](bug-64-limits-that-break.md) | Open. Three of the five are fixed. |
 | [Bug 39: a move is called `aborted`, or cancelled, and then happens](bug-39-aborted-and-then-moved.md) | Fixed. |
 | [Bug 40: `committed` is said of a VM that runs nowhere, and `aborted` of one that died](bug-40-an-outcome-is-the-moves-own.md) | Fixed. |

@@ -206,7 +206,9 @@ func (c *copier) converge() error {
 		if c.mustThrottle && c.stopSteering == nil {
 			c.throttle()
 		}
+		c.supervisor.inHotPass.Store(true)
 		took, err := c.round(c.sender.Hot)
+		c.supervisor.inHotPass.Store(false)
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -33,6 +34,8 @@ type supervisor struct {
 	progress *progress
 
 	applying sync.Mutex // so that an older grant cannot overtake a newer one
+
+	inHotPass atomic.Bool
 }
 
 // supervise returns a supervisor that is at work until the move is given up.
@@ -71,6 +74,7 @@ func (s *supervisor) run(vmGone <-chan struct{}) {
 	defer tick.Stop()
 	var (
 		deadline   deadlineWatch
+		stall      stallWatch
 		measuredAt = time.Now()
 		measured   fleet.Bytes // had been sent by then
 		wasAhead   bool
@@ -107,6 +111,9 @@ func (s *supervisor) run(vmGone <-chan struct{}) {
 		})
 		measuredAt, measured = time.Now(), sent
 		if err := deadline.check(now, now.Grant.PolicyFor(s.policy)); err != nil {
+			s.giveUp(err)
+		}
+		if err := stall.check(now, s.inHotPass.Load()); err != nil {
 			s.giveUp(err)
 		}
 	}
@@ -153,4 +160,23 @@ func (w *deadlineWatch) check(now Progress, policy fleet.Policy) error {
 		return fmt.Errorf("the move's path has stopped carrying its pages, and %s %v", trace.TooLate, has.Round(time.Millisecond))
 	}
 	return fmt.Errorf("the move needs at least %v more, and %s %v", needs.Round(time.Millisecond), trace.TooLate, has.Round(time.Millisecond))
+}
+
+// A stallWatch notices a hot pass whose pages are not being taken, although the destination's agent answers.
+// The controller looks for that only in the first pass. It counts measurements, so a freeze of this host is not held against the other.
+type stallWatch struct {
+	sent      fleet.Bytes
+	round     int
+	unchanged int
+}
+
+func (w *stallWatch) check(now Progress, inHotPass bool) error {
+	if !inHotPass || now.preparing() || now.Sent != w.sent || now.Round != w.round {
+		*w = stallWatch{sent: now.Sent, round: now.Round}
+		return nil
+	}
+	if w.unchanged++; w.unchanged < int(hotPassStallTimeout/superviseEvery) {
+		return nil
+	}
+	return destinationError{fmt.Errorf("the destination has taken no page for %v", hotPassStallTimeout)}
 }

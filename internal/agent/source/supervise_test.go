@@ -25,3 +25,30 @@ func TestOnlyAColdPassIsGivenUpForSendingNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAHotPassThatStandsStillIsGivenUp(t *testing.T) {
+	for _, test := range []struct {
+		name      string
+		inHotPass bool
+		advance   func(*Progress)
+		givenUp   bool
+	}{
+		{"nothing is taken", true, func(*Progress) {}, true},
+		{"a page is sent now and then", true, func(p *Progress) { p.Sent++ }, false},
+		{"the passes have nothing to send", true, func(p *Progress) { p.Round++ }, false},
+		{"the move waits for its turn", false, func(*Progress) {}, false},
+	} {
+		var w stallWatch
+		var err error
+		now := Progress{Grant: control.Grant{Mode: control.Finish}}
+		for i := 0; err == nil && i < int(3*hotPassStallTimeout/superviseEvery); i++ {
+			if i%50 == 0 {
+				test.advance(&now)
+			}
+			err = w.check(now, test.inHotPass)
+		}
+		if err != nil != test.givenUp {
+			t.Errorf("%s: the watch gave %v", test.name, err)
+		}
+	}
+}

@@ -33,6 +33,9 @@ const (
 	watchBurstsEvery   = 50 * time.Millisecond
 	quietSamplesToGoOn = 2
 
+	// hotPassStallTimeout is how long a hot pass may send nothing. Its VM may be throttled meanwhile.
+	hotPassStallTimeout = 20 * time.Second
+
 	// A pass cannot be stopped, only slowed. One that is granted nothing still gets
 	// this share of its path, which shows that its connections work.
 	leastShareOfPath = 1.0 / 50
