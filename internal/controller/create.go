@@ -235,6 +235,10 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 	if len(records) == 0 {
 		return nil
 	}
+	// The caller may have found a record of that name, which has been deleted since.
+	if _, err := c.findGapInLedger(ctx, "the name or the addresses of "+records[0].Name); err != nil {
+		return err
+	}
 	err := c.giveOut(ctx, func(ctx context.Context) error { return c.ledger.Create(ctx, records...) })
 	if errors.Is(err, ledger.ErrExists) {
 		return connect.NewError(connect.CodeAlreadyExists, err)

@@ -90,6 +90,9 @@ func (c *Controller) checkNoRivalRuns(vm fleet.VM, newDisk bool) error {
 		if !newDisk && vm.Guest.DiskID.IsDevice() && other.Guest.DiskID == vm.Guest.DiskID {
 			return "block device"
 		}
+		if other.VNI != vm.VNI && other.Hypervisor != fleet.Libvirt {
+			return "" // which is nearly every VM, and only a domain has several NICs
+		}
 		if _, address := own.Find(other.NICs()...); address != "" {
 			return "address " + address
 		}
