@@ -183,7 +183,7 @@ func (c *console) runOnEach(ctx context.Context, drains []*ferryv1.Job, run func
 		if c.json && i < len(drains)-1 {
 			each.out = io.Discard
 		}
-		errs = append(errs, run(ctx, &each, job))
+		errs = append(errs, plain(run(ctx, &each, job))) // without its code: one job's refusal is not the command's
 	}
 	return errors.Join(errs...)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"strings"
 	"sync"
 
@@ -121,7 +120,7 @@ func (ch *changes) qualify(err error) error {
 	case len(names) > 0:
 		return errorf(connect.CodeAborted, "%s\n  This command did change %s.", messageOf(err), strings.Join(names, ", "))
 	case ch.repeated && code != connect.CodeInvalidArgument:
-		return connect.NewError(connect.CodeAborted, fmt.Errorf("%s\n  An earlier try of this command got no answer, and may have done some or all of the work.", messageOf(err)))
+		return errorf(connect.CodeAborted, "%s\n  An earlier try of this command got no answer, and may have done some or all of the work.", messageOf(err))
 	}
 	return err
 }
