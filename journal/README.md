@@ -153,6 +153,10 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 30: any process on any host can send into any tenant, and overhear it](bug-30-forged-vxlan.md) | Fixed. |
 | [Bug 36: a removed host stays admitted wherever an agent was down](bug-36-removed-host.md) | Fixed. |
 | [Bug 37: QEMU can grow its image without bound, and three smaller gaps](bug-37-unwatched-limits.md) | Fixed in part. |
+| [Bug 13: a late duplicate of a write undoes a later one](bug-13-late-duplicate.md) | Fixed. |
+| [Bug 29: a tenant's image reads another tenant's disk as its backing file](bug-29-backing-files.md) | Fixed. |
+| [Bug 33: a host can choose a VM's policy](bug-33-a-hosts-policy.md) | Open. |
+| [Bug 35: a viewer or a host can exhaust the control plane](bug-35-exhausting-the-control-plane.md) | Open. |
 | [Bug 41: after a wipe or a restore, a VM is running and deaf](bug-41-stale-routes.md) | Fixed. |
 | [Bug 43: a host's new address leaves its VMs deaf](bug-43-new-address.md) | Fixed. |
 | [Bug 44: a dead port hides its VM's route](bug-44-dead-port.md) | Fixed. |
@@ -182,6 +186,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 40: `committed` is said of a VM that runs nowhere, and `aborted` of one that died](bug-40-an-outcome-is-the-moves-own.md) | Fixed. |
 | [Bug 60: one guest that no host can run keeps its rack's drain from beginning](bug-60-a-guest-that-no-host-can-run.md) | Fixed. |
 | [Bug 61: one oversized command stops every later command](bug-61-an-oversized-command.md) | Fixed. |
+| [Bug 63: tombstones are never removed](bug-63-tombstones.md) | Open. |
 | [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Open. |
 | [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Open. |
 | [Bug 3: a move crashes its source's QEMU](bug-03-half-done-handshake.md) | Fixed. |

@@ -91,6 +91,7 @@ func made(changes []*ledgerv1.Change, found []*ledgerv1.Record) bool {
 //
 // It compares revisions as well as values. A host that is cordoned and then
 // uncordoned has its first value again, and a late duplicate must not match.
+// Nor must one that created a record which has since been deleted.
 func (c *Client) update(ctx context.Context, keys []string, edit func(i int, old []byte) ([]byte, error)) error {
 	hedge := hedgeFor(len(keys))
 	found, err := c.read(ctx, hedge, keys...)
@@ -100,6 +101,9 @@ func (c *Client) update(ctx context.Context, keys []string, edit func(i int, old
 			value, err := edit(i, old.Value)
 			if err != nil {
 				return err
+			}
+			if len(old.Value) == 0 && len(value) > 0 {
+				old = &ledgerv1.Record{Key: old.Key, Revision: found.Revision}
 			}
 			changes[i] = change(old, value)
 		}

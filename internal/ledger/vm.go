@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -51,9 +52,16 @@ func (c *Client) VMs(ctx context.Context) ([]fleet.VM, error) {
 
 // Swap writes next if the record, or its absence, and the store's incarnation
 // are still as in old. Either way it returns the entry as it now is, after one
-// round trip. Finding next already there counts as having swapped.
+// round trip, or two for a change that mayBeUndone. Finding next already there counts as having swapped.
 func (c *Client) Swap(ctx context.Context, old Entry, next fleet.VM) (now Entry, swapped bool, err error) {
-	found, err := c.writeOne(ctx, old.Incarnation, change(old.record(next.Name), encode(next)))
+	record := old.record(next.Name)
+	var found *ledgerv1.ReadResponse
+	if old.Exists && mayBeUndone(old.VM, next) {
+		record.Revision, err = c.revisionOf(ctx, record)
+	}
+	if err == nil {
+		found, err = c.writeOne(ctx, old.Incarnation, change(record, encode(next)))
+	}
 	if err != nil {
 		return Entry{}, false, fmt.Errorf("swap the record of %s: %w", next.Name, err)
 	}
@@ -62,6 +70,25 @@ func (c *Client) Swap(ctx context.Context, old Entry, next fleet.VM) (now Entry,
 	}
 	now, err = entryOf(found)
 	return now, false, err
+}
+
+// mayBeUndone reports whether a change leaves alone all that only ever goes forward, as a change of
+// policy does. The record can then come back to its old value, which a late duplicate must not match.
+func mayBeUndone(old, next fleet.VM) bool {
+	return old.Sequence == next.Sequence && old.Incarnation == next.Incarnation && old.Permit == next.Permit && old.Move == next.Move
+}
+
+// revisionOf gives the revision at which the record took its value. If it has another value, the
+// result is one that no later change will have.
+func (c *Client) revisionOf(ctx context.Context, record *ledgerv1.Record) (int64, error) {
+	found, err := c.readOne(ctx, record.Key)
+	if err != nil {
+		return 0, err
+	}
+	if bytes.Equal(found.Records[0].Value, record.Value) {
+		return found.Records[0].Revision, nil
+	}
+	return found.Revision, nil
 }
 
 // Create adds VMs whose names are free. Their Incarnation must be the store's.

@@ -21,12 +21,13 @@ import (
 func newHandler(s service, a *admission) http.Handler {
 	serve := func(maxBytes int) http.Handler {
 		_, handler := ledgerv1.NewLedgerHandler(s, boundary.Requests(maxBytes), connect.WithCompression("gzip", nil, nil),
-			connect.WithInterceptors(connect.UnaryInterceptorFunc(fewRecordsForHosts), connect.UnaryInterceptorFunc(a.limit)))
+			connect.WithInterceptors(connect.UnaryInterceptorFunc(fewRecords), connect.UnaryInterceptorFunc(a.limit)))
 		return handler
 	}
 	trusted := serve(ledgerv1.MaxWriteBytes)
 	bounded := serve(maxUntrustedRequestBytes)
 	viewers := viewerQuota.Limit(bounded)
+	viewersLists := viewerListQuota.Limit(viewers)
 
 	// A host has a quota for each kind of call, so that its own routine calls never hold up its moves.
 	urgent := hostQuota.Limit(bounded)
@@ -35,6 +36,8 @@ func newHandler(s service, a *admission) http.Handler {
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch caller := daemon.Caller(r.Context()); {
+		case caller.Role == pki.Viewer && r.URL.Path == ledgerv1.LedgerListProcedure:
+			viewersLists.ServeHTTP(w, r)
 		case caller.Role == pki.Viewer:
 			viewers.ServeHTTP(w, r)
 		case caller.Role != pki.Host:
@@ -51,11 +54,15 @@ func newHandler(s service, a *admission) http.Handler {
 	})
 }
 
-// fewRecordsForHosts is an interceptor that keeps a host's calls as small as an agent's are. Each
-// record counts against the host's quota as a call does.
-func fewRecordsForHosts(next connect.UnaryFunc) connect.UnaryFunc {
+// fewRecords is an interceptor that keeps a host's calls as small as an agent's are. Each
+// record counts against the host's quota as a call does. A viewer may read documents, which are
+// large, and so only one record at a time.
+func fewRecords(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		caller := daemon.Caller(ctx)
+		if caller.Role == pki.Viewer && countRecords(req) > 1 {
+			return nil, refuse(caller, req.Spec().Procedure, errors.New("a viewer may read one record at a time, or list them"))
+		}
 		if caller.Role != pki.Host {
 			return next(ctx, req)
 		}

@@ -41,6 +41,9 @@ func TestMain(m *testing.M) {
 		must.Work(os.Mkdir(config.Data, 0o700))
 		must.Work(syscall.Mount("", config.Data, "tmpfs", 0, options))
 	}
+	if os.Getenv("SHORT_HISTORY") != "" {
+		store.SetHistoryStep(shortHistory)
+	}
 	node, err := daemon.Start(context.Background(), pki.Store, config)
 	if err == nil {
 		err = store.Run(context.Background(), node)
@@ -58,7 +61,8 @@ type cluster struct {
 	authority *pki.Authority
 	http      *http.Client
 	ledger    *ledger.Client
-	smallDisk bool // for the members that are started next
+	smallDisk bool     // for the members that are started next
+	env       []string // likewise
 }
 
 // members bounds the disk that the tests take at once, since etcd allocates its files in advance.
@@ -105,6 +109,7 @@ func (c *cluster) start(i int) {
 		Args: []string{"member", "--addr", c.addrs[i].String(), "--store", daemon.Addrs(c.addrs).String(),
 			"--data", c.path("data", i), "--certs", c.path("certs", i)},
 		Stderr:      log,
+		Env:         append(os.Environ(), c.env...),
 		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 	}
 	if c.smallDisk {

@@ -149,6 +149,7 @@ func (m *member) keepPlace(ctx context.Context) error {
 	var waited time.Duration // with a step that it is reluctant to take
 	for looked := time.Now(); ctx.Err() == nil; {
 		m.reserveRoom()
+		m.trimHistory(ctx)
 		m.noteSetAside()
 		m.update(m.noteLapsedRestore)
 		m.noteWaiver()
@@ -197,6 +198,17 @@ func (m *member) reserveRoom() {
 	}
 	if err := m.replica.ReserveRoom(); err != nil {
 		m.Log.Debug("cannot reserve room for the database", "error", err) // CheckRoom notices a full disk
+	}
+}
+
+func (m *member) trimHistory(ctx context.Context) {
+	if !m.report().Serving() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, reseatTimeout)
+	defer cancel()
+	if err := m.replica.TrimHistory(ctx, historyStep); err != nil {
+		m.Log.Warn("cannot drop old history", "error", err)
 	}
 }
 

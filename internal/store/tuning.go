@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/boundary"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // How much a member does for one caller. See journal/boundary.md.
@@ -14,7 +15,14 @@ var (
 
 	// viewerQuota is a guess at what a few commands ask, each with a stream of its own.
 	viewerQuota = boundary.Quota{AtOnce: 16, PerSecond: 20, Burst: 200}
+
+	// viewerListQuota is a part of that. A list holds thousands of records in memory at once.
+	viewerListQuota = boundary.Quota{AtOnce: 1, PerSecond: 20, Burst: 200}
 )
+
+// historyStep is how much the database may grow before older history is dropped, however recent. It is twice what
+// the hosts of 120,000 VMs write after a new incarnation, and four minutes of the most that one host can write.
+var historyStep = 256 * fleet.MiB
 
 const (
 	// maxUntrustedRequestBytes holds two versions of a VM's record with a very long command line,

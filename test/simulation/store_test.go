@@ -106,7 +106,7 @@ func (s replica) Write(ctx context.Context, changes []*ledgerv1.Change) (*ledger
 		old := change.Old
 		now := s.records[old.Key]
 		keys = append(keys, old.Key)
-		met = met && bytes.Equal(old.Value, now.GetValue()) && (old.Revision == 0 || old.Revision == now.GetRevision())
+		met = met && bytes.Equal(old.Value, now.GetValue()) && (old.Revision == 0 || now == nil || old.Revision == now.GetRevision())
 	}
 	if !met {
 		return s.Read(ctx, keys)

@@ -2,7 +2,6 @@ package inventory
 
 import (
 	"fmt"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -40,8 +39,12 @@ func (inv *Inventory) VMsNamed(names []string) ([]fleet.VM, error) {
 		groups[name] = !own[name] && name != ""
 	}
 	vms := inv.VMs(func(vm fleet.VM) bool { return len(names) == 0 || own[vm.Name] || groups[vm.Group] })
+	found := map[string]bool{}
+	for _, vm := range vms {
+		found[vm.Group] = groups[vm.Group]
+	}
 	for _, name := range names {
-		if !own[name] && !slices.ContainsFunc(vms, func(vm fleet.VM) bool { return groups[name] && vm.Group == name }) {
+		if !own[name] && !found[name] {
 			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no VM or group is named %q; see `ferry vm list`", name))
 		}
 	}

@@ -28,6 +28,7 @@ import (
 func (r *Runner) Submit(ctx context.Context, req *ferryv1.SubmitJobRequest, user string) (*ferryv1.Job, error) {
 	order := proto.CloneOf(cmp.Or(req.Order, &ferryv1.Order{}))
 	order.Id = cmp.Or(order.Id, randomID(8))
+	order.Also, order.Exclude, order.Move = distinct(order.Also), distinct(order.Exclude), distinct(order.Move)
 	if err := job.CheckOrder(order); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -50,6 +51,16 @@ func (r *Runner) Submit(ctx context.Context, req *ferryv1.SubmitJobRequest, user
 		return nil, err
 	}
 	return draft.Describe(draft.Ended), nil
+}
+
+// distinct leaves out repetitions. The names that are left must exist, so there are only so many.
+func distinct(names []string) []string {
+	seen := map[string]bool{}
+	return slices.DeleteFunc(names, func(name string) bool {
+		repeated := seen[name]
+		seen[name] = true
+		return repeated
+	})
 }
 
 // namesPartOfFleet reports whether an operator could use the name to mean the jobs that concern something.

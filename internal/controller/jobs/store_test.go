@@ -106,7 +106,7 @@ func (m *memoryStore) Write(_ context.Context, req *connect.Request[ledgerv1.Wri
 }
 
 func expects(change *ledgerv1.Change, found *ledgerv1.Record) bool {
-	return bytes.Equal(change.Old.Value, found.Value) && (change.Old.Revision == 0 || change.Old.Revision == found.Revision)
+	return bytes.Equal(change.Old.Value, found.Value) && (change.Old.Revision == 0 || len(found.Value) == 0 || change.Old.Revision == found.Revision)
 }
 
 func (m *memoryStore) List(_ context.Context, req *connect.Request[ledgerv1.ListRequest], out *connect.ServerStream[ledgerv1.ReadResponse]) error {

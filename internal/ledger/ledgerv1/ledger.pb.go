@@ -190,6 +190,8 @@ func (x *ReadResponse) GetRecords() []*Record {
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The record must have this value and, unless it is zero, this revision.
+	// For an absent record that is the store's revision when it was read, and no
+	// record but a VM's may have been deleted since.
 	Old *Record `protobuf:"bytes,1,opt,name=old,proto3" json:"old,omitempty"`
 	// Empty deletes the record. Unset leaves it: the change is only a condition.
 	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3,oneof" json:"value,omitempty"`

@@ -2,9 +2,12 @@ package replica
 
 import (
 	"context"
+	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 )
@@ -14,6 +17,10 @@ const pageSize = 4096
 
 // AfterAll sorts after every key: keys are UTF-8, in which no byte is 0xff.
 const AfterAll = "\xff"
+
+// deletionKey is written whenever a record is deleted, so that its revision can stand in for the
+// one that an absent record lacks. A VM leaves a tombstone instead.
+const deletionKey = "last-deletion"
 
 // Read is a linearizable read of the records at keys.
 func (r *Replica) Read(ctx context.Context, keys []string) (*ledgerv1.ReadResponse, error) {
@@ -39,11 +46,18 @@ func (r *Replica) Write(ctx context.Context, changes []*ledgerv1.Change) (*ledge
 			txn.Success = append(txn.Success, putOp(change.Old.Key, change.Value))
 		}
 	}
+	if slices.ContainsFunc(changes, deletes) {
+		txn.Success = append(txn.Success, putOp(deletionKey, []byte("-")))
+	}
 	resp, err := r.Txn(ctx, txn)
 	if err != nil || resp.Succeeded {
 		return nil, err
 	}
 	return r.found(keys, resp), nil
+}
+
+func deletes(change *ledgerv1.Change) bool {
+	return change.Value != nil && len(change.Value) == 0 && len(change.Old.Value) > 0 && !strings.HasPrefix(change.Old.Key, ledgerv1.VMPrefix)
 }
 
 // Keys lists the keys that changes name.
@@ -62,7 +76,12 @@ func comparisons(old *ledgerv1.Record) []*pb.Compare {
 	switch {
 	case len(old.Value) == 0:
 		revision.TargetUnion = &pb.Compare_ModRevision{} // that of an absent key
-		return []*pb.Compare{revision}
+		if old.Revision == 0 {
+			return []*pb.Compare{revision}
+		}
+		return []*pb.Compare{revision, {
+			Key: []byte(deletionKey), Target: pb.Compare_MOD, Result: pb.Compare_LESS, TargetUnion: &pb.Compare_ModRevision{ModRevision: old.Revision + 1},
+		}}
 	case old.Revision == 0:
 		return []*pb.Compare{value}
 	}
@@ -101,12 +120,15 @@ func RecordOf(kv *mvccpb.KeyValue) *ledgerv1.Record {
 	return &ledgerv1.Record{Key: string(kv.Key), Value: kv.Value, Revision: kv.ModRevision}
 }
 
+func isInternal(record *ledgerv1.Record) bool { return record.Key == deletionKey }
+
 // Scan passes on the records under a prefix as they were at a revision, in key
 // order, a page at a time.
 func (r *Replica) Scan(ctx context.Context, prefix string, revision int64, each func([]*ledgerv1.Record) error) error {
 	req := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(prefix + AfterAll), Revision: revision, Limit: pageSize, Serializable: true}
 	for {
-		resp, err := r.Range(ctx, req)
+		// EtcdServer.Range would count all the keys that are left, for every page.
+		resp, _, err := txn.Range(ctx, r.Logger(), r.KV(), req, false)
 		if err != nil {
 			return err
 		}
@@ -114,10 +136,11 @@ func (r *Replica) Scan(ctx context.Context, prefix string, revision int64, each 
 		for i, kv := range resp.Kvs {
 			page[i] = RecordOf(kv)
 		}
+		page = slices.DeleteFunc(page, isInternal)
 		if err := each(page); err != nil || !resp.More {
 			return err
 		}
-		req.Key = []byte(page[len(page)-1].Key + "\x00")
+		req.Key = append(slices.Clone(resp.Kvs[len(resp.Kvs)-1].Key), 0)
 	}
 }
 

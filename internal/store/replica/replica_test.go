@@ -10,11 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/replica"
 	"github.com/tallowmere/ferry/internal/store/roster"
 	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -266,5 +268,30 @@ func TestALearnerHasEveryEarlierWriteOnceItHasCaughtUp(t *testing.T) {
 	must.Do(t, leader.Reseat(t.Context(), roster.Change{Edit: roster.Retire, Seat: second.seat}))
 	if seats := leader.Seats(); len(seats) != 1 {
 		t.Errorf("after retiring one, the seats are %+v", seats)
+	}
+}
+
+// The records themselves have filled the database, and are then deleted.
+func TestAFullDatabaseRecoversByItself(t *testing.T) {
+	bug := knownbug.Expect(t, 35, "no space")
+	defer bug.End()
+	replica.LimitDatabase(t, fleet.MiB)
+	r := newMember(t, must.Get(pki.NewAuthority())).found(1)
+	write := func(key string, old, value []byte) error {
+		_, err := r.Write(t.Context(), []*ledgerv1.Change{{Old: &ledgerv1.Record{Key: key, Value: old}, Value: value}})
+		return err
+	}
+	large, written := make([]byte, 100<<10), 0
+	for ; write(fmt.Sprint("large", written), nil, large) == nil; written++ {
+		r.KV().Commit()
+	}
+	for i := range written + 1 {
+		_ = write(fmt.Sprint("large", i), large, []byte{}) // which may be refused too
+	}
+	for range 2 {
+		must.Do(t, r.TrimHistory(t.Context(), 0))
+	}
+	if err := write(ledgerv1.RevokedKey, nil, []byte("a thief")); err != nil {
+		bug.Errorf("a revocation is refused: %v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
@@ -87,7 +88,7 @@ func (d Disk) Records(ctx context.Context) (records []*ledgerv1.Record, err erro
 	for _, kv := range all.GetKvs() {
 		records = append(records, RecordOf(kv))
 	}
-	return records, err
+	return slices.DeleteFunc(records, isInternal), err
 }
 
 // A raftLog is what a replica logged after its last snapshot.

@@ -166,7 +166,16 @@ func checkVM(self *pki.Identity, host string, vm versions[fleet.VM], incarnation
 	if err := self.VerifyPermit(*vm.next); err != nil {
 		return err
 	}
-	if vm.next.Network.CheckVirtual(vm.next.Virtual) != nil { // which no permit covers; the error would quote the host's text
+	// No permit covers the policy or the virtual IPs. But the store has forgotten nothing since it
+	// began, so the record knows them at least as well as the holder of a permit from since then.
+	policy := vm.next.Policy
+	if old.Exists && vm.next.Permit.Incarnation == incarnation && (policy != old.VM.Policy || vm.next.Virtual != old.VM.Virtual) {
+		return errors.New("a host may not change a VM's policy or virtual IPs")
+	}
+	if policy != old.VM.Policy && (policy.MaxSilence < 0 || policy.MaxSlowdown < 0 || policy.MaxSlowdown > 1) {
+		return errors.New("the record has a policy that no operator could have set")
+	}
+	if vm.next.Network.CheckVirtual(vm.next.Virtual) != nil { // the error would quote the host's text
 		return errors.New("the record has virtual IPs that no operator could have allowed")
 	}
 	return nil
@@ -214,7 +223,7 @@ func checkAgainstRecords(ctx context.Context, read func(context.Context, []strin
 	if len(changes) > 1 || len(changes[0].Old.Value) > maxUncheckedBytes {
 		found, err := read(ctx, keysOf(changes))
 		holds := func(record *ledgerv1.Record, change *ledgerv1.Change) bool {
-			return bytes.Equal(record.Value, change.Old.Value) && (change.Old.Revision == 0 || change.Old.Revision == record.Revision)
+			return bytes.Equal(record.Value, change.Old.Value) && (change.Old.Revision == 0 || len(record.Value) == 0 || change.Old.Revision == record.Revision)
 		}
 		if err != nil || !slices.EqualFunc(found.Records, changes, holds) {
 			return found, err
