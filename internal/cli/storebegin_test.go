@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store"
+	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+func TestTheStoreBeginsWithoutAMemberOnlyIfThatIsNamed(t *testing.T) {
+	t.Parallel()
+	dir, authority := t.TempDir(), must.Get(pki.NewAuthority())
+	addrs := []netip.Addr{storetest.Loopback(), storetest.Loopback(), storetest.Loopback()}
+	ctx, stop := context.WithCancel(t.Context())
+	var members sync.WaitGroup
+	defer members.Wait()
+	defer stop()
+	start := func(i int) (configFile string) {
+		name := fmt.Sprint("store", i)
+		config := daemon.Config{Addr: addrs[i], Store: addrs, LogLevel: slog.LevelError, Data: filepath.Join(dir, name), Certs: filepath.Join(dir, name+"-certs")}
+		must.Do(t, authority.Issue(config.Certs, pki.Store, name))
+		node := must.Get(daemon.Start(ctx, pki.Store, config))
+		members.Go(func() { _ = store.Run(ctx, node) })
+		configFile = filepath.Join(dir, name+".yaml")
+		must.Do(t, os.WriteFile(configFile, fmt.Appendf(nil, "addr: %s\nstore: [%s]\ndata: %s\ncerts: %s\n", config.Addr, daemon.Addrs(addrs), config.Data, config.Certs), 0o600))
+		return configFile
+	}
+	config, missing := " --config "+start(0), addrs[2].String()
+	expect(t, 3, "store begin --without "+missing+config, "needs 2 working members")
+
+	start(1)
+	if !eventually(time.Minute, func() bool {
+		return strings.Count(ferry(t, "store status"+config).stdout, "waiting for "+missing+", whose disk") == 2
+	}) {
+		t.Fatalf("the members do not say for whom they wait:\n%s", ferry(t, "store status"+config).stdout)
+	}
+	expect(t, 3, "store begin"+config, "may be lost", "nothing was changed", "--without "+missing)
+	expect(t, 3, "store begin --without "+addrs[1].String()+config, "--without "+missing)
+	expect(t, 0, "store begin --without "+missing+config, "is serving", "may be lost")
+	expect(t, 3, "store begin --without "+missing+config, "is serving")
+}
