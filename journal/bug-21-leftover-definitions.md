@@ -12,7 +12,7 @@ and defines the domain only afterwards. `ferry doctor`, the dry run and the keep
 After a power cut the agent asks the ledger (`vm/domain/leftover.go`). It undefines another host's domain, and unmarks its own. A missing or restored record, or an open move, decides nothing.
 If neither host has a copy, the controller closes the move, so that the source can start the domain again. Every marker, and every copy that is ending, keeps its host from being safe, and `ferry audit` names those that last.
 
-**The cost.** No domain moves to or from a host whose libvirt lacks the hook. Each side of a move has one more synced file, and one test of the hook, before the copy. A host is safe a moment later.
+**The cost.** No domain moves to or from a host whose libvirt lacks the hook. Each side of a move has one more synced file, and at most one test of the hook, before the copy. A host is safe a moment later.
 A domain that was lost in a move cannot be started until the store and both agents answer, or an operator removes the marker.
 
 **Tests.** `TestAHostThatLostPowerInAMoveBootsNoSecondCopy`, `TestAHostIsNotSafeWhileItHasACopyOfADomain`, and those in `test/libvirthook_test.go`.

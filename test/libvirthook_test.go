@@ -17,6 +17,7 @@ import (
 func TestTheDryRunAndTheDoctorInsistOnTheHook(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	l.ferry("move", "db", "--to", there.name, "--dry-run") // whose answers the agents remember
 	for _, h := range []*libvirtHost{here, there} {
 		dir := filepath.Join(h.disk, "ferry")
 		settings := fmt.Sprintf("memory: 1GiB\nguest-dirs: [%s]\ndata: %s\n", dir, h.data)

@@ -117,6 +117,13 @@ const probe = `<domain type='qemu'><name>ferry-probe-%s</name><uuid>%[1]s</uuid>
 
 // CheckHook fails unless the daemon obeys these markers. It asks the daemon to start a domain that has one.
 func (c *Conn) CheckHook(m Markers) error {
+	_, err := hookWorks.get(c.daemon, string(m), func() (struct{}, error) { return struct{}{}, c.probeHook(m) })
+	return err
+}
+
+var hookWorks memo[struct{}]
+
+func (c *Conn) probeHook(m Markers) error {
 	id := uuid.NewString()
 	if err := m.create(); err != nil {
 		return err

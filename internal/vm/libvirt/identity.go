@@ -27,7 +27,11 @@ type User struct {
 var userInCapabilities = regexp.MustCompile(`<baselabel type='\w+'>\+(\d+):\+(\d+)<`)
 
 // QEMUUser asks as whom the daemon runs QEMU.
-func (c *Conn) QEMUUser() (user User, err error) {
+func (c *Conn) QEMUUser() (User, error) { return qemuUser.get(c.daemon, "", c.askQEMUUser) }
+
+var qemuUser memo[User]
+
+func (c *Conn) askQEMUUser() (user User, err error) {
 	text, err := c.ConnectGetCapabilities()
 	if err != nil {
 		return user, err
