@@ -67,6 +67,7 @@ func TestADiskOnNFSSurvivesItsServersFaults(t *testing.T) {
 		cd `+rig.Export+`
 		umask 077
 		mkdir base-images
+		touch base.img # for a mount, at the end
 		truncate -s 64M base-images/base.img
 		qemu-img create -q -f qcow2 -F raw -b base-images/base.img disk.qcow2`)
 	for _, host := range []string{addressOf["r0h0"], addressOf["r1h0"], gateway} {
