@@ -60,7 +60,7 @@ func (c *Client) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		err = c.atLeader(ctx, func(ctx context.Context, _ func()) (err error) {
 			response, err = next(ctx, request)
-			if err != nil && !answered(err) && mayHaveBegun(err) {
+			if err != nil && !answered(err) && mayHaveActed(err) {
 				request.Header().Set(ferryv1.RepeatedHeader, "true")
 			}
 			return err
@@ -69,13 +69,13 @@ func (c *Client) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-// mayHaveBegun reports whether a controller may have acted on a call that it did not answer.
-func mayHaveBegun(err error) bool {
+// mayHaveActed reports whether a controller may have acted on a call that it did not answer.
+func mayHaveActed(err error) bool {
 	if network := new(net.OpError); errors.As(err, &network) && network.Op == "dial" {
 		return false
 	}
 	answer := new(connect.Error)
-	return !errors.As(err, &answer) || answer.Meta().Get(ferryv1.NotBegunHeader) == ""
+	return !errors.As(err, &answer) || answer.Meta().Get(ferryv1.UnchangedHeader) == ""
 }
 
 // atLeader repeats call until a controller has answered it, or none has for the

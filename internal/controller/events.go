@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"errors"
 	"path"
 	"time"
 
@@ -34,16 +33,14 @@ func (c *Controller) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 			return next(ctx, request)
 		}
 		t, err := c.leading()
-		if notLeading := new(connect.Error); errors.As(err, &notLeading) {
-			notLeading.Meta().Set(ferryv1.NotBegunHeader, "true")
-			return nil, notLeading
+		if err != nil {
+			return nil, err
 		}
 		// The caller's word that it continues a session is not enough.
 		session := consoleSession{daemon.Caller(ctx).Name, console.GetName()}
 		if _, recorded := t.consoles.Load(session); recorded && console.GetAfter() != nil {
 			return next(ctx, request)
 		}
-		changed := &changes{repeated: request.Header().Get(ferryv1.RepeatedHeader) != ""}
 		command := events.Command{Author: daemon.Caller(ctx).Name, Method: path.Base(request.Spec().Procedure), Request: request.Any().(proto.Message)}
 		received := time.Now()
 		err = t.events.Record(ctx, command, func() (any, error) {
@@ -51,9 +48,9 @@ func (c *Controller) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 				// A slow store must not put off the order's deadline.
 				submit.Waited = durationpb.New(submit.Waited.AsDuration() + time.Since(received))
 			}
-			response, err = next(changed.track(ctx), request)
+			response, err = next(ctx, request)
 			if err != nil {
-				return nil, changed.qualify(err)
+				return nil, changesOf(ctx).qualify(err)
 			}
 			if console != nil {
 				t.consoles.Store(session, true)

@@ -26,10 +26,18 @@ func (c *Controller) guard(next connect.UnaryFunc) connect.UnaryFunc {
 			}
 		}
 		t := c.term.Load()
-		response, err := next(ctx, request)
+		changed := &changes{repeated: request.Header().Get(ferryv1.RepeatedHeader) != ""}
+		response, err := next(changed.track(ctx), request)
 		deposed := t != nil && t.ctx.Err() != nil || errors.Is(err, ledger.ErrDeposed)
 		if err != nil && (deposed || errors.Is(err, ledger.ErrUnavailable)) {
-			return nil, connect.NewError(connect.CodeUnavailable, err)
+			err = connect.NewError(connect.CodeUnavailable, err)
+		}
+		if again := new(connect.Error); errors.As(err, &again) && again.Code() == connect.CodeUnavailable {
+			again = connect.NewError(connect.CodeUnavailable, errors.New(again.Message()))
+			if len(changed.subjects()) == 0 {
+				again.Meta().Set(ferryv1.UnchangedHeader, "true")
+			}
+			return nil, again
 		}
 		return response, err
 	}

@@ -133,7 +133,7 @@ func (c *Controller) checkMayStop(ctx context.Context, vm inventory.VM) error {
 // stopChecked stops a VM for which checkMayStop has passed.
 func (c *Controller) stopChecked(ctx context.Context, vm inventory.VM, grace time.Duration) (err error) {
 	name := vm.Name
-	if err := c.shutDown(ctx, vm.VM, grace); err != nil {
+	if err := c.shutDown(ctx, vm, grace); err != nil {
 		return err
 	}
 	// The host has recorded the stop, unless the VM was lost already.
@@ -150,12 +150,12 @@ func (c *Controller) stopChecked(ctx context.Context, vm inventory.VM, grace tim
 	return err
 }
 
-func (c *Controller) shutDown(ctx context.Context, vm fleet.VM, grace time.Duration) error {
+func (c *Controller) shutDown(ctx context.Context, vm inventory.VM, grace time.Duration) error {
 	defer c.fleet.Booting(vm.Name)()
 	agent, err := c.fleet.Agent(vm.Host)
 	if err == nil {
 		_, err = agent.ShutDown(ctx, connect.NewRequest(&agentv1.ShutDownRequest{Vm: vm.Name, Sequence: vm.Sequence, GraceNs: int64(grace)}))
-		if host, _ := c.fleet.Host(vm.Host); host.Report.CopyOf(vm.Name) != nil {
+		if vm.State != ferryv1.Lost {
 			noteAction(ctx, vm.Name, err)
 		}
 	}

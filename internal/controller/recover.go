@@ -132,6 +132,7 @@ func (c *Controller) recoverByResuming(ctx context.Context, vm fleet.VM, fenced 
 		return nil, err
 	}
 	recovered, err := agent.Recover(ctx, connect.NewRequest(&agentv1.RecoverRequest{Vm: vm.Name, Fenced: fenced}))
+	noteAction(ctx, vm.Name, err)
 	if err != nil {
 		return nil, fromAgent("recover "+vm.Name, vm.Host, err)
 	}

@@ -49,6 +49,7 @@ func (c *Controller) DiscardCopy(ctx context.Context, req *ferryv1.DiscardCopyRe
 	agent, err := c.fleet.Agent(req.Host)
 	if err == nil {
 		_, err = agent.Stop(ctx, connect.NewRequest(&agentv1.StopRequest{Vm: req.Vm}))
+		noteAction(ctx, req.Vm, err)
 	}
 	if err != nil {
 		return nil, fromAgent("discard the copy of "+req.Vm, req.Host, err)

@@ -137,8 +137,8 @@ func (c *Controller) stop(ctx context.Context, vm fleet.VM, fenced bool) error {
 		}
 		// A host that is declared down is asked all the same, in case it is not.
 		_, err = agent.Stop(ctx, connect.NewRequest(&agentv1.StopRequest{Vm: vm.Name}))
-		if err == nil {
-			noteAction(ctx, vm.Name, nil)
+		if err == nil || !down(host) {
+			noteAction(ctx, vm.Name, err)
 		}
 		if err != nil && (connect.IsWireError(err) || !down(host)) {
 			return fromAgent("stop "+vm.Name, host, err)

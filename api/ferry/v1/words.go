@@ -172,6 +172,6 @@ const (
 	// controller then answers `aborted` in place of a refusal.
 	RepeatedHeader = "Ferry-Repeated"
 
-	// NotBegunHeader marks the error of a controller that does not lead, and has done nothing.
-	NotBegunHeader = "Ferry-Not-Begun"
+	// UnchangedHeader marks an `unavailable` from a controller that has changed no VM, host or network.
+	UnchangedHeader = "Ferry-Unchanged"
 )
