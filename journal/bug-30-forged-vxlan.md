@@ -11,6 +11,7 @@ another VM's name. Forged ARP could then draw that VM's traffic. Every QEMU was 
 
 1. **Only the forwarder sends VXLAN in a host's name.** One nftables rule, after NAT, drops all else (`forwarder/firewall.go`). The agent puts it back within 2 s if a reload
    of the host's firewall removes it. It goes by the device that a packet came from, and not by a mark, so an older agent's programs pass it during an upgrade. Each new QEMU also gets an empty network namespace.
+   That at first hid QEMU from the lab's faults, which now find it through its keeper.
 2. **The receiver checks claims** (`forwarder/claims.h`). ARP and neighbour discovery may give an address only to the MAC that has it in a route, or that may hold it as a virtual IP. The holder of
    the IPv6 gateway's address may also claim fe80::1. No move changes any of that.
 3. **The receiver drops the other ways to draw traffic:** DHCP replies, router advertisements and solicitations, redirects, VLAN tags and other protocols.

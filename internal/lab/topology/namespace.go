@@ -1,12 +1,14 @@
 package topology
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -80,7 +82,8 @@ func (ns *Namespace) DialContext(ctx context.Context, network, address string) (
 	return conn, err
 }
 
-// Pids lists the other processes that run in ns, whoever started them.
+// Pids lists the other processes that run in ns, whoever started them. It adds their children
+// that have left it, as QEMU does.
 func (ns *Namespace) Pids() ([]int, error) {
 	self, err := ns.file.Stat()
 	if err != nil {
@@ -90,7 +93,7 @@ func (ns *Namespace) Pids() ([]int, error) {
 	if err != nil {
 		return nil, err
 	}
-	var pids []int
+	var pids, outside []int
 	for _, entry := range entries {
 		pid, err := strconv.Atoi(entry.Name())
 		if err != nil || pid == os.Getpid() {
@@ -98,9 +101,20 @@ func (ns *Namespace) Pids() ([]int, error) {
 		}
 		if its, err := os.Stat("/proc/" + entry.Name() + "/ns/net"); err == nil && os.SameFile(self, its) {
 			pids = append(pids, pid)
+		} else if err == nil {
+			outside = append(outside, pid)
 		}
 	}
-	return pids, nil
+	children := slices.DeleteFunc(outside, func(pid int) bool { return !slices.Contains(pids, parentOf(pid)) })
+	return append(pids, children...), nil
+}
+
+// parentOf is zero for a process that has ended.
+func parentOf(pid int) (parent int) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	var state string
+	_, _ = fmt.Sscan(string(status[bytes.LastIndexByte(status, ')')+1:]), &state, &parent) // these follow its name
+	return parent
 }
 
 // Close lets go of ns.

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -243,5 +244,20 @@ func TestPidsFindsWhatRunsOnANode(t *testing.T) {
 	defer cmd.Process.Kill()
 	if pids, err := ns.Pids(); !slices.Equal(pids, []int{cmd.Process.Pid}) {
 		t.Errorf("Pids() = %v, %v; want %d", pids, err, cmd.Process.Pid)
+	}
+}
+
+func TestPidsFindsAChildThatHasANetworkOfItsOwn(t *testing.T) {
+	ns := must.Get(NewNamespace())
+	defer ns.Close()
+	cmd := exec.Command("sh", "-c", "unshare --net sh -c 'echo $$; exec cat'; true")
+	input, output := must.Get(cmd.StdinPipe()), must.Get(cmd.StdoutPipe())
+	must.Do(t, ns.Start(cmd))
+	defer cmd.Wait()
+	defer input.Close()
+	var child int
+	must.Get(fmt.Fscanln(output, &child))
+	if pids, err := ns.Pids(); !slices.Equal(pids, []int{cmd.Process.Pid, child}) {
+		t.Errorf("Pids() = %v, %v; want %d and %d", pids, err, cmd.Process.Pid, child)
 	}
 }
