@@ -12,9 +12,9 @@ by its SHA-256, so equal copies still move. What root may not see is looked at a
 QEMU opens a writable image again by its path in the pause, and at any resume. So the paths are looked at during the copy, at the seal, when the destination has loaded the guest, and before each resume.
 A guest whose image is not at its path stays paused until it is.
 
-**What cannot be closed** without a change to QEMU: a rename in the moment between Ferry's last look and QEMU's own `open`, or within a tenth of a second of a stream that breaks in the pause, since QEMU then resumes by itself.
+**What cannot be closed** without a change to QEMU: a rename in the moment between Ferry's last look and QEMU's own `open`, or within a tenth of a second before a stream breaks in the pause, since QEMU then resumes by itself.
 A network disk is named by its definition, and Ferry cannot tell if a name resolves otherwise on two hosts.
 
-**The cost.** Three `stat` calls for each writable disk in the pause. Each host reads a local read-only image once after it has booted, which delays that first move.
+**The cost.** A guest whose image is replaced in mid-copy stands still for 250 ms, so that the abort cannot meet QEMU's own pause. Three `stat` calls for each writable disk in the pause. Each host reads a local read-only image once after it has booted, which delays that first move.
 
 **Tests.** `TestADomainKeepsItsDisks`, `TestEveryDiskThatAGuestHasAtAPathIsCompared` and `TestADiskThatRootMayNotSeeIsComparedAsQEMUsUser`.

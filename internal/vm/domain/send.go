@@ -11,7 +11,6 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -32,6 +31,7 @@ type sending struct {
 	stream *os.File
 
 	deadline time.Time // zero until the guest is paused; then when the watchdog resumes it
+	stopped  bool      // QEMU's process, for the seal
 	sealed   bool
 	failure  error
 }
@@ -117,7 +117,7 @@ func (k *domainKeeper) sendAndSeal(s *sending, n note) error {
 		return s.ctx.Err()
 	}
 	k.update(func() { k.hangUpJob, n = hangUp, k.note })
-	go k.watchDisks(s, n.Disks)
+	go k.watchDisks(s, n)
 	sealed := make(chan error, 1)
 	go func() { sealed <- k.performAndSeal(s, job, n, cookie) }()
 	select {
@@ -256,21 +256,6 @@ func (k *domainKeeper) obeyAgent(s *sending, domain virt.Domain) {
 			}
 		})
 		return
-	}
-}
-
-// watchDisks aborts the attempt if a disk is replaced, while QEMU still has the right one open. Once the
-// guest is paused that is left to seal, since an abort would have QEMU open the wrong one.
-func (k *domainKeeper) watchDisks(s *sending, disks libvirt.Disks) {
-	for wait.For(s.ctx, diskCheckInterval) {
-		if err := disks.CheckUnchanged(); err != nil {
-			k.update(func() {
-				if k.sending == s && s.deadline.IsZero() {
-					k.abortSending(err)
-				}
-			})
-			return
-		}
 	}
 }
 

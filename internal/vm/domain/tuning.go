@@ -28,6 +28,9 @@ const (
 	// diskCheckInterval is how often the paths of a domain's disks are looked at while it is copied.
 	diskCheckInterval = 100 * time.Millisecond
 
+	// pauseEventWait is how long libvirt has to pass on that QEMU has paused a guest whose disk was replaced.
+	pauseEventWait = 250 * time.Millisecond
+
 	// endingTime is how long a copy may take to end before `ferry audit` names it.
 	endingTime = 10 * time.Second
 
