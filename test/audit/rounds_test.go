@@ -297,7 +297,7 @@ func (s *shift) tendVMs(since time.Time, waited record.Time) (unrest []string) {
 					unrest = append(unrest, fmt.Sprintf("%s is on %s at %d, and %s routes it to %q at %d", v.name, row.Host, row.Sequence, n.name, route.Host, route.Sequence))
 				}
 			}
-		case row.State == "in-doubt" && waited > 15 && onlyThere && s.plan.faults >= storeRestarts:
+		case row.State == "in-doubt" && waited > 15 && (onlyThere || copies == nil) && s.plan.faults >= storeRestarts:
 			s.count("recoveries that needed --fenced") // the store has forgotten that the destination rebooted
 			s.run("recover", v.name, "--boot", "--fenced")
 		case waited > 1:

@@ -53,6 +53,26 @@ func destinationDiesBeforeItSettles(s *shift) {
 	}
 }
 
+// bothCopiesDie cuts the destination's power at the commit, and then kills the paused copy's hypervisor.
+func bothCopiesDie(s *shift) {
+	v := s.vms[0]
+	from := s.hostOf(v)
+	var powerOn func()
+	struck := s.atNext(v.name, "committed", func(p record.Phase) { powerOn = s.inflict(blow{kind: "crash", on: s.nodes[p.To]}) })
+	s.insist("move", v.name, "--detach")
+	<-struck
+	if !eventually(patience, func() bool { return s.listed(v.name).State == "in-doubt" }) {
+		s.t.Fatalf("%s should be in doubt, and is listed as %+v", v.name, s.listed(v.name))
+	}
+	s.inflict(blow{kind: "kill-hypervisor", on: from, vm: v.name})()
+	powerOn()
+	lost := eventually(15, func() bool { return s.listed(v.name).State == "lost" })
+	s.require("P16", lost, "%s has no copy left, and is listed as %s", v.name, s.listed(v.name).State)
+	s.expect("P15", fails, "recover", v.name)
+	s.insist("recover", v.name, "--boot")
+	s.require("P16", s.answers(v), "%s does not boot again", v.name)
+}
+
 // atEachPhase moves a VM once for each phase and blow, which lands on the keeper or the hypervisor at one end.
 func (s *shift) atEachPhase(harm string, ends []string, play func(b blow, end, phase string)) {
 	for _, phase := range phases[:len(phases)-1] {

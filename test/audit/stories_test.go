@@ -31,6 +31,7 @@ var stories = map[string]story{
 
 	"moves-cancelled-late":      {play: cancelWhileTheSourceIsCutOff, standIns: 1},
 	"moves-destination-dies":    {play: destinationDiesBeforeItSettles, standIns: 1},
+	"moves-both-die":            {play: bothCopiesDie, standIns: 1},
 	"moves-copies-killed":       {play: killCopiesAtEachPhase, standIns: 1},
 	"moves-copies-frozen":       {play: freezeCopiesAtEachPhase, standIns: 1},
 	"moves-memory-differs":      {play: damageTheDestinationsMemory},

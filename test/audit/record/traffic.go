@@ -124,8 +124,10 @@ func (j *judge) excusedByOrders(v VM) (excuses []Span) {
 			excuses = append(excuses, Span{ended, r.From + 0.3})
 		}
 	}
-	if n := len(runs); n > 0 && j.asked(v.Name, runs[n-1].To, runs[n-1].To, "vm stop", "vm delete") != nil {
-		excuses = append(excuses, Span{runs[n-1].To - 3, Never})
+	if n := len(runs); n > 0 {
+		if last := runs[n-1]; j.asked(v.Name, last.To, last.To, "vm stop", "vm delete") != nil || j.killed(v.Name, last.Host, last.To, j.To) {
+			excuses = append(excuses, Span{last.To - 3, Never})
+		}
 	}
 	return excuses
 }
