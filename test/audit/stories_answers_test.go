@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/test/audit/record"
@@ -57,6 +58,29 @@ func closeEveryHostDuringAReboot(s *shift) {
 	state := s.listed(v.name).State
 	s.require("P37", state == "running" || rebooted.Exit == 1, "%v leaves the VM %s: %s", rebooted, state, rebooted.Stderr)
 	s.comesToRest()
+}
+
+// startWhileTheHostHasNoLedger lists a VM whose boot waits for its host to reach the store.
+func startWhileTheHostHasNoLedger(s *shift) {
+	v := s.vms[0]
+	for _, restart := range []bool{false, true} {
+		host := s.hostOf(v)
+		s.inflict(blow{kind: "crash", on: host})()
+		if eventually(patience, func() bool { return s.listed(v.name).State == "lost" }); restart {
+			s.loseStore("store-lose-one")
+			sleep(3)
+		}
+		heal := s.inflict(blow{kind: "no-ledger", on: host})
+		var starting sync.WaitGroup
+		starting.Go(func() { s.run("vm", "start", v.name) })
+		listed := eventually(4, func() bool { return s.listed(v.name).State == "running" })
+		since := time.Now()
+		untrue := listed && !eventually(2, func() bool { return v.answers(since) == nil })
+		s.require("P43", !untrue, "%s is listed as running before it has booted", v.name)
+		heal()
+		starting.Wait()
+		s.comesToRest()
+	}
 }
 
 // deleteAVMThatStillRuns declares a host down whose agent alone is dead.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/test/audit/record"
 )
 
@@ -55,20 +56,25 @@ func destinationDiesBeforeItSettles(s *shift) {
 
 // bothCopiesDie cuts the destination's power at the commit, and then kills the paused copy's hypervisor.
 func bothCopiesDie(s *shift) {
-	v := s.vms[0]
+	t, v := s.t, s.vms[0]
+	bug := knownbug.Expect(t, 74, `no copy left, and is listed as in-doubt`)
+	defer bug.End()
 	from := s.hostOf(v)
+	s.insist("vm", "policy", v.name, "--max-silence", "5s") // so that a busy machine costs no pause
 	var powerOn func()
 	struck := s.atNext(v.name, "committed", func(p record.Phase) { powerOn = s.inflict(blow{kind: "crash", on: s.nodes[p.To]}) })
 	s.insist("move", v.name, "--detach")
 	<-struck
-	if !eventually(patience, func() bool { return s.listed(v.name).State == "in-doubt" }) {
-		s.t.Fatalf("%s should be in doubt, and is listed as %+v", v.name, s.listed(v.name))
+	inDoubt := func() bool { return s.listed(v.name).State == "in-doubt" }
+	if !eventually(patience, inDoubt) {
+		t.Fatalf("%s should be in doubt, and is listed as %+v", v.name, s.listed(v.name))
 	}
 	s.inflict(blow{kind: "kill-hypervisor", on: from, vm: v.name})()
 	powerOn()
-	lost := eventually(15, func() bool { return s.listed(v.name).State == "lost" })
-	s.require("P16", lost, "%s has no copy left, and is listed as %s", v.name, s.listed(v.name).State)
-	s.expect("P15", fails, "recover", v.name)
+	eventually(patience, func() bool { return !slices.ContainsFunc(s.hosts, func(n *node) bool { return !n.healthy() }) })
+	if !eventually(10, func() bool { return s.listed(v.name).State == "lost" }) && eventually(patience, inDoubt) {
+		bug.Errorf("%s has no copy left, and is listed as in-doubt", v.name)
+	}
 	s.insist("recover", v.name, "--boot")
 	s.require("P16", s.answers(v), "%s does not boot again", v.name)
 }

@@ -31,7 +31,7 @@ var stories = map[string]story{
 
 	"moves-cancelled-late":      {play: cancelWhileTheSourceIsCutOff, standIns: 1},
 	"moves-destination-dies":    {play: destinationDiesBeforeItSettles, standIns: 1},
-	"moves-both-die":            {play: bothCopiesDie, standIns: 1},
+	"moves-both-die":            {play: bothCopiesDie, standIns: 1, steady: true},
 	"moves-copies-killed":       {play: killCopiesAtEachPhase, standIns: 1},
 	"moves-copies-frozen":       {play: freezeCopiesAtEachPhase, standIns: 1},
 	"moves-memory-differs":      {play: damageTheDestinationsMemory},
@@ -41,6 +41,7 @@ var stories = map[string]story{
 	"answers-reboot":            {play: closeEveryHostDuringAReboot, standIns: 1},
 	"answers-stray-copy":        {play: deleteAVMThatStillRuns},
 	"answers-no-leader":         {play: askWithNobodyToAnswer, standIns: 1},
+	"answers-slow-boot":         {play: startWhileTheHostHasNoLedger, standIns: 1},
 	"answers-health":            {play: askForHealthWithoutAStore, steady: true},
 	"hosts-run-cleared":         {play: clearTheRunDirectory, standIns: 1},
 	"hosts-twin":                {play: startATwinOfAHost, standIns: 1},
