@@ -20,4 +20,4 @@ Refusing to start was tried first. It was safe, but after a cleared directory th
 
 **What it cost.** A new agent waits for the TAP of a killed copy to go, which takes as long as the kernel needs to free its memory.
 
-**Tests.** `test/rundir_test.go`.
+**Tests.** `test/rundir_test.go`, and `TestADestinationNeverDeniesAVMThatLibvirtRunsThere` in `internal/agent`.

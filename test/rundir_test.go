@@ -124,7 +124,7 @@ func TestADestinationDoesNotDenyADomainWhoseKeeperAndNoteAreLost(t *testing.T) {
 	})
 	l.try("move", "db", "--to", destination.name)
 	l.eventuallySays("host check "+destination.name+" --wait 0", "the domain db")
-	l.eventuallySays("recover db --resume", "--fenced")
+	l.eventuallySays("recover db --resume", "libvirt has started db again on "+destination.name)
 	if ticks := source.ticks("db"); ticks != "" {
 		t.Errorf("the domain runs on its source too, and printed %q", ticks)
 	}

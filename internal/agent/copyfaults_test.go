@@ -2,6 +2,8 @@ package agent
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -123,4 +125,29 @@ func TestASourceDoesNotWaitForEverForAStuckCopyToBeReopened(t *testing.T) {
 	if report.Outcome != trace.Aborted || !report.DestinationFailed || !blamed {
 		t.Errorf("the move reports %+v", report)
 	}
+}
+
+// libvirt's files say that it runs a domain of the VM's name, of which the new agent has no note.
+func TestADestinationNeverDeniesAVMThatLibvirtRunsThere(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	active := filepath.Join(r.b.keepers, "qemu", vmName)
+	r.moveAndStrike(trace.Committed, func(r *rig) {
+		r.b.killAgent()
+		r.b.killVMs()
+		must.Work(os.Mkdir(filepath.Dir(active), 0o700))
+		must.Work(os.WriteFile(active+".xml", nil, 0o600))
+		must.Work(os.WriteFile(active+".pid", fmt.Append(nil, os.Getpid()), 0o600))
+		r.b.startAgent()
+	})
+	r.await("the VM to be in doubt", func() bool { return r.a.copy().State().InDoubt })
+	r.await("a recovery to be refused for want of fencing", func() bool {
+		err := r.latestMove().Recover(t.Context(), false)
+		if err == nil {
+			t.Fatal("the source recovered a VM that may run on its destination")
+		}
+		return strings.Contains(err.Error(), "--fenced")
+	})
+	must.Do(t, os.Remove(active+".xml"))
+	r.await("the recovery to be accepted", func() bool { return r.latestMove().Recover(t.Context(), false) == nil })
 }
