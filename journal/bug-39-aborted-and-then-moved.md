@@ -21,8 +21,7 @@ a good permit. An open move with two silent hosts was guessed to be aborted.
 
 The controller does not abort an open move in the ledger. The hosts hand over without the store, so that could let two copies run.
 
-One gap is narrowed and not closed. If the source is cut off from the controllers, and the destination resumes the VM, loses power and is back
-between two polls, the job says `aborted` of a VM that is in doubt. `ferry vm list` has the true state once the source answers.
+A copy that has gone proves nothing if its destination has been silent meanwhile. One that ran and died between two polls is still missed, which is [bug 73](bug-73-aborted-but-in-doubt.md).
 
 **Cost.** Jobs, tasks and attempts have the new outcome `unknown`. `ferry move` waits until its deadline for two silent hosts, and no longer 10 s.
 Each revoked order is one write, and that VM's route gets a new sequence if the store begins again before its host has next read the record.

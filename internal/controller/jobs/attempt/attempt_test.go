@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 var (
@@ -131,6 +132,35 @@ func TestLikelyOutcome(t *testing.T) {
 		if got := a.Outcome(e); got.State != test.want {
 			t.Errorf("%s: got %v, want %s", test.name, got, test.want)
 		}
+	}
+}
+
+// outcomeAfter is that of a move whose source was cut off while it copied, after these polls of its destination.
+func outcomeAfter(polls ...Destination) Outcome {
+	a := New(move, start)
+	a.RecordProgress(Progress{Stage: control.Converging}, start)
+	a.RecordEnd(nil, errUnreachable)
+	e := Evidence{Record: record("src", fleet.Open), Cutoff: start.Add(time.Minute), Due: start.Add(time.Minute)}
+	for i, poll := range polls {
+		poll.PolledAt = start.Add(time.Duration(1+i) * time.Second)
+		e.Destination = poll
+		a.Review(e, poll.PolledAt)
+	}
+	return a.Outcome(e)
+}
+
+func TestADestinationThatHasBeenAwayProvesNothingByHavingNoCopy(t *testing.T) {
+	if got := outcomeAfter(Destination{HasCopy: true, Gate: fleet.Staged}, Destination{Silent: true}, Destination{}); got.State != ferryv1.Unknown {
+		t.Errorf("the destination may have run the VM and lost power, and the move is %v", got)
+	}
+}
+
+// The hosts hand the VM over between the two polls, and its new copy dies before it has told the ledger.
+func TestAMoveIsNotAbortedIfItsCopyRanAndDiedBetweenTwoPolls(t *testing.T) {
+	bug := knownbug.Expect(t, 73, `the move is aborted`)
+	defer bug.End()
+	if got := outcomeAfter(Destination{HasCopy: true, Gate: fleet.Staged}, Destination{}); got.State == ferryv1.Aborted {
+		bug.Errorf("the VM is in doubt, and the move is %s", got.State)
 	}
 }
 

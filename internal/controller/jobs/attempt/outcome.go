@@ -71,6 +71,9 @@ func (a *Attempt) Review(e Evidence, now time.Time) Status {
 		a.jobCancelledAt = now
 	}
 	to := e.Destination
+	if to.Silent {
+		a.destinationSilentAt = now
+	}
 	mayHaveCopy := !to.Silent && (to.HasCopy || to.PolledAt.Before(a.lastSentAt))
 	a.orphaned = done && open && !to.Silent && !mayHaveCopy
 
@@ -138,8 +141,10 @@ func (a *Attempt) Outcome(e Evidence) Outcome {
 func (a *Attempt) cannotGoOn(e Evidence) bool {
 	to := e.Destination
 	sourceHasRestarted := a.recorded == fleet.Open && errors.Is(a.lostWith, ErrUnknownMove) && e.RunsOnHost
-	copyHasGone := a.Progress.Stage > control.Staging && !to.HasCopy && to.answeredAfter(a.heardAt)
-	notArrivedInTime := (!to.HasCopy || to.Gate == fleet.Staged) && to.answeredAfter(e.Cutoff)
+	// A destination that has been away may have run the VM, and then lost power.
+	hasNoCopy := !to.HasCopy && !a.destinationSilentAt.After(a.heardAt)
+	copyHasGone := a.Progress.Stage > control.Staging && hasNoCopy && to.answeredAfter(a.heardAt)
+	notArrivedInTime := (hasNoCopy || to.Gate == fleet.Staged) && to.answeredAfter(e.Cutoff)
 	notPausedInTime := a.heardAt.After(e.Cutoff)
 	return e.Ahead || sourceHasRestarted || a.Progress.Stage < control.Paused && (copyHasGone || notArrivedInTime || notPausedInTime)
 }

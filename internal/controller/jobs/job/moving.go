@@ -142,6 +142,9 @@ func (s *State) reviewAttempts(t turn) {
 			s.out.add(MoveLost{name, a.ID, lost})
 			s.revise(task, lost)
 		}
+		if vm.State == ferryv1.InDoubt && (task.State == TaskAborted || task.State == TaskUnknown) {
+			s.revise(task, trace.Report{Outcome: trace.InDoubt, Reason: a.Outcome(evidence).Reason})
+		}
 
 		if reason := s.cancelReason(task, next[name], t); reason != "" {
 			s.out.cancel(a, reason)
@@ -277,8 +280,8 @@ func (s *State) revise(t *Task, report trace.Report) {
 		return
 	case report.Outcome == trace.Moved:
 		s.commit(t)
-	case report.Outcome == trace.Lost:
-		s.out.finish(t, TaskLost, report.Reason)
+	case report.Outcome == trace.Lost, report.Outcome == trace.InDoubt:
+		s.out.finish(t, TaskState(report.Outcome), report.Reason)
 	case t.State == TaskAborted, t.State == TaskRefused:
 		return
 	case j.Outcome == "" && !j.byHand():

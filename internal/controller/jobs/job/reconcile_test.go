@@ -218,6 +218,10 @@ func TestStories(t *testing.T) {
 		{"at its deadline its outcome is not known, until the ledger shows it", named(), []step{
 			starts, {change: runsFast}, {change: bothCut}, {after: 2 * time.Minute, want: "cancel, end unknown"}, {change: commits, want: "revise to committed"},
 		}},
+		{"or that the VM is in doubt", named(), []step{
+			starts, {change: runsFast}, {change: bothCut}, {after: 2 * time.Minute, want: "cancel, end unknown"},
+			{change: func(s *story) { s.vm.State = ferryv1.InDoubt }, want: "revise to in-doubt"}, {},
+		}},
 		{"a cancel does not wait for it, nor call it aborted", named(), []step{
 			starts, {change: runsFast}, {change: bothCut}, {change: cancelJob, want: "cancel"}, {after: 5 * time.Second, want: "end unknown"},
 			{change: aborts, want: "revise to aborted"},
