@@ -38,6 +38,7 @@ func (c *clock) hear(beat heartbeat, asked, answered time.Time) {
 	if beat.ID == "" {
 		return
 	}
+	c.ahead -= fleet.ClockSteps(c.asked, asked)
 	if c.last == "" {
 		c.ahead = beat.Ahead
 	}

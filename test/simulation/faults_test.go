@@ -271,6 +271,11 @@ func (w *world) loseSightOfMove(d dice) {
 	w.raise(d, "every host is cut off from the controllers", counters...)
 	w.pass(d.between(0, time.Second))
 	w.steer(&ferryv1.SteerJobRequest{Id: o.Id, Cancel: true})
+	for range 12 { // the other rules look no more at a job that has been cancelled
+		w.pass(500 * time.Millisecond)
+		response, _ := peek(w, ferryv1.FerryServiceClient.GetJob, &ferryv1.GetJobRequest{Id: o.Id})
+		w.checkTasks(&order{Order: o}, response.GetJob())
+	}
 }
 
 // breakIn does not disturb the calm: a liar excuses nothing that happens to other hosts' VMs.

@@ -72,7 +72,7 @@ func TestReview(t *testing.T) {
 		{name: "resumed, and the destination is silent", resumed: true, record: open, destination: Destination{Silent: true, Gate: fleet.Running, PolledAt: start.Add(time.Minute)}, at: time.Minute, want: UnderWay},
 		{name: "a live source is given a little overtime", record: open, at: 61 * time.Second, want: UnderWay},
 		{name: "but only a little", record: open, at: 62 * time.Second, want: Overdue},
-		{name: "a lost source is given none", lost: errUnreachable, record: open, destination: runs(time.Minute), at: time.Minute, want: Overdue},
+		{name: "a lost source is given none", lost: errUnreachable, record: open, destination: Destination{HasCopy: true, Gate: fleet.Staged, PolledAt: start.Add(time.Minute)}, at: time.Minute, want: Overdue},
 		{name: "unless its destination has yet to be asked", lost: errUnreachable, record: open, destination: hasCopy, at: time.Minute, want: UnderWay},
 	}
 	for _, test := range tests {
@@ -114,7 +114,8 @@ func TestLikelyOutcome(t *testing.T) {
 		{"both hosts are silent", control.Copying, nil, fleet.Open, silent, ferryv1.Moving, ferryv1.Unknown},
 		{"the copy is still staged", control.Copying, nil, fleet.Open, staged, ferryv1.Moving, ferryv1.Unknown},
 		{"the copy is still staged after the cutoff", control.Copying, nil, fleet.Open, stagedLate, ferryv1.Moving, ferryv1.Aborted},
-		{"the copy runs", control.Copying, nil, fleet.Open, runsLate, ferryv1.Moving, ferryv1.Committed},
+		{"the source has paused, and the copy runs", control.Paused, nil, fleet.Open, runsLate, ferryv1.Moving, ferryv1.Committed},
+		{"only the destination says that the copy runs", control.Copying, nil, fleet.Open, runsLate, ferryv1.Moving, ferryv1.Unknown},
 		{"the source vanished after the last page", control.Paused, nil, fleet.Open, empty, ferryv1.Moving, ferryv1.InDoubt},
 		{"the destination vanished after it had resumed", control.Resumed, nil, fleet.Open, silent, ferryv1.Moving, ferryv1.InDoubt},
 		{"the source's keeper is in doubt", control.Converging, nil, fleet.Open, empty, ferryv1.InDoubt, ferryv1.InDoubt},

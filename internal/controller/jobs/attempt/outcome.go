@@ -126,8 +126,8 @@ func (a *Attempt) Outcome(e Evidence) Outcome {
 		return Outcome{string(a.lastWord.Outcome), a.lastWord.Reason}
 	case a.recorded == fleet.Aborted:
 		return Outcome{ferryv1.Aborted, a.From + " has not said why the move was aborted"}
-	case a.recorded == fleet.Open && to.Gate == fleet.Running && to.answeredAfter(e.Cutoff):
-		return Outcome{ferryv1.Committed, ""}
+	case a.recorded == fleet.Open && a.Progress.Stage >= control.Paused && to.Gate == fleet.Running && to.answeredAfter(e.Cutoff):
+		return Outcome{ferryv1.Committed, ""} // by the word of both hosts, since either may lie
 	case a.recorded == fleet.Open && (e.State == ferryv1.InDoubt || a.Progress.Stage >= control.Paused):
 		return Outcome{ferryv1.InDoubt, a.From + " has released the VM, and " + a.To + " has not told the ledger that the VM runs there"}
 	case a.cannotGoOn(e):
