@@ -197,14 +197,18 @@ func (r *records) load(term context.Context) ([]*ferryv1.Job, error) {
 
 // shifted returns a record with all its times moved later by that much. Times are stored by
 // the ledger's clock, so that a deadline means the same to the next leader. The time that an
-// operator has set for a schedule is never shifted.
+// operator has set for a schedule is never shifted, nor is the time at which it begins to copy.
 func shifted[M proto.Message](record M, by time.Duration) M {
 	if by == 0 {
 		return record
 	}
 	record = proto.CloneOf(record)
+	var fixed []protoreflect.FullName
+	if j, _ := any(record).(*ferryv1.Job); j.GetOrder().GetAt() != nil {
+		fixed = []protoreflect.FullName{"ferry.v1.Order.at", "ferry.v1.Preparation.begins"}
+	}
 	_ = protorange.Range(record.ProtoReflect(), func(path protopath.Values) error { // only this function could fail
-		if step := path.Index(-1).Step; step.Kind() == protopath.FieldAccessStep && step.FieldDescriptor().FullName() == "ferry.v1.Order.at" {
+		if step := path.Index(-1).Step; step.Kind() == protopath.FieldAccessStep && slices.Contains(fixed, step.FieldDescriptor().FullName()) {
 			return nil
 		}
 		if field, ok := path.Index(-1).Value.Interface().(protoreflect.Message); ok {

@@ -68,3 +68,12 @@ func TestAnOrderIsRefusedUnlessItsRecordFits(t *testing.T) {
 		}
 	}
 }
+
+// A step of the clocks puts the ledger's ahead or behind by as much, and a schedule goes by the wall clock.
+func TestASchedulesTimesAreNotShifted(t *testing.T) {
+	at := timestamppb.Now()
+	var record proto.Message = &ferryv1.Job{Order: &ferryv1.Order{At: at}, Preparation: &ferryv1.Preparation{Begins: at}}
+	if got := shifted(record, time.Hour); !proto.Equal(got, record) {
+		t.Errorf("%v has become %v", record, got)
+	}
+}
