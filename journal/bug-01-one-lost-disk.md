@@ -49,5 +49,6 @@ has its records are a new store.
 - `TestOneLostDiskLosesNoConfirmedWrite`, `TestGrowingTheStoreLosesNoConfirmedWrite` and `TestMembersWithDifferentListsNeverServeTwoStores` are the review's.
 - `TestShrinkingTheStoreLosesNoConfirmedWrite`, `TestAShorterListMakesNoSecondStore` and `TestARestoreHoldsIfTheOtherMembersStartFirst`.
 - `TestAMinorityOfBadDisksLosesNoWrite` plays the roster against a model with writes, stale polls and random clocks. It fails if a majority may found, or if epochs are not noted.
-- `TestHistories` plays real members. Each history leaves writes on a bare majority, spoils one of its disks and hides the rest.
+- `TestHistories` plays real members. Each history leaves writes on a bare majority, spoils one of its disks and hides the rest. 200 of them, with
+  584 incarnations, lost nothing (`-histories 200 -seed 1000`). With a majority allowed to found, 2 of 2 lost writes.
 - Four stories of `TestRecovery` expected a majority to go on. Each now checks that the store waits, and then what both ways on lead to.

@@ -12,7 +12,7 @@ Nothing deletes a tombstone. And etcd counted all the remaining keys for each pa
 
 ## The fix
 
-A list no longer counts, so its time grows only with the number of records. That costs nothing.
+A list no longer counts, so its time grows only with the number of records. Two million were read in 6.9 s (one run, on a busy machine). That costs nothing.
 
 ## What is left
 

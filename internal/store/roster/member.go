@@ -58,8 +58,9 @@ func Next(self Report, others []Report) Step {
 func whileWaiting(self Report, answered []Report) Step {
 	others := Working(self, answered)
 	leader, ok := find(others, func(r Report) bool { return r.Leads && r.Serving() })
-	if !ok {
-		leader, ok = find(others, func(r Report) bool { return r.Stage == Founding && keeps(r.Cluster, self.Disk) })
+	founders := filter(others, func(r Report) bool { return r.Stage == Founding && keeps(r.Cluster, self.Disk) })
+	if !ok && len(founders) > 0 {
+		leader, ok = slices.MaxFunc(founders, func(a, b Report) int { return cmp.Compare(len(a.Seats), len(b.Seats)) }), true
 	}
 	if ok {
 		if self.LapsedRestore && !leader.Cluster.Origin.descendsFrom(self.Disk) {
@@ -143,6 +144,9 @@ func outranks(other, founder Report) bool {
 		return false
 	case other.Stage == Waiting:
 		return !keeps(founder.Cluster, other.Disk)
+	case other.Stage == Founding && len(other.Seats) == 0:
+		// It is still loading. If founders are slow enough to be passed over, they would otherwise take turns for ever.
+		return other.Cluster.Origin.Compare(founder.Cluster.Origin) > 0
 	case other.Stage == Founding:
 		return cmp.Or(other.Cluster.Origin.Compare(founder.Cluster.Origin), cmp.Compare(other.Cluster.Incarnation, founder.Cluster.Incarnation)) > 0
 	}

@@ -413,3 +413,16 @@ func TestCovers(t *testing.T) {
 		}
 	}
 }
+
+func TestAFounderThatIsReadyGoesBeforeAnEqualOneThatIsLoading(t *testing.T) {
+	ready, others := reports("f7 f7 w7")
+	loading, waiting := others[0], others[1]
+	loading.Cluster.Incarnation, loading.Seats = "z", nil
+	if step := Next(ready, []Report{loading, waiting}); step.Action != Stay {
+		t.Errorf("the founder: got %s, because %s", step.Action, step.Why)
+	}
+	ready.Seats = append(ready.Seats, Seat{Addr: waiting.Addr, Ticket: waiting.Ticket})
+	if step := Next(waiting, []Report{loading, ready}); step.Action != Join || step.Leader.Addr != ready.Addr {
+		t.Errorf("the third member: got %s, because %s", step.Action, step.Why)
+	}
+}
