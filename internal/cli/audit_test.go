@@ -14,6 +14,7 @@ import (
 func TestARouteToNoVMFailsAnAuditOnlyWhileItsVMMayRun(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
+	r.run("host check r0h0 --wait 0s") // so that r0h0 has reported once, however late the first poll is
 	route := location.Route{Key: location.Key{VNI: 7, MAC: fleet.MAC{2, 5: 1}}, Host: must.Get(r.ledger.Host(t.Context(), "r0h0")).Addr, Sequence: 1}
 	r.mu.Lock()
 	r.wrongRoutes = []reflector.Difference{{Has: &route, Hosts: []string{"r1h0"}}}

@@ -274,6 +274,7 @@ func (c *Controller) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 	if host, known := c.fleet.Host(vm.Host); known && !host.HasAgent() {
 		return vm, nil // the reflectors announce it from its record
 	}
+	c.fleet.SetBooted(vm.Name, false)
 	vm, err := c.identifyDisk(ctx, vm)
 	if err != nil {
 		return vm, err
@@ -282,6 +283,7 @@ func (c *Controller) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 	if err == nil {
 		_, err = agent.Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name}))
 		noteAction(ctx, vm.Name, err)
+		c.fleet.SetBooted(vm.Name, err == nil)
 	}
 	return vm, err
 }

@@ -388,6 +388,7 @@ func (c *Controller) renew(ctx context.Context, vm fleet.VM, edit func(next *fle
 	if _, err := audit.Outbid(vm, 0); err != nil {
 		return vm, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
+	c.fleet.SetBooted(vm.Name, false)
 	next := handover.Reboot(handover.Record{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()})
 	edit(&next)
 	next.Permit = c.authority.PermitToRun(next)

@@ -303,6 +303,16 @@ func (inv *Inventory) Booting(names ...string) (done func()) {
 	return func() { count(-1) }
 }
 
+// SetBooted says whether a VM's host has booted it since it was last given a record to boot under.
+func (inv *Inventory) SetBooted(name string, booted bool) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	inv.unbooted[name] = true
+	if booted {
+		delete(inv.unbooted, name)
+	}
+}
+
 // Rebooting says that a VM is to be started again on its host, until done is called.
 func (inv *Inventory) Rebooting(name string) (done func()) {
 	count := func(n int) {
@@ -374,6 +384,8 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.Unknown
 	case h.report.Asked.After(h.vms[vm.Name]) && h.report.CopyOf(vm.Name) == nil:
 		return ferryv1.Unknown // the host has yet to vouch, or the VM would be lost
+	case inv.unbooted[vm.Name] && vm.Move.ID == "" && h.report.CopyOf(vm.Name) == nil:
+		return ferryv1.Unknown // the record only lets the host boot it
 	case h.report.CopyOf(vm.Name).GetDiskError():
 		return ferryv1.DiskError
 	case h.report.CopyOf(vm.Name).GetSuspended():

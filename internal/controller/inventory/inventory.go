@@ -38,6 +38,7 @@ type Inventory struct {
 	ahead       map[string]bool // by id: the moves that only copy ahead of a drain
 	stale       map[string]bool // VMs that no host has vouched for under this incarnation
 	booting     map[string]int  // how many calls are starting each VM
+	unbooted    map[string]bool // VMs whose records allow a boot that their hosts have not confirmed
 	rebooting   map[string]int  // how many are between a VM's stop and its start
 	hosts       map[string]*host
 	spread      map[string]spreadCount // by group
@@ -80,7 +81,7 @@ type host struct {
 func New(store *ledger.Client, dial Dial) *Inventory {
 	inv := &Inventory{
 		dial: dial, changed: make(chan struct{}, 1),
-		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, ahead: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, hosts: map[string]*host{},
+		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, ahead: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, unbooted: map[string]bool{}, hosts: map[string]*host{},
 		spread: map[string]spreadCount{},
 	}
 	inv.mirror = store.Mirror(inv.apply)
@@ -125,6 +126,7 @@ func (inv *Inventory) apply(u ledger.Update) {
 	}
 	for _, name := range u.DeletedVMs {
 		inv.remove(name)
+		delete(inv.unbooted, name)
 	}
 	for _, vm := range u.VMs {
 		changed := time.Now()

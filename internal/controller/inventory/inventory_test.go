@@ -282,3 +282,13 @@ func TestAVMIsNotCalledRunningUntilItsHostHasAnsweredThisLeader(t *testing.T) {
 		r.wantState("web", "unknown")
 	})
 }
+
+func TestAVMIsNotCalledRunningBeforeItsHostHasBootedIt(t *testing.T) {
+	withRig(t, allHosts, nil, func(_ *testing.T, r *rig) {
+		r.SetBooted("db", false)
+		r.apply(ledger.Update{VMs: []fleet.VM{vmOn("r0h0", "db")}})
+		r.wantState("db", "unknown")
+		r.SetBooted("db", true)
+		r.wantState("db", "running")
+	})
+}
