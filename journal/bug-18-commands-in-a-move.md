@@ -15,6 +15,9 @@ the guest before any waiting command. A move that succeeds is confirmed with `VI
 **A first trial hung all of libvirtd** if the keeper died: libvirtd asks QEMU something when a job's connection closes, in its main thread. So the keeper now gives libvirtd its own end of that
 connection to hold (`virDomainFDAssociate`), and the next keeper ends the job from another connection. A duplicate in the agent was considered, but both can die. One parked in QEMU would hand a guest's process the rights of root.
 
+**An abort can hang libvirt's job.** The fault test met this once: `virDomainAbortJob` came in QEMU's pause, and the job then waited for a pause for ever, while the guest ran. So the keeper leaves the cut stream a second
+to fail the job, and suspends the guest for a moment if the job outlasts ten. No test can aim at that race.
+
 **The cost.** A query that needs the sealed QEMU waits until the copy ends or resumes, which is long for a domain in doubt, and it holds one of libvirtd's workers meanwhile. A libvirtd that is told to stop then may have to be killed.
 A libvirtd that restarts forgets the job, which was [bug 71](bug-71-a-command-after-libvirtd-restarts.md).
 

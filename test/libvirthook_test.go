@@ -45,7 +45,7 @@ func TestTheDryRunAndTheDoctorInsistOnTheHook(t *testing.T) {
 }
 
 func TestADomainThatWasLostInItsMoveStartsAgainOnItsSource(t *testing.T) {
-	l, here, there := newLibvirtLab(t)
+	l, here, _ := newLibvirtLab(t)
 	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>"))
 	here.sh("virsh autostart db")
 	cut := make(chan struct{})
@@ -53,8 +53,7 @@ func TestADomainThatWasLostInItsMoveStartsAgainOnItsSource(t *testing.T) {
 		here.cutPower()
 		close(cut)
 	})
-	l.ferry("move", "db", "--to", there.name, "--detach")
-	<-cut
+	l.moveUntil(cut)
 	here.boot()
 	l.eventually("libvirt starts the domain", func() bool { return here.succeeds("virsh start db") })
 	here.sh("virsh list --autostart --name | grep db")

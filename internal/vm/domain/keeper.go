@@ -57,6 +57,8 @@ type domainKeeper struct {
 	inbound   *os.File                   // the stream, while a staged copy is being loaded
 	staging   bool                       // a request is filling the staged copy
 
+	abortBegan time.Time // when tend, whose own this is, first found libvirt still sending after a failure
+
 	ended   string         // why, once the copy has
 	holders sync.WaitGroup // the agents that are yet to be told of that
 }

@@ -99,10 +99,11 @@ func (k *domainKeeper) callOff(now situation) error {
 	}
 	switch phase {
 	case libvirt.Performing:
-		return errors.Join(errors.New("libvirt has yet to stop sending"), now.daemon.DomainAbortJob(now.handle()))
+		return errors.Join(errors.New("libvirt has yet to stop sending"), k.hastenAbort(now))
 	case libvirt.Performed:
 		_ = now.daemon.ConfirmFailure(now.handle()) // a libvirt that has restarted has no job, and makeRun finds out
 	}
+	k.abortBegan = time.Time{}
 	if k.closeJob() {
 		return nil
 	}
@@ -110,6 +111,21 @@ func (k *domainKeeper) callOff(now situation) error {
 		return err
 	}
 	return nil
+}
+
+// hastenAbort first leaves the job to fail by itself, since its stream is cut. An abort that meets QEMU's
+// pause can leave libvirt 9.0 waiting for that pause for ever, and then only another pause ends the job.
+func (k *domainKeeper) hastenAbort(now situation) error {
+	if k.abortBegan.IsZero() {
+		k.abortBegan = time.Now()
+	}
+	switch waited := time.Since(k.abortBegan); {
+	case waited < abortAfter:
+		return nil
+	case waited < suspendAfter:
+		return now.daemon.DomainAbortJob(now.handle())
+	}
+	return errors.Join(now.daemon.DomainAbortJob(now.handle()), now.daemon.DomainSuspend(now.handle())) // makeRun resumes it
 }
 
 // closeJob reports whether the job's connection was this keeper's.

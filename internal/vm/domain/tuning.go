@@ -28,6 +28,11 @@ const (
 	// diskCheckInterval is how often the paths of a domain's disks are looked at while it is copied.
 	diskCheckInterval = 100 * time.Millisecond
 
+	// abortAfter and suspendAfter are how long libvirt may go on sending after a failure, before it is told to
+	// stop, and before its guest is paused to make it.
+	abortAfter   = time.Second
+	suspendAfter = 10 * time.Second
+
 	// pauseEventWait is how long libvirt has to pass on that QEMU has paused a guest whose disk was replaced.
 	pauseEventWait = 250 * time.Millisecond
 
