@@ -114,6 +114,9 @@ func (j *judge) excusedByOrders(v VM) (excuses []Span) {
 			if v.Guest {
 				down = Span{ended - 3, r.From + 40}
 			}
+			if c := j.asked(v.Name, r.From, r.From, "vm create", "vm start", "vm reboot", "recover"); c != nil && c.Exit == 0 {
+				down.To = max(down.To, c.To) // nothing is promised of a boot until its command has answered
+			}
 			for _, f := range j.Faults { // a new route needs the control plane
 				if f.overlaps(r.From-3, down.To) {
 					down.To = max(down.To, f.To+3)
