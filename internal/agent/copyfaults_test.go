@@ -151,3 +151,14 @@ func TestADestinationNeverDeniesAVMThatLibvirtRunsThere(t *testing.T) {
 	must.Do(t, os.Remove(active+".xml"))
 	r.await("the recovery to be accepted", func() bool { return r.latestMove().Recover(t.Context(), false) == nil })
 }
+
+func TestASourceDoesNotKeepACopyInDoubtThatHasDied(t *testing.T) {
+	forEachProcessAt(t, []trace.Phase{trace.Committed}, func(r *rig, pid func(*host) int, phase trace.Phase) {
+		r.moveAndStrike(phase, func(r *rig) { r.b.killAgent(); r.b.killVMs(); r.b.startAgent() })
+		r.await("the VM to be in doubt", func() bool { return r.a.copy().State().InDoubt })
+		must.Work(unix.Kill(pid(r.a), unix.SIGKILL))
+		if owner := r.awaitRest(); owner != "" || r.ledger.read().VM.Sequence != 1 {
+			r.t.Errorf("the VM runs on %q, and the ledger has %+v", owner, r.ledger.read())
+		}
+	})
+}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/test/audit/record"
 )
 
@@ -57,8 +56,6 @@ func destinationDiesBeforeItSettles(s *shift) {
 // bothCopiesDie cuts the destination's power at the commit, and then kills the paused copy's hypervisor.
 func bothCopiesDie(s *shift) {
 	t, v := s.t, s.vms[0]
-	bug := knownbug.Expect(t, 74, `no copy left, and is listed as in-doubt`)
-	defer bug.End()
 	from := s.hostOf(v)
 	s.insist("vm", "policy", v.name, "--max-silence", "5s") // so that a busy machine costs no pause
 	var powerOn func()
@@ -73,7 +70,7 @@ func bothCopiesDie(s *shift) {
 	powerOn()
 	eventually(patience, func() bool { return !slices.ContainsFunc(s.hosts, func(n *node) bool { return !n.healthy() }) })
 	if !eventually(10, func() bool { return s.listed(v.name).State == "lost" }) && eventually(patience, inDoubt) {
-		bug.Errorf("%s has no copy left, and is listed as in-doubt", v.name)
+		t.Errorf("%s has no copy left, and is listed as in-doubt", v.name)
 	}
 	s.insist("recover", v.name, "--boot")
 	s.require("P16", s.answers(v), "%s does not boot again", v.name)

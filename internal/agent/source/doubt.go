@@ -45,6 +45,19 @@ func (h *sourceHandover) updateDoubt() {
 	}
 }
 
+// checkCopyInDoubtLives fails if the copy that an operator could fall back on has died. While the
+// destination answers, the source needs no copy to end its move.
+func (h *sourceHandover) checkCopyInDoubtLives() error {
+	select {
+	case <-h.vm.Gone():
+		if !h.inDoubtSince.IsZero() && h.machine.Stage() == handover.SourceReleased {
+			return errCopyDied
+		}
+	default:
+	}
+	return nil
+}
+
 // reportDoubt is the one report that comes before its move has ended, since the
 // controller cannot wait for ever. It does not wait for the check, which can take minutes:
 // the handover must hear the destination, the ledger and the operator meanwhile.
@@ -64,6 +77,7 @@ type operatorRequest struct {
 }
 
 var (
+	errCopyDied   = errors.New("the paused copy has died")
 	errDeleted    = errors.New("an operator deleted the VM")
 	errSuperseded = errors.New("an operator discarded the VM's memory, to boot it afresh")
 )
@@ -93,6 +107,10 @@ func (h *sourceHandover) handleOperatorRequest(r operatorRequest) error {
 	if r.delete {
 		r.answer <- nil
 		return errDeleted
+	}
+	if err := h.checkCopyInDoubtLives(); err != nil {
+		r.answer <- err
+		return err
 	}
 	actions, err := h.machine.Recover(r.fenced)
 	if err == nil && r.diskObjects != nil {

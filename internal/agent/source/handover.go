@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,11 @@ func (m *Outbound) handOver(machine handover.Source, last lastPass) (trace.Outco
 	switch {
 	case m.ctx.Err() != nil:
 		return trace.InDoubt, m.ctx.Err() // the next agent carries the move on
+	case errors.Is(err, errCopyDied):
+		// Whether the VM runs on the destination is still not known. The controller finds that out, as if this host had lost power.
+		check.cancel()
+		m.vm.Abandon(m.ctx, fmt.Errorf("%w: %s", err, m.vm.CauseOfDeath()))
+		return trace.InDoubt, fmt.Errorf("%s may have resumed %s, and does not say; on %s, %w", m.move.To, m.spec.Name, m.move.From, err)
 	case err != nil:
 		check.cancel()
 		m.vm.Abandon(m.ctx, err)
@@ -79,6 +85,7 @@ type releasableVM interface {
 	Apply(context.Context, handover.Action, localvm.Inbox) error
 	Port() localvm.Port
 	SetInDoubt(bool)
+	Gone() <-chan struct{}
 }
 
 // A sourceHandover feeds a handover.Source its events, and does its actions.
@@ -154,7 +161,9 @@ func (h *sourceHandover) run() error {
 		case <-overdue.C:
 			overdue.Reset(retry)
 			retry = min(time.Duration(float64(retry)*retryGrowth), lastRetry)
-			err = h.step(handover.Overdue{})
+			if err = cmp.Or(h.step(handover.Overdue{}), h.checkCopyInDoubtLives()); err != nil {
+				break
+			}
 			h.updateDoubt()
 			h.giveUpIfNeverReady()
 		case request := <-h.requests:
