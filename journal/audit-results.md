@@ -1,18 +1,18 @@
 # The audit's results
 
 An independent review set Ferry against [the frozen list of promises](promise-list.md) while the first fixes after 4cce483 were landing.
-Once the fixes of bugs 1 and 4 were in, no VM ran twice, no memory differed, and no confirmed write was lost. It found two new bugs, 70 and 74.
+Once the fixes of bugs 1 and 4 were in, no VM ran twice, no memory differed, and no confirmed write was lost. It found three new bugs: 70, 74 and 75.
 
 ## Repeating it
 
     sudo make audit SEED=2 AT_ONCE=4
 
-That plays every episode and story of `test/audit`, with every node as its own process. Give each lab two quiet cores; it then takes about
-twenty minutes. Each promise that did not hold is a line with `broken at`, and each story ends with its `counts`.
+That plays every episode and story of `test/audit`, with every node as its own process. Give each lab two quiet cores; it should then take about
+fifteen minutes, though it has not yet been run in one piece. Each promise that did not hold is a line with `broken at`, and each story ends with its `counts`.
 [The package's comment](../test/audit/doc.go) says how to play one story, and what a failed one keeps.
 
-While their bugs are open, `store-restore-settings` fails (bug 12), and a story of rounds may report P55 (bug 38). `answers-health` and
-`moves-both-die` expect bugs 70 and 74. On starved cores, rounds also report P22, P28 and P29: set those against the timeline.
+While their bugs are open, `store-restore-settings` fails (bug 12), and a story of rounds may report P55 (bug 38). `answers-health`,
+`moves-both-die` and `store-restart-in-doubt` expect bugs 70, 74 and 75. On starved cores, rounds also report P22, P28 and P29: set those against the timeline.
 
 ## What ran
 
@@ -32,14 +32,14 @@ to eight labs at once. A lab has 8 agents, 3 store members, 2 controllers and 2 
 | 4ac4bd9, 8206136 | the written episodes, of stand-ins and then of guests | 87 | 48 | not counted | 302,876 | none |
 | | **In all** | **1,423** | **2,039** | **18,754** | **3,856,930** | |
 
-The stories and rounds had 97 keepers and 97 hypervisors killed or frozen, 300 power cuts of single nodes, 19 restores by `ferry store restore`, 15 wipes or
+The stories and rounds had 97 keepers and 97 hypervisors killed or frozen, 300 power cuts of single nodes, 16 restores by `ferry store restore`, 15 wipes or
 rewinds of the whole store, and 17 restarts of it in which one member lost its disk. They compared 1,085 memories byte for byte, looked for 238,674
 confirmed writes on guests' disks, checked 16,263 listed states and 609 answers of `safe`, timed 6,223 routes, and cut the power on Ferry's word 46 times.
 
 ## What it found
 
 - **Bugs 1, 4, 11, 28, 30, 31, 39 and 40** each showed in a story before its fix, and the same story passed afterwards.
-- **[Bug 70](bug-70-healthy-without-a-store.md)** and **[bug 74](bug-74-in-doubt-with-no-copy.md)** are new, and open.
+- **[Bug 70](bug-70-healthy-without-a-store.md), [bug 74](bug-74-in-doubt-with-no-copy.md) and [bug 75](bug-75-recover-after-a-restart.md)** are new, and open.
 - **The first fix of bug 45 was incomplete.** Between two tries of a boot, a lost VM was listed as `running`. 2a74b21 mended that, and `answers-slow-boot` has passed since.
 - **Bug 38 has a remainder.** A drain can end `partial` while its host has no hold, because an earlier `ferry move --to` names that host.
 - **277ad98 hid QEMU from the lab's faults and from this audit,** by giving it a network namespace of its own. cb670ed and 8206136 mended that.
@@ -47,7 +47,7 @@ confirmed writes on guests' disks, checked 16,263 listed states and 609 answers 
   with no fault. Unrelated VMs, and two labs, stood still at the same instants, so the machine is the likely cause.
 
 The audit itself raised false alarms, and was corrected. It counted the requests to a VM that it had killed for good, and to one whose `ferry vm start` had
-not yet answered, as lost. Only those two runs lost any of the 1,590,299 requests that no fault excused. It also once restored a backup on the wrong machine.
+not yet answered, as lost. Only those two runs lost any of the 1,590,299 requests that no fault excused. Its first three restores were run on the wrong machine.
 
 ## Each promise
 
@@ -69,7 +69,7 @@ was tried. A promise that is not checked here may have a test elsewhere, and a b
 | P10, P11 | held | Also `recover --resume` over newer writes. |
 | P12 | held | Refusals only. |
 | P13, P14 | held | |
-| P15 | **broken**, mildly; no number | After the whole store has restarted, `recover` needs `--fenced` although the destination has rebooted. The first audit saw that too. |
+| P15 | **broken**, mildly; bug 75 | After the whole store has restarted, `recover` needs `--fenced` although the destination has rebooted. The first audit saw that too. |
 | P16 | **broken**, bug 74 | |
 | P17, P18, P19 | held | |
 | P20 | held | Only that the VM is taken back, and moves again. |

@@ -53,19 +53,24 @@ func destinationDiesBeforeItSettles(s *shift) {
 	}
 }
 
-// bothCopiesDie cuts the destination's power at the commit, and then kills the paused copy's hypervisor.
-func bothCopiesDie(s *shift) {
-	t, v := s.t, s.vms[0]
-	from := s.hostOf(v)
+// leaveInDoubt moves a VM, and cuts its destination's power at the commit.
+func (s *shift) leaveInDoubt(v *tenantVM) (powerOn func()) {
 	s.insist("vm", "policy", v.name, "--max-silence", "5s") // so that a busy machine costs no pause
-	var powerOn func()
 	struck := s.atNext(v.name, "committed", func(p record.Phase) { powerOn = s.inflict(blow{kind: "crash", on: s.nodes[p.To]}) })
 	s.insist("move", v.name, "--detach")
 	<-struck
-	inDoubt := func() bool { return s.listed(v.name).State == "in-doubt" }
-	if !eventually(patience, inDoubt) {
-		t.Fatalf("%s should be in doubt, and is listed as %+v", v.name, s.listed(v.name))
+	if !eventually(patience, func() bool { return s.listed(v.name).State == "in-doubt" }) {
+		s.t.Fatalf("%s should be in doubt, and is listed as %+v", v.name, s.listed(v.name))
 	}
+	return powerOn
+}
+
+// bothCopiesDie kills the hypervisor of a paused copy that is in doubt.
+func bothCopiesDie(s *shift) {
+	t, v := s.t, s.vms[0]
+	from := s.hostOf(v)
+	powerOn := s.leaveInDoubt(v)
+	inDoubt := func() bool { return s.listed(v.name).State == "in-doubt" }
 	s.inflict(blow{kind: "kill-hypervisor", on: from, vm: v.name})()
 	powerOn()
 	eventually(patience, func() bool { return !slices.ContainsFunc(s.hosts, func(n *node) bool { return !n.healthy() }) })

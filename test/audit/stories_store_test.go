@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/test/audit/record"
 )
 
@@ -96,6 +97,24 @@ func loseOneDiskWhileAnotherIsBehind(s *shift) {
 		s.retract("s0", record.Stopped)
 		s.comesToRest()
 	}
+}
+
+// recoverAfterARestart has the store begin again while a VM is in doubt. Its destination has rebooted.
+func recoverAfterARestart(s *shift) {
+	t, v := s.t, s.vms[0]
+	bug := knownbug.Expect(t, 75, `pass --fenced`)
+	defer bug.End()
+	powerOn := s.leaveInDoubt(v)
+	s.loseStore("store-lose-one")
+	powerOn()
+	s.insist("audit") // every host has answered
+	var c *record.Command
+	if !eventually(10, func() bool { c = s.run("recover", v.name); return c.Exit == 0 }) {
+		eventually(patience, func() bool { c = s.run("recover", v.name); return strings.Contains(c.Stderr, "pass --fenced") })
+		bug.Errorf("%v: %s", c, c.Stderr)
+		s.insist("recover", v.name, "--fenced")
+	}
+	s.require("P15", s.answers(v), "%s does not answer after its recovery", v.name)
 }
 
 // reuseAMACAfterAWipe creates a stopped VM again, after the store has forgotten its sequence.

@@ -50,6 +50,7 @@ var stories = map[string]story{
 	"store-restore-settings":    {play: restoreOlderSettings, standIns: 1},
 	"drains-lasting-cuts":       {play: drainThroughLastingCuts, standIns: 2},
 	"store-restore":             {play: restoreABackup, standIns: 4, steady: true},
+	"store-restart-in-doubt":    {play: recoverAfterARestart, standIns: 1, steady: true},
 	"store-restore-twice":       {play: startAfterTwoRestores, standIns: 1},
 	"store-one-disk-lost":       {play: loseOneDiskWhileAnotherIsBehind, standIns: 1},
 	"store-wipe-same-mac":       {play: reuseAMACAfterAWipe, standIns: 1},
