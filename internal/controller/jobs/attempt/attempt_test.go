@@ -194,6 +194,7 @@ func TestTheLedgerCorrectsTheFinalReport(t *testing.T) {
 		{"the VM was in doubt, and was booted afresh", says(trace.InDoubt), []fleet.VM{open, bootedOn("src")}, false, trace.Lost},
 		{"the permit was revoked", nil, []fleet.VM{unopened(permit - 1), unopened(permit + 1)}, false, trace.Aborted},
 		{"the source boasts of a move that never began", says(trace.Moved), []fleet.VM{unopened(permit - 1)}, false, trace.Aborted},
+		{"only the source says moved, and the VM is deleted", says(trace.Moved), []fleet.VM{{}}, false, trace.Unknown},
 		{"nothing shows what happened", nil, []fleet.VM{bootedOn("dst")}, false, trace.Unknown},
 	}
 	for _, test := range tests {

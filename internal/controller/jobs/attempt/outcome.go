@@ -187,6 +187,8 @@ func (a *Attempt) FinalReport(e Evidence, now time.Time) trace.Report {
 	case a.recorded == fleet.Aborted, neverOpened && !e.Stale:
 	case a.openAtEnd && !e.Stale && (handedOver || a.report == nil):
 		correct(trace.Lost, Replaced)
+	case report.Outcome == trace.Moved && a.PermitSerial != 0:
+		correct(trace.Unknown, a.From+" says that the VM has moved, but its record was replaced before the ledger showed that")
 	case a.report == nil:
 		correct(trace.Unknown, report.Reason+"; and the VM's record has been replaced since")
 	}
