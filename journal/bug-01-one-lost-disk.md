@@ -39,9 +39,17 @@ goes on when its leader is revoked.
 - A replica that is set aside takes 130 MB or more until an operator deletes it. Every restore leaves one on each member.
 - Members' reports and `kept.json` have new fields, and there is a `memo.json`. Older members ignore them, and found by the old rule until they are upgraded.
 
+## What an independent review found
+
+- **A slow founder was passed over,** like a bad disk, after 10 s. With one old disk and one member behind, that lost a confirmed write, in 2 of 2 runs.
+  A member is now stuck only if it has written nothing for 10 s, and for a second more for each 8 MiB of its database. So a hung disk with a large ledger
+  holds the store up for longer. `TestASlowFounderIsNotTakenForABadDisk` shows it.
+- **Every command advised checking that a majority of the members were running,** while they were, and were waiting for the last. Commands now point to `ferry store status`,
+  and a member's refusal says for whom it waits (`TestAWaitingStoreTellsItsCallersWhatToDo`).
+
 ## What no rule can cover
 
-Two bad disks of three can lose writes, and a slow founder counts as a bad disk after 10 s. Empty disks under a list that names no member which still
+Two bad disks of three can lose writes. Empty disks under a list that names no member which still
 has its records are a new store.
 
 ## Tests

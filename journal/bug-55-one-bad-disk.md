@@ -18,7 +18,7 @@ Such a member says that it is `unfit`. It stays up, so that it counts as present
 - while its disk is full or read-only;
 - for 12 s, and until any founding is over, after it has failed to found, to keep a replica, or five times to take a seat;
 - likewise if its process has ended in three foundings in a row, as some damage to a database makes it do;
-- while it is not serving, and has spent over 10 s on one step or on catching up. If it was only slow, it carries on.
+- while it is not serving, and has written nothing for 10 s in one step or while catching up, or for longer if its database is large. If it was only slow, it carries on.
 
 A member with a damaged database then rejoins by itself. With a read-only or damaged disk the store served after 0.4 to 1.3 s, and with a hung one
 after 10.6 s (one run each, on a busy machine).
@@ -27,7 +27,8 @@ after 10.6 s (one run each, on a busy machine).
 
 ## What it cost
 
-A founding that rightly takes over 10 s is begun by a second member too, and one of the two is thrown away. A lone member with a damaged database no longer ends, but stays up and says why it does not serve.
+At first any founding that took over 10 s was passed over. An independent review lost a write by that: see [bug 1](bug-01-one-lost-disk.md#what-an-independent-review-found).
+A lone member with a damaged database no longer ends, but stays up and says why it does not serve.
 
 ## Tests
 

@@ -144,7 +144,7 @@ func (c *Client) Leader(ctx context.Context) (netip.Addr, error) {
 	for _, addr := range c.config.Controllers {
 		go func() { answers <- answer{addr, c.awaitLead(ctx, addr)} }()
 	}
-	reasons, cure := "", "check that a controller is running, and that a majority of the store's members are"
+	reasons, cure := "", "check that a controller is running; none leads without the store, so run `ferry store status` on a member"
 	for range c.config.Controllers {
 		a := <-answers
 		if a.err == nil {

@@ -187,7 +187,7 @@ func health(registration *registration, routes *endpoint.Endpoint, unadopted []l
 	case denial != nil:
 		return *denial
 	case registration.incarnation() == "":
-		return errors.New("the host has not registered with the store; check --store, and that a majority of its members are up")
+		return errors.New("the host has not registered with the store; check --store, and run `ferry store status` on a member")
 	case routes.Sessions() == 0:
 		return errors.New("the host has no session with a reflector; check --reflectors, and that one of them is up. They also refuse a host after `ferry host remove`, until its agent is restarted")
 	case len(unadopted) > 0:

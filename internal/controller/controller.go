@@ -157,7 +157,7 @@ func (c *Controller) lead(ctx context.Context) {
 // Ready says why the controller could not lead, if it could not.
 func (c *Controller) Ready() error {
 	if c.fleet.Incarnation() == "" {
-		return errors.New("the controller has not yet read the ledger; check --store, and that a majority of the store's members are running")
+		return errors.New("the controller has not yet read the ledger; check --store, and run `ferry store status` on a member")
 	}
 	return nil
 }

@@ -44,5 +44,5 @@ func askInTurn[Req, Resp any](ctx context.Context, c *Client, method call[Req, R
 }
 
 func unanswered(ctx context.Context, last error) error {
-	return fmt.Errorf("%w: %w (%v; a majority of its members must be up and within reach)", ErrUnavailable, ctx.Err(), last)
+	return fmt.Errorf("%w: %w (%v; run `ferry store status` on a member)", ErrUnavailable, ctx.Err(), last)
 }

@@ -46,3 +46,20 @@ func (m *member) watchProgress(ctx context.Context) {
 		m.stuckFor.Add(int64(idleRound))
 	}
 }
+
+// watchDisk tells a slow member from a stuck one, which the others pass over although it may have
+// the only copy of a write. Every write to a replica is progress. A database is also read for
+// long stretches with no write, so a member with a large one gets more time.
+func (m *member) watchDisk(ctx context.Context) {
+	var last int64
+	for tick := time.Tick(time.Second); ctx.Err() == nil; <-tick {
+		mark, size := m.disk.Activity()
+		m.timeToRead.Store(int64(size/slowestRead) * int64(time.Second))
+		if mark != last {
+			m.stuckFor.Store(0)
+		}
+		last = mark
+	}
+}
+
+func (m *member) stuck() bool { return m.stuckFor.Load() > int64(stuckAfter)+m.timeToRead.Load() }

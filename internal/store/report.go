@@ -48,7 +48,7 @@ func (m *member) state() (roster.Report, *replica.Replica) {
 // was only slow it carries on, and gives way to whatever they have done meanwhile.
 func (m *member) outwardReport() roster.Report {
 	self, r := m.state()
-	if m.stuckFor.Load() > int64(stuckAfter) && !self.Serving() {
+	if m.stuck() && !self.Serving() {
 		if r != nil && self.Stage != roster.Learning { // it may have written since it last waited
 			self.Disk, self.Unreadable = roster.Position{}, true
 		}

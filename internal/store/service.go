@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,7 +61,7 @@ func (s service) noteRefusal(caller pki.Peer, err error) {
 func (s service) serving() (*replica.Replica, error) {
 	self, r := s.state()
 	if !self.Serving() {
-		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s is %s, and has no leader with a majority", s.Name, self.Stage))
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s is %s, and not serving: %s", s.Name, self.Stage, cmp.Or(self.Trouble, "it has no leader with a majority")))
 	}
 	return r, nil
 }

@@ -48,9 +48,12 @@ const (
 
 	reseatTimeout = 2 * time.Second
 
-	// stuckAfter is how long a member may take over one step, or over catching up, before the
-	// others stop waiting for it. It is three times what a founding of 120,000 VMs took.
+	// stuckAfter is how long a member may write nothing, in one step or while it catches up, before
+	// the others stop waiting for it. It is three times what a whole founding of 120,000 VMs took.
 	stuckAfter = 10 * time.Second
+
+	// slowestRead is a guess at the least of its database that a working member reads in a second.
+	slowestRead = 8 * fleet.MiB
 
 	// standAsideFor is how long a member that has failed to use its disk calls itself unfit. The
 	// others begin to found a cluster in that time.
@@ -68,10 +71,11 @@ type member struct {
 	peers   *http.Client
 	metrics metrics
 
-	bulletin atomic.Pointer[bulletin]
-	stuckFor atomic.Int64           // a time.Duration: see watchProgress
-	waiver   atomic.Pointer[waiver] // nil unless an operator has given one
-	reading  sync.Mutex             // held to read the kept replica's records
+	bulletin   atomic.Pointer[bulletin]
+	stuckFor   atomic.Int64           // a time.Duration: see watchProgress
+	timeToRead atomic.Int64           // a time.Duration: see watchDisk
+	waiver     atomic.Pointer[waiver] // nil unless an operator has given one
+	reading    sync.Mutex             // held to read the kept replica's records
 
 	// Only Run's own goroutine writes these, so it alone reads them unlocked.
 	mu      sync.Mutex
@@ -128,6 +132,7 @@ func Run(ctx context.Context, node *daemon.Node) error {
 	group, ctx := errgroup.WithContext(ctx)
 	go m.announce(ctx)
 	go m.watchProgress(ctx)
+	go m.watchDisk(ctx)
 	group.Go(func() error { return daemon.ServeTLS(ctx, listener, node.Identity, secure, mux) })
 	group.Go(func() error { return m.keepPlace(ctx) })
 	return group.Wait()

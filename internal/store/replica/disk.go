@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -176,6 +177,25 @@ func (d Disk) named(prefix string) (paths []string, err error) {
 		}
 	}
 	return paths, err
+}
+
+// Activity gives a number that changes whenever a replica is written to, and says how large
+// the largest database is. A database's own time says nothing, since ReserveRoom sets it.
+func (d Disk) Activity() (mark int64, largest fleet.Bytes) {
+	replicas, _ := d.named(replicaPrefix) // Tidy reports the damage
+	for _, dir := range replicas {
+		_ = filepath.Walk(dir, func(path string, file fs.FileInfo, err error) error {
+			switch {
+			case err != nil: // it has just been removed
+			case path == datadir.ToBackendFileName(dir):
+				largest = max(largest, fleet.Bytes(file.Size()))
+			default:
+				mark += file.ModTime().UnixNano()
+			}
+			return nil
+		})
+	}
+	return mark, largest
 }
 
 // A Memo is what a member remembers of foundings, whether or not it took part in them.
