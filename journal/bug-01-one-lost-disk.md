@@ -1,6 +1,6 @@
 # Bug 1: one empty or old store disk of three loses confirmed writes
 
-**State.** Fixed.
+**State.** Fixed. One change of members still loses records: see [bug 76](bug-76-a-list-with-no-sound-disk.md).
 
 ## How it showed
 
@@ -46,11 +46,13 @@ goes on when its leader is revoked.
   holds the store up for longer. `TestASlowFounderIsNotTakenForABadDisk` shows it.
 - **Every command advised checking that a majority of the members were running,** while they were, and were waiting for the last. Commands now point to `ferry store status`,
   and a member's refusal says for whom it waits (`TestAWaitingStoreTellsItsCallersWhatToDo`).
+- **A drain stops if one member is dead for good and another restarts,** even with its own disk. That wait is needed as things are: the survivor sees the same as if it had been cut off,
+  the other two had written, and one of them had come back with an old disk. The way to shorten it is for the leader to retire a dead member's seat, so that the survivor is in every quorum. The exception for
+  a majority that has not restarted would then have to go, since its quorum need not include the survivor. That was not attempted.
 
 ## What no rule can cover
 
-Two bad disks of three can lose writes. Empty disks under a list that names no member which still
-has its records are a new store.
+Two bad disks of three can lose writes.
 
 ## Tests
 
