@@ -141,7 +141,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 23: a move deletes checkpoints, gives a disk to root, or overwrites the destination's definition](bug-23-what-a-move-destroyed.md) | Fixed. |
 | [Bug 26: a domain's state is wrong, and a suspend in mid-copy is undone](bug-26-states-of-domains.md) | Fixed in part. |
 | [Bug 27: a deaf domain holds much memory, and a domain's pause can be long or lose frames](bug-27-queues-and-pauses-of-domains.md) | Fixed in part. |
-| [Bug 4: after a wipe, `vm create` boots a second copy](bug-04-forgotten-vms.md) | Fixed. |
+| [Bug 4: after a wipe, `vm create` boots a second copy](bug-04-forgotten-vms.md) | Fixed in part. |
 | [Bug 6: a second machine with a host's certificate takes its place](bug-06-second-machine.md) | Fixed. |
 | [Bug 7: `recover --resume` overwrites flushed writes, and starts a second writer](bug-07-resume-on-a-used-disk.md) | Fixed. |
 | [Bug 9: a second VM can write a stopped VM's image](bug-09-one-vm-for-an-image.md) | Fixed. |

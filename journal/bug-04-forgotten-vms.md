@@ -1,6 +1,6 @@
 # Bug 4: after a wipe, `vm create` boots a second copy
 
-**State:** fixed.
+**State:** fixed in part.
 
 **How it showed.** The store was wiped while a host's agent was dead. The same `ferry vm create db` booted `db` a second time, and a new VM got its address.
 
@@ -16,7 +16,16 @@ it also looks for routes that no record explains. The remembered hosts are in th
 **Cost.** After a wipe or a restore, one silent host stops all creation until `ferry host down HOST --fenced`. Each create costs one more write to the store and one to the controller's disk.
 Each controller reads the store a few more times a second.
 
-**What no check can see.** If the store and every controller lose their disks, and the hosts whose routes are read have rebooted, nothing is left that names the missing host.
-That looks exactly like a first installation.
+**An independent review found** four faults in the fix, and mended them.
+
+- A standby that came back with an old list put a host's former address back over the true one. The newest list now decides. If the old list is the only one, it still wins, until `ferry host readdress`.
+- An old list declared a running host down again. The list no longer keeps that mark.
+- A leader whose disk was frozen kept its lease and served nobody. A save is now given up after 2 s, and tried again.
+- `ferry cordon` failed for a rack with a forgotten host.
+
+**Open.** If the store is wiped, no running controller has a list with the missing host, and the hosts whose routes are read have rebooted, then nothing names that host. A controller lacks it if its
+disk was lost too, or could not be written since the host joined. Ferry takes that for a first installation. The fix left to try is for each agent to remember that it has known an earlier store,
+and for Ferry then to wait for an operator's word that all hosts are present. It has not been attempted.
 
 **Tests.** `TestARepeatedCreateBootsNoSecondCopyOfAVMThatTheStoreHasForgotten`, `TestANewVMGetsNoAddressOfAVMThatTheStoreHasForgotten`, and those in `cli/forgotten_test.go`.
+The review's are in `cli/staledisk_test.go`, with `TestAFrozenDiskDoesNotHoldUpTheController`. `TestNoSecondCopyBootsAfterTheStoreAndTheControllersHaveLostTheirDisks` is expected to fail.

@@ -31,6 +31,8 @@ type scripted struct {
 	finish, deposed chan struct{}
 	die             context.CancelFunc
 	refusals        int // of its first orders
+	wiped           bool
+	loseAnswer      func() // runs in place of the answer to an order
 
 	mu     sync.Mutex
 	orders []*ferryv1.SubmitJobRequest
@@ -50,6 +52,10 @@ func (s *scripted) SubmitJob(_ context.Context, r *ferryv1.SubmitJobRequest) (*f
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.orders = append(s.orders, r)
+	if s.loseAnswer != nil {
+		s.loseAnswer()
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("deposed"))
+	}
 	if r.Order.Drain != "r0" {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("no such rack"))
 	}
@@ -61,7 +67,11 @@ func (s *scripted) SubmitJob(_ context.Context, r *ferryv1.SubmitJobRequest) (*f
 
 // GetJob answers as after a restore of the store.
 func (s *scripted) GetJob(context.Context, *ferryv1.GetJobRequest) (*ferryv1.GetJobResponse, error) {
-	return nil, connect.NewError(connect.CodeNotFound, errors.New("no such job"))
+	err := connect.NewError(connect.CodeNotFound, errors.New("no such job"))
+	if s.wiped {
+		err.Meta().Set(ferryv1.MayBeLostHeader, "true")
+	}
+	return nil, err
 }
 
 func (s *scripted) WatchJob(ctx context.Context, _ *ferryv1.WatchJobRequest, stream *connect.ServerStream[ferryv1.WatchJobResponse]) error {
@@ -142,6 +152,20 @@ func TestRunFollowsTheJobToTheNextLeader(t *testing.T) {
 				t.Errorf("the second order has waited %v, so its deadline starts afresh", again.Waited.AsDuration())
 			}
 		})
+	}
+}
+
+func TestAnOrderWhoseAnswerIsLostIsRefusedOnlyIfItCannotHaveRun(t *testing.T) {
+	for wiped, want := range map[bool]string{false: ferryv1.Refused, true: ferryv1.Drained} {
+		c, first, second := twoControllers(t, 0)
+		first.leading.Store(true)
+		first.loseAnswer = func() { first.leading.Store(false); second.leading.Store(true) }
+		second.wiped = wiped
+		second.refusals = 1
+		close(second.finish)
+		if job, err := c.Run(t.Context(), &ferryv1.Order{Drain: "r0"}, nil); err != nil || job.Outcome != want {
+			t.Errorf("with the store wiped: %v, got %v, %v; want %s", wiped, job, err, want)
+		}
 	}
 }
 

@@ -28,12 +28,13 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 	order.Id = cmp.Or(order.Id, NewJobID())
 	f := follower{progress: progress, until: (*ferryv1.Job).Answered}
 	given, accepted := time.Now(), false
+	submit := c.submitter(order, given)
 	err := c.atLeader(ctx, func(ctx context.Context, answering func()) (err error) {
 		var job *ferryv1.Job
 		if accepted {
 			job, err = c.resubmit(ctx, order, given)
 		} else {
-			job, err = c.submit(ctx, order, given)
+			job, err = submit(ctx)
 		}
 		if err != nil {
 			return err
@@ -55,12 +56,34 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 func (c *Client) Submit(ctx context.Context, order *ferryv1.Order) (job *ferryv1.Job, err error) {
 	order = proto.CloneOf(order)
 	order.Id = cmp.Or(order.Id, NewJobID())
-	given := time.Now()
+	submit := c.submitter(order, time.Now())
 	err = c.atLeader(ctx, func(ctx context.Context, _ func()) (err error) {
-		job, err = c.submit(ctx, order, given)
+		job, err = submit(ctx)
 		return err
 	})
 	return job, err
+}
+
+// submitter returns a function that makes each try at submitting an order. If an earlier try got no
+// answer, and the store may have lost its job since, the order counts as accepted: VMs may have moved.
+func (c *Client) submitter(order *ferryv1.Order, given time.Time) func(context.Context) (*ferryv1.Job, error) {
+	mayHaveRun := false
+	return func(ctx context.Context) (*ferryv1.Job, error) {
+		if mayHaveRun {
+			_, err := c.direct.GetJob(ctx, &ferryv1.GetJobRequest{Id: order.Id})
+			if !answered(err) {
+				return nil, err
+			}
+			if unknown := new(connect.Error); errors.As(err, &unknown) && unknown.Meta().Get(ferryv1.MayBeLostHeader) != "" {
+				return c.resubmit(ctx, order, given)
+			}
+		}
+		job, err := c.submit(ctx, order, given)
+		if !answered(err) && mayHaveActed(err) && !order.DryRun && order.At == nil {
+			mayHaveRun = true
+		}
+		return job, err
+	}
 }
 
 func (c *Client) submit(ctx context.Context, order *ferryv1.Order, given time.Time) (*ferryv1.Job, error) {

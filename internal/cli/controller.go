@@ -52,7 +52,7 @@ func controllerCommand() *cobra.Command {
 		defer store.Close()
 		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store,
 			controller.Agents(node.Identity), reflector.NewClient(node.Identity, reflectors))
-		c.UseDisk(census.File(filepath.Join(node.Data, "hosts.json")))
+		c.UseDisk(census.WithTimeout(census.File(filepath.Join(node.Data, "hosts.json"))))
 		c.Webhooks = webhooks
 		c.Connects = controller.AgentConnects
 		node.Check(c.Ready)

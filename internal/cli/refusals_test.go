@@ -2,9 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
+
+	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
@@ -158,5 +161,57 @@ func TestACallIsStillRefusedIfItsFirstTryIsKnownToHaveChangedNothing(t *testing.
 	r.store.Restart()
 	if got := <-answer; got.code != 3 {
 		t.Errorf("vm create ended with exit code %d\n%s", got.code, got.stderr)
+	}
+}
+
+// A host that puts back a record raises its sequence, as a boot does.
+func TestARepeatedRebootDoesNotTakeAHostsClaimForABoot(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	request := &ferryv1.StopVMsRequest{Names: []string{"db"}, ToStartAgain: true, Sequences: map[string]uint32{"db": r.record("db").Sequence}}
+	r.editRecord("db", func(vm *fleet.VM) { vm.Sequence += 1000 })
+	ctx, call := connect.NewClientContext(t.Context())
+	call.RequestHeader().Set(ferryv1.RepeatedHeader, "true")
+	must.Get(r.api(pki.Operator).StopVMs(ctx, request))
+	r.wantBoots("db@r0h0 db@r0h0")
+}
+
+// A second operator stops the VM, and checks the rack, while the reboot still makes its own checks.
+func TestARebootBootsNoVMInARackThatHasBeenCalledSafe(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.editRecord("db", func(vm *fleet.VM) { vm.Reclaimed = true }) // so that the reboot reads the hosts' routes
+	r.run("vm list")
+	r.run("host check r0 --wait 0s")
+	r.run("host check r1 --wait 0s") // every host has now reported
+	check := make(chan result, 1)
+	meanwhile := func() {
+		r.run("vm stop db")
+		r.run("cordon r0")
+		check <- r.run("host check r0 --wait 0s")
+		r.onShutDown.Store("db", func() { r.run("cordon r1") })
+	}
+	r.onNextHops.Store(&meanwhile)
+	r.run("vm reboot db")
+	if got := <-check; got.code == 0 && (listAgent{rig: r, host: "r0h0"}).holds("db") {
+		t.Errorf("db has booted on r0h0, after Ferry said: %s", got.stdout)
+	}
+}
+
+func TestOnlyAStoreThatHasForgottenSomethingMayHaveLostAJob(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	mayBeLost := func() bool {
+		_, err := r.api(pki.Operator).GetJob(t.Context(), &ferryv1.GetJobRequest{Id: "unheard-of"})
+		answer := new(connect.Error)
+		return errors.As(err, &answer) && answer.Meta().Get(ferryv1.MayBeLostHeader) != ""
+	}
+	if r.afterPowerCut(r.store.Restart); mayBeLost() {
+		t.Error("a restart may have lost a job")
+	}
+	if r.afterPowerCut(r.store.Wipe); !mayBeLost() {
+		t.Error("a wipe cannot have lost a job")
 	}
 }

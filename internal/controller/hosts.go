@@ -130,10 +130,8 @@ func (c *Controller) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsReques
 			return nil, err
 		}
 	}
-	if req.Down != nil {
-		if err := c.recordForgottenHosts(ctx, hosts); err != nil {
-			return nil, err
-		}
+	if err := c.recordForgottenHosts(ctx, hosts); err != nil {
+		return nil, err
 	}
 	incarnation := c.fleet.Incarnation()
 	now := time.Now().UTC()

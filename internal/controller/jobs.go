@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 
 	"connectrpc.com/connect"
 
@@ -39,12 +40,21 @@ func (c *Controller) SteerJob(ctx context.Context, req *ferryv1.SteerJobRequest)
 }
 
 // GetJob returns a job as it is now.
-func (c *Controller) GetJob(_ context.Context, req *ferryv1.GetJobRequest) (*ferryv1.GetJobResponse, error) {
+func (c *Controller) GetJob(ctx context.Context, req *ferryv1.GetJobRequest) (*ferryv1.GetJobResponse, error) {
 	t, err := c.leading()
 	if err != nil {
 		return nil, err
 	}
 	job, err := t.jobs.Get(req.Id)
+	if unknown := new(connect.Error); errors.As(err, &unknown) && unknown.Code() == connect.CodeNotFound {
+		current, err := c.census.Update(ctx, nil)
+		if err != nil {
+			return nil, err
+		}
+		if current.Forgot {
+			unknown.Meta().Set(ferryv1.MayBeLostHeader, "true")
+		}
+	}
 	return &ferryv1.GetJobResponse{Job: job}, err
 }
 

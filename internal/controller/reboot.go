@@ -17,6 +17,7 @@ import (
 // rebootVM shuts a VM down and boots it again. Once it has begun, the caller's going away does
 // not stop it. sequence is the VM's from before the command, or zero.
 func (c *Controller) rebootVM(ctx context.Context, t *term, name string, grace time.Duration, sequence uint32) error {
+	defer c.fleet.Rebooting(name)() // so that, once it has been seen to run, its host is not called safe to power off
 	vm, mustStop, err := c.checkMayReboot(ctx, t, name, sequence)
 	// An earlier try may have pressed the power button already, so a repeated call does not give up at once.
 	for until := time.Now().Add(startAgainTimeout); err != nil && isRepeated(ctx) && time.Now().Before(until) && wait.For(ctx, startAgainInterval); {
@@ -30,7 +31,6 @@ func (c *Controller) rebootVM(ctx context.Context, t *term, name string, grace t
 	}
 
 	ctx = t.detach(ctx)
-	defer c.fleet.Rebooting(name)() // so that its host is not called safe to power off meanwhile
 	errStop := c.stopChecked(ctx, vm, grace)
 	if errStop != nil {
 		// The guest may be shutting down all the same, and only its host can say.
@@ -42,7 +42,7 @@ func (c *Controller) rebootVM(ctx context.Context, t *term, name string, grace t
 	if err := c.startAgain(ctx, t, name, ferryv1.Runs(vm.State), true); err != nil {
 		return errorf(connect.CodeAborted, "%s was told to shut down, and has not been started again: %s\n  Once that is mended, run: ferry vm start %[1]s", name, messageOf(err))
 	}
-	if now, _ := c.fleet.VM(name); now.Sequence == vm.Sequence {
+	if now, _ := c.fleet.VM(name); !mayHaveBootedSince(now, vm.Sequence) {
 		return errStop // the old copy runs on
 	}
 	return nil
@@ -52,9 +52,14 @@ func (c *Controller) rebootVM(ctx context.Context, t *term, name string, grace t
 // or if an earlier try of the same call has rebooted it.
 func (c *Controller) checkMayReboot(ctx context.Context, t *term, name string, sequence uint32) (vm inventory.VM, mustStop bool, err error) {
 	vm, err = c.currentVM(ctx, name)
-	bootedSince := sequence > 0 && vm.Sequence > sequence && vm.Move.ID == ""
-	if err != nil || vm.Stopped || isRepeated(ctx) && bootedSince {
+	if err != nil || vm.Stopped {
 		return vm, false, err
+	}
+	if isRepeated(ctx) && sequence > 0 && mayHaveBootedSince(vm.VM, sequence) {
+		// After a wipe or a restore, the repair of a route leaves just such a record.
+		if current, err := c.census.Update(ctx, nil); err != nil || !current.Forgot {
+			return vm, false, err
+		}
 	}
 	if err := c.checkMayStop(ctx, vm); err != nil {
 		return vm, false, err
@@ -63,6 +68,12 @@ func (c *Controller) checkMayReboot(ctx context.Context, t *term, name string, s
 		return vm, false, errorf(connect.CodeFailedPrecondition, "%s was left running, because it could not be started again: %s", name, messageOf(err))
 	}
 	return vm, true, nil
+}
+
+// mayHaveBootedSince goes by the VM's permit. A move raises its sequence too, and so does a host that
+// puts its record back.
+func mayHaveBootedSince(vm fleet.VM, sequence uint32) bool {
+	return vm.Permit.Sequence > sequence && vm.Move.ID == ""
 }
 
 // awaitEnd gives a guest, whose host may have pressed its power button, the time to shut down.

@@ -175,3 +175,7 @@ const (
 	// UnchangedHeader marks an `unavailable` from a controller that has changed no VM, host or network.
 	UnchangedHeader = "Ferry-Unchanged"
 )
+
+// MayBeLostHeader comes with the error that a job is not found, if the store has been wiped or
+// restored. That job may then have run.
+const MayBeLostHeader = "Ferry-May-Be-Lost"

@@ -25,6 +25,12 @@ type Census struct {
 	Confirmed bool `json:"confirmed,omitzero"`
 	Short     bool `json:"short,omitzero"`
 
+	// Forgot means that this incarnation began from a backup, or with less than a controller remembers.
+	Forgot bool `json:"forgot,omitzero"`
+
+	// Remembered is the highest count that any controller has brought into this incarnation.
+	Remembered int64 `json:"remembered,omitzero"`
+
 	// Searched means that the hosts' routes have shown no forgotten VM, under this incarnation.
 	Searched bool `json:"searched,omitzero"`
 
@@ -69,7 +75,7 @@ func (c *Census) Overrule(host string) {
 func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 	*c = Census{
 		Incarnation: incarnation, Count: c.Count, CountFound: c.Count, Missing: c.Missing,
-		Short: fromBackup || c.Count > 0 && !c.IsWhole(),
+		Short: fromBackup || c.Count > 0 && !c.IsWhole(), Forgot: fromBackup,
 	}
 	if c.Count == 0 {
 		// A count from before a wipe must not pass for a later one, even if no controller remembers it.
@@ -77,11 +83,13 @@ func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 	}
 }
 
-// add takes in what a controller remembers from an earlier incarnation.
-func (c *Census) add(m memory) {
+// add takes in what a controller remembers from an earlier incarnation. The newest memory
+// decides a host's address, so an older one adds only hosts of which nothing else is known.
+func (c *Census) add(m memory, isRecorded func(host string) bool) {
 	switch {
 	case m.Count > c.CountFound:
 		c.Short = true
+		c.Forgot = true
 		c.Count = max(c.Count, m.Count)
 		c.Raise()
 	case m.Count == c.CountFound:
@@ -89,12 +97,18 @@ func (c *Census) add(m memory) {
 	default:
 		return // the controller was away, and the ledger knows better
 	}
-	listed := map[string]bool{}
-	for _, h := range c.Missing {
-		listed[h.Name] = true
+	newest := m.Count >= c.Remembered
+	c.Remembered = max(c.Remembered, m.Count)
+	listed := map[string]int{}
+	for i, h := range c.Missing {
+		listed[h.Name] = i
 	}
 	for _, h := range m.Hosts {
-		if !listed[h.Name] && !slices.Contains(c.Overruled, h.Name) {
+		switch i, isListed := listed[h.Name]; {
+		case slices.Contains(c.Overruled, h.Name):
+		case isListed && newest:
+			c.Missing[i] = h
+		case !isListed && (newest || !isRecorded(h.Name)):
 			c.Missing = append(c.Missing, h)
 		}
 	}

@@ -24,6 +24,9 @@ const documentKey = "census"
 // updateInterval is how far a standby's disk may lag behind the ledger. It is a guess.
 const updateInterval = 500 * time.Millisecond
 
+// saveTimeout is how long a create, or a new leader, waits for the controller's disk. It is a guess.
+const saveTimeout = 2 * time.Second
+
 // A Disk keeps a controller's memory through its restarts.
 type Disk interface {
 	Load() ([]byte, error)
@@ -44,6 +47,34 @@ func (f File) Load() ([]byte, error) {
 
 // Save replaces the file.
 func (f File) Save(data []byte) error { return durable.WriteFile(string(f), data) }
+
+// A timedDisk gives up on a save that takes too long, and begins no other until that has ended. A
+// leader that waited for a frozen disk would keep its lease, and serve nobody.
+type timedDisk struct {
+	Disk
+	saving chan error // not nil while a save is under way
+}
+
+// WithTimeout returns a disk whose saves fail after saveTimeout.
+func WithTimeout(disk Disk) Disk { return &timedDisk{Disk: disk} }
+
+func (d *timedDisk) Save(data []byte) error {
+	if d.saving != nil && len(d.saving) == 0 {
+		return errDiskHangs
+	}
+	done := make(chan error, 1)
+	d.saving = done
+	go func() { done <- d.Disk.Save(data) }()
+	select {
+	case err := <-done:
+		d.saving = nil
+		return err
+	case <-time.After(saveTimeout):
+		return errDiskHangs
+	}
+}
+
+var errDiskHangs = errors.New("the disk does not answer")
 
 // A Taker keeps the document, the inventory and one controller's memory in step, whether or
 // not that controller leads.
@@ -133,7 +164,10 @@ func (t *Taker) catchUp(ctx context.Context, census *Census, incarnation string)
 		census.begin(incarnation, len(marks) > 0, time.Now().UnixMicro())
 	}
 	if t.memory.Incarnation != incarnation {
-		census.add(t.memory)
+		census.add(t.memory, func(name string) bool {
+			h, known := t.fleet.Host(name)
+			return known && !h.Forgotten
+		})
 	}
 	census.Missing = slices.DeleteFunc(census.Missing, func(h fleet.Host) bool { return t.fleet.IsRecordedAt(incarnation, h.Name, h.Addr) })
 	return nil

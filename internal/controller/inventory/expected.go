@@ -36,7 +36,9 @@ func (inv *Inventory) ExpectHosts(incarnation string, missing []fleet.Host) (all
 		if h.HasAgent() {
 			record := h.Host
 			record.Addr = cmp.Or(inv.trueAddrs[h.Name], h.Addr)
-			record.SetHolds(nil) // one that came back from an old disk could close a host for no reason
+			// From an old disk, a hold could close a host for no reason, and "down" could make it pass for safe.
+			record.SetHolds(nil)
+			record.Down = false
 			all = append(all, record)
 		}
 	}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"os/exec"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
@@ -67,5 +69,22 @@ func TestATwinOfADiskIsRefused(t *testing.T) {
 	must.Do(t, unix.Setxattr(path, marksAttribute, template[:n], 0))
 	if err := Check(guestfile.Anywhere, path, id); err == nil || !strings.Contains(err.Error(), "lacks the VM's mark") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A snapshot of the storage puts back the file's bytes, and leaves it the same file.
+func TestADiskThatWasRolledBackIsRefused(t *testing.T) {
+	bug := knownbug.Expect(t, 16, `the old image passes`)
+	defer bug.End()
+	path := t.TempDir() + "/disk.img"
+	old := make([]byte, 1<<20)
+	must.Do(t, os.WriteFile(path, old, 0o600))
+	id := must.Get(Identify(guestfile.Anywhere, path))
+	must.Do(t, os.WriteFile(path, bytes.Repeat([]byte{1}, len(old)), 0o600))
+	must.Do(t, Check(guestfile.Anywhere, path, id))
+
+	must.Do(t, os.WriteFile(path, old, 0o600))
+	if Check(guestfile.Anywhere, path, id) == nil {
+		bug.Error("the old image passes for the VM's own")
 	}
 }
