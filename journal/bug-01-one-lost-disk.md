@@ -45,10 +45,12 @@ goes on when its leader is revoked.
   A member is now stuck only if it has written nothing for 10 s, and for a second more for each 8 MiB of its database. So a hung disk with a large ledger
   holds the store up for longer. `TestASlowFounderIsNotTakenForABadDisk` shows it.
 - **Every command advised checking that a majority of the members were running,** while they were, and were waiting for the last. Commands now point to `ferry store status`,
-  and a member's refusal says for whom it waits (`TestAWaitingStoreTellsItsCallersWhatToDo`).
+  and each member's refusal and `/healthz` say for whom it waits (`TestAWaitingStoreTellsItsCallersWhatToDo`, `TestEveryMemberNamesOnlyTheMissingOneAndTheWayOn`).
+- **A member that was still starting counted as having noted the new epoch,** as one of an older release does (`TestAMemberThatHasJustStartedHasNotedNoEpoch`).
 - **A drain stops if one member is dead for good and another restarts,** even with its own disk. That wait is needed as things are: the survivor sees the same as if it had been cut off,
   the other two had written, and one of them had come back with an old disk. The way to shorten it is for the leader to retire a dead member's seat, so that the survivor is in every quorum. The exception for
   a majority that has not restarted would then have to go, since its quorum need not include the survivor. That was not attempted.
+  With five members and one of them silent, a restarted member took 9 to 25 s to vote again (4 runs, on a busy machine), and the loss of a third in that time stops the store too.
 
 ## What no rule can cover
 

@@ -78,6 +78,13 @@ func (c census) missing() []netip.Addr {
 	return absent(slices.Concat(c.self.Members, c.former), c.self, atRest)
 }
 
+// votersWait reports whether members keep their seats only because a silent one may yet return.
+func (c census) votersWait() bool {
+	n, working := len(c.self.Members), Working(c.self, c.others)
+	voting := count(working, func(r Report) bool { return r.Stage == Voting })
+	return voting < majority(n) && len(working)+1 >= majority(n) && len(absent(c.self.Members, c.self, c.others)) > 0
+}
+
 // passedOver are the members whose disks may be better than the source's, and cannot be used.
 func (c census) passedOver() []Report {
 	return filter(c.consulted, func(r Report) bool { return r.Unreadable || r.Disk.Compare(c.source.Disk) > 0 })
@@ -111,6 +118,8 @@ func considerFounding(self Report, others []Report) Step {
 	switch {
 	case c.conflict() != "":
 		return Step{Action: Stay, Why: c.conflict()}
+	case len(c.waiting) < majority(n) && c.votersWait():
+		return waitFor(absent(self.Members, self, others))
 	case len(c.waiting) < majority(n):
 		return Step{Action: Stay, Why: fmt.Sprintf("no member leads, and too few are ready to begin again; waiting for %s", list(absent(self.Members, self, c.waiting)))}
 	case !proven && !self.waives(missing):
@@ -196,7 +205,9 @@ func hasFirstMajority(r Report) bool { return voters(r.Seats) >= majority(len(r.
 // maySeat holds a new cluster to its witnesses. It also waits until a majority have noted the
 // epoch, so that every later cluster outranks this one whatever the clocks say.
 func maySeat(leader, member Report, others []Report) bool {
-	noted := 1 + count(others, func(r Report) bool { return r.LastEpoch == 0 || r.LastEpoch >= leader.Cluster.Epoch })
+	noted := 1 + count(others, func(r Report) bool {
+		return r.Stage != Starting && (r.LastEpoch == 0 || r.LastEpoch >= leader.Cluster.Epoch)
+	})
 	return hasFirstMajority(leader) || witnessed(leader, member) && noted >= majority(len(leader.Members))
 }
 

@@ -426,3 +426,19 @@ func TestAFounderThatIsReadyGoesBeforeAnEqualOneThatIsLoading(t *testing.T) {
 		t.Errorf("the third member: got %s, because %s", step.Action, step.Why)
 	}
 }
+
+func TestAMemberThatHasJustStartedHasNotedNoEpoch(t *testing.T) {
+	founder, others := reports("f9 w7 w7 - -")
+	others[0].LastEpoch, others[1].Stage = founder.Cluster.Epoch, Starting
+	if change, made := Reseat(founder, others); made {
+		t.Errorf("got %+v, with the epoch noted by two of five", change)
+	}
+}
+
+func TestEveryMemberNamesOnlyTheMissingOneAndTheWayOn(t *testing.T) {
+	for story, missing := range map[string]int{"w7 v -": 2, "v w7 -": 2, "w7 w7 -": 2, "w7 w7 v v -": 4} {
+		if got, want := Next(reports(story)).Why, waitFor([]netip.Addr{addr(missing)}).Why; got != want {
+			t.Errorf("%s: got %q; want %q", story, got, want)
+		}
+	}
+}
