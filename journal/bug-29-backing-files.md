@@ -14,6 +14,8 @@
 
 A directory needs no new setting, and is the same on every host. Marks alone could not decide: a base image is often made by installing a VM on it, and keeps that VM's mark.
 
+An independent review looked for a way to name a tenant's file, through links, chains, a header's format and the API, and found none. It did find a way to write a base image: see bug 9.
+
 **Cost.** An operator must link each base image into `base-images` before creating another VM on it, and the refusal says so. Every tenant may read a base image.
 The VMs of 0.1.0 have their IDs, so they move and boot as before, and only the second check applies to them. One whose backing file is a stopped VM's disk no longer boots, until that VM is deleted.
 

@@ -62,3 +62,43 @@ func TestAStoppedVMsImageIsKnownUnderAnyName(t *testing.T) {
 	l.ferry("vm", "delete", "db")
 	l.ferry("vm", "start", "copy", "--new-disk")
 }
+
+// Neither base is in a directory base-images, as none was before Ferry asked for that.
+func TestAStoppedVMsBackingFileIsNotGivenToAnotherVM(t *testing.T) {
+	l := newLab(t, "fleet: {racks: 1, hosts_per_rack: 1, host_memory: 1GiB}").up()
+	base := l.makeImage("base.qcow2")
+	middle := l.makeImage("middle.qcow2", "-b", "base.qcow2", "-F", "qcow2")
+	l.ferry(blankGuest("db", "bank", l.makeImage("db.qcow2", "-b", "middle.qcow2", "-F", "qcow2"))...)
+	gone := l.makeImage("gone.qcow2")
+	l.ferry(blankGuest("gone", "bank", gone)...)
+	l.ferry("vm", "stop", "--force", "db", "gone")
+	must.Do(t, os.Remove(gone)) // a disk that the host cannot find hinders nobody
+
+	link := filepath.Join(filepath.Dir(base), "link.qcow2")
+	must.Do(t, os.Link(base, link))
+	for _, image := range []string{base, middle, link} {
+		if r := l.try(blankGuest("writer", "shop", image)...); r.code == 0 || !strings.Contains(r.String(), "is a backing file of the VM db") {
+			t.Fatalf("%s: %v", image, r)
+		}
+	}
+	l.ferry(blankGuest("sibling", "shop", l.makeImage("sibling.qcow2", "-b", "middle.qcow2", "-F", "qcow2"))...)
+	l.ferry("vm", "start", "db")
+	l.ferry("vm", "delete", "db", "sibling")
+	l.ferry(blankGuest("writer", "shop", base)...)
+}
+
+// Two VMs of version 0.1.0 may share an image. Here a link does that.
+func TestARebootLeavesAVMRunningWhoseDiskWouldBeRefused(t *testing.T) {
+	l := newLab(t, "fleet: {racks: 1, hosts_per_rack: 1, host_memory: 1GiB}").up()
+	ours, theirs := l.makeImage("db.qcow2"), l.makeImage("other.qcow2")
+	l.ferry(blankGuest("db", "bank", ours)...)
+	l.ferry(blankGuest("other", "bank", theirs)...)
+	l.ferry("vm", "stop", "--force", "other")
+	must.Do(t, os.Rename(ours, ours+".own"))
+	must.Do(t, os.Link(theirs, ours))
+	if r := l.try("vm", "reboot", "--force", "db"); r.code != 3 || !strings.Contains(r.String(), "is in use by the VM other") || l.vm("db").State != "running" {
+		t.Fatalf("db is %s, after: %v", l.vm("db").State, r)
+	}
+	must.Do(t, os.Rename(ours+".own", ours))
+	l.ferry("vm", "reboot", "--force", "db")
+}

@@ -49,6 +49,9 @@ func (a *api) InspectDisk(ctx context.Context, req *connect.Request[agentv1.Insp
 		return reply[agentv1.InspectDiskResponse](nil, err)
 	}
 	layers, err := disk.Inspect(a.guestDirs, record.VM.Guest.Disk)
+	if errors.As(err, new(disk.Busy)) {
+		err = connect.NewError(connect.CodeDeadlineExceeded, err) // which says nothing about the disk
+	}
 	response := new(agentv1.InspectDiskResponse)
 	for _, l := range layers {
 		response.Layers = append(response.Layers, &agentv1.DiskLayer{Path: l.Path, Fingerprint: l.Fingerprint, Marks: l.Marks, OwnMarks: l.OwnMarks, Unmarkable: l.Unmarkable})

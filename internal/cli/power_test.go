@@ -49,8 +49,11 @@ func (a listAgent) IdentifyDisk(_ context.Context, req *connect.Request[agentv1.
 	return connect.NewResponse(&agentv1.IdentifyDiskResponse{Id: id}), nil
 }
 
-// InspectDisk is refused, as by an agent of version 0.1.0.
-func (a listAgent) InspectDisk(context.Context, *connect.Request[agentv1.InspectDiskRequest]) (*connect.Response[agentv1.InspectDiskResponse], error) {
+// InspectDisk is refused, as by an agent of version 0.1.0, unless a test has an answer.
+func (a listAgent) InspectDisk(_ context.Context, req *connect.Request[agentv1.InspectDiskRequest]) (*connect.Response[agentv1.InspectDiskResponse], error) {
+	if inspect, set := a.rig.onInspect.Load(req.Msg.Vm); set {
+		return connect.NewResponse(&agentv1.InspectDiskResponse{Layers: []*agentv1.DiskLayer{inspect.(func() *agentv1.DiskLayer)()}}), nil
+	}
 	return nil, connect.NewWireError(connect.CodeUnimplemented, errors.New("no such call"))
 }
 
@@ -261,4 +264,16 @@ func TestARestoredRecordStartsNoVMBesideAHostThatWasDeclaredDown(t *testing.T) {
 	r.expect(0, "drain r0h0") // which must not pass the record off as current
 	r.expect(3, "vm start web-0", "--fenced")
 	r.expect(0, "vm start web-0 --fenced", "running")
+}
+
+// Another VM takes the image, through a link, just after the host has read its marks.
+func TestAnImageThatIsTakenWhileItIsInspectedIsNotTakenForATwin(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h1 --disk /d")
+	r.onInspect.Store("web", func() *agentv1.DiskLayer {
+		r.editRecord("db", func(vm *fleet.VM) { vm.Guest.DiskID = "file-on-r0h0.AAAAAAAAAAAAAAAA" })
+		return &agentv1.DiskLayer{Path: "/link", Fingerprint: "file-on-r0h0"}
+	})
+	r.expect(3, "vm create web --at r0h0 --disk /link", "is in use by the VM db")
 }

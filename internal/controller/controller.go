@@ -60,6 +60,8 @@ type Controller struct {
 	addressing    sync.Mutex // held while a host's address is changed, or put back
 	savingVouched sync.Mutex
 
+	backingFiles backingFiles
+
 	checks atomic.Int32 // how many calls are waiting for a place to be safe to power off
 
 	term       atomic.Pointer[term] // nil unless it leads and is ready

@@ -32,7 +32,7 @@ func (c *Controller) identifyDisk(ctx context.Context, vm fleet.VM) (fleet.VM, e
 	case vm.Guest.DiskID == "":
 		return c.recordDisk(ctx, vm)
 	}
-	_, err := c.checkDiskIsFree(ctx, vm)
+	_, _, err := c.checkDiskIsFree(ctx, vm)
 	return vm, err
 }
 
@@ -45,9 +45,12 @@ func (c *Controller) recordDisk(ctx context.Context, vm fleet.VM) (fleet.VM, err
 	if err := c.checkLedgerIsWhole(ctx, "the disk "+vm.Guest.Disk); err != nil {
 		return vm, err
 	}
-	// This comes first, because the host marks the image that it identifies.
-	otherDisks, err := c.checkDiskIsFree(ctx, vm)
+	// These come first, because the host marks the image that it identifies.
+	image, otherDisks, err := c.checkDiskIsFree(ctx, vm)
 	if err != nil {
+		return vm, err
+	}
+	if err := c.checkBacksNoVM(ctx, vm, image); err != nil {
 		return vm, err
 	}
 	agent, err := c.fleet.Agent(vm.Host)
@@ -81,39 +84,52 @@ func (c *Controller) recordDisk(ctx context.Context, vm fleet.VM) (fleet.VM, err
 }
 
 // checkDiskIsFree fails if the image that the VM's host finds, or a backing file, is on record as
-// another VM's. It returns the IDs that have the image's fingerprint, and yet are other files.
-func (c *Controller) checkDiskIsFree(ctx context.Context, vm fleet.VM) (otherDisks []fleet.DiskID, err error) {
-	agent, err := c.fleet.Agent(vm.Host)
-	if err != nil {
-		return nil, err
-	}
-	answer, err := agent.InspectDisk(ctx, connect.NewRequest(&agentv1.InspectDiskRequest{Vm: vm.Name}))
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, nil // the agent is of version 0.1.0, which leaves checkNobodyTookDisk
-	}
-	if err != nil {
-		return nil, err
-	}
+// another VM's. It returns the image, and the IDs that have its fingerprint and yet are other files.
+func (c *Controller) checkDiskIsFree(ctx context.Context, vm fleet.VM) (image *agentv1.DiskLayer, otherDisks []fleet.DiskID, err error) {
+	// The records come first. The mark of a later one might be missing from what the host has seen.
 	if err := c.fleet.Sync(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	var others []diskOwner
 	for other := range c.fleet.All() {
-		if other.Name == vm.Name || other.Guest.Disk == "" {
-			continue
+		if other.Name != vm.Name && other.Guest.Disk != "" {
+			others = append(others, ownerOf(other))
 		}
-		fingerprint, _ := other.Guest.DiskID.Parts()
-		for n, layer := range answer.Msg.Layers {
+	}
+	layers, err := c.inspectDisk(ctx, vm.Host, vm.Name)
+	if len(layers) == 0 {
+		return nil, nil, err // an agent of version 0.1.0 leaves checkNobodyTookDisk
+	}
+	for _, other := range others {
+		fingerprint, _ := other.id.Parts()
+		for n, layer := range layers {
 			switch {
-			case n == 0 && wasGiven(layer, other.Guest.DiskID):
-				return nil, diskTaken("the disk "+vm.Guest.Disk, other)
-			case n > 0 && (wasGiven(layer, other.Guest.DiskID) || ownsPath(other, layer.Path)):
-				return nil, diskTaken(fmt.Sprintf("%s, which the disk %s names as a backing file,", layer.Path, vm.Guest.Disk), other)
+			case n == 0 && wasGiven(layer, other.id):
+				return nil, nil, diskTaken("the disk "+vm.Guest.Disk, other.name)
+			case n > 0 && (wasGiven(layer, other.id) || other.ownsPath(layer.Path)):
+				return nil, nil, diskTaken(fmt.Sprintf("%s, which the disk %s names as a backing file,", layer.Path, vm.Guest.Disk), other.name)
 			case n == 0 && layer.Fingerprint == fingerprint:
-				otherDisks = append(otherDisks, other.Guest.DiskID)
+				otherDisks = append(otherDisks, other.id)
 			}
 		}
 	}
-	return otherDisks, nil
+	return layers[0], otherDisks, nil
+}
+
+// inspectDisk returns the layers that a host finds at the path of a VM's disk, or none if its agent is of version 0.1.0.
+func (c *Controller) inspectDisk(ctx context.Context, host, vm string) ([]*agentv1.DiskLayer, error) {
+	agent, err := c.fleet.Agent(host)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := agent.InspectDisk(ctx, connect.NewRequest(&agentv1.InspectDiskRequest{Vm: vm}))
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return answer.Msg.Layers, nil
 }
 
 // wasGiven reports whether a layer is the disk that has an ID. A fingerprint alone could be that of a
@@ -126,10 +142,21 @@ func wasGiven(layer *agentv1.DiskLayer, id fleet.DiskID) bool {
 	return slices.Contains(layer.OwnMarks, mark)
 }
 
+// A diskOwner is what a VM's record says of its disk.
+type diskOwner struct {
+	name, host, path string
+	id               fleet.DiskID
+	booted           bool
+}
+
+func ownerOf(vm fleet.VM) diskOwner {
+	return diskOwner{vm.Name, vm.Host, vm.Guest.Disk, vm.Guest.DiskID, vm.Guest.DiskID != "" || vm.Stopped}
+}
+
 // ownsPath reports whether a VM that has booted has its disk at a path. A file that has replaced
 // that disk, as a backup does, is the VM's too.
-func ownsPath(vm fleet.VM, path string) bool {
-	return (vm.Guest.DiskID != "" || vm.Stopped) && vm.Guest.Disk != "" && filepath.Clean(vm.Guest.Disk) == filepath.Clean(path)
+func (o diskOwner) ownsPath(path string) bool {
+	return o.booted && o.path != "" && filepath.Clean(o.path) == filepath.Clean(path)
 }
 
 // checkNobodyTookDisk is the last check of a disk that has just been identified. The caller holds takingDisk.
@@ -141,18 +168,18 @@ func (c *Controller) checkNobodyTookDisk(ctx context.Context, vm fleet.VM, other
 	for other := range c.fleet.All() {
 		theirs, _ := other.Guest.DiskID.Parts()
 		sameDisk := theirs == ours && !slices.Contains(otherDisks, other.Guest.DiskID)
-		if other.Name != vm.Name && (sameDisk || ownsPath(other, vm.Guest.Disk)) {
-			return diskTaken("the disk "+vm.Guest.Disk, other)
+		if other.Name != vm.Name && (sameDisk || ownerOf(other).ownsPath(vm.Guest.Disk)) {
+			return diskTaken("the disk "+vm.Guest.Disk, other.Name)
 		}
 	}
 	return nil
 }
 
-func diskTaken(what string, owner fleet.VM) error {
-	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s is in use by the VM %s, and %w", what, owner.Name, errDiskTaken))
+func diskTaken(what, owner string) error {
+	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s is in use by the VM %s, and %w", what, owner, errDiskTaken))
 }
 
 // bootWasRefused reports whether an error of start means that the VM will never boot under its record.
 func bootWasRefused(err error) bool {
-	return errors.Is(err, errDiskTaken) || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable
+	return errors.Is(err, errDiskTaken) || errors.Is(err, errBackingFile) || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable
 }

@@ -105,6 +105,11 @@ func (c *Controller) checkMayStartAgain(ctx context.Context, t *term, vm invento
 	if err := c.checkSourceHasLetGo(ctx, vm.VM); err != nil {
 		return err
 	}
+	if vm.Guest.Disk != "" && ferryv1.Runs(vm.State) {
+		if _, _, err := c.checkDiskIsFree(ctx, vm.VM); err != nil {
+			return err
+		}
+	}
 	if host, _ := c.fleet.Host(vm.Host); !host.Cordoned && !host.Down {
 		return nil
 	}

@@ -84,6 +84,7 @@ type Traces struct {
 }
 
 // Inspect describes an image, and then each backing file in turn. It changes and locks nothing.
+// It refuses storage from which no guest may boot, so that a reboot learns of that before it stops its guest.
 func Inspect(dirs guestfile.Dirs, path string) ([]Traces, error) {
 	var all []Traces
 	err := runErrand(path, func() error {
@@ -92,6 +93,9 @@ func Inspect(dirs guestfile.Dirs, path string) ([]Traces, error) {
 			return err
 		}
 		defer c.close()
+		if err := c.checkLockable(dirs); err != nil {
+			return err
+		}
 		for n := range c.layers {
 			traces, err := (&chain{layers: c.layers[n:]}).traces()
 			if err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -69,20 +70,37 @@ func (c *chain) openBackingLocks(dirs guestfile.Dirs) error {
 	return nil
 }
 
-// lockAlone takes the locks, and fails if anybody else has one.
-func (c *chain) lockAlone(dirs guestfile.Dirs) error {
-	for _, backing := range c.layers[1:] {
-		if !backing.isDevice() {
+// checkLockable fails unless the locks would keep every other host from writing. It takes none.
+func (c *chain) checkLockable(dirs guestfile.Dirs) error {
+	for _, l := range c.layers[1:] {
+		if !l.isDevice() {
 			continue
 		}
-		if _, err := findDeviceLock(dirs, backing.image); err != nil {
+		if _, err := findDeviceLock(dirs, l.image); err != nil {
 			return err
 		}
 	}
-	if err := c.lockShared(dirs); err != nil {
+	if !c.top().isDevice() {
+		return checkFences(c.top().file)
+	}
+	path, err := findDeviceLock(dirs, c.top().image)
+	if err != nil {
 		return err
 	}
-	if err := checkFences(c.lockFile); err != nil {
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return checkFences(dir)
+}
+
+// lockAlone takes the locks, and fails if anybody else has one.
+func (c *chain) lockAlone(dirs guestfile.Dirs) error {
+	if err := c.checkLockable(dirs); err != nil {
+		return err
+	}
+	if err := c.lockShared(dirs); err != nil {
 		return err
 	}
 	for deadline := time.Now().Add(lockTimeout); ; {

@@ -1,0 +1,106 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A VM that wrote to another VM's backing file would ruin that VM's disk. An overlay that runs has
+// its backing files locked. Those of any other are named only in its image, so a host reads that.
+
+var errBackingFile = errors.New("a VM that wrote to it would ruin that VM's disk; give this one a copy, or an overlay made with qemu-img create -b")
+
+// backingFiles remembers what hosts have read. That cannot go out of date, since an ID covers its disk's backing files.
+type backingFiles struct {
+	mu sync.Mutex
+	of map[fleet.DiskID][]string // fingerprints
+}
+
+func (b *backingFiles) recall(id fleet.DiskID) (fingerprints []string, known bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	fingerprints, known = b.of[id]
+	return fingerprints, known
+}
+
+func (b *backingFiles) remember(id fleet.DiskID, fingerprints []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.of == nil {
+		b.of = map[fleet.DiskID][]string{}
+	}
+	b.of[id] = fingerprints
+}
+
+func (b *backingFiles) keepOnly(ids map[fleet.DiskID]bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	maps.DeleteFunc(b.of, func(id fleet.DiskID, _ []string) bool { return !ids[id] })
+}
+
+// checkBacksNoVM fails if an image, which is to become a VM's own disk, is a backing file of a VM that does not run.
+// The image is nil if the VM's host could not inspect it.
+func (c *Controller) checkBacksNoVM(ctx context.Context, vm fleet.VM, image *agentv1.DiskLayer) error {
+	if image == nil {
+		return nil
+	}
+	var overlays []diskOwner
+	ids := map[fleet.DiskID]bool{}
+	for other, state := range c.fleet.All() {
+		mayBeOverlay := other.Guest.DiskID != "" && filepath.Ext(other.Guest.Disk) == ".qcow2"
+		if mayBeOverlay && other.Name != vm.Name && !ferryv1.Runs(state) && state != ferryv1.Moving {
+			overlays = append(overlays, ownerOf(other))
+			ids[other.Guest.DiskID] = true
+		}
+	}
+	c.backingFiles.keepOnly(ids)
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(maxParallelVMs)
+	for _, overlay := range overlays {
+		calls.Go(func() error {
+			backing, err := c.backingFilesOf(ctx, vm.Host, overlay)
+			if slices.Contains(backing, image.Fingerprint) {
+				return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the disk %s is a backing file of the VM %s, and %w", vm.Guest.Disk, overlay.name, errBackingFile))
+			}
+			return err
+		})
+	}
+	return calls.Wait()
+}
+
+// backingFilesOf returns the fingerprints of a disk's backing files, or none if neither this host nor its VM's has that disk.
+func (c *Controller) backingFilesOf(ctx context.Context, host string, overlay diskOwner) ([]string, error) {
+	fingerprints, known := c.backingFiles.recall(overlay.id)
+	if known {
+		return fingerprints, nil
+	}
+	layers, err := c.inspectDisk(ctx, host, overlay.name)
+	if err != nil && connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		return nil, fmt.Errorf("read which backing files the VM %s has: %w", overlay.name, err)
+	}
+	if own, known := c.fleet.Host(overlay.host); len(layers) == 0 && own.Name != host && known && own.Report.Answered() {
+		layers, _ = c.inspectDisk(ctx, own.Name, overlay.name) // the overlay may be local, and its base shared
+	}
+	if len(layers) == 0 {
+		return nil, nil
+	}
+	for _, layer := range layers[1:] {
+		fingerprints = append(fingerprints, layer.Fingerprint)
+	}
+	if onRecord, _ := overlay.id.Parts(); layers[0].Fingerprint == onRecord {
+		c.backingFiles.remember(overlay.id, fingerprints)
+	}
+	return fingerprints, nil
+}
