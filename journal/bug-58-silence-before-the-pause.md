@@ -13,7 +13,10 @@ a switch of the disk's path silenced a guest for up to 825 ms, under a policy of
   After 10 s of that, the move aborts and names the disk. The holds before a switch, and before a migration is cancelled, had no limit at all, and now have the same.
 - A rehearsal counts those reads.
 
-**Cost.** A move aborts if its guest's storage cannot once, in 10 s, finish the requests under way and answer a read or two within half of `max_silence`. On slow storage, a disk with backing files stays on the served path more often.
+An independent review found that a qcow2 image's hold took three round trips to the storage: the guest's requests, the header, and then the tables. Under a policy of 50 ms, an idle guest
+could no longer move at 13 ms of latency. The header and the tables are now read at once, and wait only for writes. That limit had also hidden whether a rehearsal counts its reads: the test passed without that fix.
+
+**Cost.** A move aborts if its guest's storage cannot once, in 10 s, finish the requests under way within half of `max_silence`, and for a qcow2 image answer a read after the last write. On slow storage, a disk with backing files stays on the served path more often.
 
 **Still open.**
 
@@ -23,5 +26,5 @@ a switch of the disk's path silenced a guest for up to 825 ms, under a policy of
 - The time of a hold is not taken off the pause's watchdog, so the two together can reach `max_silence` before any warm-up. A hold that is ready also lasts through the agent's current pass.
 - A rehearsal goes by the mean time of the guest's requests, and by the policy of the boot or of the last move. The allowance for a kind of guest goes by the upper quartile, so one move in four is slower.
 
-**Tests.** `TestWaitingForAPauseDoesNotStopTheGuestsOtherRequests`, `TestAHoldThatWaitsForAStuckRequestLetsTheOthersGo`, `TestHoldsThatNeverGetReadyAreGivenUp` and `TestASwitchOnSteadyStorageKeepsThePolicy` pass.
+**Tests.** `TestWaitingForAPauseDoesNotStopTheGuestsOtherRequests`, `TestAHoldThatWaitsForAStuckRequestLetsTheOthersGo`, `TestHoldsThatNeverGetReadyAreGivenUp`, `TestAGuestOnSlowAndSteadyStorageCanBePaused` and `TestASwitchOnSteadyStorageKeepsThePolicy` pass.
 `TestOneStuckQueueDoesNotSilenceTheOthersBeforeAPause` is marked as expected to fail.

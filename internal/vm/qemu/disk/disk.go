@@ -47,7 +47,7 @@ type Disk struct {
 	verifying, settling *errand // nil unless one is under way
 
 	mu       sync.Mutex
-	changed  sync.Cond // signalled when hold or surveying changes, or active reaches zero
+	changed  sync.Cond // signalled when hold or surveying changes, or active or writing reaches zero
 	chain    *chain    // nil while a staged copy rests
 	closesAt time.Time // when a staged copy closes its chain, or never
 	writable bool
@@ -65,6 +65,7 @@ type Disk struct {
 	waitedInPause time.Duration
 
 	active   int       // requests that are at the storage
+	writing  int       // those of them that are writes
 	progress time.Time // when the storage last answered, or was given work while it had none
 }
 
@@ -207,6 +208,7 @@ func (d *Disk) write(layer int, data []byte, offset int64) error {
 		return errReturned
 	}
 	to := d.chain
+	d.writing++
 	err := d.atStorage(func() error {
 		if err := d.unwritten.remove(to.lockFile); err != nil {
 			return err
@@ -214,6 +216,9 @@ func (d *Disk) write(layer int, data []byte, offset int64) error {
 		return to.top().write(data, offset)
 	})
 	d.tables = d.tables.after(data, offset, err)
+	if d.writing--; d.writing == 0 && d.hold != nil {
+		d.changed.Broadcast()
+	}
 	return err
 }
 

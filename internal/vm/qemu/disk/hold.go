@@ -76,7 +76,7 @@ func (d *Disk) Holding() bool {
 func (d *Disk) survey(h *hold) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for d.hold == h && (d.surveying || d.active > 0 && d.layers[0].Format == Qcow2) {
+	for d.hold == h && (d.surveying || d.writing > 0 && d.layers[0].Format == Qcow2) {
 		d.changed.Wait()
 	}
 	if d.hold != h {

@@ -27,31 +27,45 @@ type tables []table
 
 // readTables must not overlap a write. Of a raw layer it only tests that the storage answers.
 func (c *chain) readTables() (tables, error) {
-	const perLayer = 4
-	found := make(tables, perLayer*len(c.layers))
+	found := make([]tables, len(c.layers))
 	var reading errgroup.Group
 	for n, l := range c.layers {
-		reading.Go(func() error {
-			first, err := l.readCopy(0, headerSize)
-			if err != nil || l.shape.Format != Qcow2 {
+		reading.Go(func() (err error) {
+			if l.shape.Format != Qcow2 {
+				_, err = l.readCopy(0, headerSize)
 				return err
 			}
-			found[perLayer*n] = table{n, 0, first}
-			for i, s := range header(first).tables() {
-				if s.size == 0 || s.size > maxTable || s.offset <= 0 || s.offset%l.alignment != 0 {
-					continue // QEMU will read it from the storage, if at all
-				}
-				reading.Go(func() error {
-					data, err := l.readCopy(s.offset, s.size)
-					found[perLayer*n+1+i] = table{n, s.offset, data}
-					return err
-				})
+			// The guest's requests wait meanwhile, so this does not wait for the header to say where the tables are. They seldom move.
+			expected := header(l.header).tables()
+			found[n], err = l.readTablesAt(n, expected)
+			if first := found[n][0].data; first != nil && !slices.Equal(header(first).tables(), expected) {
+				found[n], err = l.readTablesAt(n, header(first).tables())
 			}
-			return nil
+			return err
 		})
 	}
 	err := reading.Wait()
-	return slices.DeleteFunc(found, func(t table) bool { return t.data == nil }), err
+	return slices.DeleteFunc(slices.Concat(found...), func(t table) bool { return t.data == nil }), err
+}
+
+// readTablesAt reads the header of layer n and its tables, all at once. The header is returned first.
+func (l layer) readTablesAt(n int, spans []span) (tables, error) {
+	found := make(tables, 1+len(spans))
+	var reading errgroup.Group
+	read := func(i int, s span) {
+		reading.Go(func() error {
+			data, err := l.readCopy(s.offset, s.size)
+			found[i] = table{n, s.offset, data}
+			return err
+		})
+	}
+	read(0, span{0, headerSize})
+	for i, s := range spans {
+		if s.size > 0 && s.size <= maxTable && s.offset > 0 && s.offset%l.alignment == 0 { // QEMU will read any other from the storage, if at all
+			read(1+i, s)
+		}
+	}
+	return found, reading.Wait()
 }
 
 // read reports whether one table held all that was asked for.
