@@ -20,10 +20,13 @@ The agent makes the check, so it also covers keepers that 0.1.0 started. A boot 
 A libvirt domain had the same hole, and its QEMU writes its disks unseen. So its source notes each image's size and time of writing in the pause, where it looks at them anyway (`libvirt/unwritten.go`).
 It resumes only if those are unchanged, and no QEMU has a lock for writing. That is weaker than the note: it relies on the storage's clock having ticked between the source's last write and the destination's last.
 
+An independent review found no path on which a destination writes and leaves the note. It did find that a domain's resume was refused for a file that it only reads:
+a CD on a device, or a base image whose time is in whole seconds, as after a download. Only the disks that a domain writes are stamped now.
+
 **Cost.** A guest's first write after a move waits for one more round trip to the storage, and a sync. Nothing is added to the pause.
 `--resume` is refused, and the memory lost, in some cases that would have been safe: in the three above, and if the guest ran on the destination for more than a second without writing.
 It is always refused for a domain that writes to a block device or a network disk, which keep no time, and for one whose keeper 0.1.0 started.
 On NFS it waits about 90 s for a dead host's lock. The check has not run on real NFS.
 
 **Tests.** `TestAnInDoubtGuestIsNotResumedOnADiskThatAnotherCopyHasUsed`, `TestAnInDoubtGuestIsResumedOnADiskThatNobodyHasWritten`,
-`TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten` and `TestTheStorageShowsWhetherAReleasedSourceMayRunAgain`.
+`TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten`, `TestOnlyTheDisksThatADomainWritesMustShowThatTheyAreUnwritten` and `TestTheStorageShowsWhetherAReleasedSourceMayRunAgain`.

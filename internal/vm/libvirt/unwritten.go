@@ -42,6 +42,9 @@ func (c *Conn) writesElsewhere(d *Definition) bool {
 func (d Disks) Stamp() *Stamps {
 	stamps := &Stamps{Blind: d.Elsewhere}
 	for _, file := range d.Files {
+		if file.ReadOnly {
+			continue // no copy writes it, and it may well be a device, or have its time from an archive
+		}
 		stamp, err := d.User.stamp(file.Path, unix.AT_STATX_SYNC_AS_STAT)
 		inWholeSeconds := stamp.Modified%1e9 == 0 // such a clock could miss a write
 		stamps.Blind = stamps.Blind || err != nil || file.Inode == 0 || inWholeSeconds
