@@ -8,6 +8,8 @@
 
 **Fix.** The old ID stays on record until one write replaces it by the new (`recordDisk`, in `controller/disk.go`). No record of a VM that has booted is ever without an ID.
 
+An independent review looked for another write that leaves a record without its ID, and for a way to give an ID through the API. It found none.
+
 **Cost.** None.
 
 **Tests.** `TestAFailedStartWithANewDiskKeepsTheOldOneOnRecord` and `TestAFailedStartWithANewDiskKeepsTheOldIdentity`.

@@ -9,6 +9,8 @@ The next cancelled the stop for that failure, and QEMU retried nothing.
 
 **Fix.** The monitor sends no command at all while an earlier one is unanswered. The keeper sends `cont` only if QEMU's events, up to that answer, say that the guest is stopped.
 
+An independent review took the fix out. The deterministic test failed 6 times in 6. The search, which had been cut to three spells, failed once in three runs, so it has its ten spells back.
+
 **Cost.** None.
 
 **Tests.** `TestAContThatIsNotAnsweredIsNotSentAgain`, which is deterministic, and `TestAGuestGoesOnAfterStorageThatWasFullAndSlow`, which searches for longer with `-full-spells`.
