@@ -22,6 +22,8 @@ It resumes only if those are unchanged, and no QEMU has a lock for writing. That
 
 An independent review found no path on which a destination writes and leaves the note. It did find that a domain's resume was refused for a file that it only reads:
 a CD on a device, or a base image whose time is in whole seconds, as after a download. Only the disks that a domain writes are stamped now.
+Two more safe resumes were refused for want of a note. A destination that was kept from an aborted attempt did not pin one for the next.
+And a guest that moved on within a second of its arrival took its destination's note for its own, and removed it. It now removes its own before the move begins.
 
 **Cost.** A guest's first write after a move waits for one more round trip to the storage, and a sync. Nothing is added to the pause.
 `--resume` is refused, and the memory lost, in some cases that would have been safe: in the three above, and if the guest ran on the destination for more than a second without writing.
@@ -29,4 +31,4 @@ It is always refused for a domain that writes to a block device or a network dis
 On NFS it waits about 90 s for a dead host's lock. The check has not run on real NFS.
 
 **Tests.** `TestAnInDoubtGuestIsNotResumedOnADiskThatAnotherCopyHasUsed`, `TestAnInDoubtGuestIsResumedOnADiskThatNobodyHasWritten`,
-`TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten`, `TestOnlyTheDisksThatADomainWritesMustShowThatTheyAreUnwritten` and `TestTheStorageShowsWhetherAReleasedSourceMayRunAgain`.
+`TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten`, `TestAGuestThatMovesOnAtOnceCanStillBeResumed`, `TestOnlyTheDisksThatADomainWritesMustShowThatTheyAreUnwritten` and `TestTheStorageShowsWhetherAReleasedSourceMayRunAgain`.

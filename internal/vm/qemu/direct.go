@@ -52,6 +52,9 @@ func (d *driver) PrepareTracking(maxSilence time.Duration) (ready bool, err erro
 		}
 	}
 	d.route.rehearsal = nil
+	if ready, err := isReady(d.disk.RemoveNote()); !ready {
+		return false, err
+	}
 	d.route.tracked = true
 	return true, nil
 }

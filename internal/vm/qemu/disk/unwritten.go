@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -31,18 +32,20 @@ func ForMove(identity []byte, move string) ([]byte, error) {
 
 // A note is a destination's statement that it has not written.
 type note struct {
-	mu     sync.Mutex // held while the storage works on the note
-	pinned bool       // or it may be
+	mu     sync.Mutex  // held while the storage works on the note
+	move   string      // the latest for which it was pinned
+	pinned atomic.Bool // or it may be
 }
 
-// pin is for a staged copy.
+// pin is for a staged copy, which may be kept from one move for the next.
 func (n *note) pin(to *os.File, move string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if move == "" || n.pinned {
+	if move == "" || move == n.move {
 		return
 	}
-	n.pinned = true
+	n.move = move
+	n.pinned.Store(true)
 	_ = unix.Fsetxattr(int(to.Fd()), unwrittenAttribute, []byte(move), 0) // without it, CheckUnwritten refuses
 }
 
@@ -50,13 +53,13 @@ func (n *note) pin(to *os.File, move string) {
 func (n *note) remove(from *os.File) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if !n.pinned {
+	if !n.pinned.Load() {
 		return nil
 	}
 	err := unix.Fremovexattr(int(from.Fd()), unwrittenAttribute)
 	if err != nil {
 		if _, unread := readNote(from); unread == unix.EOPNOTSUPP {
-			n.pinned = false
+			n.pinned.Store(false)
 			return nil
 		} else if unread == unix.ENODATA {
 			err = nil
@@ -68,8 +71,17 @@ func (n *note) remove(from *os.File) error {
 	if err != nil {
 		return fmt.Errorf("remove the attribute %s from %s: %w", unwrittenAttribute, from.Name(), err)
 	}
-	n.pinned = false
+	n.pinned.Store(false)
 	return nil
+}
+
+// RemoveNote comes before a copy's own move, or it would later take off the note of its
+// destination. It returns a Busy error until it is done.
+func (d *Disk) RemoveNote() error {
+	if !d.unwritten.pinned.Load() {
+		return nil
+	}
+	return d.Settle(func() {})
 }
 
 func readNote(file *os.File) (move string, err error) {

@@ -48,6 +48,13 @@ func TestTheStorageShowsWhetherAReleasedSourceMayRunAgain(t *testing.T) {
 			must.Do(t, d.read(0, sector, 0))
 			losePower(d)
 		}, ""},
+		{"it was staged for an earlier attempt, and has been kept for this one", func(t *testing.T, source *Disk) {
+			d := arrive(t, source, "earlier")
+			identity := source.Identity()
+			identity.Move = "m"
+			must.Do(t, untilDone(func() error { return d.Verify(identity, time.Hour) }))
+			losePower(d)
+		}, ""},
 		{"it is only cut off", func(t *testing.T, source *Disk) {
 			d := arrive(t, source, "m")
 			t.Cleanup(func() { losePower(d) })
