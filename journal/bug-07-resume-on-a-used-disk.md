@@ -31,4 +31,4 @@ It is always refused for a domain that writes to a block device or a network dis
 On NFS it waits about 90 s for a dead host's lock. The check has not run on real NFS.
 
 **Tests.** `TestAnInDoubtGuestIsNotResumedOnADiskThatAnotherCopyHasUsed`, `TestAnInDoubtGuestIsResumedOnADiskThatNobodyHasWritten`,
-`TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten`, `TestAGuestThatMovesOnAtOnceCanStillBeResumed`, `TestOnlyTheDisksThatADomainWritesMustShowThatTheyAreUnwritten` and `TestTheStorageShowsWhetherAReleasedSourceMayRunAgain`.
+`TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten`, `TestAGuestMovesOnStorageThatCanKeepNoNote`, `TestAGuestThatMovesOnAtOnceCanStillBeResumed`, `TestOnlyTheDisksThatADomainWritesMustShowThatTheyAreUnwritten` and `TestTheStorageShowsWhetherAReleasedSourceMayRunAgain`.

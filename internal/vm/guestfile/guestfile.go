@@ -76,6 +76,10 @@ const BaseImages = "base-images"
 // HasBaseImage reports whether the operator has made a file a base image, by putting it in a
 // directory BaseImages or by linking to it from there. The path must have no symbolic links.
 func (d Dirs) HasBaseImage(path string) bool {
+	file, err := os.Stat(path)
+	if err != nil {
+		return false
+	}
 	for _, dir := range d {
 		dir = filepath.Join(dir, BaseImages)
 		if holds(dir, path) {
@@ -83,7 +87,7 @@ func (d Dirs) HasBaseImage(path string) bool {
 		}
 		entries, _ := os.ReadDir(dir) // there may be no such directory
 		for _, entry := range entries {
-			if target, err := filepath.EvalSymlinks(filepath.Join(dir, entry.Name())); err == nil && target == path {
+			if base, err := os.Stat(filepath.Join(dir, entry.Name())); err == nil && os.SameFile(base, file) {
 				return true
 			}
 		}
