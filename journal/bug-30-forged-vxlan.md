@@ -21,6 +21,9 @@ includes its own agent's answers. So a move loses no frame to these checks.
 
 Virtual IPs change without a new sequence, so they cannot ride in the routes. The reflectors send them, with the third parties, as a list of their own.
 
+An independent review found that a process needed no privilege to reach the VMs of its own host, by binding a socket to a VM's interface and broadcasting. It could offer a forged
+lease in that way. A second rule now drops all that the host's own stack sends into a port (`TestAProcessCannotSendStraightIntoAPortOfItsHost`). It knows ports by their group of interfaces, 4789.
+
 **Cost.** Hosts need `nf_tables`. There is one new BGP message, which older endpoints ignore. Until a host has heard from an upgraded reflector, it checks only routed addresses. A true router's
 IPv4 redirects no longer reach other hosts, so guests go on sending by way of it. Each frame from the tunnel has its headers read once more; that has not been measured.
 

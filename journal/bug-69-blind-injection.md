@@ -3,7 +3,8 @@
 **State:** open. This is what is left of [bug 30](bug-30-forged-vxlan.md).
 
 **How it shows.** Root removes its own host's firewall rule, and sends a frame in the name of a VM that runs elsewhere. It gets no answer, since the receiver refuses its claims to addresses.
-It has three ways round that: for a VM that has left it within 30 s; for an address that no VM has or may hold; and, if the underlay lets it forge its source address, by posing as a third party or as a VM's last host.
+It has three ways round that: for a VM that has left it within 30 s; for an address that no VM has or may hold, such as that of a gateway behind a third party; and, if the underlay lets it forge its source address, by posing as a third party or as a VM's last host.
+A container or a guest outside Ferry can do the last too, if its host forwards its packets and does not check their source.
 
 **Cause.** A receiver does not compare a frame's outer source with the route of its inner source.
 
@@ -11,4 +12,7 @@ It has three ways round that: for a VM that has left it within 30 s; for an addr
 from its new host before any client has the route, so the reflectors would have to announce each move as it opens, and its turn would have to wait for that. This doubles the routes of a drain, and makes
 promise 5 depend on the reflectors. It has not been attempted.
 
-**Test.** `forwarder.TestRootOnAHostCannotSendInTheNameOfAVMThatIsElsewhere`.
+A smaller fix is left to try for gateways: the reflectors could list each network's gateway, so that only its holders and third parties may claim it. They would have to keep
+third parties through a wipe of the store, or the tenants would lose their gateways.
+
+**Tests.** `forwarder.TestRootOnAHostCannotSendInTheNameOfAVMThatIsElsewhere` and `forwarder.TestRootOnAHostCannotClaimAGatewayThatIsNoVM`.

@@ -13,25 +13,30 @@ import (
 )
 
 // Other hosts take VXLAN from this host's address. Any process here could send that from an ordinary
-// socket, and so could a guest whose packets this host masquerades. One rule of nftables stops both:
+// socket, and so could a guest whose packets this host masquerades. The first rule below stops both.
+// Any process could also bind a socket to a VM's port, and broadcast into it. The second stops that.
 //
-//	table ip ferry {
+//	table inet ferry {
 //		chain tunnel_only {
 //			type filter hook postrouting priority 300
 //			udp dport 4789 ip saddr SELF iifname != "ferry0" counter drop
+//			oifgroup 4789 counter drop
 //		}
 //	}
 //
-// At that hook, a packet that a tunnel has just made counts as coming from the tunnel's device. So the rule
-// asks nothing of the programs, and those of an earlier agent pass it too. Like them, it outlasts the agent.
+// At that hook, a packet that a tunnel has just made counts as coming from the tunnel's device. What the programs
+// deliver to a port passes no hook. So the rules ask nothing of the programs, and those of an earlier agent pass
+// them too. Like the programs, they outlast the agent.
 const (
 	firewallTable    = "ferry"
 	firewallChain    = "tunnel_only"
 	firewallPriority = 300 // after source NAT
-	firewallHandle   = 2   // a new table numbers its chain 1, and then its rule
+	firewallHandle   = 2   // a new table numbers its chain 1, and then its rules
+
+	portGroup = vxlanPort // the kernel's group of interfaces to which every port belongs
 )
 
-// A firewall keeps that rule in the network namespace in which it was opened. It is not safe for concurrent use.
+// A firewall keeps those rules in the network namespace in which it was opened. It is not safe for concurrent use.
 type firewall struct {
 	socket *os.File
 	self   netip.Addr
@@ -52,7 +57,7 @@ func (w *firewall) close() {
 	}
 }
 
-// keep puts the rule back if it has gone, as it does when the host's own firewall is reloaded.
+// keep puts the rules back if they have gone, as they do when the host's own firewall is reloaded.
 func (w *firewall) keep() error {
 	handle := attribute(unix.NFTA_RULE_HANDLE, binary.BigEndian.AppendUint64(nil, firewallHandle))
 	if w.exchange(nftMessage(unix.NFT_MSG_GETRULE, 0, text(unix.NFTA_RULE_TABLE, firewallTable), text(unix.NFTA_RULE_CHAIN, firewallChain), handle)) == nil {
@@ -68,22 +73,27 @@ func (w *firewall) install() error {
 	copy(device, tunnelName)
 	table := text(unix.NFTA_TABLE_NAME, firewallTable)
 	hook := nested(unix.NFTA_CHAIN_HOOK, number(unix.NFTA_HOOK_HOOKNUM, unix.NF_INET_POST_ROUTING), number(unix.NFTA_HOOK_PRIORITY, firewallPriority))
-	rule := nested(unix.NFTA_RULE_EXPRESSIONS,
+	rule := func(expressions ...[]byte) []byte {
+		return nftMessage(unix.NFT_MSG_NEWRULE, unix.NLM_F_CREATE|unix.NLM_F_APPEND, text(unix.NFTA_RULE_TABLE, firewallTable), text(unix.NFTA_RULE_CHAIN, firewallChain),
+			nested(unix.NFTA_RULE_EXPRESSIONS, append(expressions, expression("counter"), dropVerdict())...))
+	}
+	forgedTunnel := rule(
+		loadMeta(unix.NFT_META_NFPROTO), compare(unix.NFT_CMP_EQ, []byte{unix.NFPROTO_IPV4}),
 		loadMeta(unix.NFT_META_L4PROTO), compare(unix.NFT_CMP_EQ, []byte{unix.IPPROTO_UDP}),
 		loadPayload(unix.NFT_PAYLOAD_TRANSPORT_HEADER, udpDestination, 2), compare(unix.NFT_CMP_EQ, binary.BigEndian.AppendUint16(nil, vxlanPort)),
 		loadPayload(unix.NFT_PAYLOAD_NETWORK_HEADER, ipSource, 4), compare(unix.NFT_CMP_EQ, w.self.AsSlice()),
 		loadMeta(unix.NFT_META_IIFNAME), compare(unix.NFT_CMP_NEQ, device),
-		expression("counter"), dropVerdict(),
 	)
+	intoAPort := rule(loadMeta(unix.NFT_META_OIFGROUP), compare(unix.NFT_CMP_EQ, binary.NativeEndian.AppendUint32(nil, portGroup)))
 	err := w.exchange(nftBatch(
 		nftMessage(unix.NFT_MSG_NEWTABLE, unix.NLM_F_CREATE, table), // so that there is one to delete
 		nftMessage(unix.NFT_MSG_DELTABLE, 0, table),
 		nftMessage(unix.NFT_MSG_NEWTABLE, unix.NLM_F_CREATE, table),
 		nftMessage(unix.NFT_MSG_NEWCHAIN, unix.NLM_F_CREATE, text(unix.NFTA_CHAIN_TABLE, firewallTable), text(unix.NFTA_CHAIN_NAME, firewallChain), hook, text(unix.NFTA_CHAIN_TYPE, "filter")),
-		nftMessage(unix.NFT_MSG_NEWRULE, unix.NLM_F_CREATE, text(unix.NFTA_RULE_TABLE, firewallTable), text(unix.NFTA_RULE_CHAIN, firewallChain), rule),
+		forgedTunnel, intoAPort,
 	))
 	if err != nil {
-		return fmt.Errorf("keep other processes from sending VXLAN: %w (the kernel needs the module nf_tables)", err)
+		return fmt.Errorf("keep other processes out of tenants' networks: %w (the kernel needs the module nf_tables)", err)
 	}
 	return nil
 }
@@ -124,7 +134,7 @@ func nftBatch(messages ...[]byte) []byte {
 }
 
 func nftMessage(kind, flags uint16, attributes ...[]byte) []byte {
-	header := []byte{unix.NFPROTO_IPV4, unix.NFNETLINK_V0, 0, 0}
+	header := []byte{unix.NFPROTO_INET, unix.NFNETLINK_V0, 0, 0}
 	return netlinkMessage(unix.NFNL_SUBSYS_NFTABLES<<8|kind, flags, append(header, slices.Concat(attributes...)...))
 }
 

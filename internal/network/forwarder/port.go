@@ -114,7 +114,8 @@ func (f *Forwarder) connect(nic fleet.NIC, link netlink.Link, tap *os.File) (*Po
 		return nil, fmt.Errorf("connect %s: its address %s is not IPv4", nic.MAC, nic.IP)
 	}
 	p := &Port{f: f, nic: nic, ifindex: uint32(link.Attrs().Index), tap: noTAP}
-	err := errors.Join(f.openChecksumLink(), f.links.LinkSetMTU(link, nic.Network.OrDefault().MTU), f.joinTenant(nic.VNI, p.ifindex), p.describe(), p.setGuest(false))
+	err := errors.Join(f.openChecksumLink(), f.links.LinkSetGroup(link, portGroup), f.links.LinkSetMTU(link, nic.Network.OrDefault().MTU),
+		f.joinTenant(nic.VNI, p.ifindex), p.describe(), p.setGuest(false))
 	if err == nil {
 		err = attach(f.links, link, f.kernel.FromVm)
 	}
