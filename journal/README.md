@@ -170,7 +170,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 47: a corrected clock shifts a window](bug-47-a-corrected-clock-shifts-a-window.md) | Fixed in part. |
 | [Bug 48: a schedule looks healthy, and is sure to end `partial`](bug-48-a-schedule-that-cannot-succeed.md) | Fixed in part. |
 | [Bug 50: events are missing or skipped, and other small wrong answers](bug-50-gaps-in-the-record.md) | Fixed. |
-| [Bug 54: a VM is moved to a host that has no routes](bug-54-host-without-routes.md) | Fixed. |
+| [Bug 54: a VM is moved to a host that has no routes](bug-54-host-without-routes.md) | Fixed in part. |
 | [Bug 2: a source deletes its copy although the other has never run](bug-02-source-deleted-too-soon.md) | Fixed. |
 | [Bug 5: an agent that misses its keepers vouches for their absence](bug-05-keepers-missed.md) | Fixed. |
 | [Bug 11: a source lets go for a copy that cannot run](bug-11-destination-cannot-run.md) | Fixed. |

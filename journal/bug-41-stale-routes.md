@@ -18,8 +18,12 @@ until a pass finds nothing, and again when a host that it missed answers. That s
 - The audit reads back each route's addresses, and puts back one that is missing. It calls nothing harmless.
 - A command that boots a VM succeeds only after a pass has found nothing wrong with that VM's route. After 35 s it fails with exit code 1, and the leader goes on trying.
 
-**Cost.** After the store has begun again, each new leader runs one audit until every host has rebooted. While a record that no host has claimed remains, such as that of
+An independent review found two ways in which that sign was missing. If every host had rebooted since the wipe, only the reflectors remembered, and they filled the new tables with the old routes.
+A reflector that has outlived an incarnation now says so, in one more message that older endpoints ignore. And a table that release 0.1.0 had filled passed for one of the present store. It now counts as older.
+
+**Cost.** After the store has begun again, or after an upgrade from 0.1.0, each new leader runs one audit until every reflector has restarted and every host has rebooted. While a record that no host has claimed remains, such as that of
 a stopped VM, each command that boots VMs also waits for one. That takes up to 10 s if a reflector is frozen.
 
 **Tests.** `TestAForgottenVMsRouteDoesNotTakeANewVMsAddress`, `TestAVMThatIsCreatedAgainAfterAWipeIsReachable`, `TestACreationWaitsUntilAnOldRouteHasBeenOutbid`, `TestTheRouteOfAForgottenVMThatMayRunIsKept`,
+`TestAVMIsReachableAfterAWipeThatOnlyTheReflectorsHaveOutlived`, `forwarder.TestANewAgentKnowsWhetherTheRoutesAreWhole`,
 `cli.TestARouteToNoVMFailsAnAuditOnlyWhileItsVMMayRun` and `forwarder.TestAnAddressThatHasLostItsRouteIsFound`.

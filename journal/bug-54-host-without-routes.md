@@ -1,6 +1,6 @@
 # Bug 54: a VM is moved to a host that has no routes
 
-**State:** fixed.
+**State:** fixed in part. A host that has had its table and is then cut off from the reflectors can still be sent a VM.
 
 **How it showed.** An independent review froze one reflector, rebooted a rack, and moved VMs there two seconds after it was back. The moves committed. One VM was
 silent for 2.8 s, and lost about 1,550 requests. The judge excused that by the crash.
@@ -11,9 +11,16 @@ silent for 2.8 s, and lost about 1,550 requests. The judge excused that by the c
 in mid-download still waits, and one that restarts with a whole table needs no reflector. A move waits. After 10 s the host tells the controller that it lacks routes.
 Drains then choose other hosts, and an order that names the host is refused, in the dry run too. The judge no longer lets a power cut excuse a VM that was moved to the host after its power had returned.
 
-A table stays whole when its sessions are lost, so that a drain can finish without reflectors. Such a host lacks the routes of VMs that have been created since, as
-promise 4 allows for an endpoint that is cut off.
+A table stays whole when its sessions are lost, so that a drain can finish without reflectors.
+
+An independent review found two gaps.
+
+- **A host without routes could not send its VMs away,** so its drain waited for ever. That could follow an upgrade. Fixed.
+- **A host that is cut off lacks the routes of VMs that have been created since,** and a VM that is moved there cannot answer them. After 10 s without a session, plans
+  and boots now choose such a host only for want of a better one. It stays open for a move that names the host, has no other, or was planned sooner. Refusing would stop every drain while
+  the reflectors are down. The fix left to try is for the source to hand the destination its tenant's routes.
 
 **Cost.** A move to a host that has just rebooted waits for the table: up to about 5 s if a reflector is frozen. After an upgrade from 0.1.0, a host takes no VM until it has heard from a reflector once.
 
-**Tests.** `TestAVMIsNotMovedToAHostWithoutRoutes`, `TestADrainWithoutReflectorsUsesTheHostsWhoseRoutesAreWhole`, `forwarder.TestANewAgentKnowsWhetherTheRoutesAreWhole`, and a story of the judge's.
+**Tests.** `TestAVMIsNotMovedToAHostWithoutRoutes`, `TestADrainWithoutReflectorsUsesTheHostsWhoseRoutesAreWhole`, `forwarder.TestANewAgentKnowsWhetherTheRoutesAreWhole`, a story of the judge's,
+`TestAHostWhoseRoutesAreNotKnownToBeWholeCanSendItsVMsAway` and `TestADrainAvoidsAHostThatIsCutOffFromTheReflectors`. `TestAVMIsNotMovedToAHostThatLacksItsClientsRoute` is expected to fail.

@@ -116,6 +116,7 @@ func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (
 		status.Copies = append(status.Copies, describeCopy(vm.Spec, localvm.State{Gate: fleet.GateUnknown}))
 	}
 	status.LacksRoutes = a.routes.Overdue()
+	status.CutOff = a.routes.CutOff()
 	status.RoutesSince = a.routes.FilledUnder()
 	status.RoutesToOldAddress = a.routes.HasRoutesToOldAddress()
 	status.Spares = a.vms.Spares()

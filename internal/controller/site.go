@@ -36,6 +36,8 @@ func (s *site) placeAgain(vm fleet.Spec, at, home string) (string, error) {
 			return free(a) > free(b) // the host that the refusal names
 		case a.Name == home || b.Name == home:
 			return a.Name == home
+		case a.CutOff != b.CutOff:
+			return b.CutOff
 		case a.DrainPrepared != b.DrainPrepared:
 			return b.DrainPrepared // the VM would soon have to move
 		}

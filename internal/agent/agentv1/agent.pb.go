@@ -1278,10 +1278,12 @@ type StatusResponse struct {
 	// The store's incarnation when the host's table of routes was first filled.
 	RoutesSince string `protobuf:"bytes,31,opt,name=routes_since,json=routesSince,proto3" json:"routes_since,omitempty"`
 	// The route of a VM that runs here leads to an address that the host no longer has.
-	RoutesToOldAddress bool        `protobuf:"varint,32,opt,name=routes_to_old_address,json=routesToOldAddress,proto3" json:"routes_to_old_address,omitempty"`
-	Leftovers          []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	RoutesToOldAddress bool `protobuf:"varint,32,opt,name=routes_to_old_address,json=routesToOldAddress,proto3" json:"routes_to_old_address,omitempty"`
+	// The host has had no session with a reflector for a while, so it may lack the routes of new VMs.
+	CutOff        bool        `protobuf:"varint,33,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	Leftovers     []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1387,6 +1389,13 @@ func (x *StatusResponse) GetRoutesSince() string {
 func (x *StatusResponse) GetRoutesToOldAddress() bool {
 	if x != nil {
 		return x.RoutesToOldAddress
+	}
+	return false
+}
+
+func (x *StatusResponse) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
 	}
 	return false
 }
@@ -3215,7 +3224,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
 	"\x06ending\x18\x03 \x01(\bR\x06ending\"\x0f\n" +
-	"\rStatusRequest\"\x9b\a\n" +
+	"\rStatusRequest\"\xb4\a\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -3231,7 +3240,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\tunmanaged\x18\x10 \x03(\v2\x1f.ferry.agent.v1.UnmanagedDomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tunmanaged\x12!\n" +
 	"\flacks_routes\x18\x1e \x01(\bR\vlacksRoutes\x12A\n" +
 	"\froutes_since\x18\x1f \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vroutesSince\x121\n" +
-	"\x15routes_to_old_address\x18  \x01(\bR\x12routesToOldAddress\x12A\n" +
+	"\x15routes_to_old_address\x18  \x01(\bR\x12routesToOldAddress\x12\x17\n" +
+	"\acut_off\x18! \x01(\bR\x06cutOff\x12A\n" +
 	"\tleftovers\x18\x15 \x03(\v2\x18.ferry.agent.v1.LeftoverB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tleftovers\x1a:\n" +
 	"\fPacketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

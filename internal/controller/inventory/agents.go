@@ -35,6 +35,7 @@ type Report struct {
 	LacksRoutes        time.Time // since when it has said so, or zero
 	RoutesSince        string    // the incarnation under which its table was first filled
 	RoutesToOldAddress bool
+	CutOff             bool // from the reflectors
 }
 
 // Silent reports whether the agent failed to answer.
@@ -176,6 +177,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		h.report.Unmanaged = status.Unmanaged
 		h.report.RoutesSince = status.RoutesSince
 		h.report.RoutesToOldAddress = status.RoutesToOldAddress
+		h.report.CutOff = status.CutOff
 		if status.LacksRoutes {
 			h.report.LacksRoutes = cmp.Or(before.LacksRoutes, asked)
 		}

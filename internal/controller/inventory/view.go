@@ -54,7 +54,7 @@ func (inv *Inventory) View(scope job.Scope) *job.View {
 }
 
 func (inv *Inventory) show(h *host, v *job.View) {
-	shown := &plan.Host{Host: h.Host, Used: h.used, UsedVCPUs: h.usedVCPUs, Groups: h.groups, In: h.report.TenantIn, Out: h.report.TenantOut}
+	shown := &plan.Host{Host: h.Host, Used: h.used, UsedVCPUs: h.usedVCPUs, Groups: h.groups, In: h.report.TenantIn, Out: h.report.TenantOut, CutOff: h.report.CutOff}
 	v.Fleet[h.Name] = shown
 	if h.report.Silent() {
 		shown.Silent = true
@@ -66,6 +66,7 @@ func (inv *Inventory) show(h *host, v *job.View) {
 	}
 	if inv.unsure(h) {
 		shown.Silent = true
+		shown.LacksRoutes = false // which would let it send
 		v.Unsure[h.Name] = Unheard(h.Name)
 	}
 	if h.forgotten {

@@ -326,7 +326,7 @@ func (p *placer) bestHost(m *Transfer, sources int) (best *node) {
 func (p *placer) penalty(from, to *node, busy float64, scarce bool) float64 {
 	d := fullHostPenalty*to.fullness() + busyRackPenalty*to.rack.in.busyFor(0)/busy
 	switch {
-	case to.DrainPrepared:
+	case to.DrainPrepared || to.CutOff:
 		d += movesAgainPenalty
 	case to.hasOtherSender(from):
 		d += sharedPenalty + to.in.busyFor(0)/busy

@@ -33,6 +33,7 @@ type Host struct {
 	Silent  bool       // its agent does not answer, or LacksRoutes
 
 	LacksRoutes bool // no reflector has sent it the routes, so no VM could run there
+	CutOff      bool // from the reflectors: it may lack new VMs' routes, so moves go there only for want of a better host
 
 	// DrainPrepared means that a drain of the host is being prepared. Nothing is copied ahead
 	// to it, and other moves go there only for want of a better host.
@@ -54,6 +55,9 @@ func (h *Host) Trouble() string {
 	}
 	return "does not answer"
 }
+
+// CanSend reports whether VMs can leave the host, for which it needs no routes.
+func (h *Host) CanSend() bool { return !h.Silent || h.LacksRoutes }
 
 // Open reports whether the host takes VMs.
 func (h *Host) Open() bool { return !h.Cordoned && !h.Down && !h.Silent }

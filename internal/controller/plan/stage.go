@@ -10,7 +10,7 @@ import (
 // pickStarts picks the queued flows to start.
 func (s *schedule) pickStarts() {
 	// The sources take turns, and those with the most left to send go first.
-	queues := filter(s.queues, func(q *sourceQueue) bool { return !q.job.Paused && !q.from.Silent })
+	queues := filter(s.queues, func(q *sourceQueue) bool { return !q.job.Paused && q.from.CanSend() })
 	slices.SortStableFunc(queues, func(a, b *sourceQueue) int {
 		return cmp.Or(cmp.Compare(a.job.Rank, b.job.Rank), cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)))
 	})

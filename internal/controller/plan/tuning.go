@@ -124,7 +124,7 @@ const (
 	sharedPenalty    = 0.6 // another source sends to the host too
 	unclaimedPenalty = 0.3 // no source sends to the host yet, and hosts are scarce
 
-	movesAgainPenalty = 1000 // a drain of the host is being prepared, so the VM would soon move again
+	movesAgainPenalty = 1000 // a drain of the host is being prepared, or it is cut off, so the VM would soon move again
 
 	// Hosts are scarce if there are fewer than this many for each source.
 	scarceHostsPerSource = 3

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/network/location"
@@ -78,6 +79,7 @@ type Endpoint struct {
 	download   chan struct{} // held by the one session that fills an empty table
 
 	started           time.Time
+	lastHeard         atomic.Pointer[time.Time] // when a session that had caught up last ended, or started
 	startedEmpty      bool
 	firstChoiceFailed chan struct{} // woken by each failure of the link that is not a standby
 
@@ -105,6 +107,7 @@ func New(config Config, installer Installer) (*Endpoint, error) {
 		started:   time.Now(),
 		download:  make(chan struct{}, 1),
 	}
+	e.lastHeard.Store(&e.started)
 	e.firstChoiceFailed = make(chan struct{}, 1)
 	e.markSynced = sync.OnceFunc(func() { close(e.synced) })
 	e.markWhole = sync.OnceFunc(func() { close(e.whole) })

@@ -59,7 +59,9 @@ func (l *link) run(ctx context.Context) {
 			unserved.Reset()
 			backoff = &unreachable
 		}
-		if l.current.Swap(false) {
+		if l.current.Load() {
+			l.lastHeard.Store(new(time.Now()))
+			l.current.Store(false)
 			unreachable.Reset()
 			unserved.Reset()
 			logged = false
@@ -216,6 +218,8 @@ func (l *link) hear(s *session.Session, m evpn.Message) error {
 		return l.hearHosts(m.Body)
 	case evpn.Rights:
 		return l.hearRights(m.Body)
+	case evpn.Outlived:
+		return l.noteOutlived()
 	case evpn.Recompare:
 		return s.Send(l.catchup())
 	case evpn.Confirm:

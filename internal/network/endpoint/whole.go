@@ -11,6 +11,9 @@ import (
 // ErrNoRoutes is why a host cannot take a VM before its table is whole.
 var ErrNoRoutes = errors.New("no reflector has sent it the routes yet, so a VM there could reach nobody; check its agent's --reflectors, and that one of them is up")
 
+// anEarlierIncarnation stands for one whose name is not known. No store has it.
+const anEarlierIncarnation = "earlier"
+
 // inherit starts the table as an earlier process left it.
 func (e *Endpoint) inherit() error {
 	routes, err := e.installer.Routes()
@@ -27,6 +30,8 @@ func (e *Endpoint) inherit() error {
 		routes = append(routes, tombstones...)
 		if e.filledUnder = incarnation; filled {
 			e.markWhole()
+		} else if len(routes) > 0 { // as an agent of release 0.1 leaves them
+			e.filledUnder = anEarlierIncarnation
 		}
 	}
 	for _, r := range routes {
@@ -50,6 +55,17 @@ func (e *Endpoint) noteWhole(incarnation string) error {
 	return e.admitted.expelStrangers(&e.table)
 }
 
+// noteOutlived follows a reflector's word that its routes may be older than the store. These then are too.
+func (e *Endpoint) noteOutlived() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.filledUnder = anEarlierIncarnation
+	if lasting, ok := e.installer.(LastingInstaller); ok && e.isWhole() {
+		return lasting.MarkFilled(e.filledUnder)
+	}
+	return nil
+}
+
 // AwaitWhole returns once a reflector has sent the whole table, to this process or to an earlier
 // one. A table stays whole when sessions are lost, since old hosts redirect what it sends astray.
 func (e *Endpoint) AwaitWhole(ctx context.Context) error {
@@ -65,6 +81,11 @@ func (e *Endpoint) AwaitWhole(ctx context.Context) error {
 
 // Overdue reports whether the table is not whole, although it has had the time that that usually takes.
 func (e *Endpoint) Overdue() bool { return !e.isWhole() && time.Since(e.started) > FillTime }
+
+// CutOff reports whether no reflector has kept the table up to date for as long.
+func (e *Endpoint) CutOff() bool {
+	return e.Sessions() == 0 && time.Since(*e.lastHeard.Load()) > FillTime
+}
 
 func (e *Endpoint) isWhole() bool {
 	select {

@@ -28,6 +28,7 @@ import (
 //
 //	                          ←   Hosts(added, removed)…, from an empty list at first
 //	                          ←   Rights(added, removed)…, likewise; older versions ignore these
+//	                          ←   Outlived, if the store has begun again since the reflector started; likewise
 const (
 	Catchup Type = 240 + iota
 	Confirm
@@ -38,7 +39,11 @@ const (
 	Hosts
 	Recompare
 	Rights
+	Outlived
 )
+
+// AppendOutlived appends an Outlived.
+func AppendOutlived(b []byte) []byte { return appendHeader(b, Outlived, 0) }
 
 // AppendRecompare appends a Recompare.
 func AppendRecompare(b []byte) []byte { return appendHeader(b, Recompare, 0) }

@@ -22,6 +22,9 @@ func TestANewAgentKnowsWhetherTheRoutesAreWhole(t *testing.T) {
 	if restart().AwaitWhole(noWait) == nil {
 		t.Error("a table passes for whole after a restart in mid-download")
 	}
+	if restart().FilledUnder() == "" {
+		t.Error("routes of an unknown age, such as release 0.1 leaves, will pass for those of the present store")
+	}
 	must.Do(t, a.MarkFilled("first"))
 	if e := restart(); e.AwaitWhole(noWait) != nil || e.FilledUnder() != "first" {
 		t.Errorf("a whole table must stay so without a reflector, but: %v, filled under %q", e.AwaitWhole(noWait), e.FilledUnder())

@@ -75,7 +75,11 @@ func (p *peer) sendHosts(send sendFunc) bool {
 		return true
 	}
 	list := p.r.hostList.Load()
-	if !send(evpn.AppendHosts(nil, p.hostList.Load().ChangesTo(*list))) {
+	var messages []byte
+	if p.hostList.Load().Incarnation != list.Incarnation && p.r.outlived.Load() {
+		messages = evpn.AppendOutlived(nil)
+	}
+	if !send(evpn.AppendHosts(messages, p.hostList.Load().ChangesTo(*list))) {
 		return false
 	}
 	p.hostList.Store(list)

@@ -79,6 +79,7 @@ type Reflector struct {
 	hostList  atomic.Pointer[location.HostList]
 	rightList atomic.Pointer[location.RightList]
 	wanted    atomic.Uint64 // the place in the log that peers are to confirm
+	outlived  atomic.Bool   // the table may have what the store has since forgotten
 
 	egress        egress
 	quota         downloadQuota
@@ -160,6 +161,9 @@ func (r *Reflector) Run(ctx context.Context) error {
 func (r *Reflector) follow(u ledger.Update) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.registry.incarnation != "" && r.registry.incarnation != u.Incarnation {
+		r.outlived.Store(true)
+	}
 	facts, removed := r.registry.update(u)
 	r.publish(facts)
 	if hosts, rights := r.lister.update(u), r.rights.update(u); hosts || rights {

@@ -102,7 +102,7 @@ func (s *State) fetchMissingProfiles(booked []*Task, t turn) {
 		if task.Profile().Memory == 0 {
 			task.AssumeIdle()
 		}
-		if !t.now.Before(task.NotBefore) && !t.view.Fleet[task.From].Silent {
+		if !t.now.Before(task.NotBefore) && t.view.Fleet[task.From].CanSend() {
 			lacking[task.From] = append(lacking[task.From], task)
 		}
 	}

@@ -272,7 +272,7 @@ func (t *Trial) planSchedule() {
 // It refuses no order, since the host may well be back by then.
 func (t *Trial) silentSource() *ferryv1.Blocker {
 	for _, m := range t.wanted {
-		if _, silent := t.view.SilentSince[m.From]; silent {
+		if _, silent := t.view.SilentSince[m.From]; silent && !t.view.Fleet[m.From].LacksRoutes {
 			return &ferryv1.Blocker{
 				Kind: ferryv1.BlockedByHost, Subject: m.From,
 				Reason: m.From + " does not answer, so its VMs cannot be moved", Cure: "start the agent on " + m.From + ", or repair its link to the controllers",

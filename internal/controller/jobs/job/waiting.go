@@ -106,7 +106,7 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 		return
 	}
 	for _, host := range []string{task.From, task.To} {
-		if h := t.view.Fleet[host]; h != nil && h.Silent {
+		if h := t.view.Fleet[host]; h != nil && h.Silent && (host == task.To || !h.CanSend()) {
 			s.failIfStuck(task, TaskAborted, host+" "+h.Trouble(), t)
 			return
 		}
