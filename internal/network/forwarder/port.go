@@ -182,6 +182,9 @@ func (p *Port) Close() error {
 		go unix.Close(p.tap)
 		p.tap = noTAP
 	}
+	if p.handOverForeign != nil { // its owner may want the host to reach it again, unless it has gone
+		_ = p.f.links.LinkSetGroup(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: int(p.ifindex)}}, 0)
+	}
 	if err = errors.Join(err, p.forget(), p.f.leaveTenant(p.nic.VNI, p.ifindex)); err != nil {
 		return fmt.Errorf("close the port of %s: %w", p.nic.MAC, err)
 	}
