@@ -8,6 +8,8 @@
 
 **Fix.** Once a new agent has the list of hosts and a whole table, it expels each address in the kernel that is neither listed nor the host of a route. A host that a restored store has forgotten has routes if it has VMs, and so stays.
 
+An independent review read the fix for a true host that stays shut out, after a wipe or by a reflector that is behind, and found none.
+
 **Cost.** None.
 
 **Test.** `TestAHostThatIsRemovedWhileAnAgentIsDownIsShutOut`.

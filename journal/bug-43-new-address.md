@@ -9,6 +9,8 @@
 **Fix.** They now do. An agent reports that one of its routes has lost such a tie, and the leader also notices the change in the host's record. Either starts the repair of
 [bug 41](bug-41-stale-routes.md), which gives the VMs higher sequences.
 
+An independent review read the fix for a repair that races a move, or a new leader that misses the sign, and found neither.
+
 **Cost.** One audit for each change of address.
 
 **Test.** `TestAHostsVMsFollowItsNewAddress`.

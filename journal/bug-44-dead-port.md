@@ -8,6 +8,8 @@
 
 **Fix.** A frame for a port whose interface has gone follows the route. The agent also removes such entries every 2 s, so an audit has none to find.
 
+An independent review read the fix for a sweep that removes a new port's entry, and found none.
+
 **Cost.** None.
 
 **Test.** `TestACopyThatWasNeverAdoptedDoesNotHideItsVMsRoute`.

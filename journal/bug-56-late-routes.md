@@ -12,6 +12,8 @@ Independent reviews found five ways in which a route took longer than 500 ms. Th
 | Routes took up to 610 ms while a rack's way *to* the reflectors had a queue of 600 ms. | Nagle's algorithm holds each write until the last is acknowledged. With a still longer queue, no new session can open within 250 ms. | Open. Push a held write after about 150 ms, and lengthen the attempts to connect. Not attempted. |
 | On a very thin link, routes wait behind each other. | A turn is given at least every 2 s, however low the pace. | Open. Wait for the last route instead. Not attempted. |
 
+An independent review drained a rack with one reflector frozen, cut off or crashed, with both frozen, and with both killed every 3 s. Every drain finished.
+
 **Cost.** A drain speeds up a second later after a slow moment. While a reflector is frozen, each reading of the pace takes 500 ms, and so may the first turn. With no
 controller, a move also waits for the turns of the staged moves before it. The reflector's answer has a new field.
 
