@@ -19,6 +19,17 @@ drain would spread a break-in. A definition with two `<name>` and two `<uuid>` a
 
 A signed digest of the definition was only considered. The source supplies the text at adoption too, and edits are allowed.
 
+**An independent review found** five more ways in, which are closed too:
+
+- A path needs no slash. `<log file='vmlinuz'/>` in a `redirdev`, or `dev='etc'` for the UEFI variables, named a file in `/` for libvirt to write or give away.
+  A setting whose name says that it is a file now needs a rule.
+- libvirt copies some values into QEMU's options as they are. The firmware's entry `,file=/etc/passwd` gave the guest any file that QEMU's user can read,
+  such as another domain's disk. A comma is now refused, except in lists of numbers and in texts that libvirt escapes.
+- An `<interface>` with no type is of type `user`, and so reached the host's own services.
+- A `direct` interface could sit on another guest's TAP.
+- Step 5 passed files without a name, and all in `/var/lib/libvirt/qemu`. So an image's data file could be another guest's memory, by way of `/proc`, or
+  its keys. Now only what QEMU has mapped or cannot read passes as its own.
+
 **What no check of a definition can close.** libvirt opens files by their paths. A host that replaces an image by a link at the right moment can still have libvirt
 give the link's target to QEMU's user, although step 5 then ends that QEMU. Any host that shares the storage can do the same at every `virsh start`, with or
 without Ferry. The mount option `nosymfollow` stops both, and the threat model says so.
@@ -29,4 +40,4 @@ sentence that denied this is corrected, and the review's test of that sentence w
 **The cost.** A domain with other parts or paths no longer moves until the operator allows them in `domains-may-use`. A qcow2 image must name the format of its backing file.
 A dry run carries both definitions, which is about 20 KiB for each domain.
 
-**The tests:** `TestASourceCannotRunAProgramOnItsDestination`, `TestASourceCannotReadAFileOfItsDestination`, `TestADomainFromVirtInstallMoves`, and the stories in package `vet`.
+**The tests:** `TestASourceCannotRunAProgramOnItsDestination`, `TestASourceCannotReadAFileOfItsDestination`, `TestASourceCannotReadAnotherGuestsMemory`, `TestADomainFromVirtInstallMoves`, and the stories in package `vet`.

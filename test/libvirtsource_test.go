@@ -54,6 +54,39 @@ func TestASourceCannotReadAFileOfItsDestination(t *testing.T) {
 	}
 }
 
+// All domains run as one user, so QEMU can open another's memory through /proc. That file has no path to check.
+func TestASourceCannotReadAnotherGuestsMemory(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	there.confine("/var/log/bank.console")
+	inAFile := strings.NewReplacer("<devices>", "<memoryBacking><source type='memfd'/></memoryBacking><devices>")
+	there.start("bank", inAFile.Replace(domainXML("bank", diskXML(l.image("bank.raw", 'B'), "raw", "vda", ""))))
+	memory := there.sh("find /proc/$(cat /run/libvirt/qemu/bank.pid)/fd -lname '/memfd:*'")
+	there.sh("ln -s %s /var/lib/loot", memory) // a real source guesses the numbers; a lab's would find the same process
+	here.sh("qemu-img create -q -f qcow2 -o data_file=/var/lib/loot,data_file_raw=on %s/loot.qcow2 1M", l.shared)
+	here.start("db", inAFile.Replace(domainXML("db", diskXML(l.image("db.raw", 'A'), "raw", "vda", "")+diskXML(l.shared+"/loot.qcow2", "qcow2", "vdb", ""))))
+	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
+	moved := l.try("move", "db", "--to", there.name, "--deadline", "20s")
+	if l.vm("db").Host != here.name || !strings.Contains(moved.String(), `has opened "/memfd:`) {
+		t.Fatalf("the source's guest may now read another's memory: %v", moved)
+	}
+
+	there.sh("rm /var/lib/loot; ln -s %s /var/lib/loot", l.image("own.raw", 'A'))
+	l.ferry("move", "db", "--to", there.name) // its own memory is no obstacle
+}
+
+// The check of what QEMU has open must let these through. SeaBIOS stands in for UEFI's firmware.
+func TestADomainWithVariablesAndItsMemoryInAFileMoves(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	there.confine()
+	here.start("db", strings.NewReplacer(
+		"</os>", "<loader readonly='yes' type='pflash'>/usr/share/seabios/bios-256k.bin</loader><nvram template='/usr/share/seabios/bios.bin'/></os>",
+		"<devices>", "<memoryBacking><source type='file'/></memoryBacking><devices><graphics type='vnc'><listen type='socket'/></graphics>",
+	).Replace(domainXML("db", diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))))
+	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
+	l.ferry("move", "db", "--to", there.name)
+	there.awaitTicks("db")
+}
+
 func TestADomainFromVirtInstallMoves(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	here.confine()

@@ -64,7 +64,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) er
 	if err := k.takeQEMU(job, &n); err != nil {
 		return err
 	}
-	if err := errors.Join(disks.CheckOpen(n.QEMU.Pid), job.VetQEMU(n.Config.Arrivals, n.QEMU.Pid)); err != nil {
+	if err := errors.Join(disks.CheckOpen(n.QEMU.Pid), job.VetQEMU(n.Config.Arrivals, n.Spec.Name, n.QEMU.Pid)); err != nil {
 		return err
 	}
 	if err := define(job, n, offer); err != nil {

@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	virt "github.com/digitalocean/go-libvirt"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
 
@@ -64,7 +66,7 @@ func (h thisHost) vetFiles(rules vet.Rules, files []File) error {
 }
 
 // VetQEMU checks the files that an arriving domain's QEMU has opened, before it is given any of the guest.
-func (c *Conn) VetQEMU(rules vet.Rules, pid int) error {
+func (c *Conn) VetQEMU(rules vet.Rules, domain string, pid int) error {
 	host, err := c.thisHost()
 	if err != nil {
 		return err
@@ -74,6 +76,10 @@ func (c *Conn) VetQEMU(rules vet.Rules, pid int) error {
 	if err != nil {
 		return fmt.Errorf("list the files that QEMU has open: %w", err)
 	}
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+	if err != nil {
+		return fmt.Errorf("list the files that QEMU has mapped: %w", err)
+	}
 	for _, descriptor := range descriptors {
 		path := filepath.Join(dir, descriptor.Name())
 		var link, file unix.Stat_t
@@ -82,14 +88,25 @@ func (c *Conn) VetQEMU(rules vet.Rules, pid int) error {
 			continue // it has just been closed
 		}
 		kind := file.Mode & unix.S_IFMT
-		isStored := kind == unix.S_IFBLK || kind == unix.S_IFREG && file.Nlink > 0 && filepath.IsAbs(target)
-		if err != nil || isStored {
-			if err := rules.Opened(host, target, link.Mode&unix.S_IWUSR != 0); err != nil {
+		isStored := kind == unix.S_IFBLK || kind == unix.S_IFREG && filepath.IsAbs(target)
+		if err != nil || isStored && !isMapped(string(maps), file.Ino, target) {
+			open := vet.OpenFile{Path: target, Reads: link.Mode&unix.S_IRUSR != 0, Writes: link.Mode&unix.S_IWUSR != 0}
+			if err := rules.Opened(host, domain, open); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// isMapped tells a guest's own memory from another's, which has the same name and can be opened through /proc. QEMU maps no disk.
+func isMapped(maps string, inode uint64, path string) bool {
+	for line := range strings.Lines(maps) {
+		if fields := strings.Fields(line); len(fields) > 4 && fields[4] == fmt.Sprint(inode) && strings.HasSuffix(line, " "+path+"\n") {
+			return true
+		}
+	}
+	return false
 }
 
 // definitionsForDryRun returns what an Offer would, without its passwords.
@@ -182,4 +199,12 @@ func (h thisHost) IsShared(dir string) bool {
 func (thisHost) HasInterface(name string) bool {
 	_, err := net.InterfaceByName(name)
 	return err == nil
+}
+
+func (thisHost) CarriesGuests(name string) bool {
+	link, err := netlink.LinkByName(name)
+	if tunnel, is := link.(*netlink.Vxlan); is {
+		return tunnel.FlowBased // as the forwarder's is
+	}
+	return err == nil && slices.Contains([]string{"tuntap", "macvtap", "macvlan"}, link.Type())
 }

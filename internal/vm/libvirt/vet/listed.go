@@ -55,6 +55,8 @@ func isListed(kind string) bool {
 var (
 	characterDevice = regexp.MustCompile(`^devices/(parallel|console|channel)(/|$)`)
 	madeByLibvirt   = regexp.MustCompile(`^(vnet|macvtap)\d+$`)
+	namesAFile      = regexp.MustCompile(`[@/](file|path|dir|socket|rendernode)$|^os/.*source@dev$`)
+	numberList      = regexp.MustCompile(`^[0-9,^ -]*$`) // such as a set of CPUs
 	backingFile     = regexp.MustCompile(`^devices/disk(/backingStore)+(/|$)`)
 )
 
@@ -67,7 +69,7 @@ func kindOf(path string) string {
 var valueRules = map[string]func(*checker, string) error{
 	"title": anyText, "description": anyText, "os/cmdline": anyText, "clock@timezone": anyText,
 	"sysinfo/bios/entry": anyText, "sysinfo/system/entry": anyText, "sysinfo/baseBoard/entry": anyText,
-	"sysinfo/chassis/entry": anyText, "sysinfo/oemStrings/entry": anyText, "sysinfo/entry": anyText, "sysinfo/entry@name": anyText,
+	"sysinfo/chassis/entry": anyText, "sysinfo/oemStrings/entry": anyText, "sysinfo/entry": oneOption, "sysinfo/entry@name": oneOption,
 	"devices/graphics@passwd": anyText, "devices/disk/source@name": anyText, "blkiotune/device/path": anyText,
 
 	"resource/partition":           matching(`/machine(/[\w-][\w.-]*)*`),
@@ -81,7 +83,7 @@ var valueRules = map[string]func(*checker, string) error{
 	"os/nvram/source@file":       (*checker).nvram,
 	"os/kernel":                  (*checker).guestFile,
 	"os/initrd":                  (*checker).guestFile,
-	"sysinfo/entry@file":         (*checker).guestFile,
+	"sysinfo/entry@file":         (*checker).firmwareData,
 	"devices/serial/log@file":    (*checker).log,
 
 	// These depend on the rest of their device, whose own rule checks them.
@@ -127,11 +129,25 @@ func matching(pattern string) func(*checker, string) error {
 
 // elementRules are for what depends on more than one value.
 var elementRules = map[string]func(*checker, *element) error{
-	"os":             func(_ *checker, os *element) error { return os.checkSingle("boot") },
-	"os/loader":      (*checker).loader,
-	"seclabel":       (*checker).label,
-	"devices/disk":   (*checker).disk,
-	"devices/serial": (*checker).characterDevice,
+	"os":                func(_ *checker, os *element) error { return os.checkSingle("boot") },
+	"os/loader":         (*checker).loader,
+	"seclabel":          (*checker).label,
+	"devices/disk":      (*checker).disk,
+	"devices/serial":    (*checker).characterDevice,
+	"devices/interface": (*checker).networkCard,
+}
+
+func (c *checker) networkCard(card *element) error {
+	if err := card.checkSingle(); err != nil {
+		return err
+	}
+	if card.get("type") == "" {
+		return errors.New("has no type, and so would be on this host's own network")
+	}
+	if under := card.child("source").get("dev"); c.host.CarriesGuests(under) {
+		return fmt.Errorf("would be on %.100q, which carries the frames of other guests", under)
+	}
+	return nil
 }
 
 func (c *checker) loader(loader *element) error {

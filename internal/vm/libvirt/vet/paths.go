@@ -58,6 +58,13 @@ func (c *checker) guestFile(path string) error { return c.within(path, c.guestDi
 func (c *checker) firmware(path string) error  { return c.within(path, firmwareDirs...) }
 func (c *checker) log(path string) error       { return c.within(path, logDir) }
 
+func (c *checker) firmwareData(path string) error {
+	if strings.Contains(path, ",") { // even a doubled one, or libvirt and QEMU would open two files
+		return fmt.Errorf("names %.200q, whose comma could give QEMU another option", path)
+	}
+	return c.guestFile(path)
+}
+
 // guestDirs leaves libvirt's own directory out if it is local, and so holds only this host's disks.
 func (c *checker) guestDirs() []string {
 	if c.host.IsShared(imageDir) {
@@ -68,11 +75,14 @@ func (c *checker) guestDirs() []string {
 
 // nvram keeps a domain from the variables of the others, which are in the same directory.
 func (c *checker) nvram(path string) error {
-	own := filepath.Join(nvramDir, c.domain.child("name").text+"_VARS")
-	if filepath.Dir(path) == nvramDir && strings.TrimSuffix(path, filepath.Ext(path)) == own {
+	if isNVRAM(path, nvramDir, c.domain.child("name").text) {
 		return nil
 	}
 	return c.guestFile(path)
+}
+
+func isNVRAM(path, dir, domain string) bool {
+	return filepath.Dir(path) == dir && strings.TrimSuffix(path, filepath.Ext(path)) == filepath.Join(dir, domain+"_VARS")
 }
 
 // socket keeps a domain from replacing another's, by asking for its name or its UUID in the file's.
@@ -155,22 +165,32 @@ func (c *checker) isUnder(target string, dirs []string) bool {
 	})
 }
 
-// What any QEMU opens by itself, on a host that has users in a directory, Ceph or huge pages.
+// What any QEMU opens by itself, on a host that has users in a directory, or Ceph.
 var (
 	readByQEMU    = []string{"/usr", "/proc", "/sys", "/var/lib/sss"}
-	writtenByQEMU = []string{"/var/log", "/dev/shm", "/run/libvirt", "/var/lib/libvirt/qemu"}
+	writtenByQEMU = []string{"/var/log", "/run/libvirt", "/var/lib/libvirt/qemu"}
 )
+
+// An OpenFile is one that QEMU has open and has not mapped, and so may be a part of a disk.
+type OpenFile struct {
+	Path          string // without symbolic links
+	Reads, Writes bool
+}
 
 // Opened fails unless an arriving domain's QEMU may have a file open. That is not settled by its
 // definition: the other host can swap a file for a link after the check, or name a file in an image's header.
-func (r Rules) Opened(host Host, target string, writable bool) error {
+func (r Rules) Opened(host Host, domain string, file OpenFile) error {
 	c := &checker{Rules: r, host: host}
-	dirs := slices.Concat(c.guestDirs(), c.allowedPaths(), writtenByQEMU)
-	if !writable {
+	dirs := slices.Concat(c.guestDirs(), c.allowedPaths())
+	if !file.Reads { // as no disk is opened. The other domains' keys and memory are in these directories too.
+		dirs = append(dirs, writtenByQEMU...)
+	}
+	if !file.Writes && filepath.Base(file.Path) != "mem" { // QEMU reopens a disk to write, when the guest runs
 		dirs = append(dirs, readByQEMU...)
 	}
-	if !c.isUnder(target, dirs) {
-		return fmt.Errorf("the domain's QEMU has opened %.200q, which its definition may not name; if that is right, add it to domains-may-use in this agent's configuration", target)
+	variables, _ := c.locate(nvramDir)
+	if !c.isUnder(file.Path, dirs) && !isNVRAM(file.Path, variables, domain) {
+		return fmt.Errorf("the domain's QEMU has opened %.200q, which its definition may not name; if that is right, add it to domains-may-use in this agent's configuration", file.Path)
 	}
 	return nil
 }

@@ -43,6 +43,9 @@ type Host interface {
 
 	// HasInterface reports whether a network device has that name.
 	HasInterface(name string) bool
+
+	// CarriesGuests reports whether a network device is a guest's own, or a tunnel for tenants.
+	CarriesGuests(name string) bool
 }
 
 // Running checks the definition with which a domain is to go on running, and writes it anew.
@@ -123,20 +126,35 @@ func (c *checker) checkItself(e *element, kind string) error {
 			return err
 		}
 	}
+	if valueRules[kind] != nil && kind != "os/nvram" && len(e.children) > 0 {
+		return errors.New("has elements within its text") // whose own text libvirt would add
+	}
 	if e.text == "" {
 		return nil
 	}
 	return c.checkValue(kind, e.text)
 }
 
-// checkValue takes any value with a slash for a path. So a setting that nobody has thought
-// of, as in a later libvirt, can name no file.
+// checkValue keeps a setting that nobody has thought of, as in a later libvirt, from naming
+// a file or adding to QEMU's options.
 func (c *checker) checkValue(kind, value string) error {
 	if rule := valueRules[kind]; rule != nil {
 		return rule(c, value)
 	}
-	if strings.Contains(value, "/") {
+	// A path needs no slash: libvirt runs in /, where it finds etc, and vmlinuz.
+	if strings.Contains(value, "/") || namesAFile.MatchString(kind) {
 		return fmt.Errorf("names %.200q, where another host may name no file", value)
+	}
+	if numberList.MatchString(value) {
+		return nil
+	}
+	return oneOption(c, value)
+}
+
+// oneOption is for a value that libvirt may copy into QEMU's options as it is. A comma ends it there, unless it is doubled.
+func oneOption(_ *checker, value string) error {
+	if strings.Contains(strings.ReplaceAll(value, ",,", ""), ",") {
+		return fmt.Errorf("says %.200q, whose comma could give QEMU another option", value)
 	}
 	return nil
 }

@@ -21,6 +21,8 @@ func (fakeHost) Emulator(string, string) (string, error) { return "/usr/bin/qemu
 func (h fakeHost) IsShared(string) bool                  { return h.sharesImages }
 func (fakeHost) HasInterface(name string) bool           { return name == "tap-bank" || name == "vnet0" }
 
+func (h fakeHost) CarriesGuests(name string) bool { return h.HasInterface(name) }
+
 func (fakeHost) VolumePath(pool, volume string) (string, error) {
 	return "/" + pool + "/" + volume, nil
 }
@@ -66,7 +68,7 @@ func TestWhatAnotherHostMayNotSend(t *testing.T) {
 		{"endless nesting", strings.Repeat("<cpu>", 1000), "too deeply"},
 		{"QEMU's arguments", `<qemu:commandline><qemu:arg value='-runas'/></qemu:commandline>`, `add "qemu:commandline"`},
 		{"or under another prefix", `<cpu><x:commandline xmlns:x='urn:x'/></cpu>`, "not among"},
-		{"an attribute in a namespace", device(`<interface x:type='user'/>`), "namespace"},
+		{"an attribute in a namespace", device(`<interface type='bridge' x:type='user'/>`), "namespace"},
 
 		{"its own emulator", device(`<emulator>/guests/program</emulator>`), "outside"},
 		{"another of the host's programs", device(`<emulator>/usr/bin/sh</emulator>`), "outside"},
@@ -123,6 +125,18 @@ func TestWhatAnotherHostMayNotSend(t *testing.T) {
 		{"the host's own network", device(`<interface type='user'/>`), "may not choose"},
 		{"a route on the host", device(`<interface type='ethernet'><source><route address='10.0.0.0'/></source></interface>`), "not among"},
 		{"another guest's TAP", device(`<interface type='ethernet'><target dev='tap-bank'/></interface>`), "in use here"},
+		{"or a macvtap on it", device(`<interface type='direct'><source dev='tap-bank'/></interface>`), "other guests"},
+		{"the host's own network by default", device(`<interface/>`), "has no type"},
+
+		{"a log without a slash", device(`<redirdev type='spicevmc'><log file='vmlinuz'/></redirdev>`), "may name no file"},
+		{"a directory for libvirt to give away", `<os><nvram type='block'><source dev='etc'/></nvram></os>`, "may name no file"},
+		{"or as a graphics card", device(`<graphics type='spice'><gl rendernode='etc'/></graphics>`), "may name no file"},
+		{"a socket without a slash", device(`<graphics type='vnc' socket='vmlinuz'/>`), "may name no file"},
+		{"a file in an inner element", device(`<rng><backend model='random'><x>swap.img</x></backend></rng>`), "within its text"},
+		{"a file after a comma", `<sysinfo type='fwcfg'><entry name='opt/x'>,file=/etc/passwd</entry></sysinfo>`, "comma"},
+		{"or after three", `<sysinfo type='fwcfg'><entry name='opt/x,,,file=/etc/passwd'/></sysinfo>`, "comma"},
+		{"or within a path", `<sysinfo type='fwcfg'><entry name='opt/x' file='/guests/x,file=/etc/passwd'/></sysinfo>`, "comma"},
+		{"one of QEMU's own descriptors", device(`<serial type='tcp'><source mode='bind' host='127.0.0.1,fd=9'/></serial>`), "comma"},
 	}
 	for _, test := range tests {
 		if _, err := rules.Running(fakeHost{}, domain(test.parts)); err == nil || !strings.Contains(err.Error(), test.refusal) {
@@ -145,6 +159,9 @@ func TestWhatOrdinaryDomainsHave(t *testing.T) {
 		device(`<channel type='unix'><source mode='bind' path='/var/lib/libvirt/qemu/org.qemu.guest_agent.0.db.sock'/></channel>`),
 		device(`<disk type='network'><driver type='raw'/><source protocol='rbd' name='pool/db'><host name='ceph'/></source></disk>`),
 		disk("qcow2", `file='/guests/db'`, `<backingStore type='file'><format type='qcow2'/><source file='/guests/base'/><backingStore/></backingStore>`),
+		`<vcpu cpuset='0-7,^2,9'>2</vcpu><sysinfo type='smbios'><system><entry name='manufacturer'>Red Hat, Inc.</entry></system></sysinfo>`,
+		`<sysinfo type='fwcfg'><entry name='opt/org.example/list'>a,,b</entry><entry name='opt/org.example/config' file='/guests/db.ign'/></sysinfo>`,
+		device(`<interface type='direct'><source dev='eth1' mode='bridge'/></interface><graphics type='vnc'><listen type='socket'/></graphics>`),
 		disk("raw", `pool='guests' volume='db'`, ""),
 		disk("raw", `file='/usr/share/virtio-win/drivers.iso'`, "<readonly/>"),
 		disk("raw", `file='/var/lib/libvirt/images/db'`, ""),
@@ -179,17 +196,26 @@ func TestAnOperatorCanAllowMore(t *testing.T) {
 
 func TestWhatAnArrivingQEMUMayHaveOpen(t *testing.T) {
 	tests := []struct {
-		path              string
-		writable, allowed bool
+		path, mode string
+		allowed    bool
 	}{
-		{"/guests/db", true, true},
-		{"/usr/share/OVMF/OVMF_CODE.fd", false, true},
-		{"/usr/bin/sh", true, false},
-		{"/etc/ferry/agent/identity.pem", false, false},
-		{"/dev/sda", false, false},
+		{"/guests/db", "rw", true},
+		{"/usr/share/OVMF/OVMF_CODE.fd", "r", true},
+		{"/var/log/libvirt/qemu/db.log", "w", true},
+		{"/run/libvirt/qemu/db.pid", "w", true},
+		{"/var/lib/libvirt/qemu/nvram/db_VARS.fd", "rw", true},
+		{"/usr/bin/sh", "rw", false},
+		{"/etc/ferry/agent/identity.pem", "r", false},
+		{"/dev/sda", "r", false},
+		{"/var/lib/libvirt/qemu/nvram/bank_VARS.fd", "r", false},
+		{"/var/lib/libvirt/qemu/domain-1-bank/master-key.aes", "r", false},
+		{"/var/lib/libvirt/qemu/ram/1-bank/pc.ram", "rw", false},
+		{"/var/log/libvirt/qemu/bank-serial0.log", "r", false},
+		{"/proc/4242/mem", "r", false},
 	}
 	for _, test := range tests {
-		if err := rules.Opened(fakeHost{}, test.path, test.writable); (err == nil) != test.allowed {
+		file := OpenFile{test.path, strings.Contains(test.mode, "r"), strings.Contains(test.mode, "w")}
+		if err := rules.Opened(fakeHost{}, "db", file); (err == nil) != test.allowed {
 			t.Errorf("%+v: got %v", test, err)
 		}
 	}
