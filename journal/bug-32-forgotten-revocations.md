@@ -17,6 +17,10 @@ generation that was remembered, so a missing record was taken for proof that the
   also gone back. A wrong clock can do no harm otherwise: the generation still rises by one at least.
 - No certificate is issued in a generation so high that the next would overflow. An operator could have written such a generation into the store.
 
+**An independent review found** that a thief with an operator's key could damage the store's record of revocations, after which `ferry revoke` always failed.
+It now replaces such a record (`TestAThiefCannotStopHisRevocationByDamagingTheRecord`). And a daemon that was stopped could drop a revocation that it had
+just heard of. It now writes that first (`TestADaemonThatIsStoppedKeepsWhatItHasJustHeard`).
+
 **The cost.** One small synced write on every daemon for each revocation. A false revocation by an intruder no longer goes away with a restore; the runbook
 says how to remove it.
 

@@ -34,6 +34,7 @@ func asDaemon(cmd *cobra.Command, role pki.Role, run func(context.Context, *daem
 		if err := run(ctx, node); ctx.Err() == nil {
 			return err
 		}
+		node.Wait()
 		return nil
 	}
 	return cmd

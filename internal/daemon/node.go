@@ -35,6 +35,8 @@ type Node struct {
 	Log      *slog.Logger
 	Metrics  *prometheus.Registry // served at /metrics
 
+	writers sync.WaitGroup
+
 	health struct {
 		sync.Mutex
 		checks []func() error
@@ -66,7 +68,8 @@ func Start(ctx context.Context, role pki.Role, config Config) (*Node, error) {
 	n := &Node{Config: config, Identity: id, Metrics: prometheus.NewRegistry()}
 	n.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel})).With("node", n.Name)
 	n.registerMetrics(role)
-	go n.keepRevocations(ctx, id.NextRevocation())
+	news := id.NextRevocation()
+	n.writers.Go(func() { n.keepRevocations(ctx, news) })
 	n.Log.Info("starting", "role", role, "addr", n.Addr, "version", Version())
 	return n, n.serveMetrics(ctx)
 }

@@ -14,7 +14,9 @@ func (n *Node) keepRevocations(ctx context.Context, news <-chan struct{}) {
 		select {
 		case <-news:
 		case <-ctx.Done():
-			return
+			if !isClosed(news) {
+				return
+			}
 		}
 		news = n.Identity.NextRevocation()
 		for rests := (wait.Backoff{First: time.Second, Last: time.Minute}); ; {
@@ -29,3 +31,15 @@ func (n *Node) keepRevocations(ctx context.Context, news <-chan struct{}) {
 		}
 	}
 }
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// Wait returns once the context of Start has ended, and the node has written the last revocations that it heard of.
+func (n *Node) Wait() { n.writers.Wait() }

@@ -13,10 +13,12 @@ import (
 // Revoke ends all of a holder's certificates. Every node with an open Client
 // hears of it within moments, and its identity refuses them from then on.
 func (c *Client) Revoke(ctx context.Context, holder pki.Peer) error {
-	revoked, err := c.Revocations(ctx)
+	found, err := c.read(ctx, hedgeOrdinary, ledgerv1.RevokedKey)
 	if err != nil {
-		return err
+		return fmt.Errorf("look up revoked certificates: %w", err)
 	}
+	_ = Distrust(c.id, found.Records[0].Value) // a thief who has damaged the record must not be safe
+	revoked := c.id.Revocations()
 	revoked.Revoke(holder)
 	// The holder's certificate may be from after an earlier revocation that every node has
 	// forgotten, as when all control machines are rebuilt. The time passes that generation too.
@@ -30,12 +32,12 @@ func (c *Client) Revoke(ctx context.Context, holder pki.Peer) error {
 
 func (c *Client) addRevocations(ctx context.Context, revoked pki.Revocations) error {
 	return c.update(ctx, []string{ledgerv1.RevokedKey}, func(_ int, old []byte) ([]byte, error) {
-		recorded, err := decode[pki.Revocations](ledgerv1.RevokedKey, old)
+		recorded, _ := decode[pki.Revocations](ledgerv1.RevokedKey, old) // a damaged record is replaced
 		all := pki.Revocations{}
 		if all.Merge(recorded); !all.Merge(revoked) {
-			return old, err
+			return old, nil
 		}
-		return encode(all), err
+		return encode(all), nil
 	})
 }
 

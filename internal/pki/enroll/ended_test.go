@@ -11,8 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/storetest"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -67,6 +71,7 @@ func TestWhatEndsAToken(t *testing.T) {
 func (r rig) serve(ctx context.Context, dir string) (operator Client, id *pki.Identity) {
 	node := must.Get(daemon.Start(ctx, pki.Controller, daemon.Config{Addr: storetest.Loopback(), Store: r.store.Addrs, Certs: dir, Data: r.TempDir()}))
 	server := Server{Authority: r.store.Authority, Identity: node.Identity, Ledger: ledger.Open(node.Identity, r.store.Addrs), Store: r.store.Addrs, Reflectors: r.store.Addrs, Certs: dir}
+	r.Cleanup(node.Wait) // or it might write while its directory is being removed
 	context.AfterFunc(ctx, server.Ledger.Close)
 	go server.Serve(ctx, node)
 	return NewClient(r.store.Identity(pki.Operator, "admin"), []netip.Addr{node.Addr}), node.Identity
@@ -155,6 +160,35 @@ func TestNoCertificateIsIssuedThatCouldNotBeRevoked(t *testing.T) {
 	if _, err := r.join(r.token(pki.Operator, "mallory", time.Hour), "mallory"); err == nil {
 		t.Error("an operator got a certificate of the last generation, which no revocation can end")
 	}
+}
+
+func TestADaemonThatIsStoppedKeepsWhatItHasJustHeard(t *testing.T) {
+	dir, authority := t.TempDir(), must.Get(pki.NewAuthority())
+	must.Do(t, authority.Issue(dir, pki.Host, "r0h0"))
+	addr := storetest.Loopback()
+	ctx, stop := context.WithCancel(t.Context())
+	node := must.Get(daemon.Start(ctx, pki.Host, daemon.Config{Addr: addr, Store: []netip.Addr{addr}, Certs: dir, Data: t.TempDir()}))
+	node.Identity.Distrust(pki.Revocations{"operator dana": 1})
+	stop()
+	node.Wait()
+	id := must.Get(pki.Load(dir))
+	if must.Do(t, id.RecallRevocations(dir)); len(id.Revocations()) != 1 {
+		t.Errorf("after a restart it knows of %v", id.Revocations())
+	}
+}
+
+// An operator may write any record, and so this one.
+func TestAThiefCannotStopHisRevocationByDamagingTheRecord(t *testing.T) {
+	r := newRig(t)
+	eve := pki.Peer{Role: pki.Operator, Name: "eve"}
+	stolen := must.Get(r.join(r.token(eve.Role, eve.Name, time.Hour), eve.Name))
+	store := ledgerv1.NewLedgerClient(daemon.Client(must.Get(pki.Load(stolen)), pki.Store, ""), daemon.URL(r.store.Addrs[0], fleet.StorePort))
+	found := must.Get(store.Read(t.Context(), connect.NewRequest(&ledgerv1.ReadRequest{Keys: []string{ledgerv1.RevokedKey}}))).Msg
+	damage := &ledgerv1.Change{Old: &ledgerv1.Record{Key: ledgerv1.RevokedKey, Revision: found.Revision}, Value: []byte("not a list")}
+	must.Get(store.Write(t.Context(), connect.NewRequest(&ledgerv1.WriteRequest{Incarnation: found.Incarnation, Changes: []*ledgerv1.Change{damage}})))
+
+	must.Do(t, r.operator.Revoke(t.Context(), eve, false))
+	r.awaitRefusal(stolen)
 }
 
 func (r rig) await(check func() error) {

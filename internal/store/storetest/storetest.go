@@ -104,6 +104,7 @@ func (s *Store) Restart() {
 	s.stop = sync.OnceFunc(func() {
 		cancel()
 		<-done
+		node.Wait()
 		s.awaitFreePorts()
 	})
 	go func() {
