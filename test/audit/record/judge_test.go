@@ -48,6 +48,13 @@ func (r *Record) reboots() {
 	r.Runs["db"] = append(r.Runs["db"], &Run{Span: Span{160, 201}, Host: "r1h0", Copy: "third"})
 }
 
+// diesForGood ends db's run at second 150. Its host loses power at the given time.
+func (r *Record) diesForGood(crash Time) {
+	r.Runs["db"][1].To = 150
+	r.loses(150, r.To)
+	r.Faults = []*Fault{{Span: Span{crash, crash + 5}, Effects: Effects{Destroys: true}, Nodes: []string{"r1h0"}}}
+}
+
 func (r *Record) cordons(shown string) {
 	r.Claims = []*Claim{{Span: Span{121, Never}, Kind: Cordoned, Subject: "r2", By: r.answers(120, "version", 0, "")}}
 	r.answers(140, "host list", 0, shown)
@@ -71,6 +78,9 @@ func TestEachCheckCanFail(t *testing.T) {
 			r.loses(130, 131)
 			r.Faults = []*Fault{{Span: Span{130, 131}, Effects: Effects{Silences: true}, Nodes: []string{"r1h0"}}}
 		}},
+		{"a VM dies for good with its host", "", func(r *Record) { r.diesForGood(150) }},
+		{"and had lost requests before that", "P28 P29", func(r *Record) { r.diesForGood(150); r.loses(148, 149) }},
+		{"or had died long before its host", "P28", func(r *Record) { r.diesForGood(190) }},
 		{"a route is late", "P22", func(r *Record) { r.Routes[0].At = 111 }},
 		{"one sequence leads to two hosts", "P24", func(r *Record) { r.Routes = append(r.Routes, Route{At: 120, VM: "db", Host: "r0h0", Sequence: 2}) }},
 		{"a VM that runs is listed as lost", "P43", func(r *Record) { r.answers(130, "vm list", 0, `[{"name": "db", "state": "lost"}]`) }},

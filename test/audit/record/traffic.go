@@ -128,8 +128,15 @@ func (j *judge) excusedByOrders(v VM) (excuses []Span) {
 		}
 	}
 	if n := len(runs); n > 0 {
-		if last := runs[n-1]; j.asked(v.Name, last.To, last.To, "vm stop", "vm delete") != nil || j.killed(v.Name, last.Host, last.To, j.To) {
+		last := runs[n-1]
+		// A copy may be paused or frozen long before it is killed, but no later fault explains any other end.
+		explained := last.Paused || j.faultsOn(last.Host, last.To-0.1, last.To+0.3) != nil
+		killed := explained && j.killed(v.Name, last.Host, last.To, j.To)
+		switch {
+		case j.asked(v.Name, last.To, last.To, "vm stop", "vm delete") != nil, killed && v.Guest:
 			excuses = append(excuses, Span{last.To - 3, Never})
+		case killed:
+			excuses = append(excuses, Span{last.To - 0.3, Never})
 		}
 	}
 	return excuses
