@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -36,7 +37,7 @@ func (p Player) runJob(ctx context.Context, played *record.Step, step scenario.S
 
 	played.Outcome, played.Estimate = scenario.Outcome(job.Outcome), job.Plan.GetEstimate().AsDuration()
 	if step.Verb == scenario.Move || step.Return {
-		played.Results = resultsOf(job)
+		played.Results = resultsOf(job, p.Recorder.LastEventOf, played.Start)
 		played.Outcome = overallOutcome(played.Results)
 	}
 	if played.Outcome != scenario.Drained && played.Outcome != scenario.Committed && played.Outcome != scenario.Prepared {
@@ -71,15 +72,21 @@ func describe(job *ferryv1.Job) string {
 	return strings.TrimSpace(words.String())
 }
 
-func resultsOf(job *ferryv1.Job) []record.Result {
+// resultsOf says how the job's moves went. Where Ferry could not learn that, it goes by the hosts'
+// own events, as it does without a controller. The deadline has passed by then, so no pause can begin.
+func resultsOf(job *ferryv1.Job, lastEventOf func(vm string) trace.Event, asked time.Time) []record.Result {
 	var results []record.Result
 	for _, move := range job.Moves {
 		if move.State == ferryv1.Skipped {
 			continue // its home is still held
 		}
 		outcome := outcomeOf(move.State)
-		if job.Outcome == ferryv1.Refused {
+		switch {
+		case job.Outcome == ferryv1.Refused:
 			outcome = scenario.Refused
+		case move.State == ferryv1.Unknown:
+			byHosts, _ := resultAfter(lastEventOf(move.Vm), asked)
+			outcome = cmp.Or(byHosts.Outcome, scenario.Aborted)
 		}
 		results = append(results, record.Result{VM: move.Vm, Outcome: outcome, Reason: move.Reason})
 	}
@@ -113,11 +120,12 @@ func (p Player) bounce(ctx context.Context, played *record.Step, step scenario.S
 	for n := 1; n <= step.Moves; n++ {
 		left := max(step.Deadline-time.Since(played.Start), time.Millisecond)
 		order := &ferryv1.Order{Move: p.Bed.Scenario.Members(step.Subject), To: step.Via[turn%len(step.Via)], Deadline: durationpb.New(left)}
+		asked := time.Now()
 		job, err := p.Bed.API.Run(ctx, order, nil)
 		if err != nil {
 			return fmt.Errorf("move %d: %w", n, err)
 		}
-		results := resultsOf(job)
+		results := resultsOf(job, p.Recorder.LastEventOf, asked)
 		played.Results = append(played.Results, results...)
 		played.Estimate += job.Plan.GetEstimate().AsDuration()
 		outcome := overallOutcome(results)
