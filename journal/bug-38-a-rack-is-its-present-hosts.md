@@ -13,8 +13,12 @@ An exclusion keeps the places that were named, and is widened in the same way. A
 `safe` is taken back, with an event, when a host joins, when a host there reports a copy or a domain, or when one that has VMs is no longer declared
 down. Silence takes nothing back, since a safe host may be powered off. A check during which the rack's hosts changed does not say safe.
 
-A drain still records its hold on a host only after an earlier `ferry move --to` that host has ended. Nothing else can go there meanwhile, and the
-place is not called safe.
+An independent review found that a host had no hold in its record while an earlier `ferry move --to` named it, even after the drain had ended `partial`.
+The hold is now recorded at once, in the form that lets moves in, as it does for a return. It seals the host when that move has ended, and only then can the
+place be safe (`TestAHostIsHeldButNotSealedWhileAnEarlierOrderMovesAVMThere`).
+
+The simulation once had `ferry recover --boot` boot a VM on a host that had been safe. That host had lied that it held the VM in doubt, and `safe` had been
+taken back for that reason three seconds earlier. A VM that is lost is not booted on a held host, so nothing was changed.
 
 **Cost.** A maintenance's record has the new field `excluded_places`. One from before the upgrade excludes only the hosts that it had listed, unless
 its job names the places. The status follows a host's report by a second or two.

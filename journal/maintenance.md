@@ -17,7 +17,7 @@ the client could submit the second job, and did so at whatever time either came 
 | --- | --- | --- |
 | How many jobs has a schedule? | One. It waits, copies ahead, and then is admitted again inside its window. Its old tasks pass to a job without an id, whose copies it takes over as from any preparation. | A maintenance that starts a preparation and then a drain. That reuses more, but it is again two records that must agree about the window, and watchers have to follow a chain. |
 | Where are holds kept? | In each host's record, written from the maintenances at every turn. | Only in the maintenances. The store could then not check a write by reading one key. And a controller that outlives a wiped store remembers hosts, so it could put back only an anonymous cordon, which the next `undrain` would lift. Now the hold brings its maintenance back. |
-| When does the store refuse? | As soon as the host's record has a hold. A drain's hold waits until earlier moves that named the host have ended. | A second flag that a passing check sets. `host check` is open to viewers, and must not write what safety rests on. |
+| When does the store refuse? | As soon as the host's record has a hold. A drain's hold lets moves in until earlier ones that named the host have ended. | A second flag that a passing check sets. `host check` is open to viewers, and must not write what safety rests on. |
 | What is the stage? | A function of the maintenance's live jobs, worked out at every turn. Only `safe` needs a check, which the controller repeats until it passes. | Transitions on events. A restored store can hold any old pair of a job and a maintenance, so each pair would need its own repair. |
 | Several racks? | One job and one verdict, with a maintenance for each rack. | Racks in turn, as before. The later ones cannot be decided until the earlier ones are done, so neither a dry run nor exit code 3 can be true. Racks also have their own uplinks, so together is faster. |
 | What does a pause do to a window? | Nothing. | It used to extend the deadline, which is how a drain came to run in market hours. |

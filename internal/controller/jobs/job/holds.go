@@ -17,7 +17,23 @@ type HostEdit struct {
 	Lost  []fleet.Hold // see View.LostHolds
 	Up    bool         // the host is reopened, or answers while VMs are to return to it
 
-	lifts bool // the record has more holds than it will have
+	recorded []fleet.Hold // what the record has now
+	lifts    bool         // the record has more holds than it will have
+}
+
+// withoutNewSeals returns the edit's holds such that they let in any move that the record does,
+// and reports whether the record lacks one of them.
+func (e HostEdit) withoutNewSeals() (holds []fleet.Hold, adds bool) {
+	for _, hold := range e.Holds {
+		if i := slices.IndexFunc(e.recorded, hold.Same); i >= 0 {
+			hold = e.recorded[i]
+		} else {
+			hold.AwaitsReturn = true
+			adds = true
+		}
+		holds = append(holds, hold)
+	}
+	return holds, adds
 }
 
 // Apply makes the edit.
@@ -62,7 +78,7 @@ func (s *State) showHolds(v *View) {
 			continue
 		}
 		recorded := h.AllHolds()
-		edit := HostEdit{Holds: holds[name], Lost: v.LostHolds[name]}
+		edit := HostEdit{Holds: holds[name], Lost: v.LostHolds[name], recorded: recorded}
 		edit.Apply(&h.Host)
 		_, sealed := h.Seal()
 		returning := slices.ContainsFunc(s.running, func(j *Job) bool { return j.IsReturn() && j.Has(name) })
@@ -128,13 +144,15 @@ func (v *View) heldByAnother(host, name string) bool {
 }
 
 // recordHolds asks for the view's edits. A drain does not undo an earlier order that named one
-// of its hosts: the VM still goes there, and is then moved on. So the hold is recorded only
-// once that move has ended, or else the store would refuse it.
+// of its hosts: the VM still goes there, and is then moved on. So the hold seals the host
+// only once that move has ended, or else the store would refuse it.
 func (s *State) recordHolds(v *View) {
 	edits := map[string]HostEdit{}
 	for name, edit := range v.edits { // any order
 		if len(edit.Lost) > 0 || edit.lifts || !s.isNamedDestination(v.Fleet[name]) {
 			edits[name] = edit
+		} else if holds, adds := edit.withoutNewSeals(); adds {
+			edits[name] = HostEdit{Holds: holds}
 		}
 	}
 	if len(edits) > 0 {

@@ -286,6 +286,32 @@ func TestNoMoveIsGivenUpForWhatItsDestinationOnlySeemsToCarry(t *testing.T) {
 	}
 }
 
+func TestAHostIsHeldButNotSealedWhileAnEarlierOrderMovesAVMThere(t *testing.T) {
+	s := newStory(&ferryv1.Order{Move: []string{"a"}, To: "r1h0"})
+	s.turn(0)
+	s.begin(New(&ferryv1.Order{Id: "later", Drain: "r1h0", Deadline: durationpb.New(time.Minute)}, "bob", s.now), "r1h0")
+	record := &s.hosts["r1h0"].Host
+	edits := func() (n int) {
+		s.Reconcile(s.view(), s.now)
+		for _, action := range s.TakeActions() {
+			if a, ok := action.(EditHosts); ok {
+				a.Edits["r1h0"].Apply(record)
+				n++
+			}
+		}
+		return n
+	}
+	written := edits() + edits() + edits()
+	if _, sealed := record.Seal(); !record.Cordoned || sealed || written != 1 {
+		t.Errorf("during the move, %d edits have left the holds %+v", written, record.Holds)
+	}
+	s.ends(trace.Report{Outcome: trace.Moved})
+	written = edits() + edits() + edits()
+	if _, sealed := record.Seal(); !sealed || written != 1 {
+		t.Errorf("after the move, %d edits have left the holds %+v", written, record.Holds)
+	}
+}
+
 func TestADrainThatWaitsBehindAnotherSaysWhy(t *testing.T) {
 	s := newStory(&ferryv1.Order{Drain: "r0"})
 	later := New(&ferryv1.Order{Id: "later", Drain: "r0h0"}, "bob", s.now)
