@@ -13,7 +13,7 @@ a good permit. An open move with two silent hosts was guessed to be aborted.
 - An attempt that was never opened is closed only once the VM's record has a later permit, which the controller writes. The store then refuses the
   late opening, by a rule that it already had. If the source's write comes first, the move is open, and is followed as any other.
 - A move's notice keeps its permit's serial, so a new leader does the same for the orders of the last one.
-- An open move is `aborted` only on evidence: the source says so or has restarted, the staged copy has gone, or a host answers after the cutoff
+- An open move is `aborted` only on evidence: the source says so or has restarted, the destination has discarded its copy, or a host answers after the cutoff
   and the VM has not been handed over. Otherwise the job waits until its deadline, and then says `unknown`.
 - `ferry cancel` waits 3 s for a silent source, and 15 s for one that answers. It then names the moves that it could not stop, and exits 1.
 - When a move ends after its job, the history is corrected, under any leader, and an event follows.
@@ -21,7 +21,10 @@ a good permit. An open move with two silent hosts was guessed to be aborted.
 
 The controller does not abort an open move in the ledger. The hosts hand over without the store, so that could let two copies run.
 
-A copy that has gone proves nothing if its destination has been silent meanwhile. One that ran and died between two polls is still missed, which is [bug 73](bug-73-aborted-but-in-doubt.md).
+A copy that is merely missing proves nothing: see [bug 73](bug-73-aborted-but-in-doubt.md).
+
+An independent review found that the lab reported `unknown` as `failed`. So a scenario failed if it cut off, froze or killed both hosts of a move, although the
+VM ran intact on its source. The lab now goes by the hosts' own events, as it does without a controller (`TestAMoveWhoseOutcomeFerryCouldNotLearnIsJudgedByItsHosts`).
 
 **Cost.** Jobs, tasks and attempts have the new outcome `unknown`. `ferry move` waits until its deadline for two silent hosts, and no longer 10 s.
 Each revoked order is one write, and that VM's route gets a new sequence if the store begins again before its host has next read the record.

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/agent/destination"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -31,6 +32,7 @@ type api struct {
 	clock        agentv1.Clock
 	vms          *localvm.Host
 	sender       *source.Sender
+	receiver     *destination.Receiver
 	records      localvm.Records
 	guestDirs    guestfile.Dirs
 	domains      domain.Config
@@ -120,6 +122,7 @@ func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (
 	status.RoutesSince = a.routes.FilledUnder()
 	status.RoutesToOldAddress = a.routes.HasRoutesToOldAddress()
 	status.Spares = a.vms.Spares()
+	status.DiscardedMoves = a.receiver.Discarded()
 	for _, leftover := range a.vms.Leftovers() { // last, so that a copy that is given up meanwhile is not missed
 		status.Leftovers = append(status.Leftovers, &agentv1.Leftover{Name: leftover.Name, Uuid: leftover.UUID, Ending: leftover.Ending})
 	}

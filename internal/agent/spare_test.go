@@ -53,6 +53,7 @@ func TestACopyOutlivesItsAttempt(t *testing.T) {
 			defer damaged.File.Close()
 			lose(r, move)
 			r.await("a spare", r.hasSpare)
+			r.await("the move to be listed as discarded", func() bool { return len(r.b.mover().receiver.Discarded()) == 1 })
 			must.Get(damaged.File.WriteAt(bytes.Repeat([]byte{7}, 8), 3000*fleet.PageSize)) // only comparing the two memories can find this
 
 			report := r.moveUntilCommitted()

@@ -29,6 +29,8 @@ type host struct {
 	copies map[string]*vmCopy
 	moves  map[string]*move // from here, since its agent started
 
+	discarded []string // the moves whose staged copy this agent has destroyed
+
 	registeredUnder string    // the store's incarnation
 	registerAgain   time.Time // unless zero: the store has denied its settings
 	missedRoutes    bool      // a VM has moved while it was cut off from the reflectors
@@ -64,11 +66,13 @@ func (h *host) killAgent() {
 		}
 	}
 	h.moves = map[string]*move{}
+	h.discarded = nil
 	for name, c := range fleet.InOrder(h.copies) {
 		c.claimed = false
 		switch {
-		case c.gate == fleet.Staged:
+		case c.gate == fleet.Staged: // the next agent does this
 			delete(h.copies, name)
+			h.discarded = append(h.discarded, c.move.ID)
 		case c.gate == fleet.Released:
 			h.moves[c.move.ID] = c.move
 		case c.move != nil:
@@ -85,6 +89,7 @@ func (h *host) powerOff() {
 	}
 	clear(h.moves)
 	clear(h.copies)
+	h.discarded = nil
 }
 
 func (h *host) reachesStore() bool {

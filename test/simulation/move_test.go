@@ -225,6 +225,7 @@ func (m *move) blameDestination(outcome trace.Outcome, reason string) {
 func (m *move) unwind(report trace.Report) {
 	if m.staged != nil && m.to.copies[m.spec.Name] == m.staged {
 		delete(m.to.copies, m.spec.Name)
+		m.to.discarded = append(m.to.discarded, m.ID)
 	}
 	if c := m.source; c != nil {
 		c.move = nil

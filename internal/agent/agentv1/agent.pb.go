@@ -1280,10 +1280,12 @@ type StatusResponse struct {
 	// The route of a VM that runs here leads to an address that the host no longer has.
 	RoutesToOldAddress bool `protobuf:"varint,32,opt,name=routes_to_old_address,json=routesToOldAddress,proto3" json:"routes_to_old_address,omitempty"`
 	// The host has had no session with a reflector for a while, so it may lack the routes of new VMs.
-	CutOff        bool        `protobuf:"varint,33,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
-	Leftovers     []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutOff    bool        `protobuf:"varint,33,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	Leftovers []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	// The latest moves whose staged copy the host has destroyed without its having run.
+	DiscardedMoves []string `protobuf:"bytes,40,rep,name=discarded_moves,json=discardedMoves,proto3" json:"discarded_moves,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1403,6 +1405,13 @@ func (x *StatusResponse) GetCutOff() bool {
 func (x *StatusResponse) GetLeftovers() []*Leftover {
 	if x != nil {
 		return x.Leftovers
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetDiscardedMoves() []string {
+	if x != nil {
+		return x.DiscardedMoves
 	}
 	return nil
 }
@@ -3224,7 +3233,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
 	"\x06ending\x18\x03 \x01(\bR\x06ending\"\x0f\n" +
-	"\rStatusRequest\"\xb4\a\n" +
+	"\rStatusRequest\"\xee\a\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -3242,7 +3251,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\froutes_since\x18\x1f \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vroutesSince\x121\n" +
 	"\x15routes_to_old_address\x18  \x01(\bR\x12routesToOldAddress\x12\x17\n" +
 	"\acut_off\x18! \x01(\bR\x06cutOff\x12A\n" +
-	"\tleftovers\x18\x15 \x03(\v2\x18.ferry.agent.v1.LeftoverB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tleftovers\x1a:\n" +
+	"\tleftovers\x18\x15 \x03(\v2\x18.ferry.agent.v1.LeftoverB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tleftovers\x128\n" +
+	"\x0fdiscarded_moves\x18( \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x04r\x02(@R\x0ediscardedMoves\x1a:\n" +
 	"\fPacketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aX\n" +

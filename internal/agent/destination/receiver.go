@@ -246,6 +246,9 @@ func (r *Receiver) add(vm *localvm.Copy, machine handover.Destination, received 
 	return m
 }
 
+// Discarded names the latest moves whose copy was destroyed here without having run.
+func (r *Receiver) Discarded() []string { return r.discarded.Latest(listedDiscards) }
+
 func (r *Receiver) noteDiscarded(id string) {
 	r.discarded.Begin(id, true)
 	r.discarded.End(id)

@@ -25,3 +25,7 @@ const (
 	failedOfferBurst      = 128
 	failedOffersPerSecond = 0.5
 )
+
+// listedDiscards is how many discarded moves a status names. It is several times the VMs of a
+// host. The outcome of a move that has dropped off the list waits for its source.
+const listedDiscards = 128

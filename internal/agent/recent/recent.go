@@ -4,7 +4,10 @@
 // Its callers must be able to fall back on the ledger for a move that ended long ago.
 package recent
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // remembered is many drains' worth of a host's 30 VMs.
 const remembered = 1024
@@ -48,4 +51,11 @@ func (m *Moves[T]) Find(id string) T {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.byID[id]
+}
+
+// Latest returns the ids of the last n moves that have ended, or of as many as there are.
+func (m *Moves[T]) Latest(n int) []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.ended[max(len(m.ended)-n, 0):])
 }

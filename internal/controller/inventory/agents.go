@@ -28,6 +28,7 @@ type Report struct {
 	Unmanaged           []*agentv1.UnmanagedDomain
 	Leftovers           []*agentv1.Leftover
 	Spares              []string // the VMs whose memory it has kept from an aborted move
+	Discarded           []string // the latest moves whose copy it has destroyed without its having run
 	Incarnation         string   // under which the ledger agrees with them
 	TenantIn, TenantOut fleet.Rate
 	Allowances          map[string]*agentv1.Allowance // by kind of guest
@@ -169,7 +170,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 			vouched = cmp.Or(vouched, before.Incarnation)
 		}
 		h.report = Report{
-			Asked: asked, Addr: record.Addr, Copies: status.Copies, Spares: status.Spares, Incarnation: vouched,
+			Asked: asked, Addr: record.Addr, Copies: status.Copies, Spares: status.Spares, Discarded: status.DiscardedMoves, Incarnation: vouched,
 			// Plans add up the hosts' traffic, and no host may count for more than its link.
 			TenantIn: min(fleet.Rate(status.TenantIn), record.Link), TenantOut: min(fleet.Rate(status.TenantOut), record.Link),
 		}

@@ -47,7 +47,9 @@ func (inv *Inventory) View(scope job.Scope) *job.View {
 	for vm, name := range scope.Destinations {
 		if h := inv.hosts[name]; h != nil {
 			held := h.report.CopyOf(vm)
-			v.Destinations[vm] = attempt.Destination{Silent: h.report.Silent(), HasCopy: held != nil, Gate: fleet.Gate(held.GetGate()), PolledAt: h.report.Asked}
+			v.Destinations[vm] = attempt.Destination{
+				Silent: h.report.Silent(), HasCopy: held != nil, Gate: fleet.Gate(held.GetGate()), Discarded: h.report.Discarded, PolledAt: h.report.Asked,
+			}
 		}
 	}
 	return v

@@ -65,12 +65,12 @@ type Attempt struct {
 	lastWord *trace.Report
 
 	// What Review has seen.
-	recorded            fleet.MoveState // the latest that the ledger has shown; empty if none
-	openAtEnd           bool            // the ledger had the move open when its source was done
-	wasRevoked          bool            // the permit was unused when the source was done
-	jobCancelledAt      time.Time
-	destinationSilentAt time.Time
-	orphaned            bool
+	recorded       fleet.MoveState // the latest that the ledger has shown; empty if none
+	openAtEnd      bool            // the ledger had the move open when its source was done
+	wasRevoked     bool            // the permit was unused when the source was done
+	jobCancelledAt time.Time
+	discarded      bool // the destination has said that its copy never ran
+	orphaned       bool
 }
 
 // New returns an attempt that begins now.

@@ -9,7 +9,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 var (
@@ -97,6 +96,8 @@ func TestLikelyOutcome(t *testing.T) {
 	var (
 		silent     = Destination{Silent: true, PolledAt: cutoff.Add(time.Second)}
 		empty      = Destination{PolledAt: start.Add(time.Second)}
+		discarded  = Destination{Discarded: []string{move.ID}, PolledAt: start.Add(time.Second)}
+		emptyLate  = Destination{Discarded: []string{"another"}, PolledAt: cutoff.Add(time.Second)}
 		staged     = Destination{HasCopy: true, Gate: fleet.Staged, PolledAt: start.Add(time.Second)}
 		stagedLate = Destination{HasCopy: true, Gate: fleet.Staged, PolledAt: cutoff.Add(time.Second)}
 		runsLate   = Destination{HasCopy: true, Gate: fleet.Running, PolledAt: cutoff.Add(time.Second)}
@@ -109,7 +110,11 @@ func TestLikelyOutcome(t *testing.T) {
 		destination   Destination
 		vmState, want string
 	}{
-		{"the source vanished while copying, and its copy has gone", control.Copying, nil, fleet.Open, empty, ferryv1.Moving, ferryv1.Aborted},
+		{"the source vanished while copying, and its copy was discarded", control.Copying, nil, fleet.Open, discarded, ferryv1.Moving, ferryv1.Aborted},
+		{"the source vanished before it had told of the copy that was discarded", control.Staging, nil, fleet.Open, discarded, ferryv1.Moving, ferryv1.Aborted},
+		{"the source vanished in its pause, and its copy was discarded", control.Paused, nil, fleet.Open, discarded, ferryv1.Moving, ferryv1.Aborted},
+		{"the source vanished while copying, and its copy is missing", control.Copying, nil, fleet.Open, empty, ferryv1.Moving, ferryv1.Unknown},
+		{"the copy is still missing after the cutoff", control.Copying, nil, fleet.Open, emptyLate, ferryv1.Moving, ferryv1.Unknown},
 		{"the source vanished before it had staged a copy", control.Staging, nil, fleet.Open, empty, ferryv1.Moving, ferryv1.Unknown},
 		{"both hosts are silent", control.Copying, nil, fleet.Open, silent, ferryv1.Moving, ferryv1.Unknown},
 		{"the copy is still staged", control.Copying, nil, fleet.Open, staged, ferryv1.Moving, ferryv1.Unknown},
@@ -158,10 +163,8 @@ func TestADestinationThatHasBeenAwayProvesNothingByHavingNoCopy(t *testing.T) {
 
 // The hosts hand the VM over between the two polls, and its new copy dies before it has told the ledger.
 func TestAMoveIsNotAbortedIfItsCopyRanAndDiedBetweenTwoPolls(t *testing.T) {
-	bug := knownbug.Expect(t, 73, `the move is aborted`)
-	defer bug.End()
 	if got := outcomeAfter(Destination{HasCopy: true, Gate: fleet.Staged}, Destination{}); got.State == ferryv1.Aborted {
-		bug.Errorf("the VM is in doubt, and the move is %s", got.State)
+		t.Errorf("the VM is in doubt, and the move is %s", got.State)
 	}
 }
 

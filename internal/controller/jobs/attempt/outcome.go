@@ -3,6 +3,7 @@ package attempt
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -29,10 +30,11 @@ type Evidence struct {
 
 // A Destination is what the destination's agent said when it was last polled.
 type Destination struct {
-	Silent   bool // it did not answer
-	HasCopy  bool
-	Gate     fleet.Gate // of that copy
-	PolledAt time.Time
+	Silent    bool // it did not answer
+	HasCopy   bool
+	Gate      fleet.Gate // of that copy
+	Discarded []string   // moves whose copy it has destroyed without its having run
+	PolledAt  time.Time
 }
 
 func (d Destination) answeredAfter(t time.Time) bool { return !d.Silent && d.PolledAt.After(t) }
@@ -71,9 +73,7 @@ func (a *Attempt) Review(e Evidence, now time.Time) Status {
 		a.jobCancelledAt = now
 	}
 	to := e.Destination
-	if to.Silent {
-		a.destinationSilentAt = now
-	}
+	a.discarded = a.discarded || slices.Contains(to.Discarded, a.ID)
 	mayHaveCopy := !to.Silent && (to.HasCopy || to.PolledAt.Before(a.lastSentAt))
 	a.orphaned = done && open && !to.Silent && !mayHaveCopy
 
@@ -128,7 +128,7 @@ func (a *Attempt) Outcome(e Evidence) Outcome {
 		return Outcome{ferryv1.Aborted, a.From + " has not said why the move was aborted"}
 	case a.recorded == fleet.Open && a.Progress.Stage >= control.Paused && to.Gate == fleet.Running && to.answeredAfter(e.Cutoff):
 		return Outcome{ferryv1.Committed, ""} // by the word of both hosts, since either may lie
-	case a.recorded == fleet.Open && (e.State == ferryv1.InDoubt || a.Progress.Stage >= control.Paused):
+	case a.recorded == fleet.Open && (e.State == ferryv1.InDoubt || a.Progress.Stage >= control.Paused && !a.discarded):
 		return Outcome{ferryv1.InDoubt, a.From + " has released the VM, and " + a.To + " has not told the ledger that the VM runs there"}
 	case a.cannotGoOn(e):
 		return Outcome{ferryv1.Aborted, a.From + " has not said how the move ended, but the move cannot go on"}
@@ -138,15 +138,13 @@ func (a *Attempt) Outcome(e Evidence) Outcome {
 
 // cannotGoOn reports whether something shows that the VM has not been handed over, and never will be.
 // A source stages only one copy for a move, and begins no pause that could outlast the cutoff.
+// A copy that is merely missing shows nothing: it may have run, and died since.
 func (a *Attempt) cannotGoOn(e Evidence) bool {
 	to := e.Destination
 	sourceHasRestarted := a.recorded == fleet.Open && errors.Is(a.lostWith, ErrUnknownMove) && e.RunsOnHost
-	// A destination that has been away may have run the VM, and then lost power.
-	hasNoCopy := !to.HasCopy && !a.destinationSilentAt.After(a.heardAt)
-	copyHasGone := a.Progress.Stage > control.Staging && hasNoCopy && to.answeredAfter(a.heardAt)
-	notArrivedInTime := (hasNoCopy || to.Gate == fleet.Staged) && to.answeredAfter(e.Cutoff)
+	notArrivedInTime := to.Gate == fleet.Staged && to.answeredAfter(e.Cutoff)
 	notPausedInTime := a.heardAt.After(e.Cutoff)
-	return e.Ahead || sourceHasRestarted || a.Progress.Stage < control.Paused && (copyHasGone || notArrivedInTime || notPausedInTime)
+	return e.Ahead || sourceHasRestarted || a.discarded || a.Progress.Stage < control.Paused && (notArrivedInTime || notPausedInTime)
 }
 
 // LostReason is for a move whose VM is on neither of its hosts.
