@@ -22,7 +22,7 @@ An independent review found two ways in which that sign was missing. If every ho
 A reflector that has outlived an incarnation now says so, in one more message that older endpoints ignore. And a table that release 0.1.0 had filled passed for one of the present store. It now counts as older.
 
 **Cost.** After the store has begun again, or after an upgrade from 0.1.0, each new leader runs one audit until every reflector has restarted and every host has rebooted. While a record that no host has claimed remains, such as that of
-a stopped VM, each command that boots VMs also waits for one. That takes up to 10 s if a reflector is frozen.
+a stopped VM, each command that boots VMs also waits for one. If a reflector is frozen, an audit takes 10 s, and a command that also waits out the one before it has taken 20 s.
 
 **Tests.** `TestAForgottenVMsRouteDoesNotTakeANewVMsAddress`, `TestAVMThatIsCreatedAgainAfterAWipeIsReachable`, `TestACreationWaitsUntilAnOldRouteHasBeenOutbid`, `TestTheRouteOfAForgottenVMThatMayRunIsKept`,
 `TestAVMIsReachableAfterAWipeThatOnlyTheReflectorsHaveOutlived`, `forwarder.TestANewAgentKnowsWhetherTheRoutesAreWhole`,
