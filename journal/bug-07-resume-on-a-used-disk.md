@@ -28,7 +28,7 @@ And a guest that moved on within a second of its arrival took its destination's 
 **Cost.** A guest's first write after a move waits for one more round trip to the storage, and a sync. Nothing is added to the pause.
 `--resume` is refused, and the memory lost, in some cases that would have been safe: in the three above, and if the guest ran on the destination for more than a second without writing.
 It is always refused for a domain that writes to a block device or a network disk, which keep no time, and for one whose keeper 0.1.0 started.
-On NFS it waits about 90 s for a dead host's lock. The check has not run on real NFS.
+On NFS it waits about 90 s for a dead host's lock. On real NFS, only the refusal for a destination's lock has been seen, and no resume.
 
 **Tests.** `TestAnInDoubtGuestIsNotResumedOnADiskThatAnotherCopyHasUsed`, `TestAnInDoubtGuestIsResumedOnADiskThatNobodyHasWritten`,
 `TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten`, `TestAGuestMovesOnStorageThatCanKeepNoNote`, `TestAGuestThatMovesOnAtOnceCanStillBeResumed`, `TestOnlyTheDisksThatADomainWritesMustShowThatTheyAreUnwritten` and `TestTheStorageShowsWhetherAReleasedSourceMayRunAgain`.

@@ -24,7 +24,7 @@ An independent review found three gaps, and each is mended.
 
 **Cost.** A leader has each stopped VM's qcow2 image read once, when a new disk next goes on record, and refuses that disk while the storage of such an image does not answer. Each boot with a disk takes one more call to its agent. Two VMs of 0.1.0 that share an image no longer boot, until one is deleted. A guest on NFS 3 can still move, but no longer boots.
 No guest moves to a host with `recover_lost_locks`. An agent of 0.1.0 cannot inspect, so there a new disk is compared only by its fingerprint and its path.
-The refusals of NFS were tested against mount options, and not against a server.
+The refusal of `recover_lost_locks` has been seen on real NFS. The others were tested against mount options, and not against a server.
 
 **Tests.** `TestAStoppedVMsImageIsNotGivenToAnotherVM`, `TestAStoppedVMsImageIsKnownUnderAnyName`, `TestStorageThatCannotFenceAHostIsRefused`, `TestABlockDeviceHasOneVMUnderAnyName`,
 `TestAStoppedVMsBackingFileIsNotGivenToAnotherVM`, `TestAnImageThatIsTakenWhileItIsInspectedIsNotTakenForATwin` and `TestARebootLeavesAVMRunningWhoseDiskWouldBeRefused`.

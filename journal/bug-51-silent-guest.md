@@ -13,7 +13,9 @@ A new emulated guest with one vCPU now has an empty second socket (`Guest.SpareS
 It now stops serving only when the kernel says that QEMU has gone. The keeper's other goroutines were read for the same mistake: the console's never ends, the replay of frames ends only with its port, and
 the end of a disk's server fails QEMU's requests, which shows as `disk-error`.
 
-An independent review took the second fix out. The unit test failed 6 times in 6. The search with a real guest, which had been cut to 20 s, found nothing in three runs, so it has its minute back.
+An independent review took the second fix out. The unit test failed 6 times in 6. The search with a real guest, which had been cut to 20 s, found nothing in three runs, so it has its minute back, in which it found the fault once in two.
+In the other run, on a machine with twelve times more work than cores, the guest finished no round for 20 s, although its keeper still served it. That fits starvation, which was not proved.
+The test now waits two minutes, so that only a lasting stop fails it.
 
 **Cost.** A new emulated guest with one vCPU can neither boot on a host of 0.1.0 nor move to one. A guest that 0.1.0 created keeps its machine, or it could not move.
 To give it the new one, delete the VM, which keeps its disk, and create it again. Guests under KVM never had the first fault.
