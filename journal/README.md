@@ -129,6 +129,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 
 | Entry | State |
 | --- | --- |
+| [Bug 65: earlier fixes can be taken out unnoticed](bug-65-unguarded-fixes.md) | Fixed in part. |
 | [Bug 72: the old key gets the new one during a rotation](bug-72-old-key-in-a-rotation.md) | Open. |
 | [Bug 25: a tenant's domain hears its old bridge](bug-25-old-bridge.md) | Fixed in part. |
 | [Bug 22: a source gets root on its destination](bug-22-definitions-from-sources.md) | Fixed. |
