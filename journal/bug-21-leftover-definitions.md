@@ -15,4 +15,6 @@ If neither host has a copy, the controller closes the move, so that the source c
 **The cost.** No domain moves to or from a host whose libvirt lacks the hook. Each side of a move has one more synced file, and at most one test of the hook, before the copy. A host is safe a moment later.
 A domain that was lost in a move cannot be started until the store and both agents answer, or an operator removes the marker.
 
+An independent review read what becomes of a marker after a wipe or a restore of the store. One of a domain that runs nowhere stays until an operator removes it, and the guide now says how.
+
 **Tests.** `TestAHostThatLostPowerInAMoveBootsNoSecondCopy`, `TestAHostIsNotSafeWhileItHasACopyOfADomain`, and those in `test/libvirthook_test.go`.

@@ -71,7 +71,7 @@ func (c *Conn) identifyFiles(d *Definition) (files []File, err error) {
 			file.Digest, err = c.digestUnlessShared(user, file.Path)
 		}
 		file.Owned = slices.Contains(owned, file.Path)
-		if err := cmp.Or(err, user.checkOpen(pid, named.Path), user.checkOwnerStays(file)); err != nil {
+		if err := cmp.Or(err, user.checkOpen(pid, named.Path), c.daemon.checkOwnerStays(user, file)); err != nil {
 			return nil, err
 		}
 		files[i] = file
@@ -151,7 +151,16 @@ func (c *Conn) CheckFiles(files []File) (Disks, error) {
 	if err != nil {
 		return Disks{}, err
 	}
-	return user.checkFiles(files, c.daemon.digests())
+	disks, err := user.checkFiles(files, c.daemon.digests())
+	if err != nil {
+		return disks, err
+	}
+	for _, file := range disks.Files {
+		if err := c.daemon.checkOwnerStays(user, file); err != nil {
+			return disks, err
+		}
+	}
+	return disks, nil
 }
 
 func (u User) checkFiles(files []File, digests string) (Disks, error) {
@@ -168,9 +177,6 @@ func (u User) checkFiles(files []File, digests string) (Disks, error) {
 		}
 		ours.Owned = theirs.Owned
 		if err := checkSame(ours, theirs); err != nil {
-			return disks, err
-		}
-		if err := u.checkOwnerStays(ours); err != nil {
 			return disks, err
 		}
 		disks.Files = append(disks.Files, ours)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 
@@ -19,7 +20,24 @@ import (
 // qemuConf is the daemon's settings for QEMU.
 const qemuConf = "/etc/libvirt/qemu.conf"
 
-var ownershipIsOff = regexp.MustCompile(`(?m)^\s*dynamic_ownership\s*=\s*0\b`)
+var ownershipSetting = regexp.MustCompile(`(?m)^\s*dynamic_ownership\s*=\s*(\d+)`)
+
+// ownershipCure is empty if the daemon leaves all owners alone. No call tells that, so it goes by the settings,
+// which the daemon reads when it starts.
+func (d Daemon) ownershipCure(settingsFile string) string {
+	const restart = "restart libvirtd, which no running guest notices"
+	settings, _ := os.ReadFile(settingsFile) // without the file, it is on
+	if first := ownershipSetting.FindSubmatch(settings); first == nil || string(first[1]) != "0" {
+		return fmt.Sprintf("on every host, make QEMU's user the owner of the images of domains that are shut off, "+
+			"set `dynamic_ownership = 0` in %s, and %s", settingsFile, restart)
+	}
+	edited, editedErr := os.Stat(settingsFile)
+	started, startedErr := os.Stat(filepath.Join(d.pidFiles(), "driver.pid"))
+	if editedErr == nil && startedErr == nil && edited.ModTime().After(started.ModTime()) {
+		return fmt.Sprintf("%s has changed since libvirtd read it, so %s", settingsFile, restart)
+	}
+	return ""
+}
 
 // ownedImages returns the writable images whose owner the definition lets libvirt change.
 func (c *Conn) ownedImages(d *Definition) (paths []string, err error) {
@@ -48,11 +66,12 @@ func (c *Conn) ownedImages(d *Definition) (paths []string, err error) {
 }
 
 // checkOwnerStays fails if this host's daemon would give an image to root, and QEMU could then not write it.
-func (u User) checkOwnerStays(file File) error {
+func (d Daemon) checkOwnerStays(u User, file File) error {
 	if !file.Owned || file.Inode == 0 || u.UID == 0 {
 		return nil
 	}
-	if settings, _ := os.ReadFile(qemuConf); ownershipIsOff.Match(settings) { // without the file, it is on
+	cure := d.ownershipCure(qemuConf)
+	if cure == "" {
 		return nil
 	}
 	stat, err := u.stat(file.Path)
@@ -63,6 +82,5 @@ func (u User) checkOwnerStays(file File) error {
 	if err := unix.Chown(file.Path, int(stat.Uid), int(stat.Gid)); errors.Is(err, os.ErrPermission) {
 		return nil
 	}
-	return fmt.Errorf("libvirt would give %s to root if the paused copy died, while the other is writing it; "+
-		"set `dynamic_ownership = 0` in %s on every host and restart libvirtd, which no guest notices", file.Path, qemuConf)
+	return fmt.Errorf("libvirt would give %s to root if the paused copy died, while the other is writing it; %s", file.Path, cure)
 }
