@@ -14,4 +14,7 @@ A keeper outlives an upgrade, and one of release 0.1 knows none of this. The age
 
 **The cost.** If a destination loses power within moments of settling, the domain does not boot by itself. It is `lost`, and `virsh start` works once the agent has read the ledger.
 
+**An independent review found** that a keeper of 0.1 whose copy was staged or released at the upgrade was never replaced, and so made the domain's next move with no marker and no seal.
+It is now replaced once its guest has settled: `TestAnOldKeeperThatWasInAMoveAtTheUpgradeMakesNoOther`, in which a new keeper stands for the old. The move that was under way at the upgrade still has no marker.
+
 **Tests.** `TestRecoveryResumesNoCopyBesideOneThatLibvirtHasBooted`.

@@ -17,4 +17,6 @@ A network disk is named by its definition, and Ferry cannot tell if a name resol
 
 **The cost.** A guest whose image is replaced in mid-copy stands still for 250 ms, so that the abort cannot meet QEMU's own pause. Three `stat` calls for each writable disk in the pause. Each host reads a local read-only image once after it has booted, which delays that first move.
 
+An independent review read the checks for a path to a resume that skips them, and found none.
+
 **Tests.** `TestADomainKeepsItsDisks`, `TestEveryDiskThatAGuestHasAtAPathIsCompared` and `TestADiskThatRootMayNotSeeIsComparedAsQEMUsUser`.

@@ -12,4 +12,6 @@ Comparing both memories was considered. It took 0.2 to 0.7 s for 250 MiB, which 
 
 **The cost.** An emulated domain must be shut down to leave its host.
 
+An independent review looked for a way round the refusal, on either host, and found none but a keeper of 0.1: see [bug 17](bug-17-autostart-before-settling.md).
+
 **Tests.** `TestADomainArrivesWithTheSameMemory`.

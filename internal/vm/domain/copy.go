@@ -341,7 +341,13 @@ func (c *Copy) Relabel(label []byte) error { return c.do(request{Op: opRelabel, 
 // Settle is Relabel for a running copy with which the ledger agrees. From now on libvirt may boot the domain on this host.
 func (c *Copy) Settle(label []byte) error {
 	err := c.do(request{Op: opRelabel, Label: label, Settled: true})
-	c.settled.CompareAndSwap(false, err == nil)
+	if err == nil && !c.settled.Swap(true) && !c.first.Marks {
+		// A keeper of Ferry 0.1 was in mid-move at the upgrade, so hold has left it be. It must not make the next move.
+		if conn, err := c.dial(); err == nil {
+			killKeeper(conn)
+			conn.Close()
+		}
+	}
 	return err
 }
 

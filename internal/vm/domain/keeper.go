@@ -220,8 +220,8 @@ func (k *domainKeeper) hold(conn *ipc.Conn, q request) {
 				n.Config = q.Config
 			}
 		})
-	} else {
-		err = k.checkSession(q)
+	} else if err = k.checkSession(q); err == nil && k.note.Config.Markers == "" && q.Config.Markers != "" {
+		err = k.edit(func(n *note) { n.Config = q.Config }) // the note is that of a keeper of Ferry 0.1
 	}
 	if err != nil {
 		_ = conn.Send(replyOf(err)) // the agent may have gone
