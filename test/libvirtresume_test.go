@@ -14,13 +14,16 @@ func TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten(t *testing.T) {
 		t.Run(string(phase), func(t *testing.T) {
 			l, here, there := newLibvirtLab(t)
 			here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+			cut := make(chan struct{})
 			l.at(phase, func() {
 				// The guest prints a tick after each write.
 				for end := time.Now().Add(time.Minute); phase == trace.Resumed && len(there.ticks("db")) < 2 && time.Now().Before(end); {
 				}
 				there.cutPower()
+				close(cut)
 			})
-			l.try("move", "db", "--to", "r1h0", "--deadline", "20s")
+			l.moveUntil(cut)
+			l.try("cancel", "struck") // or the job would move the domain once it is recovered
 			there.boot()
 			l.eventually("the domain is in doubt", func() bool { return l.vm("db").State == "in-doubt" })
 			r := l.try("recover", "db", "--resume", "--fenced")
