@@ -21,5 +21,8 @@ to fail the job, and suspends the guest for a moment if the job outlasts ten. No
 **The cost.** A query that needs the sealed QEMU waits until the copy ends or resumes, which is long for a domain in doubt, and it holds one of libvirtd's workers meanwhile. A libvirtd that is told to stop then may have to be killed.
 A libvirtd that restarts forgets the job, which was [bug 71](bug-71-a-command-after-libvirtd-restarts.md).
 
+**An independent review found** that this suspend could leave a guest paused for ever. Storage that stalled for ten seconds held the abort up; the job then ended just before the suspend, which libvirt took for an operator's.
+The keeper now notes first that it owes a resume: `TestADomainRunsAgainAfterItsStorageHasStalledAnAbort`. It also filed [bug 77](bug-77-a-resumed-destination.md), for `virsh resume` on the destination.
+
 **Tests.** `TestWhatLibvirtConfirmsDuringAMoveIsKept`, `TestResizingADiskDuringAMoveLosesNoGuest`, `TestASourceGivesUpADefinitionThatHasSnapshots`, `TestResumingAReleasedCopyRunsNoSecond`,
 `TestAnEditOfADomainThatHasLeftIsNotConfirmed`, `TestLibvirtAnswersAfterTheKeeperOfASealedCopyHasDied` and `TestACommandThatWaitsLosesNoGuestWhenTheKeeperDies`. The exploration finds the bug if the job is closed: `TestADomainIsChangedAfterItWasSentIfItsJobIsClosed`.

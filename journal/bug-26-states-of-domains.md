@@ -13,4 +13,6 @@ libvirt marks the domain as tainted for that, and resumes the source by itself i
 
 **The cost.** Programs that read a VM's state can meet `suspended`. A QEMU that exits while libvirtd is away counts as crashed.
 
+**An independent review found** that a dead QEMU was still listed as `stopped` if libvirt needed over two seconds to notice it. The keeper now waits for that: `TestADomainWhoseQEMUDiesIsLostAlthoughLibvirtIsLate`.
+
 **Tests.** `TestADomainWhoseQEMUDiesIsLost` and `TestADomainThatDoesNotRunIsNotListedAsRunning`. `TestASuspendedDomainStaysSuspended` expects the open part.

@@ -125,7 +125,11 @@ func (k *domainKeeper) hastenAbort(now situation) error {
 	case waited < suspendAfter:
 		return now.daemon.DomainAbortJob(now.handle())
 	}
-	return errors.Join(now.daemon.DomainAbortJob(now.handle()), now.daemon.DomainSuspend(now.handle())) // makeRun resumes it
+	// The job may end first, and libvirt then takes the suspend for an operator's.
+	if err := k.lockAndEdit(func(n *note) { n.Owed.Resume = true }); err != nil {
+		return err
+	}
+	return errors.Join(now.daemon.DomainAbortJob(now.handle()), now.daemon.DomainSuspend(now.handle()))
 }
 
 // closeJob reports whether the job's connection was this keeper's.

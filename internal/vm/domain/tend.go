@@ -26,17 +26,18 @@ func (k *domainKeeper) followDaemon() {
 	k.mu.Lock()
 	config, handle := k.note.Config, k.note.handle()
 	k.mu.Unlock()
-	for ; ; time.Sleep(redialInterval) {
+	for first := true; ; first = false {
 		ctx, hangUp := context.WithCancel(context.Background())
 		k.followConnection(ctx, config.Daemon, handle)
 		hangUp()
 		k.update(func() {
-			if k.daemon != nil {
+			if k.daemon != nil || first { // libvirt may have died with the last keeper
 				k.queueAtMonitor()
 			}
 			k.daemon = nil
 			k.abortSending(libvirt.ErrNoAnswer)
 		})
+		time.Sleep(redialInterval)
 	}
 }
 
@@ -268,18 +269,23 @@ func (k *domainKeeper) noteStop(now situation) error {
 // hasCrashed is for a QEMU that has exited. One whose guest shuts down waits for libvirt to end it, so
 // one that exits while libvirt is away has died.
 func (k *domainKeeper) hasCrashed(now situation) bool {
-	k.mu.Lock()
-	k.await(stopEventWait, func() bool { return k.lastStop != nil })
-	stop, daemon := k.lastStop, k.daemon
-	k.mu.Unlock()
-	if stop != nil {
-		return *stop == virt.DomainEventStoppedFailed || *stop == virt.DomainEventStoppedCrashed
+	for until := time.Now().Add(libvirt.CallTimeout); ; {
+		k.mu.Lock()
+		k.await(stopEventWait, func() bool { return k.lastStop != nil })
+		stop, daemon := k.lastStop, k.daemon
+		k.mu.Unlock()
+		if stop != nil {
+			return *stop == virt.DomainEventStoppedFailed || *stop == virt.DomainEventStoppedCrashed
+		}
+		if daemon == nil {
+			return true
+		}
+		if status, _ := daemon.Status(now.handle()); status != libvirt.Absent && time.Now().Before(until) {
+			continue // libvirt has yet to notice
+		}
+		crashed, err := daemon.HasCrashed(now.handle()) // the event came before this keeper
+		return crashed || err != nil
 	}
-	if daemon == nil {
-		return true
-	}
-	crashed, err := daemon.HasCrashed(now.handle()) // the event came before this keeper
-	return crashed || err != nil
 }
 
 // endCopy ends a copy that is staged or released, and takes the domain's definition off this host.
