@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 )
 
 // These tests strike one keeper or one hypervisor, and leave its agent alone.
@@ -161,4 +162,24 @@ func TestASourceDoesNotKeepACopyInDoubtThatHasDied(t *testing.T) {
 			r.t.Errorf("the VM runs on %q, and the ledger has %+v", owner, r.ledger.read())
 		}
 	})
+}
+
+// The source has lost power since the commit, so the slow copy is the VM's only one.
+func TestANewAgentDoesNotGiveUpACommittedCopyForBeingSlow(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	var frozen int
+	r.moveAndStrike(trace.Committed, func(r *rig) {
+		frozen = r.b.hypervisorPid()
+		r.freeze(frozen)
+		r.b.killAgent()
+		r.a.killAgent()
+		r.a.killVMs()
+		r.b.startAgent()
+	})
+	if within(3*hypervisor.AnswerTimeout, func() bool { return r.b.copy() == nil }) {
+		t.Fatalf("the VM's only copy was destroyed after %v", r.passed())
+	}
+	must.Work(unix.Kill(frozen, unix.SIGCONT))
+	r.await("the VM to settle on B", func() bool { return r.ledger.read().VM.Host == "B" })
 }

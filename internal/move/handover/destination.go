@@ -65,9 +65,7 @@ func (d *Destination) Step(e Event) []Action {
 	case e == CommitResult{Taken: true}:
 		return d.arrive()
 	case e == CommitResult{Taken: false}:
-		// No resume was ever sent, so the source may have the VM back.
-		d.label.Committed = false
-		return d.discard()
+		return d.discard() // no resume was ever sent, so the source may have the VM back
 	case d.stage == DestinationAdopted:
 		return d.adopted(e)
 	}
@@ -142,7 +140,8 @@ func (d *Destination) recordDeclined() []Action {
 }
 
 // adopted decides for a copy that an earlier agent staged. Unless that agent committed
-// it, the copy never runs, since nothing tells which pauses were declined.
+// it, the copy never runs, since nothing tells which pauses were declined. A commit is not
+// made again: that would destroy a slow copy, which by now may be the VM's only one.
 func (d *Destination) adopted(e Event) []Action {
 	switch e := e.(type) {
 	case Overdue:
@@ -152,7 +151,7 @@ func (d *Destination) adopted(e Event) []Action {
 			return d.discard()
 		}
 		if e.Word == Released {
-			return d.commit()
+			return d.arrive()
 		}
 	case Saw:
 		// A commit is reason enough to resume; looking at the ledger too guards against
@@ -160,7 +159,7 @@ func (d *Destination) adopted(e Event) []Action {
 		r := e.Record
 		overruled := d.label.stateIn(r) == fleet.Aborted || r.VM.Sequence >= d.label.Sequence
 		if d.label.Committed && (!overruled || r.yieldsTo(d.label.Permit)) {
-			return d.commit()
+			return d.arrive()
 		}
 		d.record = r
 		return d.discard()
