@@ -29,3 +29,12 @@ a new field, which those of 0.1.0 ignore: the staged copy is always a new keeper
 **Tests.** `internal/agent/copyfaults_test.go` kills and freezes single keepers and hypervisors on both hosts, phase by phase. So does the handover's exploration (`deaths_test.go`). The first cases are
 `TestASourceDoesNotLetGoForAStagedCopyThatHasFailedAlready`, `TestACommitThatFailsLeavesNoDoubt` and `TestDeviceStateThatDoesNotArriveIsAnError`.
 The halted guest is tested against a model of QEMU's monitor (`internal/vm/qemu/halt_test.go`), and the 10 ms are a guess: no failure to enter a guest has been provoked under KVM.
+
+**An independent review found** two more cases, and both are mended.
+
+- The fix could lose a VM. A new agent made the commit of an adopted copy again, and so destroyed it if its hypervisor was silent for 2 s, although the source might have lost power since.
+  A commit is now made once, and after it a slow copy is waited for (`TestANewAgentDoesNotGiveUpACommittedCopyForBeingSlow`).
+- A domain's staged keeper that froze before the commit left the guest paused for good. One that is silent for 5 s at the commit or the discard is now replaced, which the domain
+  does not notice (`TestAStagedDomainsFrozenKeeperLeavesNoGuestPaused`).
+
+A keeper or a hypervisor that freezes after the commit, or a domain's QEMU that freezes once it has loaded the guest, is still waited for. The source keeps its copy meanwhile.

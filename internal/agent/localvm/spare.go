@@ -41,10 +41,12 @@ func (s *spare) mayBeWanted(r handover.Record, host string) bool {
 // Discard is Destroy for a staged copy that has never been told to resume. It does not wait for a keeper that
 // is stuck. If its memory is to become a spare, nothing may write to that once the copy's move has returned.
 func (c *Copy) Discard(leaveSpare bool) (err error) {
-	if c.Keeper() == nil {
-		return c.Destroy() // only libvirt holds the memory of a domain
+	if kept := c.Keeper(); kept != nil {
+		c.leavesSpare, err = kept.Discard(leaveSpare)
+	} else {
+		err = c.Domain().Discard() // only libvirt holds the memory of a domain
 	}
-	if c.leavesSpare, err = c.Keeper().Discard(leaveSpare); err != nil {
+	if err != nil {
 		return err
 	}
 	c.update(func(s *State) { s.Gate = "" })

@@ -313,6 +313,18 @@ func (c *Copy) do(q request) error {
 	return err
 }
 
+// doWhileStaged is do, but has a keeper that is stuck replaced. A staged copy has no guest that could notice.
+func (c *Copy) doWhileStaged(q request) error {
+	if _, err := c.call(q, stuckTimeout); !errors.Is(err, keeper.ErrNoAnswer) {
+		return err
+	}
+	if conn, err := c.dial(); err == nil {
+		killKeeper(conn)
+		conn.Close()
+	}
+	return c.do(q)
+}
+
 // Found returns the gate and the label as this agent found them. The gate is empty if the copy was ending.
 func (c *Copy) Found() (gate fleet.Gate, label []byte) { return c.first.Gate, c.first.Label }
 
@@ -337,6 +349,11 @@ func (c *Copy) Suspended() (bool, error) {
 
 // Relabel replaces the label and leaves the gate alone.
 func (c *Copy) Relabel(label []byte) error { return c.do(request{Op: opRelabel, Label: label}) }
+
+// Commit is Relabel for a staged copy, for which a paused guest may be waiting.
+func (c *Copy) Commit(label []byte) error {
+	return c.doWhileStaged(request{Op: opRelabel, Label: label})
+}
 
 // Settle is Relabel for a running copy with which the ledger agrees. From now on libvirt may boot the domain on this host.
 func (c *Copy) Settle(label []byte) error {
@@ -389,8 +406,13 @@ func (c *Copy) HandOver(mac fleet.MAC) error {
 
 // Destroy gives the copy up. If it is staged or released, it can never run afterwards, and its
 // definition leaves this host. A domain that runs is only released from Ferry, as it was adopted.
-func (c *Copy) Destroy() error {
-	if err := c.do(request{Op: opDestroy}); !errors.Is(err, keeper.ErrGone) || c.config.Holds(c.spec.Name) {
+func (c *Copy) Destroy() error { return c.destroy(c.do) }
+
+// Discard is Destroy for a staged copy.
+func (c *Copy) Discard() error { return c.destroy(c.doWhileStaged) }
+
+func (c *Copy) destroy(do func(request) error) error {
+	if err := do(request{Op: opDestroy}); !errors.Is(err, keeper.ErrGone) || c.config.Holds(c.spec.Name) {
 		return err
 	}
 	return nil

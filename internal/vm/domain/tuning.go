@@ -51,6 +51,9 @@ const (
 	// replyTimeout is how long an agent waits for a keeper that has nothing to ask libvirt.
 	replyTimeout = 2 * time.Second
 
+	// stuckTimeout is how long the keeper of a staged copy may be silent before it is replaced.
+	stuckTimeout = 5 * time.Second
+
 	// runningWait is how long an operator who has recovered a domain waits to see it run.
 	runningWait = 5 * time.Second
 
