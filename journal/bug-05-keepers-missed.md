@@ -21,3 +21,9 @@ Refusing to start was tried first. It was safe, but after a cleared directory th
 **What it cost.** A new agent waits for the TAP of a killed copy to go, which takes as long as the kernel needs to free its memory.
 
 **Tests.** `test/rundir_test.go`, and `TestADestinationNeverDeniesAVMThatLibvirtRunsThere` in `internal/agent`.
+
+**An independent review found** two gaps, and both are mended.
+
+- If the tunnel `ferry0` had been deleted as well, the new agent had a new table, and again saw no TAP. It now lists the host's devices, and asks each TAP's own program whether it is a port.
+- If the directory was cleared under an agent that went on running, no request reached a domain's keeper any more. In mid-move the domain stayed paused on both hosts, and in doubt. A domain's keeper
+  now puts its lock, its socket and its note back within a second (`vm/domain/files.go`). The test is `TestADomainMovesThoughItsRunDirectoriesAreClearedMeanwhile`.

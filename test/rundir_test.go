@@ -1,6 +1,7 @@
 package test
 
 import (
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,24 +19,32 @@ import (
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
-// Each of these is a shell's command that takes an agent's run directory, and the flags of the next agent.
-var waysToMissTheKeepers = map[string]struct {
+// A wayToMissTheKeepers is a shell's command that takes an agent's run directory, and the flags of the next agent.
+type wayToMissTheKeepers struct {
 	command string
 	flags   []string
-}{
-	"cleared": {command: "rm -r"},
+}
+
+var waysToMissTheKeepers = map[string]wayToMissTheKeepers{
+	"cleared": {command: clearDir},
 	"changed": {command: "test -d", flags: []string{"--run", sandbox.RunDir + "/run/other"}},
 }
+
+// clearDir takes a directory away in one step, since a domain's keeper may put its files back at any time.
+const clearDir = `clearDir() { mv "$1" "$1.gone" && rm -r "$1.gone"; }; clearDir`
 
 func runDirOf(host string) string { return sandbox.RunDir + "/run/" + host }
 
 func TestAnAgentFindsItsKeepersWithoutItsRunDirectory(t *testing.T) {
 	t.Parallel()
-	for name, way := range waysToMissTheKeepers {
+	ways := maps.Clone(waysToMissTheKeepers)
+	// The forwarder's tables go with its tunnel.
+	ways["cleared with the tunnel"] = wayToMissTheKeepers{command: "ip link delete ferry0 && rm -r"}
+	for name, way := range ways {
 		t.Run(name, func(t *testing.T) {
 			l := newLab(t, twoKeepers).up()
 			keeper, _ := l.process("ferry-keeper", "well-0")
-			must.Do(t, exec.Command("nsenter", "--target", strconv.Itoa(keeper), "--mount", "sh", "-c", way.command+" "+runDirOf("r0h0")).Run())
+			must.Do(t, exec.Command("nsenter", "--target", strconv.Itoa(keeper), "--mount", "--net", "sh", "-c", way.command+" "+runDirOf("r0h0")).Run())
 			l.restartAgent("r0h0", keeper, way.flags...)
 			l.eventually("the agent has adopted both VMs", func() bool { return strings.Count(l.restartedLog("r0h0"), `"adopted"`) == 2 })
 
@@ -128,4 +137,20 @@ func TestADestinationDoesNotDenyADomainWhoseKeeperAndNoteAreLost(t *testing.T) {
 	if ticks := source.ticks("db"); ticks != "" {
 		t.Errorf("the domain runs on its source too, and printed %q", ticks)
 	}
+}
+
+// Neither agent restarts, so nothing looks for the keepers again.
+func TestADomainMovesThoughItsRunDirectoriesAreClearedMeanwhile(t *testing.T) {
+	l, source, destination := newLibvirtLab(t)
+	source.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>"))
+	l.at(trace.Committed, func() {
+		for _, host := range []*libvirtHost{source, destination} {
+			host.sh("%s %s", clearDir, runDirOf(host.name))
+		}
+	})
+	l.try("move", "db", "--to", destination.name)
+	l.eventually("the move has settled", func() bool { return l.vm("db").Host == destination.name && l.vm("db").State == "running" })
+	l.eventually("the source's copy has gone", func() bool { return source.state("db") == "" })
+	l.expect(0, "move db --to "+source.name)
+	source.awaitTicks("db")
 }

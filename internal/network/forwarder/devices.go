@@ -138,18 +138,18 @@ func (t tables) close() {
 	}
 }
 
-// tablesOf opens the tables of the program on the tunnel. A new tunnel has none.
-func tablesOf(links *netlink.Handle, tunnel netlink.Link) (tables, error) {
-	filters, err := links.FilterList(tunnel, netlink.HANDLE_MIN_INGRESS)
+// tablesOf opens the tables of the program on a device. A new tunnel has none.
+func tablesOf(links *netlink.Handle, link netlink.Link) (tables, error) {
+	filters, err := links.FilterList(link, netlink.HANDLE_MIN_INGRESS)
 	if err != nil {
-		return nil, fmt.Errorf("list the filters of %s: %w", tunnelName, err)
+		return nil, fmt.Errorf("list the filters of %s: %w", link.Attrs().Name, err)
 	}
 	found := tables{}
 	for _, filter := range filters {
 		if filter, ok := filter.(*netlink.BpfFilter); ok && filter.Name == "ferry" {
 			if err := found.add(ebpf.ProgramID(filter.Id)); err != nil {
 				found.close()
-				return nil, fmt.Errorf("open the tables of %s: %w", tunnelName, err)
+				return nil, fmt.Errorf("open the tables of %s: %w", link.Attrs().Name, err)
 			}
 		}
 	}

@@ -256,17 +256,34 @@ func (f *Forwarder) forgetVanishedPorts() error {
 // this one. Such a TAP lasts only as long as some process holds it, so its VM may be running.
 func (f *Forwarder) UnadoptedTAPs() (map[string]fleet.MAC, error) {
 	taps := map[string]fleet.MAC{}
-	var failure error
-	err := each(f.kernel.Guests, func(ifindex uint32, guest kernelGuest) {
-		if _, adopted := f.connected.Load(ifindex); adopted {
-			return
+	links, err := f.links.LinkList()
+	for _, link := range links {
+		if _, adopted := f.connected.Load(uint32(link.Attrs().Index)); adopted || !isOwnTAP(link) {
+			continue
 		}
-		link, err := f.links.LinkByIndex(int(ifindex))
-		if err == nil && isOwnTAP(link) {
+		guest, failure := guestBehind(f.links, link)
+		if guest != nil {
 			taps[link.Attrs().Name] = guest.Key.Mac.Bytes
-		} else if err != nil && !errors.As(err, new(netlink.LinkNotFoundError)) {
-			failure = err
 		}
-	})
-	return taps, errors.Join(err, failure)
+		err = errors.Join(err, failure)
+	}
+	return taps, err
+}
+
+// guestBehind returns nil for a device that is no port. It asks the device's own program, because a
+// tunnel that has been deleted takes with it the only other way to the earlier agent's tables.
+func guestBehind(links *netlink.Handle, link netlink.Link) (*kernelGuest, error) {
+	found, err := tablesOf(links, link)
+	defer found.close()
+	if found["guests"] == nil {
+		return nil, err
+	}
+	guest := new(kernelGuest)
+	if err = found["guests"].Lookup(uint32(link.Attrs().Index), guest); err == nil {
+		return guest, nil
+	}
+	if errors.Is(err, ebpf.ErrKeyNotExist) { // its copy has ended
+		err = nil
+	}
+	return nil, err
 }

@@ -39,6 +39,8 @@ func init() {
 type domainKeeper struct {
 	files files
 
+	listening bool // and so its files must exist; mu guards it
+
 	mu      sync.Mutex
 	note    note
 	changed wait.News
@@ -65,39 +67,29 @@ type domainKeeper struct {
 
 // keep is the life of a keeper. It returns at once if the copy has another.
 func keep(f files) error {
-	lock, err := unix.Open(f.lock(), unix.O_CREAT|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+	k := &domainKeeper{files: f, qemu: -1, backlogs: map[fleet.MAC]*tap.Backlog{}}
+	err := f.takeLock()
 	if err != nil {
 		return err
 	}
-	if err := unix.Flock(lock, unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return err
-	}
-	k := &domainKeeper{files: f, qemu: -1, backlogs: map[fleet.MAC]*tap.Backlog{}}
 	if k.note, err = f.read(); err != nil {
 		return err
 	}
 	if err := k.watchQEMU(); err != nil {
 		return err
 	}
-	os.Remove(f.socket())
-	listener, err := ipc.Listen(f.socket())
+	priority.SetLowLatency()
+	k.update(func() { err = k.listen() })
 	if err != nil {
 		return err
 	}
-	priority.SetLowLatency()
 	go k.followDaemon()
-	go func() {
-		for {
-			if conn, err := ipc.Accept(listener); err == nil {
-				go k.serve(conn)
-			}
-		}
-	}()
+	go k.keepFiles()
 
 	why := k.tend()
 	k.closeJob()
 	var last note
-	k.update(func() { last = k.note })
+	k.update(func() { last, k.listening = k.note, false })
 	if !last.leavesMarker() {
 		_ = last.Config.unmark(last.Spec) // if this fails, the agent sees to it
 	}
@@ -122,6 +114,7 @@ func (k *domainKeeper) update(change func()) {
 func (k *domainKeeper) edit(change func(*note)) error {
 	next := k.note
 	change(&next)
+	k.restoreFiles()
 	if err := k.files.write(next); err != nil {
 		return fmt.Errorf("write the keeper's note: %w", err)
 	}
