@@ -70,12 +70,11 @@ func bothCopiesDie(s *shift) {
 	t, v := s.t, s.vms[0]
 	from := s.hostOf(v)
 	powerOn := s.leaveInDoubt(v)
-	inDoubt := func() bool { return s.listed(v.name).State == "in-doubt" }
 	s.inflict(blow{kind: "kill-hypervisor", on: from, vm: v.name})()
 	powerOn()
 	eventually(patience, func() bool { return !slices.ContainsFunc(s.hosts, func(n *node) bool { return !n.healthy() }) })
-	if !eventually(10, func() bool { return s.listed(v.name).State == "lost" }) && eventually(patience, inDoubt) {
-		t.Errorf("%s has no copy left, and is listed as in-doubt", v.name)
+	if !eventually(patience, func() bool { return s.listed(v.name).State == "lost" }) {
+		t.Errorf("%s has no copy left, and is listed as %s", v.name, s.listed(v.name).State)
 	}
 	s.insist("recover", v.name, "--boot")
 	s.require("P16", s.answers(v), "%s does not boot again", v.name)
