@@ -66,6 +66,7 @@ func (r *rig) wantAbortedWithNoOperator() {
 // Nobody can tell whether such a copy has answered a client, so only an operator may take the VM back.
 func TestACopyThatDiesAfterItsCommitLeavesTheSourcesWhole(t *testing.T) {
 	forEachProcessAt(t, []trace.Phase{trace.Committed, trace.Resumed, trace.Advertised}, func(r *rig, pid func(*host) int, phase trace.Phase) {
+		r.setMaxSilence(4 * time.Second) // a source asks again only once its pause is overdue
 		r.moveAndStrike(phase, func(r *rig) { must.Work(unix.Kill(pid(r.b), unix.SIGKILL)) })
 		r.await("the VM to be in doubt", func() bool { return r.a.copy().State().InDoubt })
 		r.await("the recovery to be accepted", func() bool { return r.latestMove().Recover(r.t.Context(), false) == nil })
