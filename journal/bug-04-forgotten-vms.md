@@ -16,11 +16,12 @@ it also looks for routes that no record explains. The remembered hosts are in th
 **Cost.** After a wipe or a restore, one silent host stops all creation until `ferry host down HOST --fenced`. Each create costs one more write to the store and one to the controller's disk.
 Each controller reads the store a few more times a second.
 
-**An independent review found** four faults in the fix, and mended them.
+**An independent review found** five faults in the fix, and mended them.
 
 - A standby that came back with an old list put a host's former address back over the true one. The newest list now decides. If the old list is the only one, it still wins, until `ferry host readdress`.
 - An old list declared a running host down again. The list no longer keeps that mark.
 - A leader whose disk was frozen kept its lease and served nobody. A save is now given up after 2 s, and tried again.
+- `ferry vm stop GROUP` exited 0 while a VM of the group ran on, forgotten. A stop, start or reboot of a group now stands behind the guard too. VMs can still be named one by one.
 - `ferry cordon` failed for a rack with a forgotten host.
 
 **Open.** If the store is wiped, no running controller has a list with the missing host, and the hosts whose routes are read have rebooted, then nothing names that host. A controller lacks it if its

@@ -10,6 +10,8 @@
 A wiped store has no record to protect, so the controllers remember the address ([bug 4](bug-04-forgotten-vms.md)): they believe no machine at another, and put the address back.
 What a host has vouched for counts only at the address where it said so.
 
+An independent review found that a standby with an old list could put back a former address: see [bug 4](bug-04-forgotten-vms.md).
+
 **Cost.** A new address takes an order. Two machines that have the same address as well as the same certificate cannot be told apart.
 
 **Tests.** `TestASecondMachineWithAHostsCertificateCannotTakeItsPlace`, `TestASecondMachineCannotTakeAHostsPlaceInAWipedStore` and `TestWhatAHostMaySayOfItself`.

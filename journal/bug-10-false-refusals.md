@@ -14,11 +14,12 @@ The controller now reboots each VM by itself, whether or not its caller waits (`
 host, which is not called safe meanwhile. A repeated call starts what is stopped, and reboots no VM twice. A reboot is refused beforehand if a dead source may still lock the disk.
 An agent no longer answers a shutdown with the errors of other VMs' notes.
 
-**An independent review found** three more wrong answers, and mended them.
+**An independent review found** four more wrong answers, and mended them.
 
 - A repeated reboot took any higher sequence for a boot, and exited 0 without rebooting a VM whose host had only put its record back. It now goes by the permit. After a wipe or a restore
   even that proves nothing, so the VM may be rebooted twice. A repair of the VM's route between the two tries, with no wipe or restore, would still pass for a boot.
 - A VM that someone else stopped during a reboot's checks could boot in a rack that had been called safe. The host is now kept from being safe before the first check.
+- A reboot of a group exited 0 although a wipe had lost three of its VMs while they were shut down ([bug 16](bug-16-wiped-stopped-vms.md)). It now fails, and names them.
 - An order whose answer was lost, and whose job a wipe then removed, could be `refused` although VMs had moved. It now counts as accepted, and is submitted again like any lost job.
 
 **Cost.** Some true refusals exit 1, when the call was repeated. A host that was cordoned during a reboot may keep that VM. A reboot is not stored: if the leader dies after the stop and the command

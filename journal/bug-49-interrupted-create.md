@@ -8,6 +8,8 @@
 
 **Fix.** Every write that gives out a name, an address, a network or a disk goes through `giveOut`. Its caller cannot interrupt it. If its outcome stays unknown, the leader ends its term, and the next election fences the write.
 
+An independent review read each caller of `giveOut`, and found no write that escapes it.
+
 **Cost.** A write that gets no answer for 15 s costs an election.
 
 **Tests.** `TestAnInterruptedCreateKeepsItsAddressFromTheNext`.

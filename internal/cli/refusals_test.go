@@ -215,3 +215,35 @@ func TestOnlyAStoreThatHasForgottenSomethingMayHaveLostAJob(t *testing.T) {
 		t.Error("a wipe cannot have lost a job")
 	}
 }
+
+// The store was wiped between two tries, while web-1 was shut down.
+func TestARebootFailsIfTheStoreHasLostOneOfItsVMs(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --count 2 --at r0h0")
+	request := &ferryv1.StopVMsRequest{Names: []string{"web"}, ToStartAgain: true, Sequences: map[string]uint32{"web-0": 1, "web-1": 1}}
+	r.expect(0, "vm delete web-1")
+	if _, err := r.api(pki.Operator).StopVMs(t.Context(), request); connect.CodeOf(err) != connect.CodeAborted || !strings.Contains(err.Error(), "web-1") {
+		t.Errorf("the reboot ended with %v", err)
+	}
+	if r.record("web-0").Sequence == 1 {
+		t.Error("web-0 was not rebooted")
+	}
+}
+
+func TestAGroupIsNotCalledStoppedWhileTheStoreMayHaveForgottenOneOfItsVMs(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --count 2 --at r0h0")
+	claimed := r.record("web-1")
+	claimed.Host = "r1h0"
+	r.hold("r0h0", "web-1", nil)
+	r.hold("r1h0", "web-1", runningCopy(claimed))
+	r.afterPowerCut(func() {
+		r.store.Wipe()
+		claimed.Incarnation = must.Get(r.ledger.Incarnation(t.Context()))
+		must.Do(t, r.ledger.Create(t.Context(), claimed))
+	})
+	r.expect(3, "vm stop web", "r0h0 has not reported")
+	r.expect(0, "vm stop web-1")
+}

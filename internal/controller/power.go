@@ -42,6 +42,10 @@ func (c *Controller) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (
 	if grace < 0 || grace > maxGrace {
 		return nil, errorf(connect.CodeInvalidArgument, "a guest may be given from 0 to %v to shut down, and not %v", maxGrace, grace)
 	}
+	// A repeated reboot must start what it has stopped, and checkNoneHasGone covers the rest of its group.
+	if err := c.checkGroupsAreWhole(ctx, req.Names); err != nil && (!req.ToStartAgain || !isRepeated(ctx)) {
+		return nil, err
+	}
 	vms, err := c.eachVM(ctx, req.Names, func(name string) error {
 		defer t.jobs.Unprepare(ctx, name, "the VM is being stopped")()
 		if req.ToStartAgain {
@@ -49,6 +53,9 @@ func (c *Controller) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (
 		}
 		return c.stopVM(ctx, name, grace)
 	})
+	if err == nil {
+		err = checkNoneHasGone(req.Sequences, vms)
+	}
 	return &ferryv1.StopVMsResponse{Vms: vms}, err
 }
 
@@ -56,6 +63,9 @@ func (c *Controller) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (
 func (c *Controller) StartVMs(ctx context.Context, req *ferryv1.StartVMsRequest) (*ferryv1.StartVMsResponse, error) {
 	ctx, t, err := c.begin(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := c.checkGroupsAreWhole(ctx, req.Names); err != nil {
 		return nil, err
 	}
 	options := startOptions{at: req.At, fenced: req.Fenced, newDisk: req.NewDisk}

@@ -3,6 +3,9 @@ package controller
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -74,6 +77,20 @@ func (c *Controller) checkMayReboot(ctx context.Context, t *term, name string, s
 // puts its record back.
 func mayHaveBootedSince(vm fleet.VM, sequence uint32) bool {
 	return vm.Permit.Sequence > sequence && vm.Move.ID == ""
+}
+
+// checkNoneHasGone fails if a reboot has ended without one of the VMs that it began with, as it does
+// if the store is wiped while that VM is shut down.
+func checkNoneHasGone(before map[string]uint32, after []*ferryv1.VM) error {
+	gone := maps.Clone(before)
+	for _, vm := range after {
+		delete(gone, vm.Spec.Name)
+	}
+	if len(gone) == 0 {
+		return nil
+	}
+	names := slices.Sorted(maps.Keys(gone))
+	return errorf(connect.CodeAborted, "not every VM was rebooted: the ledger has lost %d, such as %s, to a deletion or to a wipe of the store\n  try: check `ferry vm list`, and create again what is missing", len(names), strings.Join(names[:min(len(names), maxNamesInError)], ", "))
 }
 
 // awaitEnd gives a guest, whose host may have pressed its power button, the time to shut down.

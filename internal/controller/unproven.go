@@ -57,6 +57,23 @@ func (c *Controller) findGapInLedger(ctx context.Context, subject string) (mayPa
 	return false, nil
 }
 
+// checkGroupsAreWhole must pass before a command on a group takes its records for all of its VMs.
+func (c *Controller) checkGroupsAreWhole(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if _, isVM := c.fleet.VM(name); isVM {
+			continue
+		}
+		if current, err := c.completeCensus(ctx); err != nil || current.IsWhole() {
+			return err
+		}
+		if err := c.checkLedgerIsWhole(ctx, "the name or the group "+name); err != nil {
+			return err
+		}
+		return c.fleet.Sync(ctx)
+	}
+	return nil
+}
+
 func (c *Controller) blameUnvouched(subject string) (mayPass bool, err error) {
 	hosts := c.fleet.Unvouched()
 	if len(hosts) == 0 {

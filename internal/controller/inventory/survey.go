@@ -123,14 +123,14 @@ func (inv *Inventory) askUnproven(ctx context.Context, hops map[string]string) {
 // if any, is a host that has registered the address and not proved it.
 func forgottenHost(addr, witness, claimant, place string) *ferryv1.Blocker {
 	reason := fmt.Sprintf("the store has forgotten the host at %s, which had VMs according to %s and may be in %s", addr, witness, place)
-	removal := ""
+	ifGone := "ferry host add NAME --addr " + addr + ", and ferry host down NAME"
 	if claimant != "" {
 		reason += fmt.Sprintf("; %s has registered that address, but has not answered there", claimant)
-		removal = "ferry host remove " + claimant + ", "
+		ifGone = fmt.Sprintf("ferry host down %s --fenced if that is the same host, and otherwise ferry host remove %[1]s, %s", claimant, ifGone)
 	}
 	return &ferryv1.Blocker{
 		Kind: ferryv1.BlockedByStranger, Subject: addr, Reason: reason,
-		Cure: fmt.Sprintf("start its agent; or if it is gone for good, %sferry host add NAME --addr %s, and ferry host down NAME; or if there never was such a host, suspect that %s has been broken into", removal, addr, witness),
+		Cure: fmt.Sprintf("start its agent; or if it is gone for good, %s; or if there never was such a host, suspect that %s has been broken into", ifGone, witness),
 	}
 }
 
