@@ -43,10 +43,13 @@ goes on when its leader is revoked.
 
 - **A slow founder was passed over,** like a bad disk, after 10 s. With one old disk and one member behind, that lost a confirmed write, in 2 of 2 runs.
   A member is now stuck only if it has written nothing for 10 s, and for a second more for each 8 MiB of its database. So a hung disk with a large ledger
-  holds the store up for longer. `TestASlowFounderIsNotTakenForABadDisk` shows it.
+  holds the store up for longer. `TestASlowFounderIsNotTakenForABadDisk` shows it. Five members with 600,000 VMs on four busy cores
+  then served after 78 s and 34 s, and none was called unfit.
 - **Every command advised checking that a majority of the members were running,** while they were, and were waiting for the last. Commands now point to `ferry store status`,
   and each member's refusal and `/healthz` say for whom it waits (`TestAWaitingStoreTellsItsCallersWhatToDo`, `TestEveryMemberNamesOnlyTheMissingOneAndTheWayOn`).
 - **A member that was still starting counted as having noted the new epoch,** as one of an older release does (`TestAMemberThatHasJustStartedHasNotedNoEpoch`).
+- **Two members whose disks could not be old waited for a dead third,** and a drain failed. The leader had died just as a restarted member caught up. A disk that was full for a while did the same. They now leave
+  their cluster and begin again, after 6 s (`TestTheStoreOutlastsAFullDiskBesideADeadMember`, `TestNext`).
 - **A drain stops if one member is dead for good and another restarts,** even with its own disk. That wait is needed as things are: the survivor sees the same as if it had been cut off,
   the other two had written, and one of them had come back with an old disk. The way to shorten it is for the leader to retire a dead member's seat, so that the survivor is in every quorum. The exception for
   a majority that has not restarted would then have to go, since its quorum need not include the survivor. That was not attempted.

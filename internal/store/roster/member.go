@@ -123,6 +123,9 @@ func whileSeated(self Report, answered []Report) Step {
 		seat, _ := SeatOf(self.Seats, r)
 		return fellow(r) && seat.Voter
 	})
+	intact := count(all, func(r Report) bool { // or will be once it has left
+		return r.Stage == Waiting && r.Intact || fellow(r) && (r.Stage == Voting || r.Stage == CaughtUp)
+	})
 	unreached := absent(self.Members, self, answered)
 	switch {
 	case voting >= majority(n):
@@ -133,6 +136,8 @@ func whileSeated(self Report, answered []Report) Step {
 		return Step{Action: Stay, Why: "this member cannot reach a majority"}
 	case len(unreached) == 0 || self.waives(unreached):
 		return Step{Action: Leave, Why: "a majority is in reach, but too few of them can vote", Reluctant: len(unreached) == 0}
+	case intact >= majority(n):
+		return Step{Action: Leave, Why: "too few members can vote, but a majority have disks that cannot be old", Reluctant: true}
 	}
 	return waitFor(unreached) // with whom this cluster may yet go on
 }

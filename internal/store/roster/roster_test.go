@@ -29,7 +29,7 @@ func addrs(n int) (all []netip.Addr) {
 //     x7    waiting, with another list of members
 //     f7    founding, from a disk at index 7
 //     v, V  voting in a cluster of all the members; V leads, and the rest know it
-//     l     learning in that cluster
+//     l, L  learning in that cluster; L has caught up
 func reports(story string) (self Report, others []Report) {
 	words := strings.Fields(story)
 	var seats []Seat
@@ -65,8 +65,11 @@ func reports(story string) (self Report, others []Report) {
 		case 'f':
 			r.Stage, r.Cluster, r.Seats = Founding, Cluster{Incarnation: word, Epoch: 2, Origin: r.Disk}, []Seat{{r.Addr, r.Ticket, true}}
 			r.Leads, r.HasLeader = true, true
-		case 'l':
+		case 'l', 'L':
 			r.Stage, r.Ticket, r.Cluster, r.Seats, r.HasLeader = Learning, "old", Cluster{Incarnation: "old", Epoch: 1}, seats, true
+			if word == "L" {
+				r.Stage, seats[i].Voter = CaughtUp, false
+			}
 		default:
 			r.Stage, r.Ticket, r.Cluster, r.Seats = Voting, "old", Cluster{Incarnation: "old", Epoch: 1}, seats
 			r.Leads, r.HasLeader = word == "V", strings.Contains(story, "V")
@@ -99,6 +102,10 @@ func TestNext(t *testing.T) {
 		{"a founder is not raced", "w7 w7 f7", "stay"},
 		{"the last voter gives up at once", "v w0 w0", "leave"},
 		{"but waits for a silent fellow", "v w7 -", "stay"},
+		{"unless the other's disk cannot be old", "v i7 -", "leave, reluctantly"},
+		{"as that of a learner which has caught up cannot", "v L -", "leave, reluctantly"},
+		{"and the learner agrees", "L v -", "leave, reluctantly"},
+		{"but not before it has", "v l -", "stay"},
 		{"a voter that is cut off keeps its seat", "v - -", "stay"},
 		{"two voters of three can elect", "v v w0", "stay"},
 		{"two of five cannot", "v v w0 w0 w0", "leave"},
