@@ -26,3 +26,5 @@ record, which an older member ignores, so deleted records are protected once eve
 ## Tests
 
 `TestALateDuplicateCannotUndoALaterWrite`, `TestACutOffMemberCannotUndoALaterWrite` and `TestALateDuplicateCannotBringBackADeletedDocument`.
+
+An independent review took out each half of the fix, and saw its test fail. It read the callers of a swap, and the rules of an older member, and found nothing more.

@@ -27,3 +27,5 @@ have the controller sign both, with a serial of their own, and to have each keep
 
 `TestAHostCannotHangThePlannerWithAPolicy`, `TestAHostCannotChangeAPolicyThatTheStoreKnows` and `TestAHostCannotPutBackAnImpossiblePolicy`.
 `TestAHostCannotChangeAPolicyThatTheStoreHasForgotten` is expected to fail.
+
+An independent review took out each of the store's two refusals, and saw its test fail.

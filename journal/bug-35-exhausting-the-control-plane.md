@@ -32,3 +32,5 @@ The fix to try is to compact, defragment each member in turn, and clear etcd's a
 `TestAViewersDryRunHoldsUpNoOtherCall`, `TestAViewerCannotFillAMembersMemory` and `TestOneHostCannotFillTheStore`. The last used to extrapolate a rate over two hours, which
 says nothing of a store that drops history by size. It now lowers the step, writes over twenty steps of history, and measures the database.
 `TestAFullDatabaseRecoversByItself` is expected to fail.
+
+An independent review took out the trimming of history and the bound on a viewer's reads, and saw their tests fail.
