@@ -210,6 +210,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 74: a VM whose paused copy has died is still shown as in doubt](bug-74-in-doubt-with-no-copy.md) | Fixed. |
 | [Bug 75: after the store has restarted, `ferry recover` needs `--fenced` although the destination has rebooted](bug-75-recover-after-a-restart.md) | Open. |
 | [Bug 76: a new list of members that keeps no sound disk begins an empty store](bug-76-a-list-with-no-sound-disk.md) | Open. |
+| [Bug 78: a source that is cut off hands its VM to a revoked host](bug-78-unheard-revocation.md) | Open. |
 
 ## Writing an entry
 

@@ -32,7 +32,8 @@ A signed digest of the definition was only considered. The source supplies the t
 
 **What no check of a definition can close.** libvirt opens files by their paths. A host that replaces an image by a link at the right moment can still have libvirt
 give the link's target to QEMU's user, although step 5 then ends that QEMU. Any host that shares the storage can do the same at every `virsh start`, with or
-without Ferry. The mount option `nosymfollow` stops both, and the threat model says so.
+without Ferry. The mount option `nosymfollow` stops both, and the threat model says so. Such a host can also
+write any backing file into an image's header, which libvirt reads at the next `virsh start`, unless the persistent definition has the chain.
 
 A source can also choose its destination, by needing a bridge that only one host has. A planner must respect what a domain needs, so the threat model's
 sentence that denied this is corrected, and the review's test of that sentence was not kept.

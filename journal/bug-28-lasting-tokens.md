@@ -14,6 +14,8 @@ key, so only a controller can make or alter one, and a rotation ends them all. A
 - any host has been revoked, if it has no name, because every host may have seen such a token;
 - the store has begun again, if it has a name and seems unused, because a restored store may have forgotten its use.
 
+An independent review tried replays, forged records and restored stores by reading, and found no way in. The test of a rotation passed without the seal, so it has gained a token whose maker stays.
+
 **The cost.** The upgrade ends all open tokens, and the cases above need a new `ferry token`. Each refusal says so.
 
 **The tests,** in `pki/enroll`: `TestARevokedHolderCannotJoinAgainWithAnOldToken`, `TestNoTokenOutlastsARotation` and `TestWhatEndsAToken`.

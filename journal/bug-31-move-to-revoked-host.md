@@ -11,6 +11,9 @@ advertise the VM nor settle the move, so the VM answered nobody. A hostile host 
 copy and a domain's stream. The handover takes it for a cut that never heals, so a source that has not let go keeps its VM, and gives the revocation as the reason.
 A source that has already let go cannot know whether the VM ran. That VM is in doubt, and the runbook's steps for a host that has been broken into recover it.
 
+**An independent review** reran the case in a lab, also with a source that reaches the store only through a relay (`TestRevokingADestinationAbortsItsMove`).
+It found that a source which cannot hear of the revocation at all still finishes its move. That is [bug 78](bug-78-unheard-revocation.md).
+
 **The cost.** One idle goroutine for each connection.
 
 **The tests:** `agent.TestNoVMIsHandedToARevokedHost` and `agent.TestARevocationEndsAPreparedMove`.
