@@ -16,3 +16,6 @@ has yet to resume. Keepers of 0.1.0 already say whether their guest has started,
 
 **Tests.** `TestTheSourceKeepsItsCopyUntilTheOtherHasRunThoughThatAgentRestarts` and `TestACopyThatFreezesAfterItsCommitGetsTheVMOnlyOnceItIsThawed` in `internal/agent`.
 `TestAnOpenGateIsNoProofThatTheGuestHasRun` in `internal/vm/keeper`. The handover's exploration now opens the gate and starts the guest in two steps, and finds this bug if the wait is taken out.
+
+**An independent review** found nothing more. The first script no longer reaches the case, since a hypervisor that freezes so early is now found before the commit. So the review froze one
+at the commit in a lab, and restarted its agent. Without the fix the move settled. With it the source kept its copy, and `ferry recover` resumed that once the stuck hypervisor was killed.

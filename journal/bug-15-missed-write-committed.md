@@ -18,3 +18,6 @@ The source tries that for 5 s, and logs an error if it fails. The event `move.ou
 
 **Tests.** `TestAWriteThatWasMissedBeforeTheHotPassesStopsAnOrdinaryMove` and `TestAVMThatHasMovedWithAMissedWriteIsMarkedOnItsNewHost` in `internal/agent`.
 `TestAWriteThatWasMissedAfterTheLastCheckStopsTheMove` is expected to fail. Two of the judge's planted bugs now take the new check out too, so that they still reach the judge.
+
+**An independent review** tried counting the new reading in forecasts, and took that out again. Their rate of reading is cautious, so it added an eighth to the estimate for a large VM, and
+would have refused moves that can end in time. On four overloaded cores `sixteen-writers`, scaled down, committed every move in 2.6 times its wire bound, where its limit is 2.5. The reading's part in that is not known.

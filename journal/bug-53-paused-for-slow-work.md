@@ -14,3 +14,5 @@ in the background, in case that host has got another.
 **What it cost.** The label has a new field. A copy that an agent of 0.1.0 has released lacks it, and needs the store as before. The report of a large VM in doubt may have no second digest.
 
 **Tests.** `TestAVMInDoubtDoesNotWaitForTheCheckOfItsMemory` and `TestAPauseEndsByTheLinkAloneAfterTheSourcesAgentHasRestarted` in `internal/agent`.
+
+**An independent review** read the handover's loop for other waits, and a stale or missing address in the label, and found nothing more.

@@ -14,3 +14,5 @@
 **What this does not explain.** Two runs at full size, on an overloaded machine, reported 73 and 109 slowdowns past their policies ([rack maintenance](rack-maintenance.md)). They have not been repeated with this fix.
 
 **Tests.** `TestAVMThatHasSpedUpIsNotThrottledPastItsPolicy` and `TestGovernorNeverStallsAVMPastItsShareThoughItCatchesUp` in `internal/move/precopy`.
+
+**An independent review** found the replaced tests as strict about the policy as before. `faster-than-the-link` kept its three outcomes, also at a quarter of its rates.

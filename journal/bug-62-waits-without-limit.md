@@ -16,3 +16,5 @@ its destination, so a drain tries another. The destination kills a staged keeper
 
 **Tests.** `TestASourceDoesNotWaitForEverForAStuckCopyToBeReopened` and `TestAStagedCopyThatFreezesBeforeItsCommitLeavesTheVMOnItsSource` in `internal/agent`, `TestOnlyAHotPassThatStandsStillIsGivenUp` in
 `internal/agent/source`, and `TestCancelEndsADrainWhoseHostsDoNotAnswer` in `internal/cli`.
+
+**An independent review found** that only Ferry's own guests had the limit on a stuck staged keeper. A domain's is now replaced: see [bug 11](bug-11-destination-cannot-run.md).

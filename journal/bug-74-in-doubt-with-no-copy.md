@@ -13,3 +13,5 @@ answered. A job that ended before the death keeps its words of that time. A doma
 **What it cost.** Nothing.
 
 **Tests.** `TestASourceDoesNotKeepACopyInDoubtThatHasDied` in `internal/agent`, and `TestStories/moves-both-die` in `test/audit`.
+
+**An independent review found** that the audit's story passed for any state but `in-doubt`. It now insists on `lost`.
