@@ -22,3 +22,5 @@ The source looked for its copy's death once, before the keeper had noticed it.
 
 **Tests.** `TestTheLedgerCorrectsTheFinalReport`, `TestReview` and `TestStories` in the packages of `controller/jobs`, `TestAMoveWhoseVMHasDiedIsNotReportedAsAborted`,
 `TestAReturnThatADrainCutsShortIsNotCommitted`, and the simulation's rule `outcome`.
+
+An independent review killed, crashed, froze and cut off a move's source, and then its destination, at each of five phases, and found no wrong outcome.

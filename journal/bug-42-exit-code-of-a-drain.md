@@ -14,3 +14,5 @@ what FRR needed, but no proof: BGP has no way to ask.
 **Cost.** A script sees the new exit code. In a fleet with a third party, each check takes a second longer.
 
 **Tests.** `TestADrainThatLeavesARackUnsafeDoesNotExitWithZero`, `TestAnEndpointThatLagsBlocksThePowerOff` and `TestAThirdPartyIsGivenTimeToInstallItsRoutes`.
+
+An independent review read the paths to each exit code, checked the changed test, and found nothing.

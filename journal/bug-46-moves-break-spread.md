@@ -16,3 +16,5 @@ A boot with `--at` may still put a VM beside one of its group, as it always coul
 **Cost.** Two members that both lack `--spread` are kept apart too, if a third has it.
 
 **Tests.** `TestNoMoveTakesAVMToAnotherOfItsGroupThatIsToBeSpread`, `TestStories` in package `job`, and the simulation's rule `spread`, which no longer excuses a copy that waits.
+
+An independent review compared the new check with the planner's, for moves that one allows and the other cancels, and found none.

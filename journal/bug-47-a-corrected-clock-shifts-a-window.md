@@ -18,3 +18,5 @@ controller has a clock that spans that gap. A fix left to try is to ask the agen
 **Cost.** After a step, the history shows that leader's earlier jobs by the corrected clock.
 
 **Tests.** The simulation's rule `window`, which now allows only for such unseen steps. `TestAClockThatIsPutBackWhileNobodyLeadsDelaysNoDeadline` is expected to fail.
+
+An independent review read the fix, and found the simulation's new rule stricter than the old.

@@ -18,3 +18,5 @@ mark a schedule at risk by it. It should refuse nothing, since one slow drain wo
 
 **Tests.** `TestAScheduleIsAtRiskWhileOneOfItsSourcesDoesNotAnswer` and `TestADrainIsRefusedIfAVMsMaxSilenceOutlastsItsWindow`.
 `TestAnEstimateAllowsForWhatEarlierDrainsHaveShown` is expected to fail.
+
+An independent review tried windows just shorter and longer than a `max_silence`, with and without `--partial`. Only VMs that no source would have paused were refused.

@@ -14,3 +14,5 @@
 | By reading, a job whose record was over 2 MB was acknowledged, and not stored. | Such an order, of about 20,000 VMs, is refused. | `TestAnOrderIsRefusedUnlessItsRecordFits` |
 
 **Cost.** The head of the event log has the new field `earlier`. A script may see events again that it has seen, which their ids show.
+
+An independent review read each fix, and found nothing.

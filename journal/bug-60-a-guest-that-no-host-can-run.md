@@ -13,3 +13,5 @@ asked as its move begins, as it always is.
 **Cost.** Such a dry run makes one call to every host, and so does each watch of a schedule that has such a guest.
 
 **Test.** `TestOneGuestThatNoHostCanRunDoesNotUseUpADrainsWindow`.
+
+An independent review read the fix, saw the test fail without it, and found nothing more.

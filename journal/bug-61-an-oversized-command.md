@@ -12,3 +12,5 @@ before the drafts' removal.
 **Cost.** A leader that dies between two parts repeats those events, with the outcome `unknown`.
 
 **Test.** `TestARefusedCommandCannotStopTheEventLog`.
+
+An independent review read the fix, saw the test fail without it, and found nothing more.
