@@ -181,7 +181,13 @@ func (b *Testbed) restorePort(ctx context.Context, p *Port) {
 		if err != nil || entry.Exists {
 			return err
 		}
+		// The controller may have removed the port's old route by now, as one that no VM has.
+		tombstone, err := b.Ledger.Tombstone(ctx, p.record.NIC)
+		if err != nil {
+			return err
+		}
 		records := []fleet.VM{p.record}
+		records[0].Sequence += tombstone.Sequence
 		records[0].Incarnation = entry.Incarnation
 		if err := b.permitToRun(records); err != nil {
 			return err
