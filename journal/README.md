@@ -143,10 +143,10 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 26: a domain's state is wrong, and a suspend in mid-copy is undone](bug-26-states-of-domains.md) | Fixed in part. |
 | [Bug 27: a deaf domain holds much memory, and a domain's pause can be long or lose frames](bug-27-queues-and-pauses-of-domains.md) | Fixed in part. |
 | [Bug 4: after a wipe, `vm create` boots a second copy](bug-04-forgotten-vms.md) | Fixed in part. |
-| [Bug 6: a second machine with a host's certificate takes its place](bug-06-second-machine.md) | Fixed. |
+| [Bug 6: a second machine with a host's certificate takes its place](bug-06-second-machine.md) | Fixed in part. |
 | [Bug 7: `recover --resume` overwrites flushed writes, and starts a second writer](bug-07-resume-on-a-used-disk.md) | Fixed. |
 | [Bug 9: a second VM can write a stopped VM's image](bug-09-one-vm-for-an-image.md) | Fixed. |
-| [Bug 10: `vm reboot` leaves VMs shut down, and says that nothing changed](bug-10-false-refusals.md) | Fixed. |
+| [Bug 10: `vm reboot` leaves VMs shut down, and says that nothing changed](bug-10-false-refusals.md) | Fixed in part. |
 | [Bug 12: a restore rolls back running VMs' settings](bug-12-restored-settings.md) | Fixed in part. |
 | [Bug 16: a wipe loses stopped VMs](bug-16-wiped-stopped-vms.md) | Open. |
 | [Bug 14: a keeper's death kills its VM](bug-14-keeper-kills-vm.md) | Fixed in part. |

@@ -21,6 +21,9 @@ until a pass finds nothing, and again when a host that it missed answers. That s
 An independent review found two ways in which that sign was missing. If every host had rebooted since the wipe, only the reflectors remembered, and they filled the new tables with the old routes.
 A reflector that has outlived an incarnation now says so, in one more message that older endpoints ignore. And a table that release 0.1.0 had filled passed for one of the present store. It now counts as older.
 
+While a repair is pending, `ferry vm list` says `running`. A second review left that as it is: the state says that the host runs the guest, which is true, and nothing of its routes, as for any VM while
+the reflectors are down. The command that booted the VM has not succeeded by then, and `ferry audit` is what checks routes.
+
 **Cost.** After the store has begun again, or after an upgrade from 0.1.0, each new leader runs one audit until every reflector has restarted and every host has rebooted. While a record that no host has claimed remains, such as that of
 a stopped VM, each command that boots VMs also waits for one. If a reflector is frozen, an audit takes 10 s, and a command that also waits out the one before it has taken 20 s.
 

@@ -93,7 +93,7 @@ The controller finishes a reboot that it has begun, even if you interrupt this c
 	}
 	grace := graceFlags(cmd)
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
-		before, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args})
+		before, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args, Complete: true})
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,7 +13,10 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/reflector"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -246,4 +250,95 @@ func TestAGroupIsNotCalledStoppedWhileTheStoreMayHaveForgottenOneOfItsVMs(t *tes
 	})
 	r.expect(3, "vm stop web", "r0h0 has not reported")
 	r.expect(0, "vm stop web-1")
+}
+
+func TestNoCommandTakesAForgottenVMForOneThatDoesNotExist(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --count 2 --at r1h0")
+	claimed := r.record("web-1")
+	r.hold("r0h0", "web-0", runningCopy(r.record("web-0")))
+	r.hold("r1h0", "web-0", nil)
+	r.afterPowerCut(func() {
+		r.store.Wipe()
+		claimed.Incarnation = must.Get(r.ledger.Incarnation(t.Context()))
+		must.Do(t, r.ledger.Create(t.Context(), claimed))
+	})
+	r.expect(0, "host down r0h0") // so that no command waits for its report
+	for _, command := range []string{"vm delete web-0", "vm reboot web-0", "vm policy web --max-silence 1s", "vm delete web"} {
+		if got := r.run(command); got.code != 3 || !strings.Contains(got.stderr, "r0h0 has not reported") {
+			t.Errorf("%s ended with exit code %d\n%s", command, got.code, got.stderr)
+		}
+	}
+	r.expect(0, "host down r0h0 --fenced")
+	r.expect(2, "vm delete web-0", "no VM or group")
+	r.expect(0, "vm delete web")
+}
+
+func TestADeadHostHoldsUpNoGroupIfTheStoreHasOnlyRestarted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.expect(0, "vm create web --count 2 --at r1h0")
+	r.afterPowerCut(func() {
+		r.store.Restart()
+		incarnation := must.Get(r.ledger.Incarnation(t.Context()))
+		for _, name := range []string{"web-0", "web-1"} { // as their agent would
+			r.editRecord(name, func(vm *fleet.VM) { vm.Incarnation = incarnation })
+		}
+	})
+	for _, command := range []string{"vm reboot web", "vm stop web", "vm start web", "vm policy web --max-silence 1s", "vm delete web"} {
+		r.expect(0, command)
+	}
+}
+
+// The first try did nothing, and its answer was lost.
+func TestARepeatedRebootDoesNotTakeARoutesRepairForABoot(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 10, `db was not rebooted`)
+	defer bug.End()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	before := r.record("db")
+	want := location.At(before.NIC, rigHost("r0h0", 1).Addr, before.Sequence)
+	ahead := location.At(before.NIC, rigHost("r1h0", 3).Addr, before.Sequence+1)
+	setWrongRoutes := func(wrong ...reflector.Difference) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.wrongRoutes = wrong
+	}
+	setWrongRoutes(reflector.Difference{VM: "db", Want: &want, Has: &ahead, Hosts: []string{"r0h1", "r1h0"}})
+	r.await("the route is repaired", func() bool {
+		r.run("audit")
+		return r.record("db").Permit.Sequence > before.Sequence
+	})
+	setWrongRoutes()
+
+	var stopped atomic.Bool
+	r.onShutDown.Store("db", func() { stopped.Store(true) })
+	ctx, call := connect.NewClientContext(t.Context())
+	call.RequestHeader().Set(ferryv1.RepeatedHeader, "true")
+	must.Get(r.api(pki.Operator).StopVMs(ctx, &ferryv1.StopVMsRequest{Names: []string{"db"}, ToStartAgain: true, Sequences: map[string]uint32{"db": before.Sequence}}))
+	if !stopped.Load() {
+		bug.Error("the reboot has succeeded, and db was not rebooted")
+	}
+}
+
+func TestARebootOutlastsBothItsCallerAndItsLeader(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 10, `db stays stopped`)
+	defer bug.End()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	ctx, interrupt := context.WithCancel(t.Context())
+	r.onShutDown.Store("db", func() {
+		r.setDead("r0h0", true) // so that this leader cannot boot it
+		interrupt()
+	})
+	_, _ = r.api(pki.Operator).StopVMs(ctx, &ferryv1.StopVMsRequest{Names: []string{"db"}, ToStartAgain: true})
+	r.afterLeaderRestarts()
+	r.setDead("r0h0", false)
+	if !eventually(3*time.Second, func() bool { return listAgent{rig: r, host: "r0h0"}.holds("db") }) {
+		bug.Error("db stays stopped")
+	}
 }

@@ -54,6 +54,26 @@ func TestAnOldListOfHostsDoesNotTakeBackANewAddress(t *testing.T) {
 	}
 }
 
+func TestAHostKeepsItsNewAddressIfOnlyAnOldListOfHostsIsLeft(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 6, `its former address`)
+	defer bug.End()
+	r := newRig(t)
+	old := r.copyOfDisk()
+	r.expect(0, "host readdress r1h0 --addr 10.0.0.50")
+	r.stopController()
+	r.store.Wipe()
+	must.Do(t, os.WriteFile(r.disk, old, 0o600))
+	r.register(rigHost("r0h0", 1))
+	r.register(rigHost("r0h1", 2))
+	r.register(rigHost("r1h0", 50))
+	r.startController()
+	r.await("a VM can be created", func() bool { return r.run("vm create db --at r0h0").code == 0 })
+	if must.Get(r.ledger.Host(t.Context(), "r1h0")).Addr == rigHost("r1h0", 3).Addr {
+		bug.Error("r1h0 has been given its former address")
+	}
+}
+
 // The other hosts have rebooted, so that none has a route to r0h0.
 func TestNoSecondCopyBootsAfterTheStoreAndTheControllersHaveLostTheirDisks(t *testing.T) {
 	t.Parallel()

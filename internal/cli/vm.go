@@ -243,7 +243,7 @@ answer, needs --fenced. Its record is all that keeps another VM from that device
 // deleteVMs makes the request for the named VMs and groups, and returns the VMs' names.
 func (c *console) deleteVMs(ctx context.Context, args []string, request *ferryv1.DeleteVMsRequest) ([]string, error) {
 	// The API would take a mistyped name for a VM that is already gone.
-	list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args})
+	list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args, Complete: true})
 	if err != nil {
 		return nil, err
 	}

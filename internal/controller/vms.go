@@ -22,6 +22,11 @@ func (c *Controller) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if req.Complete {
+		if err := c.checkGroupsAreWhole(ctx, req.Names); err != nil {
+			return nil, err
+		}
+	}
 	hosts, err := c.fleet.HostsOf(req.At)
 	if err != nil {
 		return nil, err
@@ -159,6 +164,9 @@ func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyReques
 	}
 	if len(req.Names) == 0 {
 		return nil, errorf(connect.CodeInvalidArgument, "name the VMs or groups whose policy is to change")
+	}
+	if err := c.checkGroupsAreWhole(ctx, req.Names); err != nil {
+		return nil, err
 	}
 	vms, err := c.fleet.VMsNamed(req.Names)
 	if err != nil {

@@ -405,7 +405,9 @@ type ListVMsRequest struct {
 	At     string `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
 	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// VMs or groups.
-	Names         []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	Names []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	// Refuse, if the store may have forgotten a VM that the names stand for.
+	Complete      bool `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *ListVMsRequest) GetNames() []string {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *ListVMsRequest) GetComplete() bool {
+	if x != nil {
+		return x.Complete
+	}
+	return false
 }
 
 type ListVMsResponse struct {
@@ -3175,11 +3184,12 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x0e.ferry.v1.SpecR\x04spec\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\tR\x02at\"3\n" +
 	"\x11CreateVMsResponse\x12\x1e\n" +
-	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"N\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"j\n" +
 	"\x0eListVMsRequest\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\tR\x02at\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05names\x18\x03 \x03(\tR\x05names\"1\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\x12\x1a\n" +
+	"\bcomplete\x18\x04 \x01(\bR\bcomplete\"1\n" +
 	"\x0fListVMsResponse\x12\x1e\n" +
 	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"\x82\x02\n" +
 	"\x0eStopVMsRequest\x12\x14\n" +

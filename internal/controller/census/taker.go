@@ -1,6 +1,7 @@
 package census
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -52,18 +53,27 @@ func (f File) Save(data []byte) error { return durable.WriteFile(string(f), data
 // leader that waited for a frozen disk would keep its lease, and serve nobody.
 type timedDisk struct {
 	Disk
-	saving chan error // not nil while a save is under way
+	saving chan error // not nil until the last save's outcome is known
+	data   []byte     // of that save
 }
 
 // WithTimeout returns a disk whose saves fail after saveTimeout.
 func WithTimeout(disk Disk) Disk { return &timedDisk{Disk: disk} }
 
 func (d *timedDisk) Save(data []byte) error {
-	if d.saving != nil && len(d.saving) == 0 {
-		return errDiskHangs
+	if d.saving != nil {
+		select {
+		case err := <-d.saving:
+			d.saving = nil
+			if err == nil && bytes.Equal(data, d.data) {
+				return nil // the disk was only slow
+			}
+		default:
+			return errDiskHangs
+		}
 	}
 	done := make(chan error, 1)
-	d.saving = done
+	d.saving, d.data = done, data
 	go func() { done <- d.Disk.Save(data) }()
 	select {
 	case err := <-done:

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 type frozenDisk struct {
@@ -31,6 +32,27 @@ func TestAFrozenDiskDoesNotHoldUpTheController(t *testing.T) {
 		synctest.Wait()
 		if taker.remember(memory{Count: 2}); taker.unsaved || frozen.saves.Load() != 2 {
 			t.Error("the memory was not saved once the disk answered")
+		}
+	})
+}
+
+type slowDisk struct{ Disk }
+
+func (slowDisk) Save([]byte) error {
+	time.Sleep(saveTimeout + time.Second)
+	return nil
+}
+
+// Each further save would hold up the commands that wait for the census.
+func TestASlowDiskIsNotGivenTheSameListAgainAndAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		taker := &Taker{disk: WithTimeout(slowDisk{})}
+		for range 2 {
+			taker.remember(memory{Count: 1})
+			time.Sleep(saveTimeout)
+		}
+		if taker.unsaved {
+			t.Error("a save that ended late was not counted")
 		}
 	})
 }
