@@ -156,15 +156,12 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 36: a removed host stays admitted wherever an agent was down](bug-36-removed-host.md) | Fixed. |
 | [Bug 37: QEMU can grow its image without bound, and three smaller gaps](bug-37-unwatched-limits.md) | Fixed in part. |
 | [Bug 13: a late duplicate of a write undoes a later one](bug-13-late-duplicate.md) | Fixed. |
-| [Bug 29: a tenant's image reads another tenant's disk as its backing file](bug-29-backing-files.md) | Fixed. |
 | [Bug 33: a host can choose a VM's policy](bug-33-a-hosts-policy.md) | Open. |
 | [Bug 35: a viewer or a host can exhaust the control plane](bug-35-exhausting-the-control-plane.md) | Open. |
 | [Bug 41: after a wipe or a restore, a VM is running and deaf](bug-41-stale-routes.md) | Fixed. |
 | [Bug 43: a host's new address leaves its VMs deaf](bug-43-new-address.md) | Fixed. |
 | [Bug 44: a dead port hides its VM's route](bug-44-dead-port.md) | Fixed. |
 | [Bug 34: a former host can have an unproven record moved](bug-34-unproven-moves.md) | Open. |
-| [Bug 41: after a wipe or a restore, a VM is running and deaf](bug-41-stale-routes.md) | Fixed. |
-| [Bug 43: a host's new address leaves its VMs deaf](bug-43-new-address.md) | Fixed. |
 | [Bug 45: `running` is the answer when Ferry does not know](bug-45-running-unknown.md) | Fixed. |
 | [Bug 49: an interrupted create lets the next VM have the same address](bug-49-interrupted-create.md) | Fixed. |
 | [Bug 46: moves break `spread`](bug-46-moves-break-spread.md) | Fixed. |
