@@ -208,6 +208,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 75: after the store has restarted, `ferry recover` needs `--fenced` although the destination has rebooted](bug-75-recover-after-a-restart.md) | Open. |
 | [Bug 76: a new list of members that keeps no sound disk begins an empty store](bug-76-a-list-with-no-sound-disk.md) | Open. |
 | [Bug 78: a source that is cut off hands its VM to a revoked host](bug-78-unheard-revocation.md) | Open. |
+| [Bug 79: a finished disk request waits for a stuck one](bug-79-an-answer-that-waits.md) | Open. |
 
 ## Writing an entry
 

@@ -16,6 +16,9 @@ a switch of the disk's path silenced a guest for up to 825 ms, under a policy of
 An independent review found that a qcow2 image's hold took three round trips to the storage: the guest's requests, the header, and then the tables. Under a policy of 50 ms, an idle guest
 could no longer move at 13 ms of latency. The header and the tables are now read at once, and wait only for writes. That limit had also hidden whether a rehearsal counts its reads: the test passed without that fix.
 
+The test of the guest's other requests failed now and then in its set-up, before any hold. That was [bug 79](bug-79-an-answer-that-waits.md), which a read can meet if it is under way as the write begins.
+The guest now begins to read once its write is stuck. What the test asserts is unchanged.
+
 **Cost.** A move aborts if its guest's storage cannot once, in 10 s, finish the requests under way within half of `max_silence`, and for a qcow2 image answer a read after the last write. On slow storage, a disk with backing files stays on the served path more often.
 
 **Still open.**
