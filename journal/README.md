@@ -202,7 +202,6 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 70: a controller or a reflector that has lost the store says that it is healthy](bug-70-healthy-without-a-store.md) | Open. |
 | [Bug 71: after libvirtd restarts in a pause, a command can kill the guest](bug-71-a-command-after-libvirtd-restarts.md) | Fixed in part. |
 | [Bug 77: `virsh resume` on a move's destination runs a second copy](bug-77-a-resumed-destination.md) | Open. |
-| [Bug 74: a VM whose paused copy has died is still shown as in doubt](bug-74-in-doubt-with-no-copy.md) | Open. |
 | [Bug 73: a move is called `aborted` although its VM is in doubt](bug-73-aborted-but-in-doubt.md) | Fixed. |
 | [Bug 74: a VM whose paused copy has died is still shown as in doubt](bug-74-in-doubt-with-no-copy.md) | Fixed. |
 | [Bug 75: after the store has restarted, `ferry recover` needs `--fenced` although the destination has rebooted](bug-75-recover-after-a-restart.md) | Open. |

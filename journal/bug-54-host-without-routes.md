@@ -24,3 +24,5 @@ An independent review found two gaps.
 
 **Tests.** `TestAVMIsNotMovedToAHostWithoutRoutes`, `TestADrainWithoutReflectorsUsesTheHostsWhoseRoutesAreWhole`, `forwarder.TestANewAgentKnowsWhetherTheRoutesAreWhole`, a story of the judge's,
 `TestAHostWhoseRoutesAreNotKnownToBeWholeCanSendItsVMsAway` and `TestADrainAvoidsAHostThatIsCutOffFromTheReflectors`. `TestAVMIsNotMovedToAHostThatLacksItsClientsRoute` is expected to fail.
+
+A second review took the fixes out, and saw three of these lab tests fail: the first, and the two about a drain or a move with a cut-off host.
