@@ -2,12 +2,14 @@ package store_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -32,6 +34,8 @@ func TestMain(m *testing.M) {
 		if os.Getenv("ISOLATED") != "" {
 			shell("ip link set lo up; echo 1 >/proc/sys/net/ipv4/ip_forward")
 		}
+		// The tests mostly wait, so they take turns by their members, and not one to a core.
+		must.Work(flag.Set("test.parallel", fmt.Sprint(maxMembers)))
 		os.Exit(m.Run())
 	}
 	var config daemon.Config
@@ -65,12 +69,19 @@ type cluster struct {
 	env       []string // likewise
 }
 
-// members bounds the disk that the tests take at once, since etcd allocates its files in advance.
-var members = semaphore.NewWeighted(27)
+// maxMembers is how many members run at once. More would starve each other, or take too much of the
+// disk, since etcd allocates its files in advance.
+var maxMembers = min(27, 3+3*int64(runtime.GOMAXPROCS(0)))
+
+var members = semaphore.NewWeighted(maxMembers)
+
+func awaitRoomFor(t testing.TB, size int) {
+	must.Do(t, members.Acquire(t.Context(), int64(size)))
+	t.Cleanup(func() { members.Release(int64(size)) })
+}
 
 func newCluster(t testing.TB, size int) *cluster {
-	must.Do(t, members.Acquire(t.Context(), int64(size)))
-	t.Cleanup(func() { members.Release(int64(size)) }) // runs after the directory has been removed
+	awaitRoomFor(t, size) // first, so that it is given back after the directory has been removed
 	c := &cluster{TB: t, dir: t.TempDir(), authority: must.Get(pki.NewAuthority()), processes: make([]*exec.Cmd, size)}
 	for i := range size {
 		c.addrs = append(c.addrs, storetest.Loopback())
@@ -228,6 +239,7 @@ func isolate(t *testing.T) (inside bool) {
 		return true
 	}
 	t.Parallel()
+	awaitRoomFor(t, 4) // the second run counts only its own members
 	args := slices.DeleteFunc(slices.Clone(os.Args[1:]), func(arg string) bool { return strings.HasPrefix(arg, "-test.testlogfile") })
 	again := exec.CommandContext(t.Context(), must.Get(os.Executable()), append(args, "-test.run=^"+t.Name()+"$", "-test.count=1", "-test.v=true")...)
 	again.Env = append(os.Environ(), "ISOLATED=yes")
