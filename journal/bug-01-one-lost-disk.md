@@ -55,6 +55,13 @@ goes on when its leader is revoked.
   a majority that has not restarted would then have to go, since its quorum need not include the survivor. That was not attempted.
   With five members and one of them silent, a restarted member took 9 to 25 s to vote again (4 runs, on a busy machine), and the loss of a third in that time stops the store too.
 
+A second review checked those mends. The last only lets a member leave its cluster sooner, which is always safe; the rule for founding is as it was. It found one older gap:
+
+- **A founding that failed could outrank one that served,** with five members and no bad disk. Two founders could not see each other. Two members wrote their disks under
+  the higher epoch, the other three served under the lower, and the next founding lost their writes. A member that has noted an epoch now joins no founder below it, and that founder
+  begins again. `TestAFoundingThatFailedOutranksNoConfirmedWrite` shows it in the roster's model; it was not seen with real members. Three members cannot meet it.
+  Two such founders could also take the same epoch, if their clocks were behind (`TestRivalFoundersNeverShareAnEpoch`).
+
 ## What no rule can cover
 
 Two bad disks of three can lose writes.

@@ -33,7 +33,7 @@ const (
 )
 
 func (m *member) found(ctx context.Context, step roster.Step) error {
-	cluster := newCluster(step.Cluster)
+	cluster := newCluster(step.Cluster, slices.Index(m.members, m.Addr))
 	if err := m.disk.WriteMemo(replica.Memo{LastEpoch: cluster.Epoch, Attempts: m.disk.Memo().Attempts + 1}); err != nil {
 		return err
 	}
@@ -52,8 +52,12 @@ func (m *member) found(ctx context.Context, step roster.Step) error {
 }
 
 // newCluster names a cluster, and takes its epoch from the clock where it can, for people to read.
-func newCluster(c roster.Cluster) roster.Cluster {
+// The last digit is the founder's place in the list of members, so that two rivals never share an epoch.
+func newCluster(c roster.Cluster, place int) roster.Cluster {
 	epoch := max(c.Epoch, time.Now().UnixMilli())
+	for epoch%10 != int64(place) {
+		epoch++
+	}
 	if c.WholeSince == c.Epoch {
 		c.WholeSince = epoch
 	}
@@ -66,9 +70,8 @@ func (m *member) hear(others []roster.Report) {
 	if m.self.Stage != roster.Waiting {
 		return
 	}
-	epoch, sameList := m.self.LastEpoch, true
+	epoch, sameList := roster.Heard(m.self, others), true
 	for _, r := range others {
-		epoch = max(epoch, r.LastEpoch, r.Cluster.Epoch)
 		sameList = sameList && slices.Equal(r.Members, m.members)
 	}
 	if epoch > m.self.LastEpoch {

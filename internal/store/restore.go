@@ -32,7 +32,7 @@ func Restore(ctx context.Context, id *pki.Identity, config daemon.Config, record
 		return err
 	}
 	position, _ := disk.Position() // a damaged disk is a reason to restore
-	r, err := disk.Found(ctx, newCluster(roster.Cluster{Origin: position, Epoch: position.Epoch + 1}), roster.Seat{Addr: config.Addr, Ticket: rand.Text()}, marked(records))
+	r, err := disk.Found(ctx, newCluster(roster.Cluster{Origin: position, Epoch: position.Epoch + 1}, 0), roster.Seat{Addr: config.Addr, Ticket: rand.Text()}, marked(records))
 	if err != nil {
 		return err
 	}

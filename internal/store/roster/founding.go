@@ -203,17 +203,35 @@ func witnessed(leader, member Report) bool {
 func hasFirstMajority(r Report) bool { return voters(r.Seats) >= majority(len(r.Members)) }
 
 // maySeat holds a new cluster to its witnesses. It also waits until a majority have noted the
-// epoch, so that every later cluster outranks this one whatever the clocks say.
+// epoch, so that every later cluster outranks this one whatever the clocks say. Only a witness's
+// note counts: any other member may have served a rival since the disks were compared.
 func maySeat(leader, member Report, others []Report) bool {
 	noted := 1 + count(others, func(r Report) bool {
-		return r.Stage != Starting && (r.LastEpoch == 0 || r.LastEpoch >= leader.Cluster.Epoch)
+		return r.Stage != Starting && witnessed(leader, r) && (r.LastEpoch == 0 || r.LastEpoch >= leader.Cluster.Epoch)
 	})
 	return hasFirstMajority(leader) || witnessed(leader, member) && noted >= majority(len(leader.Members))
+}
+
+// superseded reports whether a member that has noted an epoch must stay out of a new cluster. Two of five
+// members can write their disks in a founding that then fails. Were the other three to serve under a
+// lower epoch, those disks would outrank their writes. Two of three leave no majority for a rival.
+func superseded(founder Report, noted int64) bool {
+	earlierRelease := founder.Witnesses == nil // which would not know to begin again
+	return len(founder.Members) > 3 && !hasFirstMajority(founder) && noted > founder.Cluster.Epoch && !earlierRelease
+}
+
+// Heard is the epoch that a waiting member notes after a poll.
+func Heard(self Report, others []Report) int64 {
+	epoch := self.LastEpoch
+	for _, r := range others {
+		epoch = max(epoch, r.LastEpoch, r.Cluster.Epoch)
+	}
+	return epoch
 }
 
 // lacksWitnesses reports whether a new cluster can get no majority, where one founded afresh might.
 func lacksWitnesses(self Report, others []Report) bool {
 	enough := majority(len(self.Members)) - 1
-	witnesses := count(others, func(r Report) bool { return witnessed(self, r) })
+	witnesses := count(others, func(r Report) bool { return witnessed(self, r) && !superseded(self, r.LastEpoch) })
 	return !hasFirstMajority(self) && witnesses < enough && len(others) >= enough
 }

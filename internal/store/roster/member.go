@@ -58,7 +58,9 @@ func Next(self Report, others []Report) Step {
 func whileWaiting(self Report, answered []Report) Step {
 	others := Working(self, answered)
 	leader, ok := find(others, func(r Report) bool { return r.Leads && r.Serving() })
-	founders := filter(others, func(r Report) bool { return r.Stage == Founding && keeps(r.Cluster, self.Disk) })
+	founders := filter(others, func(r Report) bool {
+		return r.Stage == Founding && keeps(r.Cluster, self.Disk) && !superseded(r, Heard(self, answered))
+	})
 	if !ok && len(founders) > 0 {
 		leader, ok = slices.MaxFunc(founders, func(a, b Report) int { return cmp.Compare(len(a.Seats), len(b.Seats)) }), true
 	}

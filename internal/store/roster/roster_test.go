@@ -449,3 +449,56 @@ func TestEveryMemberNamesOnlyTheMissingOneAndTheWayOn(t *testing.T) {
 		}
 	}
 }
+
+// Two founders of five members cannot see each other, and member 2 sees both. No disk is bad. Members 0 and 1
+// write their disks under the higher epoch, so the other three must not serve under the lower one.
+func TestAFoundingThatFailedOutranksNoConfirmedWrite(t *testing.T) {
+	w := &world{T: t, members: make([]Report, 5), up: slices.Repeat([]bool{true}, 5), cut: make([]bool, 5), seats: map[Cluster][]Seat{}}
+	w.holds, w.logs, w.random, w.copies = make([]int, 5), map[Cluster]int{}, rand.New(rand.NewPCG(0, 1)), []disk{}
+	for i, index := range []uint64{9, 7, 7, 9, 7} {
+		w.members[i].Disk = Position{Epoch: 1, Index: index}
+		w.wait(i)
+		w.members[i].Intact = true
+	}
+	play := func(rounds int, actors []int, inReach ...int) {
+		for range rounds {
+			for _, i := range actors {
+				w.round(i, filter(w.poll(i), func(r Report) bool { return slices.Contains(inReach, slices.Index(r.Members, r.Addr)) }))
+				w.write(i)
+				w.judge()
+			}
+		}
+	}
+	w.members[0].LastEpoch = 1e12 // as if its clock were ahead
+	play(2, []int{0}, 1, 2)
+	play(2, []int{3}, 2, 4)
+	play(1, []int{2}, 0, 1)
+	play(10, []int{0, 1}, 0, 1, 2)
+	play(20, []int{2, 3, 4}, 2, 3, 4)
+
+	all := []int{0, 1, 2, 3, 4}
+	for _, i := range all {
+		w.wait(i)
+	}
+	play(30, all, all...)
+	if !w.report(0).Serving() {
+		t.Error("the store does not serve")
+	}
+}
+
+func TestOnlyAWitnessNotesAnEpoch(t *testing.T) {
+	founder, others := reports("f9 w7 w7 w7 -")
+	others[1].LastEpoch = founder.Cluster.Epoch - 1
+	others[2].LastEpoch, others[2].Ticket = founder.Cluster.Epoch, "newer"
+	if change, made := Reseat(founder, others); made {
+		t.Errorf("got %+v, with the epoch noted by two witnesses of five", change)
+	}
+}
+
+func TestASupersededFounderBeginsAgain(t *testing.T) {
+	founder, others := reports("f9 w7 w7 - -")
+	others[0].LastEpoch = founder.Cluster.Epoch + 1
+	if step := Next(founder, others); step.Action != Leave {
+		t.Errorf("got %s, although one of its two witnesses will not join", step.Action)
+	}
+}
