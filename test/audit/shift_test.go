@@ -147,7 +147,7 @@ func (s *shift) run(args ...string) *record.Command {
 	ctx, cancel := context.WithTimeout(context.Background(), guestTimeout)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, filepath.Join(home, "ferry"), append(slices.Clone(args), "--json")...)
-	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(unix.SIGQUIT) }, time.Second
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(unix.SIGQUIT) }, hangTimeout // output that is not read by then is lost
 	var stderr, compact bytes.Buffer
 	cmd.Stderr = &stderr
 	out, _ := cmd.Output()
