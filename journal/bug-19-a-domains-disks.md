@@ -15,8 +15,10 @@ A guest whose image is not at its path stays paused until it is.
 **What cannot be closed** without a change to QEMU: a rename in the moment between Ferry's last look and QEMU's own `open`, or within a tenth of a second before a stream breaks in the pause, since QEMU then resumes by itself.
 A network disk is named by its definition, and Ferry cannot tell if a name resolves otherwise on two hosts.
 
-**The cost.** A guest whose image is replaced in mid-copy stands still for 250 ms, so that the abort cannot meet QEMU's own pause. Three `stat` calls for each writable disk in the pause. Each host reads a local read-only image once after it has booted, which delays that first move.
+**The cost.** A guest whose image is replaced in mid-copy stands still for 500 ms, so that the abort cannot meet QEMU's own pause. Three `stat` calls for each writable disk in the pause. Each host reads a local read-only image once after it has booted, which delays that first move.
 
-An independent review read the checks for a path to a resume that skips them, and found none.
+An independent review read the checks for a path to a resume that skips them, and found none. But `TestADomainKeepsItsDisks` then failed once on an overloaded machine: the source's
+guest read the new file after the abort. By reading, its QEMU had been just about to pause. It then lets go of its disks before it notices the cut stream, and opens them again by name.
+The keeper now has libvirt cancel the migration while QEMU stands still, so QEMU is never told to go on. No test can aim at that moment, so the cause is not proved.
 
 **Tests.** `TestADomainKeepsItsDisks`, `TestEveryDiskThatAGuestHasAtAPathIsCompared` and `TestADiskThatRootMayNotSeeIsComparedAsQEMUsUser`.

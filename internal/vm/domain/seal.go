@@ -70,7 +70,13 @@ func (k *domainKeeper) watchDisks(s *sending, n note) {
 		return
 	}
 	if !k.await(pauseEventWait, paused) && k.sending == s {
-		k.abortSending(replaced)
+		// QEMU may be just about to pause, and would not notice a cut stream until it had let go of its
+		// disks. It does that only when libvirt tells it to go on, so libvirt's cancel must be there first.
+		go func() { _ = s.daemon.DomainAbortJob(n.handle()) }() // the cut stream ends the job too
+		k.await(pauseEventWait, paused)
+		if k.sending == s {
+			k.abortSending(replaced)
+		}
 	}
 	if !s.stopped && k.note.Gate == fleet.Running && cmp.Or(k.sending, s) == s { // so this undoes no seal
 		_ = k.signal(unix.SIGCONT) // fails only if QEMU has ended
