@@ -15,7 +15,7 @@ eventually booted 1
 : 'The destination takes the VM over but cannot tell the store. The VM writes, and the power fails.'
 # A preparation opens the move, and then waits for as long as it takes to cut the store off.
 ferry drain r0h0 --prepare
-ssh $r1h0 ip rule add ipproto 6 dport 7403 blackhole
+for port in 7403 7400 7401; do ssh $r1h0 ip rule add ipproto 6 dport $port blackhole; done # the store, and both kinds of relay
 ferry move db --to r1h0 --id doomed &
 eventually reached resumed
 eventually ticks_past "$(sector 1)"
@@ -34,7 +34,7 @@ eventually one_hypervisor
 if wait $!; then echo 'the move was reported as a success' && false; fi
 
 : 'The destination comes back, and the VM can move there.'
-ssh $r1h0 ip rule delete ipproto 6 dport 7403 blackhole
+for port in 7403 7400 7401; do ssh $r1h0 ip rule delete ipproto 6 dport $port blackhole; done
 start_agent $r1h0
 ferry move db --to r1h0
 eventually reaches 100.64.0.10
