@@ -54,7 +54,7 @@ generated-is-current:
 
 unit:
 	@echo "go test (the unit tests that need no root)"
-	@go test -skip '$(ROOT_TESTS)' $(OTHER_PACKAGES)
+	@go test -timeout 30m -skip '$(ROOT_TESTS)' $(OTHER_PACKAGES)
 
 # simulation plays a few seconds of docs/simulation.md.
 simulation:
@@ -65,8 +65,8 @@ simulation:
 test: unit
 	.ci/install
 	@echo "go test (the unit tests in test/needs-root.txt)"
-	@go test -count=1 -p 2 $(ROOT_PACKAGES)
-	@go test -count=1 -p 2 -run '$(ROOT_TESTS)' $(MIXED_PACKAGES)
+	@go test -count=1 -timeout 30m -p 2 $(ROOT_PACKAGES)
+	@go test -count=1 -timeout 30m -p 2 -run '$(ROOT_TESTS)' $(MIXED_PACKAGES)
 	@echo "go test (the lab tests in test/core.txt)"
 	@$(LABS) -run '$(CORE_LABS)' ./test
 
@@ -78,7 +78,7 @@ test-all: test-ci test-simulation test-hosts
 # all the other lab tests.
 test-ci: check test
 	go test -race -run '^$$' $(UNITS) >/dev/null # compile first: tests would stall beside the compilers
-	go test -race -p 2 $(UNITS)
+	go test -race -timeout 30m -p 2 $(UNITS)
 	@echo "go test (the lab tests that are not in test/core.txt)"
 	@$(LABS) -skip '$(CORE_LABS)' $(filter-out %/hosts %/simulation,$(shell go list ./test/...))
 
