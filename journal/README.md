@@ -208,6 +208,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 77: `virsh resume` on a move's destination runs a second copy](bug-77-a-resumed-destination.md) | Open. |
 | [Bug 78: a source that is cut off hands its VM to a revoked host](bug-78-unheard-revocation.md) | Open. |
 | [Bug 79: a finished disk request waits for a stuck one](bug-79-an-answer-that-waits.md) | Open. |
+| [Bug 80: after a wipe, a sequence is given to two hosts](bug-80-a-sequence-given-twice.md) | Open. |
 
 ## Writing an entry
 

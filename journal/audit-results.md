@@ -67,7 +67,7 @@ The counts leave out the episodes, and the early tries of eight stories, whose o
 
 - Bugs 12 (P64), 70 (P106) and 75 (P15) showed, as expected. Bug 74 did not.
 - **P24, once, in `rounds-losses`.** A VM at sequence 1 was stopped, and the store was wiped. Created again 11 s later, with the same MAC on another host, it got sequence 1 again.
-  The routes followed, and no request was lost to that. The wipe lost its record (bug 16). This case has no number and no test of its own yet.
+  The routes followed, and no request was lost to that. The wipe lost its record (bug 16). This is [bug 80](bug-80-a-sequence-given-twice.md).
 
 **The audit's faults**
 
@@ -119,7 +119,7 @@ A row that says "first run only" held then, and was reported broken in the secon
 | P21 | first run only | Then but for bug 74, and the store that was starved. TAPs were not counted. |
 | P22 | first run only | At 600 ms, outside the faults that it excepts. |
 | P23, P25 | held | P25 also after wipes and restores. |
-| P24 | **broken**, mildly | A sequence was given twice after a wipe. See the second run. |
+| P24 | **broken**, mildly | A sequence was given twice after a wipe: bug 80. |
 | P26 | held | Not the endpoint that stops reading. |
 | P27 | first run only | Only that it exits 0 at rest. |
 | P28 | held | The drop counters were not checked. |

@@ -40,3 +40,5 @@ and for Ferry then to wait for an operator's word that all hosts are present. It
 The review's are in `cli/staledisk_test.go`, with `TestAFrozenDiskDoesNotHoldUpTheController`.
 The second review's are `TestNoCommandTakesAForgottenVMForOneThatDoesNotExist`, `TestADeadHostHoldsUpNoGroupIfTheStoreHasOnlyRestarted` and `TestASlowDiskIsNotGivenTheSameListAgainAndAgain`.
 `TestNoSecondCopyBootsAfterTheStoreAndTheControllersHaveLostTheirDisks` is expected to fail.
+
+**Suspected, by reading, and not reproduced.** After a wipe, `ferry move GROUP` and the revocation of a group's virtual IP act only on the VMs whose records are back.

@@ -28,3 +28,6 @@ The refusal of `recover_lost_locks` has been seen on real NFS. The others were t
 
 **Tests.** `TestAStoppedVMsImageIsNotGivenToAnotherVM`, `TestAStoppedVMsImageIsKnownUnderAnyName`, `TestStorageThatCannotFenceAHostIsRefused`, `TestABlockDeviceHasOneVMUnderAnyName`,
 `TestAStoppedVMsBackingFileIsNotGivenToAnotherVM`, `TestAnImageThatIsTakenWhileItIsInspectedIsNotTakenForATwin` and `TestARebootLeavesAVMRunningWhoseDiskWouldBeRefused`.
+
+**Suspected, by reading, and not reproduced.** `backingFilesOf` takes a stopped overlay to have no backing files if it is local to a host that does not answer, or on storage that is now refused.
+Another VM could then take such a backing file as its own disk, unless that file is in `base-images`.

@@ -1,6 +1,6 @@
 # Bug 31: a VM is handed to a revoked host
 
-**State:** fixed.
+**State:** fixed, once the source has heard of the revocation. One that cannot hear of it is bug 78.
 
 **How it showed.** A move's destination was revoked in mid-copy. Twelve seconds later the source paused the VM and let go. The revoked host could neither
 advertise the VM nor settle the move, so the VM answered nobody. A hostile host would also have had all its memory.
