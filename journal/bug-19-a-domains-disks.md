@@ -1,6 +1,6 @@
 # Bug 19: a domain is committed onto another backing file or a replaced image
 
-**State:** fixed.
+**State:** fixed, but for a race in the abort that is described below.
 
 **How it showed.** A guest read another disk after its move, if a backing file had been replaced, if each host had its own, or if an image was replaced during the copy. Under `root_squash` the checks were skipped.
 
@@ -19,6 +19,8 @@ A network disk is named by its definition, and Ferry cannot tell if a name resol
 
 An independent review read the checks for a path to a resume that skips them, and found none. But `TestADomainKeepsItsDisks` then failed once on an overloaded machine: the source's
 guest read the new file after the abort. By reading, its QEMU had been just about to pause. It then lets go of its disks before it notices the cut stream, and opens them again by name.
-The keeper now has libvirt cancel the migration while QEMU stands still, so QEMU is never told to go on. No test can aim at that moment, so the cause is not proved.
+The keeper now has libvirt cancel the migration while QEMU stands still, so that the cancel reaches QEMU before any order to go on. No test can aim at that moment, so the cause is not proved.
+**That narrows the race, and does not close it:** nothing confirms that the cancel is queued, and a libvirtd that takes over 250 ms is too late. It can also meet [the hang of bug 18](bug-18-commands-in-a-move.md), which the keeper ends after 10 s.
+The fix left to try is to keep the guest suspended through such an abort, and resume it only once QEMU has the right file open.
 
 **Tests.** `TestADomainKeepsItsDisks`, `TestEveryDiskThatAGuestHasAtAPathIsCompared` and `TestADiskThatRootMayNotSeeIsComparedAsQEMUsUser`.
