@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 )
@@ -74,6 +76,33 @@ func TestACopyThatDiesAfterItsCommitLeavesTheSourcesWhole(t *testing.T) {
 			r.t.Errorf("the VM runs on %q after %v", owner, r.passed())
 		}
 	})
+}
+
+// B says Committed, and both agents die. B's copy then dies too, before it has run.
+func TestASourceThatRestartsOutbidsTheRouteThatItHadRedirectedBy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	var struck atomic.Bool
+	r.atEachPhase(func(e trace.Event) {
+		if e.Phase == trace.Committed && !struck.Load() {
+			must.Work(r.a.table.Learn(location.At(r.vm.NIC, r.b.self.Addr, e.Sequence)))
+			r.a.killAgent()
+			r.b.killAgent()
+			struck.Store(true)
+		}
+	})
+	r.send()
+	r.await("the commit", struck.Load)
+	r.ledger.edit(func() { r.ledger.down = true })
+	r.b.startAgent()
+	must.Do(t, unix.Kill(r.b.hypervisorPid(), unix.SIGKILL))
+	r.await("B to discard its copy", func() bool { return len(r.b.mover().receiver.Discarded()) > 0 })
+	r.ledger.edit(func() { r.ledger.down = false })
+	r.a.startAgent()
+
+	if owner, sequence := r.awaitRest(), r.ledger.read().VM.Sequence; owner != "A" || sequence <= 2 {
+		t.Errorf("the VM runs on %q at sequence %d, and A's table has B at 2", owner, sequence)
+	}
 }
 
 func TestACopyThatFreezesAfterItsCommitGetsTheVMOnlyOnceItIsThawed(t *testing.T) {

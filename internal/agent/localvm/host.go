@@ -80,6 +80,7 @@ type Routes interface {
 	Advertise(location.Route) error
 	Withdraw(location.Key)
 	Learn(location.Route) error
+	Highest(location.Key) (location.Route, bool)
 
 	// AwaitWhole returns once the table has every VM's route. Before that, no VM here could send anything.
 	AwaitWhole(context.Context) error

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/network/location"
 )
 
 // An Outbound is one attempt to send a VM to another host. The goroutine of the VM's
@@ -121,7 +122,13 @@ func (m *Outbound) runAdopted(label localvm.Label) (trace.Outcome, error) {
 	defer end()
 	go m.peer.lookUp(ended)
 	m.peer.call(m.ctx, stream.Ask)
-	return m.handOver(handover.AdoptSource(m.spec, label.Label), lastPass{policy: m.spec.Policy})
+	machine := handover.AdoptSource(m.spec, label.Label)
+	for _, nic := range m.spec.NICs() {
+		if route, known := m.host.FindRoute(location.KeyOf(nic)); known {
+			machine.NoteRoute(route.Sequence)
+		}
+	}
+	return m.handOver(machine, lastPass{policy: m.spec.Policy})
 }
 
 // checkMovable fails if the move could never end well, before it has used any bandwidth.

@@ -87,6 +87,7 @@ func (noNetwork) Deliver() error                                   { return nil 
 func (noNetwork) Allow(fleet.Addrs) error                          { return nil }
 func (noNetwork) InterfaceRemoved() bool                           { return false }
 func (noNetwork) Advertise(location.Route) error                   { return nil }
+func (noNetwork) Highest(location.Key) (r location.Route, ok bool) { return r, false }
 func (noNetwork) Learn(location.Route) error                       { return nil }
 func (noNetwork) AwaitWhole(context.Context) error                 { return nil }
 func (noNetwork) Withdraw(location.Key)                            {}

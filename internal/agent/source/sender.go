@@ -35,6 +35,7 @@ type Config struct {
 	// LearnRoute has this host forward the VM's packets to its new host, without
 	// waiting for the reflectors.
 	LearnRoute func(location.Route) error
+	FindRoute  func(location.Key) (location.Route, bool)
 }
 
 // An Order is what the controller asks of a move.

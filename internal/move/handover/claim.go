@@ -45,6 +45,8 @@ func Claim(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error
 	case r.mayBeReclaimedBy(host) && (vm.Host == host || label.Move.ID == vm.Move.ID):
 		// A destination claims only for the copy that the move brought, not for a stray one.
 		return reclaimed(vm, host, r.Incarnation, max(vm.Sequence, label.Sequence)), nil
+	case vm.Host == host && vm.Move.UnderWay() && label.Sequence == vm.Sequence+recoveryStep:
+		return recovered(vm), nil // the source had redirected: see Source.heard
 	case vm.Host == host && vm.Move.UnderWay():
 		return aborted(vm), nil
 	case vm.Host == host:
@@ -146,7 +148,7 @@ func settled(vm fleet.VM) fleet.VM {
 	return vm
 }
 
-// recovered aborts an open move whose destination may have advertised the VM.
+// recovered aborts an open move whose destination may have advertised the VM, or been redirected to.
 func recovered(vm fleet.VM) fleet.VM {
 	vm.Sequence += recoveryStep
 	return aborted(vm)

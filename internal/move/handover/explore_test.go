@@ -312,6 +312,9 @@ func (s *stepper) owner(i int) {
 		s.step(0, i, "agrees with the ledger", func(w *world) {
 			w.hosts[i].label = intern(label.Agree(r))
 			w.advertise(i, r.VM.Sequence)
+			if w.redirected != 0 && s.bug.destination == nil {
+				w.fail("%s runs the VM at sequence %d, and has redirected by %d", hostNames[i], r.VM.Sequence, w.redirected)
+			}
 			if r.VM.Move.State == fleet.Settled {
 				w.say(moveNumber(r.VM.Move.ID), 0, Settled)
 			}

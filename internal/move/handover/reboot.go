@@ -12,6 +12,9 @@ import "github.com/tallowmere/ferry/internal/fleet"
 // The controller must give the record a new permit.
 func Reboot(r Record) fleet.VM {
 	vm := fleet.VM{Spec: r.VM.Spec, Host: r.VM.Host, Sequence: r.VM.Sequence + recoveryStep, Incarnation: r.Incarnation, Permit: r.VM.Permit}
+	if r.VM.Move.UnderWay() {
+		vm.Sequence++ // the source may have taken its copy back, and skipped a sequence
+	}
 	if r.stale() || r.VM.Reclaimed {
 		vm.Sequence += restoreJump
 	}

@@ -21,6 +21,7 @@ type Source struct {
 	stage  SourceStage
 
 	redirected bool
+	routed     bool // this host's table has the destination's route, and will never forget it
 	vanished   bool // the destination has said Unknown
 }
 
@@ -49,6 +50,10 @@ func NewSource(opened Record, pause int) Source {
 func AdoptSource(spec fleet.Spec, label Label) Source {
 	return Source{spec: spec, label: label, stage: SourceReleased}
 }
+
+// NoteRoute tells an adopted source the sequence of the VM's route in its host's table,
+// which shows whether the last agent had redirected.
+func (s *Source) NoteRoute(sequence uint32) { s.routed = s.routed || sequence == s.label.Sequence+1 }
 
 // Stage says where the source stands.
 func (s Source) Stage() SourceStage { return s.stage }
@@ -122,6 +127,11 @@ func (s *Source) heard(w Word) []Action {
 	case Declined:
 		return s.callOff()
 	case Discarded:
+		if s.routed {
+			// The destination's sequence is used up. No destination writes an abort
+			// once it has committed, so Claim finds the move open, and skips it too.
+			s.label.Sequence += recoveryStep
+		}
 		return s.takeBack()
 	case Unknown:
 		s.vanished = true
@@ -188,6 +198,7 @@ func (s *Source) redirect() []Action {
 		return nil
 	}
 	s.redirected = true
+	s.routed = true
 	return []Action{Redirect{s.label.Move.To, s.label.Sequence + 1}}
 }
 

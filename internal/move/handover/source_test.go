@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 func TestAReleasedCopyGoesOnlyWhenItsVMWasDeletedOrBootedAfresh(t *testing.T) {
@@ -33,8 +32,6 @@ func TestAReleasedCopyGoesOnlyWhenItsVMWasDeletedOrBootedAfresh(t *testing.T) {
 
 // A source that hears Committed installs the destination's route on its own host. Tables never forget a route.
 func TestASourceNeverResumesBelowARouteThatItHasInstalled(t *testing.T) {
-	bug := knownbug.Expect(t, 57, "resumes under sequence 5")
-	defer bug.End()
 	opened := Record{fleet.VM{Host: "A", Sequence: 5, Incarnation: "i", Move: fleet.Move{ID: "m", From: "A", To: "B", State: fleet.Open}}, true, "i"}
 	source, destination := NewSource(opened, 1), NewDestination(opened)
 	var installed uint32
@@ -47,7 +44,7 @@ func TestASourceNeverResumesBelowARouteThatItHasInstalled(t *testing.T) {
 				installed = action.Sequence
 			case Resume:
 				if action.Label.Sequence <= installed {
-					bug.Errorf("the source resumes under sequence %d, and its own table has B at %d", action.Label.Sequence, installed)
+					t.Errorf("the source resumes under sequence %d, and its own table has B at %d", action.Label.Sequence, installed)
 				}
 			}
 		}

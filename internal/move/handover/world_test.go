@@ -31,6 +31,7 @@ type world struct {
 	// What no part of Ferry can see, for the checks.
 	advertised   uint32
 	advertisedBy uint8
+	redirected   uint32 // the sequence of a route that only its source's table has
 	settled      uint32 // the highest sequence that the ledger has ever settled
 	lostPower    bool   // some host has
 	forgot       bool   // an agent has restarted after it had discarded a copy
@@ -242,7 +243,9 @@ func (w *world) act(i int) {
 	case Advertise:
 		w.advertise(i, action.Sequence)
 	case Redirect:
-		// A packet that goes astray breaks no promise that is checked here.
+		if action.Sequence > w.advertised && action.Sequence == h.label.value().Sequence+1 {
+			w.redirected = action.Sequence
+		}
 	case Destroy:
 		w.destroy(i)
 	}
@@ -280,6 +283,9 @@ func (w *world) advertise(i int, sequence uint32) {
 		w.fail("%s advertised sequence %d after %s had advertised %d", hostNames[i], sequence, hostNames[w.advertisedBy], w.advertised)
 	}
 	w.advertised, w.advertisedBy = sequence, uint8(i)
+	if sequence >= w.redirected {
+		w.redirected = 0
+	}
 }
 
 // submit sends host i's swap to the store, which must allow it.
@@ -346,7 +352,9 @@ func (w *world) restart(i int, bug bug) {
 		w.run(i)
 		w.advertise(i, label.Sequence)
 	case fleet.Released:
-		h.role, h.move, h.source = releasing, moveNumber(label.Move.ID), intern(AdoptSource(spec, label))
+		source := AdoptSource(spec, label)
+		source.NoteRoute(max(w.advertised, w.redirected))
+		h.role, h.move, h.source = releasing, moveNumber(label.Move.ID), intern(source)
 	case fleet.Staged:
 		h.role, h.move, h.destination = arriving, moveNumber(label.Move.ID), intern(AdoptDestination(label))
 	}
