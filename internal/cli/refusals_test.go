@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector"
 	"github.com/tallowmere/ferry/internal/pki"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -295,8 +294,6 @@ func TestADeadHostHoldsUpNoGroupIfTheStoreHasOnlyRestarted(t *testing.T) {
 // The first try did nothing, and its answer was lost.
 func TestARepeatedRebootDoesNotTakeARoutesRepairForABoot(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 10, `db was not rebooted`)
-	defer bug.End()
 	r := newRig(t)
 	r.expect(0, "vm create db --at r0h0")
 	before := r.record("db")
@@ -320,14 +317,12 @@ func TestARepeatedRebootDoesNotTakeARoutesRepairForABoot(t *testing.T) {
 	call.RequestHeader().Set(ferryv1.RepeatedHeader, "true")
 	must.Get(r.api(pki.Operator).StopVMs(ctx, &ferryv1.StopVMsRequest{Names: []string{"db"}, ToStartAgain: true, Sequences: map[string]uint32{"db": before.Sequence}}))
 	if !stopped.Load() {
-		bug.Error("the reboot has succeeded, and db was not rebooted")
+		t.Error("the reboot has succeeded, and db was not rebooted")
 	}
 }
 
 func TestARebootOutlastsBothItsCallerAndItsLeader(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 10, `db stays stopped`)
-	defer bug.End()
 	r := newRig(t)
 	r.expect(0, "vm create db --at r0h0")
 	ctx, interrupt := context.WithCancel(t.Context())
@@ -338,7 +333,30 @@ func TestARebootOutlastsBothItsCallerAndItsLeader(t *testing.T) {
 	_, _ = r.api(pki.Operator).StopVMs(ctx, &ferryv1.StopVMsRequest{Names: []string{"db"}, ToStartAgain: true})
 	r.afterLeaderRestarts()
 	r.setDead("r0h0", false)
-	if !eventually(3*time.Second, func() bool { return listAgent{rig: r, host: "r0h0"}.holds("db") }) {
-		bug.Error("db stays stopped")
+	r.await("db runs again", func() bool { return listAgent{rig: r, host: "r0h0"}.holds("db") })
+}
+
+func TestAStopCallsOffAnUnfinishedReboot(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.onShutDown.Store("db", func() { r.run("vm stop db") })
+	r.expect(1, "vm reboot db", "another command has stopped")
+	r.afterLeaderRestarts()
+	r.expect(0, "vm list db", "stopped")
+	r.wantBoots("db@r0h0")
+}
+
+func TestARepeatedRebootKnowsItsOwnBootButNotAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.expect(0, "vm reboot db")
+	request := &ferryv1.StopVMsRequest{Names: []string{"db"}, ToStartAgain: true, Sequences: map[string]uint32{"db": r.record("db").Sequence}}
+	for range 2 {
+		ctx, call := connect.NewClientContext(t.Context())
+		call.RequestHeader().Set(ferryv1.RepeatedHeader, "true")
+		must.Get(r.api(pki.Operator).StopVMs(ctx, request))
+		r.wantBoots("db@r0h0 db@r0h0 db@r0h0")
 	}
 }

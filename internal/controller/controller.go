@@ -76,6 +76,7 @@ type term struct {
 	events *events.Log
 	mender *routeMender
 
+	reboots  sync.Map // by VM: a channel that is closed when its reboot has ended
 	consoles sync.Map // has each consoleSession that this term has recorded
 }
 
@@ -149,6 +150,10 @@ func (c *Controller) lead(ctx context.Context) {
 	slog.Info("leading")
 	defer slog.Info("no longer leading")
 	t := &term{ctx: ctx, resign: resign, jobs: runner, events: eventLog, mender: newRouteMender()}
+	if err := c.resumeReboots(t, &background); err != nil {
+		slog.Warn("this controller was elected, but could not read which VMs are being rebooted", "error", err)
+		return
+	}
 	background.Go(func() { c.keepMendingRoutes(t) })
 	background.Go(func() { c.keepCheckingMaintenances(t) })
 	c.term.Store(t)

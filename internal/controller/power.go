@@ -51,7 +51,10 @@ func (c *Controller) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (
 		if req.ToStartAgain {
 			return c.rebootVM(ctx, t, name, grace, req.Sequences[name])
 		}
-		return c.stopVM(ctx, name, grace)
+		if err := c.stopVM(ctx, name, grace); err != nil {
+			return err
+		}
+		return c.callOffReboot(ctx, t, name)
 	})
 	if err == nil {
 		err = checkNoneHasGone(req.Sequences, vms)

@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,51 +19,86 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// rebootVM shuts a VM down and boots it again. Once it has begun, the caller's going away does
-// not stop it. sequence is the VM's from before the command, or zero.
+// rebootVM shuts a VM down and boots it again. Once it has begun, neither the caller's going away nor
+// the leader's stops it. sequence is the VM's from before the command, or zero.
 func (c *Controller) rebootVM(ctx context.Context, t *term, name string, grace time.Duration, sequence uint32) error {
-	defer c.fleet.Rebooting(name)() // so that, once it has been seen to run, its host is not called safe to power off
-	vm, mustStop, err := c.checkMayReboot(ctx, t, name, sequence)
-	// An earlier try may have pressed the power button already, so a repeated call does not give up at once.
-	for until := time.Now().Add(startAgainTimeout); err != nil && isRepeated(ctx) && time.Now().Before(until) && wait.For(ctx, startAgainInterval); {
-		vm, mustStop, err = c.checkMayReboot(ctx, t, name, sequence)
-	}
+	done, err := c.takeRebootTurn(ctx, t, name)
 	if err != nil {
 		return err
 	}
-	if !mustStop {
-		return c.startAgain(ctx, t, name, false, isRepeated(ctx))
+	defer done()
+	vm, isDone, err := c.checkMayReboot(ctx, t, name, sequence)
+	// An earlier try may have pressed the power button already, so a repeated call does not give up at once.
+	for until := time.Now().Add(startAgainTimeout); err != nil && isRepeated(ctx) && time.Now().Before(until) && wait.For(ctx, startAgainInterval); {
+		vm, isDone, err = c.checkMayReboot(ctx, t, name, sequence)
+	}
+	if err != nil || isDone {
+		return err
 	}
 
 	ctx = t.detach(ctx)
-	errStop := c.stopChecked(ctx, vm, grace)
+	r := storedReboot{VM: name, MAC: vm.MAC, Sequence: vm.Sequence, Grace: grace, MayStay: ferryv1.Runs(vm.State), Stopped: vm.Stopped}
+	if err = c.saveReboot(ctx, r); err == nil && vm.Stopped {
+		err = c.startAgain(ctx, t, r, isRepeated(ctx))
+	} else if err == nil {
+		err = c.stopAndStart(ctx, t, r, vm)
+	}
+	return cmp.Or(c.endReboot(ctx, t, r, err == nil), err)
+}
+
+// resumeReboot finishes a reboot that an earlier leader has stored.
+func (c *Controller) resumeReboot(ctx context.Context, t *term, r storedReboot) error {
+	current, errCensus := c.census.Update(ctx, nil)
+	r.MayStay = r.MayStay && errCensus == nil && !current.Forgot // its host may have been called safe since the backup
+	vm, err := c.currentVM(ctx, r.VM)
+	switch {
+	case err == nil && vm.MAC != r.MAC:
+		err = errRebootCalledOff
+	case connect.CodeOf(err) == connect.CodeNotFound:
+	case err != nil:
+		t.resign()
+		return err
+	case r.Stopped || vm.Stopped:
+		err = c.startAgain(ctx, t, r, true)
+	case vm.Sequence == r.Sequence && vm.State != ferryv1.Lost && c.checkMayStop(ctx, vm) == nil && c.checkMayStartAgain(ctx, t, vm) == nil:
+		err = c.stopAndStart(ctx, t, r, vm)
+	default: // the guest is not stopped now, but it may be shutting down
+		c.awaitEnd(ctx, vm, r.Grace)
+		err = c.startAgain(ctx, t, r, true)
+	}
+	return cmp.Or(c.endReboot(ctx, t, r, err == nil), err)
+}
+
+var errOldCopyRuns = errors.New("the VM has not shut down")
+
+func (c *Controller) stopAndStart(ctx context.Context, t *term, r storedReboot, vm inventory.VM) error {
+	errStop := c.stopChecked(ctx, vm, r.Grace)
+	r.Stopped = errStop == nil
 	if errStop != nil {
 		// The guest may be shutting down all the same, and only its host can say.
-		if now, err := c.currentVM(ctx, name); isRefusal(errStop) && err == nil && now.Sequence >= vm.Sequence && !now.Stopped && now.State != ferryv1.Lost {
+		if now, err := c.currentVM(ctx, r.VM); isRefusal(errStop) && err == nil && now.Sequence >= vm.Sequence && !now.Stopped && now.State != ferryv1.Lost {
 			return errStop
 		}
-		c.awaitEnd(ctx, vm, grace)
+		c.awaitEnd(ctx, vm, r.Grace)
 	}
-	if err := c.startAgain(ctx, t, name, ferryv1.Runs(vm.State), true); err != nil {
-		return errorf(connect.CodeAborted, "%s was told to shut down, and has not been started again: %s\n  Once that is mended, run: ferry vm start %[1]s", name, messageOf(err))
-	}
-	if now, _ := c.fleet.VM(name); !mayHaveBootedSince(now, vm.Sequence) {
-		return errStop // the old copy runs on
+	switch err := c.startAgain(ctx, t, r, true); {
+	case errors.Is(err, errOldCopyRuns):
+		return errStop
+	case err != nil:
+		return errorf(connect.CodeAborted, "%s was told to shut down, and has not been started again: %s\n  Once that is mended, run: ferry vm start %[1]s", r.VM, messageOf(err))
 	}
 	return nil
 }
 
-// checkMayReboot also says whether the VM has to be stopped first. It need not be if it is stopped,
-// or if an earlier try of the same call has rebooted it.
-func (c *Controller) checkMayReboot(ctx context.Context, t *term, name string, sequence uint32) (vm inventory.VM, mustStop bool, err error) {
+// checkMayReboot also says whether the VM has been rebooted since the first try of the same call.
+func (c *Controller) checkMayReboot(ctx context.Context, t *term, name string, sequence uint32) (vm inventory.VM, isDone bool, err error) {
 	vm, err = c.currentVM(ctx, name)
 	if err != nil || vm.Stopped {
 		return vm, false, err
 	}
-	if isRepeated(ctx) && sequence > 0 && mayHaveBootedSince(vm.VM, sequence) {
-		// After a wipe or a restore, the repair of a route leaves just such a record.
-		if current, err := c.census.Update(ctx, nil); err != nil || !current.Forgot {
-			return vm, false, err
+	if isRepeated(ctx) && sequence > 0 && vm.State != ferryv1.Lost {
+		if isDone, err := c.wasRebootedSince(ctx, vm.VM, sequence); err != nil || isDone {
+			return vm, isDone, err
 		}
 	}
 	if err := c.checkMayStop(ctx, vm); err != nil {
@@ -70,13 +107,7 @@ func (c *Controller) checkMayReboot(ctx context.Context, t *term, name string, s
 	if err := c.checkMayStartAgain(ctx, t, vm); err != nil {
 		return vm, false, errorf(connect.CodeFailedPrecondition, "%s was left running, because it could not be started again: %s", name, messageOf(err))
 	}
-	return vm, true, nil
-}
-
-// mayHaveBootedSince goes by the VM's permit. A move raises its sequence too, and so does a host that
-// puts its record back.
-func mayHaveBootedSince(vm fleet.VM, sequence uint32) bool {
-	return vm.Permit.Sequence > sequence && vm.Move.ID == ""
+	return vm, false, nil
 }
 
 // checkNoneHasGone fails if a reboot has ended without one of the VMs that it began with, as it does
@@ -105,13 +136,38 @@ func (c *Controller) awaitEnd(ctx context.Context, vm inventory.VM, grace time.D
 
 // startAgain boots a VM for a reboot. If persist is set it outlasts short obstacles, such as an
 // agent that restarts, or hosts that have yet to report to a store that has restarted.
-func (c *Controller) startAgain(ctx context.Context, t *term, name string, mayStay, persist bool) error {
+func (c *Controller) startAgain(ctx context.Context, t *term, r storedReboot, persist bool) error {
 	for until := time.Now().Add(startAgainTimeout); ; {
-		err := c.startVM(ctx, t, name, startOptions{mayStay: mayStay})
-		if err == nil || !persist || connect.CodeOf(err) == connect.CodeNotFound || time.Now().After(until) || !wait.For(ctx, startAgainInterval) {
+		var err error
+		if !r.Stopped {
+			err = c.checkHasEnded(ctx, r.VM)
+			r.Stopped = err == nil
+		}
+		if err == nil {
+			err = c.noteStopped(ctx, r)
+		}
+		if err == nil {
+			err = c.startVM(ctx, t, r.VM, startOptions{mayStay: r.MayStay})
+		}
+		isFinal := err == nil || errors.Is(err, errOldCopyRuns) || errors.Is(err, errRebootCalledOff) || connect.CodeOf(err) == connect.CodeNotFound
+		if isFinal || !persist || time.Now().After(until) || !wait.For(ctx, startAgainInterval) {
 			return err
 		}
 	}
+}
+
+// checkHasEnded is for a VM that may have been told to shut down.
+func (c *Controller) checkHasEnded(ctx context.Context, name string) error {
+	vm, err := c.currentVM(ctx, name)
+	switch host, _ := c.fleet.Host(vm.Host); {
+	case err != nil || vm.Stopped || vm.State == ferryv1.Lost:
+		return err
+	case runs(host, name):
+		return errOldCopyRuns
+	case host.Report.Silent():
+		return ownerSilent(vm.VM)
+	}
+	return errorf(connect.CodeAborted, "%s is %s", name, vm.State)
 }
 
 // checkMayStartAgain foresees what would refuse the start of a VM that is about to be stopped.
@@ -156,7 +212,7 @@ func (c *Controller) checkSourceHasLetGo(ctx context.Context, vm fleet.VM) error
 // stay lets a VM that a reboot has stopped boot on its own host, although that has been closed or
 // has given its room away since. The store lets no stopped VM onto a closed host, but does let
 // one stay that may be booting there. That is safe because the host has not been called safe to
-// power off since the VM last ran: see rebootVM.
+// power off since the VM last ran: see takeRebootTurn.
 func (c *Controller) stay(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 	booting := vm
 	booting.MayBeBooting = true

@@ -80,7 +80,10 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 		}
 		deletes.Go(func() error {
 			defer t.jobs.Unprepare(ctx, name, "the VM is being deleted")()
-			return c.delete(ctx, name, req.Fenced)
+			if err := c.delete(ctx, name, req.Fenced); err != nil {
+				return err
+			}
+			return c.forgetReboots(ctx, name)
 		})
 	}
 	err = deletes.Wait()
