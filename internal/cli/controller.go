@@ -56,6 +56,7 @@ func controllerCommand() *cobra.Command {
 		c.Webhooks = webhooks
 		c.Connects = controller.AgentConnects
 		node.Check(c.Ready)
+		node.Check(store.Monitor(ctx))
 		node.Metrics.MustRegister(c.Metrics())
 
 		g, ctx := errgroup.WithContext(ctx)

@@ -42,6 +42,7 @@ func reflectorCommand() *cobra.Command {
 		r := reflector.New(config)
 		priority.SetLowLatency()
 		node.Check(r.Ready)
+		node.Check(config.Ledger.Monitor(ctx))
 
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { return r.Run(ctx) })

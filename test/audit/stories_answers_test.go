@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/test/audit/record"
 )
 
@@ -137,9 +136,6 @@ func askWithNobodyToAnswer(s *shift) {
 
 // askForHealthWithoutAStore gives the daemons longer to notice than a command takes to give up.
 func askForHealthWithoutAStore(s *shift) {
-	t := s.t
-	bug := knownbug.Expect(t, 70, `says ok at /healthz`)
-	defer bug.End()
 	var restarts []func()
 	for _, member := range s.stores {
 		restarts = append(restarts, s.inflict(blow{kind: "kill", on: member}))
@@ -147,7 +143,7 @@ func askForHealthWithoutAStore(s *shift) {
 	sleep(20)
 	for _, n := range []*node{s.controllers[0], s.reflectors[0]} {
 		if eventually(10, n.healthy) {
-			bug.Errorf("%s says ok at /healthz, and has had no store for 20 s", n.name)
+			s.t.Errorf("%s says ok at /healthz, and has had no store for 20 s", n.name)
 		}
 	}
 	together(restarts...)()
