@@ -35,3 +35,22 @@ func TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten(t *testing.T) {
 		})
 	}
 }
+
+func TestRecoveryDoesNotSayThatADomainRunsBeforeLibvirtHasResumedIt(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	cut := make(chan struct{})
+	l.at(trace.Committed, func() {
+		there.cutPower()
+		close(cut)
+	})
+	l.moveUntil(cut)
+	l.try("cancel", "struck") // or the job would move the domain once it is recovered
+	l.eventually("the domain is in doubt", func() bool { return l.vm("db").State == "in-doubt" })
+	here.kill(here.pids("libvirtd")...)
+	if r := l.try("recover", "db", "--resume", "--fenced"); r.code == 0 || !strings.Contains(r.String(), "libvirt has not resumed it") {
+		t.Errorf("libvirtd is down, and ferry recover gave: %v", r)
+	}
+	here.startLibvirt()
+	here.awaitTicks("db")
+}

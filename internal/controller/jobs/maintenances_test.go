@@ -434,3 +434,81 @@ func TestAScheduleThatAnUndrainEndsHasMovedNoVM(t *testing.T) {
 		}
 	})
 }
+
+func TestAShortDrainTakesNoPlaceFromAScheduleWhoseWindowIsOpen(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.submit(&ferryv1.Order{Id: "night", Drain: "r0h0", Also: []string{"r0h1"}, At: in(20 * time.Second), Deadline: durationpb.New(time.Hour)})
+		s.cordon("r1h0", "r1h1", "r2h0")
+		time.Sleep(30 * time.Second) // its window is open, and it has no room
+		s.run(&ferryv1.Order{Drain: "r0h0", Partial: true, Deadline: durationpb.New(5 * time.Second)}, ferryv1.Partial)
+		s.must(s.ledger.UpdateHosts(t.Context(), []string{"r2h0"}, func(h *fleet.Host) { h.SetHolds(nil) }))
+		s.expect("night", ferryv1.Drained)
+		s.expectAllIn("r2")
+	})
+}
+
+func TestAVMKeepsItsHomeWhileAReturnToItIsUnderWay(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.run(&ferryv1.Order{Drain: "r0", Exclude: []string{"r2"}}, ferryv1.Drained)
+		s.undrain("r0", "r0h0", "r0h1")
+		release := s.hold()
+		s.submit(&ferryv1.Order{Id: "back", ReturnTo: "r0"})
+		s.awaitOpen("a")
+		s.submit(&ferryv1.Order{Id: "next", Drain: "r1"})
+		time.Sleep(time.Second)
+		release()
+		s.expect("back", ferryv1.Committed)
+		s.expect("next", ferryv1.Drained)
+		s.run(&ferryv1.Order{ReturnTo: "r1"}, ferryv1.Committed)
+		s.expectPlacement(map[string]string{"a": "r0h0"})
+	})
+}
+
+func TestAVMThatIsMovedByHandWithinADrainedPlaceHasItsHomeThere(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		release := s.hold()
+		s.submit(&ferryv1.Order{Id: "named", Move: []string{"a"}, To: "r0h1"})
+		s.awaitOpen("a")
+		s.submit(&ferryv1.Order{Id: "rack", Drain: "r0"})
+		time.Sleep(time.Second)
+		release()
+		s.expect("named", ferryv1.Committed)
+		s.expect("rack", ferryv1.Drained)
+		s.run(&ferryv1.Order{ReturnTo: "r0"}, ferryv1.Committed)
+		s.expectPlacement(map[string]string{"a": "r0h1"})
+	})
+}
+
+func TestADrainIsDrainedIfTheVMThatItLeftOutHasGone(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0", "b": "r0h0"}, func(t *testing.T, s *stage) {
+		s.edit("b", func(vm *fleet.VM) { vm.Memory = fleet.GiB }) // which fits nowhere
+		release := s.hold()
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0", Partial: true})
+		s.awaitOpen("a")
+		entry, err := s.ledger.VM(t.Context(), "b")
+		s.must(err)
+		_, _, err = s.ledger.Delete(t.Context(), entry)
+		s.must(err)
+		s.with(func() { delete(s.copies, "b") })
+		time.Sleep(time.Second)
+		release()
+		s.expect("j", ferryv1.Drained)
+	})
+}
+
+func TestAScheduleIsNotRefusedForTheRoomThatACancelledJobIsGivingUp(t *testing.T) {
+	vms := map[string]string{"a": "r0h0", "b": "r0h0", "c": "r0h0", "d": "r0h1", "e": "r0h1", "f": "r0h1"}
+	onStage(t, vms, func(t *testing.T, s *stage) {
+		s.cordon("r1h0", "r1h1") // which leaves room for four VMs
+		s.hold()
+		s.submit(&ferryv1.Order{Id: "regretted", Drain: "r0h0"})
+		for _, vm := range []string{"a", "b", "c"} {
+			s.awaitOpen(vm)
+		}
+		s.with(func() { s.dead["r0h0"] = true }) // so its moves stay open for a while
+		s.cancel("regretted")
+		if job := s.submit(&ferryv1.Order{Drain: "r0h1", At: in(8 * time.Hour)}); job.Outcome == ferryv1.Refused {
+			t.Errorf("the schedule is refused: %v", job.Plan.Blockers)
+		}
+	})
+}

@@ -104,6 +104,11 @@ func TestAdmit(t *testing.T) {
 			w.drain(w.run(quiet("big", gib), 1, "r0h0"))
 			w.drain(w.run(quiet("small", gib/4), 3, "r0h0"))
 		}, to: "- r1h0 r1h0 r1h0", blocked: "deadline"},
+		{name: "in part, with neither room nor time", world: newWorld(2, 1, gib, 0), ask: func(w *world) {
+			w.job.Deadline, w.job.Partial = -time.Second, true
+			w.run(quiet("old", gib), 1, "r1h0")
+			w.drain(w.run(quiet("web", gib), 1, "r0h0"))
+		}, to: "-", blocked: "room deadline"},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -336,5 +341,16 @@ func TestASimulationOfAHostsLiesEndsSoon(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAPartialJobThatLeavesOutAPreparedVMGivesUpItsCopy(t *testing.T) {
+	w := newWorld(2, 1, 8*gib, fleet.Gbit)
+	w.job.Deadline, w.job.Partial = time.Millisecond, true
+	w.drain(w.run(quiet("web", gib), 1, "r0h0"))
+	m := w.moves[0]
+	m.TakeOver(&Transfer{From: "r0h0", To: "r1h0", Stage: Copying, Sent: fleet.MiB, Left: gib - fleet.MiB})
+	if v := Admit(w.Fleet, nil, w.moves); len(v.Blockers) != 1 || m.To != "" || m.Stage != Queued {
+		t.Errorf("the move is in stage %v, on its way to %q, with the blockers %+v", m.Stage, m.To, v.Blockers)
 	}
 }

@@ -245,15 +245,19 @@ func (r *Replica) load(ctx context.Context, records []*ledgerv1.Record) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	return putAll(ctx, r.Txn, records)
+}
+
+func putAll(ctx context.Context, commit func(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error), records []*ledgerv1.Record) error {
 	txn, size := new(pb.TxnRequest), 0
 	for i, record := range records {
 		txn.Success = append(txn.Success, putOp(record.Key, record.Value))
 		if size += len(record.Key) + len(record.Value); size < ledgerv1.MaxWriteBytes/4 && i < len(records)-1 {
 			continue
 		}
-		_, err := r.Txn(ctx, txn)
+		_, err := commit(ctx, txn)
 		for errors.Is(err, etcderrors.ErrTimeout) && ctx.Err() == nil {
-			_, err = r.Txn(ctx, txn) // the machine is slow, and to put the same records twice does no harm
+			_, err = commit(ctx, txn) // the machine is slow, and to put the same records twice does no harm
 		}
 		if err != nil {
 			return err

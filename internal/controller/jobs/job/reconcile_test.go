@@ -376,3 +376,14 @@ func TestAMoveThatRunsOutOfTimeNamesWhatFailedBefore(t *testing.T) {
 		t.Errorf("the job did %q, with the reason %q", did, s.task.Reason)
 	}
 }
+
+// Such a move may be another rack's schedule copying ahead, and must not finish outside that window.
+func TestADrainCarriesOnNoMoveOfAVMThatHasAlreadyLeft(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0"})
+	if onward := (fleet.Move{From: "r1h0", To: "r2h0"}); s.task.mayCarryOn(onward, s.view()) {
+		t.Errorf("a drain of r0 would finish the move %+v", onward)
+	}
+	if away := (fleet.Move{From: "r0h0", To: "r2h0"}); !s.task.mayCarryOn(away, s.view()) {
+		t.Errorf("a drain of r0 would not finish the move %+v", away)
+	}
+}
