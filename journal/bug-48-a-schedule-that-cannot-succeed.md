@@ -1,6 +1,6 @@
 # Bug 48: a schedule looks healthy, and is sure to end `partial`
 
-**State:** fixed in part.
+**State:** fixed.
 
 **How it showed.** A schedule whose source's agent was dead was never at risk. A drain of 20 minutes was accepted for a VM whose `max_silence` was 30
 minutes, and whose source therefore never paused it. And drains on overloaded machines took up to 4.4 times their estimates, and ended `partial`.
@@ -10,13 +10,14 @@ minutes, and whose source therefore never paused it. And drains on overloaded ma
 **Fix.** A schedule is at risk while one of its sources does not answer. A VM whose `max_silence` is not shorter than the window is a blocker, which the
 dry run shows with its cure. It puts a schedule at risk.
 
-**What remains.** The estimate. It ignores a starved host, the cost of many small moves, and the time at the window's end in which a VM with a long
-`max_silence` cannot be paused. No attempt has been made. The fix left to try is to keep the ratio of time taken to time estimated for recent jobs, and to
-mark a schedule at risk by it. It should refuse nothing, since one slow drain would then block the next.
+A schedule, or the dry run of any job, is also at risk if the last three jobs suggest that it will be late. Each of them counts by how long it had moves under way, against
+its estimate, and the median decides. So does a VM whose `max_silence` is longer than what the moves may leave of the window. Neither refuses an order, since one slow drain would then block the next.
+
+An estimate stays a forecast. Nothing can tell the first drain of a fleet that its hosts will be short of processors in the window, and a move that runs out of time is aborted.
 
 **Cost.** A job that would have ended `partial` for such a VM is now refused, unless it has `--partial`.
 
 **Tests.** `TestAScheduleIsAtRiskWhileOneOfItsSourcesDoesNotAnswer` and `TestADrainIsRefusedIfAVMsMaxSilenceOutlastsItsWindow`.
-`TestAnEstimateAllowsForWhatEarlierDrainsHaveShown` is expected to fail.
+Those in `jobs/estimate_test.go` cover earlier jobs. The first of them asked for a refusal while it was expected to fail; it now asks for the mark, and that an ample deadline has none.
 
 An independent review tried windows just shorter and longer than a `max_silence`, with and without `--partial`. Only VMs that no source would have paused were refused.

@@ -274,7 +274,7 @@ type Job struct {
 	CopiedAhead *CopiedAhead `protobuf:"bytes,16,opt,name=copied_ahead,json=copiedAhead,proto3" json:"copied_ahead,omitempty"`
 	// The start of its window.
 	Opens *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=opens,proto3" json:"opens,omitempty"`
-	// For a schedule whose moves have not begun: why they could not, as things stand.
+	// For a schedule whose moves have not begun: why they could not, as things stand. For a dry run: why they may end late.
 	AtRisk *Blocker `protobuf:"bytes,18,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
 	// The maintenances that it serves, by name: one for each place.
 	Maintenances []string `protobuf:"bytes,19,rep,name=maintenances,proto3" json:"maintenances,omitempty"`

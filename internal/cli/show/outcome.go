@@ -339,6 +339,9 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 	}
 	replaced(w, job)
 	plannedDrain(w, job)
+	if job.Preparation == nil {
+		atRisk(w, job)
+	}
 	differences(w, slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Task) bool { return m.State == ferryv1.Refused }))
 	skipped(w, job)
 	reasons(w, job.Plan.GetBlockers())

@@ -219,6 +219,7 @@ func (r *Runner) admit(draft *job.Job, decide func(*job.Trial) error) error {
 		return err
 	}
 	pending := job.NewAdmission(draft)
+	r.with(func(*job.State, time.Time) { pending.Experience = job.ExperienceOf(r.known.newestFirst()) })
 	var measuring sync.WaitGroup
 	measuring.Go(func() { r.pacer.measure(r.term) })
 	r.profile(pending, draft.Tasks, true)

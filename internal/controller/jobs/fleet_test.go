@@ -268,6 +268,7 @@ func (s *stage) begin(vm string, move fleet.Move) *act {
 
 func (s *stage) play(a *act, vm string, move fleet.Move, gate chan struct{}) {
 	defer close(a.ended)
+	began := time.Now()
 	move.State = fleet.Open
 	s.edit(vm, func(v *fleet.VM) { v.Move = move })
 
@@ -292,7 +293,7 @@ func (s *stage) play(a *act, vm string, move fleet.Move, gate chan struct{}) {
 	})
 	switch {
 	case abort == nil:
-		a.report = trace.Report{Outcome: trace.Moved, Started: time.Now(), Sent: fleet.MiB}
+		a.report = trace.Report{Outcome: trace.Moved, Started: began, Took: time.Since(began), Sent: fleet.MiB}
 		s.with(func() { s.copies[vm] = move.To })
 		s.edit(vm, func(v *fleet.VM) { v.Host, v.Sequence, v.Move.State = move.To, v.Sequence+1, fleet.Settled })
 	case abort.Outcome == trace.InDoubt:

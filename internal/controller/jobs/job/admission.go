@@ -29,6 +29,9 @@ type Admission struct {
 	// draft is a private copy of the job, so that no watcher sees a plan half made.
 	draft *Job
 
+	// Experience may be set before the first trial.
+	Experience Experience
+
 	profileRounds int // how often the hosts have given new profiles
 	offerRounds   int // how often they have been asked whether they can run the VMs
 }
@@ -164,7 +167,7 @@ func (a *Admission) SetCompatibility(o Offer, obstacle string) {
 // run. Otherwise a job may Become it.
 func (a *Admission) Conclude(t *Trial, now time.Time) {
 	j := a.draft
-	j.risk = t.risk
+	j.risk = cmp.Or(t.risk, t.riskOfLateness(a.Experience))
 	j.Expected = t.at.Add(t.Estimate)
 	j.Plan = &ferryv1.Plan{
 		Estimate: durationpb.New(j.age(j.Expected)), WireBound: durationpb.New(t.WireBound),

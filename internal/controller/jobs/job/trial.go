@@ -201,6 +201,20 @@ func (t *Trial) checkPausesFitWindow() {
 	}
 }
 
+// riskOfLateness is nil for a preparation, which moves nothing, and for a job that need not move every VM.
+func (t *Trial) riskOfLateness(e Experience) *ferryv1.Blocker {
+	j := t.draft
+	window := j.AnswerBy().Sub(latest(j.Opens, t.at))
+	switch {
+	case j.Partial:
+	case j.Scheduled():
+		return e.riskOfLateness(t.wanted, t.drainOncePrepared.Time, window)
+	case !j.Ahead:
+		return e.riskOfLateness(t.wanted, t.Estimate, window)
+	}
+	return nil
+}
+
 // requeueIfClosed supposes that the moves to hosts which have been closed are cancelled.
 func requeueIfClosed(hosts plan.Fleet, moves []*plan.Transfer) {
 	for _, m := range moves {

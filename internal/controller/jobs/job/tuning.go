@@ -126,3 +126,12 @@ const reassignmentsAtOnce = 32
 
 // maxUnmanagedListed keeps a job's record small whatever its hosts say. It is the domains of a full rack.
 const maxUnmanagedListed = 1200
+
+const (
+	// jobsOfExperience is how many earlier jobs an estimate is checked against: enough to outvote one that met a fault.
+	jobsOfExperience = 3
+
+	// maxExtrapolation bounds how many times its own overrun a job foretells for a larger one, since part of
+	// an overrun does not grow with the job. It is a guess.
+	maxExtrapolation = 4
+)
