@@ -26,6 +26,9 @@ ROOT_PACKAGES = $(shell grep '^\./' test/needs-root.txt)
 OTHER_PACKAGES = $(filter-out $(ROOT_PACKAGES),$(subst $(shell go list -m),.,$(shell go list $(UNITS))))
 MIXED_PACKAGES = $(filter $(shell grep -rlE --include='*_test.go' '$(ROOT_TESTS)' . | xargs dirname),$(OTHER_PACKAGES))
 
+# Unit tests that run real daemons stall on crowded cores, so each package gets eight, unless that leaves only one.
+PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
+
 # The tests' harness decides how many labs run at once.
 LABS = go test -count=1 -parallel 256 -timeout 3h
 
@@ -65,8 +68,8 @@ simulation:
 test: unit
 	.ci/install
 	@echo "go test (the unit tests in test/needs-root.txt)"
-	@go test -count=1 -timeout 30m -p 2 $(ROOT_PACKAGES)
-	@go test -count=1 -timeout 30m -p 2 -run '$(ROOT_TESTS)' $(MIXED_PACKAGES)
+	@go test -count=1 -timeout 30m -p $(PACKAGES_AT_ONCE) $(ROOT_PACKAGES)
+	@go test -count=1 -timeout 30m -p $(PACKAGES_AT_ONCE) -run '$(ROOT_TESTS)' $(MIXED_PACKAGES)
 	@echo "go test (the lab tests in test/core.txt)"
 	@$(LABS) -run '$(CORE_LABS)' ./test
 
@@ -78,7 +81,7 @@ test-all: test-ci test-simulation test-hosts
 # all the other lab tests.
 test-ci: check test
 	go test -race -run '^$$' $(UNITS) >/dev/null # compile first: tests would stall beside the compilers
-	go test -race -timeout 30m -p 2 $(UNITS)
+	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
 	@echo "go test (the lab tests that are not in test/core.txt)"
 	@$(LABS) -skip '$(CORE_LABS)' $(filter-out %/hosts %/simulation,$(shell go list ./test/...))
 
