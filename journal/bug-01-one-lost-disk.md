@@ -1,6 +1,6 @@
 # Bug 1: one empty or old store disk of three loses confirmed writes
 
-**State.** Fixed. One change of members still loses records: see [bug 76](bug-76-a-list-with-no-sound-disk.md).
+**State.** Fixed. A change of members had a gap of its own: see [bug 76](bug-76-a-list-with-no-sound-disk.md).
 
 ## How it showed
 

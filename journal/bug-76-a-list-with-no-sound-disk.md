@@ -1,6 +1,6 @@
 # Bug 76: a new list of members that keeps no sound disk begins an empty store
 
-**State.** Open.
+**State.** Fixed.
 
 ## How it showed
 
@@ -10,16 +10,26 @@ second change that is made before every member has caught up with the first.
 
 ## The cause
 
-A founder learns who the former members were only from the disks of the present ones. If those are empty, all that it sees is what it sees in a new installation,
+A founder learned who the former members were only from the best of the present members' disks. If those were empty, all that it saw was what it sees in a new installation,
 or after a wipe of the whole store, and in both of those it must begin by itself.
 
-## The fix to try
+## The fix
 
-No rule among the members can tell these apart, since those that leave may not be running yet. The operator must say it: a setting that names the former members, which the
-founder adds to those that the best disk names. It was not attempted.
+Each member keeps `members.json` beside its certificate, away from its data. It names the members of every list that the member has had since it last caught up.
+`ferry join` writes the store's list there, so a new machine knows it too. The founder waits for all that any member names, as it does for those of the best disk,
+and begins from the best of them all. A restored backup overrules them.
 
-The former members' disks are left as they were. [The guide](../docs/install.md#change-the-members) now begins with a backup, and has the records checked before those disks are deleted.
+A list that keeps no former member is refused while those run, since they would never see it, and could begin again as a second store.
+
+A setting by which the operator names the former members was considered. It would have lost the records whenever it was forgotten.
+
+## What it cost
+
+A list that was mistyped counts as a former list. If the store must begin again before that member has caught up, it waits for the mistyped address, or for `ferry store begin`.
+Reports have a new field, which older members ignore. A member of an older release writes no such file, so change the members only after an upgrade has ended.
 
 ## Tests
 
-`TestAnEmptiedMemberWithAListOfItsOwnLosesNoConfirmedWrite` is expected to fail.
+- `TestAnEmptiedMemberWithAListOfItsOwnLosesNoConfirmedWrite`. It used to end when the member served alone; it now also starts the former members, and requires the record.
+- `roster.TestAFounderConsultsEveryFormerMember` has the other lists.
+- `enroll.TestANewMemberOfTheStoreKnowsWhoHoldsTheRecords`.

@@ -163,13 +163,16 @@ func (m *member) noteWaiver() {
 // Lacking lists the members for whose disks the store waits. It fails if the store is serving, or could
 // not begin even without them. The client is a member's.
 func Lacking(ctx context.Context, client *http.Client, members []netip.Addr) ([]netip.Addr, error) {
-	reports := reportsOf(ctx, client, members)
-	var former []netip.Addr
-	for _, r := range reports {
-		former = append(former, r.DiskMembers...)
+	var reports []roster.Report
+	for asked, next := []netip.Addr(nil), members; len(next) > 0; { // a former member may name others
+		reports, asked = append(reports, reportsOf(ctx, client, next)...), slices.Concat(asked, next)
+		next = nil
+		for _, r := range reports {
+			next = slices.Concat(next, r.DiskMembers, r.KnownMembers)
+		}
+		next = slices.DeleteFunc(sorted(next), func(a netip.Addr) bool { return slices.Contains(asked, a) })
 	}
-	former = slices.DeleteFunc(sorted(former), func(a netip.Addr) bool { return slices.Contains(members, a) })
-	return roster.Lacking(sorted(members), append(reports, reportsOf(ctx, client, former)...))
+	return roster.Lacking(sorted(members), reports)
 }
 
 func reportsOf(ctx context.Context, client *http.Client, addrs []netip.Addr) (reports []roster.Report) {

@@ -145,6 +145,7 @@ func (m *member) keepPlace(ctx context.Context) error {
 			m.replica.Close()
 		}
 	}()
+	m.noteMembers(sorted(slices.Concat(m.members, m.Identity.RecallMembers(m.Certs))))
 	m.wait()
 	if m.disk.Memo().Attempts >= maxFoundingAttempts {
 		m.standAside(fmt.Errorf("this member ended %d times in a row while it read %s", maxFoundingAttempts, m.Data))
@@ -261,7 +262,7 @@ func (m *member) leave(stage roster.Stage) {
 	if m.replica != nil {
 		m.replica.Stop()
 	}
-	next := roster.Report{Addr: m.Addr, Members: m.members, Ticket: rand.Text(), Stage: stage, Waived: m.self.Waived}
+	next := roster.Report{Addr: m.Addr, Members: m.members, Ticket: rand.Text(), Stage: stage, Waived: m.self.Waived, KnownMembers: m.self.KnownMembers}
 	var err error
 	next.Disk, err = m.disk.Position()
 	if next.Unreadable = err != nil; err == nil {
@@ -318,7 +319,20 @@ func (m *member) keep() error {
 		return err
 	}
 	m.kept = true
+	m.noteMembers(m.members) // the replica has all that any former member had
 	return nil
+}
+
+// noteMembers sets the report's KnownMembers, for later processes too. A member that cannot
+// write them goes on, since its disk names the former members as well.
+func (m *member) noteMembers(known []netip.Addr) {
+	m.update(func() { m.self.KnownMembers = known })
+	if slices.Equal(known, m.Identity.RecallMembers(m.Certs)) {
+		return
+	}
+	if err := m.Identity.SaveMembers(m.Certs, known); err != nil {
+		m.Log.Error("repair this before you change the members", "error", err)
+	}
 }
 
 func (m *member) seat() roster.Seat { return roster.Seat{Addr: m.Addr, Ticket: m.self.Ticket} }

@@ -122,6 +122,9 @@ func Join(ctx context.Context, token Token, name string, addr netip.Addr, dir st
 		addRevocations(dir, resp.Revoked),
 		(*daemon.Addrs)(&joined.Store).Set(strings.Join(resp.Store, ",")),
 		(*daemon.Addrs)(&joined.Reflectors).Set(strings.Join(resp.Reflectors, ",")))
+	if err == nil && token.Role == pki.Store {
+		err = addMembers(dir, joined.Store)
+	}
 	host := resp.Host
 	joined.Host = fleet.Host{Rack: host.GetRack(), Memory: fleet.Bytes(host.GetMemory()), Link: fleet.Rate(host.GetLink()), Uplink: fleet.Rate(host.GetUplink())}
 	return joined, err
@@ -137,6 +140,15 @@ func addRevocations(dir string, revoked []byte) error {
 		return err
 	}
 	return id.SaveRevocations(dir)
+}
+
+// addMembers tells a new member who holds the records, whatever list it is then started with.
+func addMembers(dir string, members []netip.Addr) error {
+	id, err := pki.Load(dir)
+	if err != nil {
+		return err
+	}
+	return id.SaveMembers(dir, append(id.RecallMembers(dir), members...))
 }
 
 // RenewWithin is how long before its end a certificate should be renewed. It

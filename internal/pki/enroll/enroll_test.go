@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -88,6 +89,14 @@ func TestJoining(t *testing.T) {
 	}
 	if _, err := pki.LoadAuthority(must.Get(r.join(r.token(pki.Controller, "c1", time.Hour), "c1"))); err != nil {
 		t.Errorf("a new controller cannot issue certificates: %v", err)
+	}
+}
+
+func TestANewMemberOfTheStoreKnowsWhoHoldsTheRecords(t *testing.T) {
+	r := newRig(t)
+	dir := must.Get(r.join(r.token(pki.Store, "s3", time.Hour), "s3"))
+	if known := must.Get(pki.Load(dir)).RecallMembers(dir); !slices.Equal(known, r.store.Addrs) {
+		t.Errorf("the member knows of %v, and the store is %v", known, r.store.Addrs)
 	}
 }
 

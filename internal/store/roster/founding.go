@@ -10,8 +10,9 @@ import (
 )
 
 // Nothing can tell an old disk from a current one, so a founder must see every disk: those of
-// its own list of members, and those of the list under which the best disk was written. A member
-// that calls itself unfit is present, and is one of the minority whose disks may be bad.
+// its own list of members, those of the list under which the best disk was written, and those of
+// any list that a member has had since it last caught up. A member that calls itself unfit is
+// present, and is one of the minority whose disks may be bad.
 //
 // There are two exceptions. A majority whose disks are Intact holds every confirmed write by
 // Raft's own rule. And an operator may waive a member's disk, and with it the promise.
@@ -28,7 +29,7 @@ type census struct {
 	waiting   []Report     // the members that could make a cluster, with self
 	founder   Report       // the one of those with the best disk
 	source    Report       // the founder, or a former member with a better disk
-	former    []netip.Addr // those of the best disk's list that are members no longer
+	former    []netip.Addr // those that may hold records, and are members no longer
 	consulted []Report     // the members and former members that answered, with self
 }
 
@@ -38,7 +39,7 @@ func takeCensus(self Report, others []Report) census {
 	c.waiting = append(filter(Working(self, others), func(r Report) bool { return r.Stage == Waiting }), self)
 	c.founder = slices.MaxFunc(c.waiting, byDisk)
 	c.source = c.founder
-	c.former = filter(slices.MaxFunc(all, byDisk).DiskMembers, func(a netip.Addr) bool { return !slices.Contains(self.Members, a) })
+	c.former = formerMembers(self.Members, all)
 	c.consulted = filter(all, func(r Report) bool { return slices.Contains(self.Members, r.Addr) || slices.Contains(c.former, r.Addr) })
 	for _, r := range c.consulted {
 		if slices.Contains(c.former, r.Addr) && r.Stage == Waiting && r.Disk.Compare(c.source.Disk) > 0 {
@@ -46,6 +47,19 @@ func takeCensus(self Report, others []Report) census {
 		}
 	}
 	return c
+}
+
+// formerMembers lists those that the reports name beside the members. A restored backup overrules them all.
+func formerMembers(members []netip.Addr, reports []Report) []netip.Addr {
+	best := slices.MaxFunc(reports, byDisk)
+	named := slices.Clone(best.DiskMembers)
+	if !best.Disk.Restored {
+		for _, r := range reports {
+			named = append(named, r.KnownMembers...)
+		}
+	}
+	slices.SortFunc(named, netip.Addr.Compare)
+	return filter(slices.Compact(named), func(a netip.Addr) bool { return !slices.Contains(members, a) })
 }
 
 func byDisk(a, b Report) int { return cmp.Or(a.Disk.Compare(b.Disk), b.Addr.Compare(a.Addr)) }
@@ -65,6 +79,9 @@ func (c census) conflict() string {
 		switch former := slices.Contains(c.former, r.Addr); {
 		case !former && !slices.Equal(r.Members, c.self.Members):
 			return fmt.Sprintf("%s lists the members as %s; give every member the same list", r.Addr, list(r.Members))
+		case former && !slices.ContainsFunc(r.Members, func(a netip.Addr) bool { return slices.Contains(c.self.Members, a) }):
+			// No member of that list would ever see this one, so nothing keeps it from beginning again too.
+			return fmt.Sprintf("%s belongs to a store of which no member is in the new list; keep one of %s in the list, or stop them all and restore a backup", r.Addr, list(r.Members))
 		case former && (r.Serving() || r.Stage == Waiting && r.Intact):
 			return fmt.Sprintf("%s, which is no longer listed, may go on with the former members; restart it", r.Addr)
 		}

@@ -56,6 +56,10 @@ type Report struct {
 	// DiskMembers is the list of members under which the disk was written, if the disk says.
 	DiskMembers []netip.Addr `json:"disk_members,omitzero"`
 
+	// KnownMembers are those of every list that the member has had, or was told of when it joined,
+	// since it last caught up with a cluster. They are not kept on the disk, and outlast its loss.
+	KnownMembers []netip.Addr `json:"known_members,omitzero"`
+
 	// Unreadable means that the disk is not empty, but that nobody knows how far it came.
 	Unreadable bool `json:"unreadable,omitzero"`
 
