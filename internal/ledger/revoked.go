@@ -3,6 +3,8 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
@@ -23,22 +25,60 @@ func (c *Client) Revoke(ctx context.Context, holder pki.Peer) error {
 	// The holder's certificate may be from after an earlier revocation that every node has
 	// forgotten, as when all control machines are rebuilt. The time passes that generation too.
 	revoked.Merge(pki.Revocations{holder.String(): int(time.Now().UnixMilli())})
-	if err := c.addRevocations(ctx, revoked); err != nil {
+	if err := c.addEach(ctx, pki.Revocations{holder.String(): revoked.Generation(holder)}); err != nil {
+		return err
+	}
+	if _, err := c.addToList(ctx, revoked); err != nil {
 		return err
 	}
 	c.id.Distrust(revoked)
 	return nil
 }
 
-func (c *Client) addRevocations(ctx context.Context, revoked pki.Revocations) error {
-	return c.update(ctx, []string{ledgerv1.RevokedKey}, func(_ int, old []byte) ([]byte, error) {
-		recorded, _ := decode[pki.Revocations](ledgerv1.RevokedKey, old) // a damaged record is replaced
-		all := pki.Revocations{}
-		if all.Merge(recorded); !all.Merge(revoked) {
+// addToList writes revocations into the one record that lists them all, if they fit there.
+func (c *Client) addToList(ctx context.Context, revoked pki.Revocations) (fits bool, err error) {
+	err = c.update(ctx, []string{ledgerv1.RevokedKey}, func(_ int, old []byte) ([]byte, error) {
+		next := withRevocations(old, revoked)
+		if fits = max(len(old), len(next)) <= ledgerv1.MaxRevokedBytes; !fits {
 			return old, nil
 		}
-		return encode(all), nil
+		return next, nil
 	})
+	return fits, err
+}
+
+// addEach gives each revocation a record of its own, for which no thief can take away the room.
+func (c *Client) addEach(ctx context.Context, revoked pki.Revocations) error {
+	for holders := range slices.Chunk(slices.Sorted(maps.Keys(revoked)), batch) {
+		keys := make([]string, len(holders))
+		for i, holder := range holders {
+			keys[i] = ledgerv1.RevokedPrefix + holder
+		}
+		err := c.update(ctx, keys, func(i int, old []byte) ([]byte, error) {
+			recorded, _ := decode[pki.Revocations]("", old) // a damaged record is replaced
+			return encode(pki.Revocations{holders[i]: max(recorded[holders[i]], revoked[holders[i]])}), nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func withRevocations(record []byte, revoked pki.Revocations) []byte {
+	recorded, _ := decode[pki.Revocations]("", record) // a damaged record is replaced
+	all := pki.Revocations{}
+	if all.Merge(recorded); !all.Merge(revoked) {
+		return record
+	}
+	return encode(all)
+}
+
+func (c *Client) addRevocations(ctx context.Context, revoked pki.Revocations) error {
+	if fits, err := c.addToList(ctx, revoked); fits || err != nil {
+		return err
+	}
+	return c.addEach(ctx, revoked)
 }
 
 // KeepRevocations puts back into the ledger each revocation that this node remembers and the
@@ -72,6 +112,7 @@ func (c *Client) Revocations(ctx context.Context) (pki.Revocations, error) {
 // Distrust has an identity refuse what the record at RevokedKey lists.
 func Distrust(id *pki.Identity, record []byte) error {
 	revoked, err := decode[pki.Revocations](ledgerv1.RevokedKey, record)
+	maps.DeleteFunc(revoked, func(holder string, _ int) bool { return !pki.NamesAHolder(holder) })
 	id.Distrust(revoked)
 	return err
 }

@@ -22,6 +22,12 @@ type Revocations map[string]int
 // Generation is the one in which to issue a holder's next certificate.
 func (r Revocations) Generation(holder Peer) int { return r[holder.String()] }
 
+// NamesAHolder reports whether a key of Revocations is one to whom a certificate could be issued.
+func NamesAHolder(key string) bool {
+	role, name, _ := strings.Cut(key, " ")
+	return Peer{Role(role), name}.Check() == nil
+}
+
 // maxGeneration is the highest in which a certificate is issued, so that there is always
 // a higher one by which to revoke it.
 const maxGeneration = math.MaxInt / 2

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 
 	"github.com/tallowmere/ferry/internal/boundary"
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -91,8 +90,8 @@ func (s service) attempt(ctx context.Context, op func(context.Context, *replica.
 	switch {
 	case err == nil, errors.As(err, new(*connect.Error)):
 		return found, err
-	case errors.Is(err, etcderrors.ErrNoSpace):
-		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("the store has reached its 8GiB; restart all its members, which rewrites it without its history"))
+	case errors.Is(err, replica.ErrFull):
+		return nil, connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("%s: %w", s.Name, err))
 }

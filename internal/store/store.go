@@ -352,7 +352,7 @@ func (m *member) mature(ctx context.Context) error {
 		}
 	}
 	if self.Stage != was { // so that it never serves a revoked caller, even for a moment
-		m.distrust(m.replica.Peek(ctx, ledgerv1.RevokedKey))
+		m.readRevocations(ctx, m.replica)
 	}
 	served := self.Served || self.Serving()
 	m.update(func() { m.self.Stage, m.self.Served = self.Stage, served })

@@ -14,6 +14,7 @@ const (
 	HostPrefix      = "host/"
 	TombstonePrefix = "tombstone/"
 	DocumentPrefix  = "document/"
+	RevokedPrefix   = "revoked/" // like RevokedKey, but a record for each holder
 
 	RevokedKey   = "revoked"
 	LeaderKey    = "leader/term"
@@ -28,6 +29,13 @@ const MaxChanges = 512
 
 // MaxWriteBytes bounds one Write: a full batch of large VM records.
 const MaxWriteBytes = 4 << 20
+
+// The record at RevokedKey, and one under RevokedPrefix, are no larger than these. So a write
+// that replaces one always has room for the old value too.
+const (
+	MaxRevokedBytes    = 1 << 20
+	MaxRevocationBytes = 256
+)
 
 // TombstoneKey is the key of the tombstone of a route.
 func TombstoneKey(nic fleet.NIC) string {

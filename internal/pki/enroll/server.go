@@ -222,7 +222,9 @@ func (s Server) Revoke(ctx context.Context, req *enrollv1.RevokeRequest) (*enrol
 		return nil, unavailable(err)
 	}
 	slog.Warn("revoked a certificate", "by", daemon.Caller(ctx).Name, "role", holder.Role, "name", holder.Name)
-	if err := s.record(ctx, "certificate.revoke", holder); err != nil {
+	if err := s.record(ctx, "certificate.revoke", holder); connect.CodeOf(err) == connect.CodeResourceExhausted {
+		slog.Error("the revocation has no event", "error", err) // a full store takes only the revocation itself
+	} else if err != nil {
 		return nil, unavailable(err)
 	}
 	if s.Certs != "" {

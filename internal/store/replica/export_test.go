@@ -6,9 +6,9 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// LimitDatabase lowers the limit for a test that is not parallel.
+// LimitDatabase lowers the limit, and keeps no history at it, for a test that is not parallel.
 func LimitDatabase(t *testing.T, size fleet.Bytes) {
-	was := maxDatabase
-	maxDatabase = size
-	t.Cleanup(func() { maxDatabase = was })
+	oldSize, oldHistory := maxDatabase, historyWhenFull
+	maxDatabase, historyWhenFull = size, 0
+	t.Cleanup(func() { maxDatabase, historyWhenFull = oldSize, oldHistory })
 }

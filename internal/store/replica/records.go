@@ -38,6 +38,9 @@ func (r *Replica) Read(ctx context.Context, keys []string) (*ledgerv1.ReadRespon
 // Write makes the changes if all their conditions hold. If not, it returns the
 // records that they name. Either takes one entry in the log.
 func (r *Replica) Write(ctx context.Context, changes []*ledgerv1.Change) (*ledgerv1.ReadResponse, error) {
+	if err := r.checkRoomFor(changes); err != nil {
+		return nil, err
+	}
 	keys := Keys(changes)
 	txn := &pb.TxnRequest{Failure: getOps(keys)}
 	for _, change := range changes {

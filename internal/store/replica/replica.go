@@ -41,9 +41,6 @@ const (
 	electionTimeout = 300 * time.Millisecond
 )
 
-// maxDatabase is the size at which etcd takes no more writes. Only a test changes it.
-var maxDatabase = 8 * fleet.GiB
-
 // A Replica is a running etcd.
 type Replica struct {
 	*etcdserver.EtcdServer
@@ -52,8 +49,7 @@ type Replica struct {
 	caughtUp    <-chan struct{}
 	stopServing func()
 
-	// mark is where TrimHistory will cut next, and the size of the database then.
-	mark struct{ revision, size int64 }
+	mark mark
 }
 
 // Found starts a cluster of one seat that holds the records.
@@ -115,7 +111,7 @@ func tuned() *embed.Config {
 	config.StrictReconfigCheck = false // roster has its own, which need not wait 5 s
 	config.MaxLearners = 4
 	config.MaxRequestBytes = 2 * ledgerv1.MaxWriteBytes
-	config.QuotaBackendBytes = int64(maxDatabase)
+	config.QuotaBackendBytes = -1 // see checkRoomFor
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "1h"
 
 	// etcd warns of each failed try to reach a peer. Only its last words matter.
@@ -166,23 +162,6 @@ func (r *Replica) Stop() {
 func (r *Replica) Close() {
 	r.etcd.Close()
 	r.stopServing()
-}
-
-// TrimHistory keeps between one and two steps of history, by its size. etcd's own compaction goes
-// by time, in which callers can write more than the database holds. Every replica must be
-// asked often, since any may come to lead.
-func (r *Replica) TrimHistory(ctx context.Context, step fleet.Bytes) error {
-	size := r.Backend().SizeInUse()
-	if r.mark.size = min(r.mark.size, size); size-r.mark.size < int64(step) {
-		return nil
-	}
-	if r.Leads() && r.mark.revision > r.KV().FirstRev() {
-		if _, err := r.Compact(ctx, &pb.CompactionRequest{Revision: r.mark.revision}); err != nil {
-			return err
-		}
-	}
-	r.mark.revision, r.mark.size = r.KV().Rev(), size
-	return nil
 }
 
 // CaughtUp reports whether the replica has applied all that was written before

@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,8 +18,8 @@ import (
 	"github.com/tallowmere/ferry/internal/store/replica"
 	"github.com/tallowmere/ferry/internal/store/roster"
 	"github.com/tallowmere/ferry/internal/store/storetest"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A member is one machine's disk and address. Its replicas are real etcds on loopback.
@@ -273,8 +275,6 @@ func TestALearnerHasEveryEarlierWriteOnceItHasCaughtUp(t *testing.T) {
 
 // The records themselves have filled the database, and are then deleted.
 func TestAFullDatabaseRecoversByItself(t *testing.T) {
-	bug := knownbug.Expect(t, 35, "no space")
-	defer bug.End()
 	replica.LimitDatabase(t, fleet.MiB)
 	r := newMember(t, must.Get(pki.NewAuthority())).found(1)
 	write := func(key string, old, value []byte) error {
@@ -285,13 +285,22 @@ func TestAFullDatabaseRecoversByItself(t *testing.T) {
 	for ; write(fmt.Sprint("large", written), nil, large) == nil; written++ {
 		r.KV().Commit()
 	}
-	for i := range written + 1 {
-		_ = write(fmt.Sprint("large", i), large, []byte{}) // which may be refused too
+	if err := write(ledgerv1.VMPrefix+"new", nil, []byte("{}")); !errors.Is(err, replica.ErrFull) {
+		t.Errorf("a new VM in a full store: %v", err)
 	}
-	for range 2 {
-		must.Do(t, r.TrimHistory(t.Context(), 0))
+	must.Do(t, write("event", nil, []byte("an operator deletes a VM")))
+	for i := 0; write(fmt.Sprint("small", i), nil, large[:10<<10]) == nil; i++ {
+		r.KV().Commit()
 	}
 	if err := write(ledgerv1.RevokedKey, nil, []byte("a thief")); err != nil {
-		bug.Errorf("a revocation is refused: %v", err)
+		t.Errorf("a revocation is refused: %v", err)
 	}
+	for i := range written {
+		must.Do(t, write(fmt.Sprint("large", i), large, []byte{}))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must.Do(t, wait.Until(ctx, func() error {
+		return errors.Join(r.TrimHistory(ctx, fleet.GiB), write("ordinary", nil, large))
+	}))
 }

@@ -109,6 +109,9 @@ func parseEdit(change *ledgerv1.Change) (e edit, err error) {
 		e.host, err = parseVersions(change, name, func(host *fleet.Host) string { return host.Name })
 	} else if key == "" {
 		err = errors.New("the change has no key")
+	} else if key == ledgerv1.RevokedKey && len(e.value) > ledgerv1.MaxRevokedBytes ||
+		strings.HasPrefix(key, ledgerv1.RevokedPrefix) && len(e.value) > ledgerv1.MaxRevocationBytes {
+		err = errors.New("the record would leave no room for a revocation to replace it")
 	}
 	return e, err
 }
