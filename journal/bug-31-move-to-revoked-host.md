@@ -1,6 +1,6 @@
 # Bug 31: a VM is handed to a revoked host
 
-**State:** fixed, once the source has heard of the revocation. One that cannot hear of it is bug 78.
+**State:** fixed. A source that cannot hear of the revocation was bug 78.
 
 **How it showed.** A move's destination was revoked in mid-copy. Twelve seconds later the source paused the VM and let go. The revoked host could neither
 advertise the VM nor settle the move, so the VM answered nobody. A hostile host would also have had all its memory.
@@ -12,7 +12,7 @@ copy and a domain's stream. The handover takes it for a cut that never heals, so
 A source that has already let go cannot know whether the VM ran. That VM is in doubt, and the runbook's steps for a host that has been broken into recover it.
 
 **An independent review** reran the case in a lab, also with a source that reaches the store only through a relay (`TestRevokingADestinationAbortsItsMove`).
-It found that a source which cannot hear of the revocation at all still finishes its move. That is [bug 78](bug-78-unheard-revocation.md).
+It found that a source which cannot hear of the revocation at all still finished its move. That was [bug 78](bug-78-unheard-revocation.md).
 
 **The cost.** One idle goroutine for each connection.
 

@@ -4,9 +4,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/pki"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -47,13 +47,15 @@ func TestRevokingADestinationAbortsItsMove(t *testing.T) {
 	}
 }
 
+// The source finishes its copy while it is cut off. It hears of the revocation once the cut is mended.
 func TestASourceThatIsCutOffHandsNoVMToARevokedHost(t *testing.T) {
 	l := revokeInMidCopy(t, "16MiB", storeNet, controllerNet)
-	bug := knownbug.Expect(t, 78, "runs on the revoked host")
-	defer bug.End()
 	resumed := func() bool { return l.countInLogs("r1h0", `"phase":"resumed"`) > 0 }
+	l.until("the source has sent all", func() bool { return l.countInLogs("r0h0", `"phase":"converging"`) > 0 })
+	time.Sleep(8 * time.Second) // a source with no controller takes its turn after 5 s
+	l.shIn(l.netOf(filepath.Join(l.dir, "nodes", "r0h0", "certs")), "ip route del blackhole "+storeNet+"; ip route del blackhole "+controllerNet)
 	l.until("the move has come to an end", func() bool { return resumed() || l.countInLogs("r0h0", "move ended") > 0 })
 	if resumed() {
-		bug.Error("db-0 runs on the revoked host")
+		t.Error("db-0 runs on the revoked host")
 	}
 }

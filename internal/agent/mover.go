@@ -29,7 +29,8 @@ func startMover(ctx context.Context, id *pki.Identity, heardFrom func(pki.Peer, 
 	host.Agreed = m.ledgerAgreed
 	m.vms = localvm.NewHost(ctx, host)
 	m.sender = source.NewSender(ctx, source.Config{
-		Self: m.self, FindHost: host.Records.Host, LearnRoute: host.Routes.Learn, FindRoute: host.Routes.Highest, Compression: host.Compression, GuestDirs: host.Keepers.GuestDirs,
+		Self: m.self, FindHost: host.Records.Host, HearRevocation: host.Records.HearRevocation,
+		LearnRoute: host.Routes.Learn, FindRoute: host.Routes.Highest, Compression: host.Compression, GuestDirs: host.Keepers.GuestDirs,
 		Dial: func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
 			return stream.Dial(ctx, id, to, hello)
 		},

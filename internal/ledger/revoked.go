@@ -98,6 +98,19 @@ func (c *Client) KeepRevocations(ctx context.Context) {
 	}
 }
 
+// RevocationLease is how long a node may act on what HearRevocation has told it.
+const RevocationLease = 3 * time.Second
+
+// HearRevocation returns once the client's identity knows of any revocation of the holder that was made before the call.
+func (c *Client) HearRevocation(ctx context.Context, holder pki.Peer) error {
+	found, err := c.readOne(ctx, ledgerv1.RevokedPrefix+holder.String())
+	if err != nil {
+		return fmt.Errorf("look up whether %s is revoked: %w", holder, err)
+	}
+	_ = Distrust(c.id, found.Records[0].Value) // a damaged record revokes nobody
+	return nil
+}
+
 // Revocations returns those in the ledger, and any that this node remembers and
 // a restored store has forgotten.
 func (c *Client) Revocations(ctx context.Context) (pki.Revocations, error) {

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/pki"
 )
 
 // ErrStoreUnavailable marks a failure that trying again may cure.
@@ -19,6 +20,7 @@ type Ledger interface {
 	VM(ctx context.Context, name string) (ledger.Entry, error)
 	Swap(ctx context.Context, old ledger.Entry, next fleet.VM) (now ledger.Entry, swapped bool, err error)
 	Host(ctx context.Context, name string) (fleet.Host, error)
+	HearRevocation(ctx context.Context, holder pki.Peer) error
 }
 
 // Records reads and writes the ledger in the handover's terms, with a time limit
@@ -31,6 +33,13 @@ func (r Records) Read(ctx context.Context, vm string) (handover.Record, error) {
 	defer cancel()
 	entry, err := r.Ledger.VM(ctx, vm)
 	return handover.Record(entry), unavailable(err)
+}
+
+// HearRevocation returns once this host knows of any revocation of another that was made before the call.
+func (r Records) HearRevocation(ctx context.Context, host string) error {
+	ctx, cancel := context.WithTimeout(ledger.Routine(ctx), ledger.RevocationLease)
+	defer cancel()
+	return unavailable(r.Ledger.HearRevocation(ctx, pki.Peer{Role: pki.Host, Name: host}))
 }
 
 // Swap returns the record as it is afterwards, whether or not it was swapped.

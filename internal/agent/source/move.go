@@ -85,6 +85,7 @@ func (m *Outbound) run() (trace.Outcome, error) {
 	if err != nil {
 		return m.abort(err)
 	}
+	go m.renewTrust(conns)
 	transfer, err := m.engine.start(m, conns)
 	if err != nil {
 		return m.abort(err)

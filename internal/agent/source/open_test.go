@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -148,3 +149,5 @@ func everyStory(swaps int) (stories [][]fate) {
 	}
 	return stories
 }
+
+func (*slowLedger) HearRevocation(context.Context, pki.Peer) error { return nil }

@@ -235,7 +235,9 @@ func (c *copier) converge() error {
 // awaitLeaveToFinish waits until the move may send hot pages. A move whose drain is
 // called off goes back to keeping its copy fresh meanwhile.
 func (c *copier) awaitLeaveToFinish() error {
-	mayGoOn := func(p Progress) bool { return p.Grant.MayFinish() && !p.Bursting || p.preparing() }
+	mayGoOn := func(p Progress) bool {
+		return p.Grant.MayFinish() && !p.Bursting && p.trustsDestination(time.Now()) || p.preparing()
+	}
 	for {
 		if err := c.awaitGrant(control.Copied, mayGoOn); err != nil {
 			return err
@@ -255,8 +257,9 @@ func (c *copier) awaitLeaveToFinish() error {
 
 // mayPause reports whether the latest grant allows the pause that the passes have been made for.
 func (c *copier) mayPause() bool {
-	grant := c.progress.grant()
-	return grant.MayFinish() && grant.HasTurn(time.Now()) && grant.PolicyFor(c.spec.Policy) == c.planned
+	now, _ := c.progress.read()
+	grant := now.Grant
+	return grant.MayFinish() && grant.HasTurn(time.Now()) && now.trustsDestination(time.Now()) && grant.PolicyFor(c.spec.Policy) == c.planned
 }
 
 // restUntilTurn follows a pass after which the VM could have been paused. It returns when the

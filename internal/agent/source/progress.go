@@ -31,6 +31,8 @@ type Progress struct {
 	goal      fleet.Bytes // what Sent will be when no cold page is left; zero after the cold passes
 	wireAhead fleet.Bytes // what Ahead.Sent took on the wire
 	cancelled error       // the reason that Cancel was given, if it has been called
+
+	trustedUntil time.Time // see trust.go
 }
 
 // preparing reports whether the move is told to copy ahead.

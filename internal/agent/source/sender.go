@@ -29,6 +29,9 @@ type Config struct {
 	FindHost func(ctx context.Context, name string) (fleet.Host, error)
 	Dial     func(context.Context, fleet.Host, stream.Hello) (*stream.Conn, error)
 
+	// HearRevocation returns once this host knows whether another was revoked before the call.
+	HearRevocation func(ctx context.Context, host string) error
+
 	Compression *compress.Budget
 	GuestDirs   guestfile.Dirs
 

@@ -152,7 +152,8 @@ func (s *streamer) endPass() time.Duration {
 
 // steer tells QEMU, after a pass, what downtime it may now plan for.
 func (s *streamer) steer(rule *precopy.DowntimeRule, took time.Duration) error {
-	grant := s.progress.grant()
+	now, _ := s.progress.read()
+	grant := now.Grant
 	policy := grant.PolicyFor(s.spec.Policy)
 	limits := domain.Limits{Watchdog: precopy.Watchdog(policy)}
 	stage := control.Copied
@@ -162,7 +163,7 @@ func (s *streamer) steer(rule *precopy.DowntimeRule, took time.Duration) error {
 			return err
 		}
 		stage = control.Converging
-		if downtime > 0 && grant.HasTurn(time.Now()) {
+		if downtime > 0 && grant.HasTurn(time.Now()) && now.trustsDestination(time.Now()) {
 			limits.Downtime = downtime
 		} else if downtime > 0 {
 			stage = control.Ready
@@ -194,6 +195,9 @@ func (s *streamer) followPause(pausedAt time.Time) (lastPass, error) {
 	s.stats.Sent = s.sender.Sent()
 	s.stats.Wire = s.sender.Wire()
 	s.stats.Pause = trace.Pause{Pages: min(time.Since(pausedAt), s.limits.Watchdog), Sent: s.stats.Sent - before}
+	if now, _ := s.progress.read(); err == nil && !now.trustsDestination(pausedAt) { // QEMU chooses the moment
+		err = errTrustLapsed
+	}
 	if err == nil && !s.outlastMove() {
 		err = context.Cause(s.copying)
 	}

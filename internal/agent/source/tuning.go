@@ -130,3 +130,6 @@ const (
 	exitTimeout          = 20 * time.Second
 	suspectedExitTimeout = 100 * time.Millisecond
 )
+
+// renewTrustEvery leaves enough of ledger.RevocationLease to outlast an election, or a try of a frozen member.
+const renewTrustEvery = 500 * time.Millisecond

@@ -71,6 +71,7 @@ const (
 type Conn struct {
 	tls    *tls.Conn
 	socket *buffered
+	id     *pki.Identity
 
 	takesDevices atomic.Bool
 
@@ -106,18 +107,22 @@ func sendHello(ctx context.Context, socket net.Conn, id *pki.Identity, host stri
 		c.Close()
 		return nil, fmt.Errorf("open a connection to %s: %w", host, err)
 	}
-	go c.closeOnRevocation(id)
+	c.id = id
+	go c.closeOnRevocation()
 	return c, nil
 }
 
 // closeOnRevocation ends the connection once the other host is revoked. To the move that is a
 // cut which never heals, so a source that has not let go keeps its VM.
-func (c *Conn) closeOnRevocation(id *pki.Identity) {
-	if err := id.AwaitRevocation(c.open, c.tls.ConnectionState()); err != nil {
+func (c *Conn) closeOnRevocation() {
+	if err := c.id.AwaitRevocation(c.open, c.tls.ConnectionState()); err != nil {
 		c.end(err)
 		c.Close()
 	}
 }
+
+// CheckTrust fails if this host has heard that the other is revoked.
+func (c *Conn) CheckTrust() error { return c.id.Trusts(c.tls.ConnectionState()) }
 
 // explain gives the revocation as the reason for an error that it has caused.
 func (c *Conn) explain(err error) error {
@@ -151,7 +156,8 @@ func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hell
 		return nil, "", hello, fmt.Errorf("refuse the connection from %v: %w", socket.RemoteAddr(), err)
 	}
 	socket.SetDeadline(time.Time{})
-	go c.closeOnRevocation(id)
+	c.id = id
+	go c.closeOnRevocation()
 	return c, peer.Name, hello, nil
 }
 

@@ -30,6 +30,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll/enrollv1"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // The ledger's documents.
@@ -231,6 +232,10 @@ func (s Server) Revoke(ctx context.Context, req *enrollv1.RevokeRequest) (*enrol
 		if err := s.Identity.SaveRevocations(s.Certs); err != nil {
 			return nil, connect.NewError(connect.CodeInternal, fmt.Errorf("%s is revoked, but that may not outlast a restore of the store, because controller %s cannot %w", holder, s.Identity.Name, err))
 		}
+	}
+	// A source that is cut off may hand a VM to the host until its lease has run out.
+	if holder.Role == pki.Host && !wait.For(ctx, ledger.RevocationLease) {
+		return nil, unavailable(ctx.Err())
 	}
 	return new(enrollv1.RevokeResponse), nil
 }
