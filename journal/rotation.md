@@ -27,5 +27,4 @@ moved 48 to 68 times, and a VM at rest lost none of 1,699 to 2,496 pings. Afterw
 With the countersigning taken out, that last step fails. The guide also passed once on the real hosts, with a guest under KVM that was moved after each stage.
 The moving VM's packets are not counted, and no rotation has been tried on thousands of hosts.
 
-**Left open.** While both authorities are trusted, the old key can make a certificate and have a controller renew it. Renewal would have to check the caller's key against a register, and
-the certificates of `ferry init` are in none. So a rotation shuts out a thief who comes afterwards, but one who is active during it must first be kept off the network.
+**A thief who is active meanwhile.** While both authorities are trusted, the old key can make a certificate. A controller once renewed it; now that takes [a pass](bug-72-old-key-in-a-rotation.md).

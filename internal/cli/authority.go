@@ -42,9 +42,11 @@ func authorityNewCommand() *cobra.Command {
 		Use:   "new DIR",
 		Short: "Make the cluster's next authority",
 		Long: `New creates DIR, with the new authority's certificate in ca.pem and its key in
-authority.pem. It changes nothing in the cluster.
+authority.pem. Each role also gets a pass, such as host.pass, without which the new authority
+renews no old certificate. New changes nothing in the cluster.
 
-WARNING: Copy authority.pem only to the controllers. Lock DIR away or delete it afterwards.`,
+WARNING: Copy authority.pem only to the controllers, and each pass only to the holders of
+its role. Lock DIR away or delete it afterwards.`,
 		Args: cobra.ExactArgs(1),
 	}, func(_ context.Context, e enrollment, args []string) error {
 		authority, err := e.identity.NewSuccessor(args[0])
@@ -52,20 +54,27 @@ WARNING: Copy authority.pem only to the controllers. Lock DIR away or delete it 
 			return badInput(err)
 		}
 		return e.print(map[string]any{"authority": authority.Name()}, func(w io.Writer) {
-			fmt.Fprintf(w, "made: %s\n  next: copy %s to every machine, and there run `ferry authority trust`\n", authority.Name(), filepath.Join(args[0], pki.AuthorityFile))
+			fmt.Fprintf(w, "made: %s\n  next: copy %s to every machine, with the passes of its roles, and there run `ferry authority trust`\n", authority.Name(), filepath.Join(args[0], pki.AuthorityFile))
 		})
 	})
 }
 
 func authorityTrustCommand() *cobra.Command {
 	return asChangeOfTrust(&cobra.Command{
-		Use:     "trust FILE",
-		Short:   "Make this machine trust another authority as well",
-		Long:    `FILE is the ca.pem that "ferry authority new" wrote. Trust uses no network.`,
-		Example: "  ferry authority trust ca.pem\n  ferry authority trust next/ca.pem --dir ~/.config/ferry",
-		Args:    cobra.ExactArgs(1),
+		Use:   "trust FILE [PASS...]",
+		Short: "Make this machine trust another authority as well",
+		Long: `FILE is the ca.pem that "ferry authority new" wrote. Name the pass of each role that this
+machine has, too: a holder needs it to get a certificate from the new authority. A
+controller needs none. Trust uses no network.`,
+		Example: "  ferry authority trust ca.pem host.pass\n  ferry authority trust next/ca.pem next/operator.pass --dir ~/.config/ferry",
+		Args:    cobra.MinimumNArgs(1),
 	}, pki.Roles, func(holders, args []string) error {
-		return forEach(holders, func(certs string) error { return pki.Trust(certs, args[0]) })
+		return forEach(holders, func(certs string) error {
+			if err := pki.Trust(certs, args[0]); err != nil {
+				return err
+			}
+			return forEach(args[1:], func(pass string) error { return pki.TakePass(certs, pass) })
+		})
 	})
 }
 
@@ -106,9 +115,9 @@ every daemon and every person that has not renewed.`,
 	})
 }
 
-func forEach(holders []string, do func(certs string) error) error {
-	for _, certs := range holders {
-		if err := do(certs); err != nil {
+func forEach(paths []string, do func(path string) error) error {
+	for _, path := range paths {
+		if err := do(path); err != nil {
 			return err
 		}
 	}
@@ -149,6 +158,9 @@ func printTrust(c *console, holders []string) error {
 		}
 		all = append(all, map[string]any{"role": id.Role, "name": id.Name, "issuer": id.Issuer(), "trusted": id.Authorities()})
 		fmt.Fprintf(&text, "%s has a certificate from %s, and trusts %s\n", id.Peer, id.Issuer(), strings.Join(id.Authorities(), " and "))
+		if pki.LacksPass(certs) {
+			fmt.Fprintf(&text, "  It cannot renew its certificate until you give %s to `ferry authority trust`.\n", id.Role.PassFile())
+		}
 	}
 	return c.print(all, func(w io.Writer) {
 		fmt.Fprintf(w, "%s  A daemon takes the change up when it is restarted.\n", &text)

@@ -67,6 +67,9 @@ type Grant struct {
 
 	// Addrs are for curl and browsers, which check a server by its address.
 	Addrs []netip.Addr
+
+	// Issuer names the authority of the certificate from which the grant was read. Sign ignores it.
+	Issuer string
 }
 
 // GrantOf is what the certificate at the other end of a connection says.
@@ -78,7 +81,7 @@ func GrantOf(state tls.ConnectionState) Grant {
 }
 
 func grantIn(cert *x509.Certificate) Grant {
-	grant := Grant{Peer: holder(cert), Generation: generationOf(cert)}
+	grant := Grant{Peer: holder(cert), Generation: generationOf(cert), Issuer: cert.Issuer.CommonName}
 	for _, ip := range cert.IPAddresses {
 		addr, _ := netip.AddrFromSlice(ip)
 		grant.Addrs = append(grant.Addrs, addr.Unmap())

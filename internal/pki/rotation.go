@@ -111,7 +111,7 @@ func (id *Identity) NewestAuthority() string { return id.authorities.newest().Su
 func (id *Identity) MarshalAuthorities() []byte { return id.authorities.encode() }
 
 // NewSuccessor makes the next authority of the identity's cluster. It writes the authority's
-// certificate and its key into dir, which must not exist yet.
+// certificate, its key and its passes into dir, which must not exist yet.
 func (id *Identity) NewSuccessor(dir string) (*Authority, error) {
 	successor, err := newAuthority(id.authorities.newest())
 	if err != nil {
@@ -120,7 +120,7 @@ func (id *Identity) NewSuccessor(dir string) (*Authority, error) {
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("%w; name a new directory, so that no key is overwritten", err)
 	}
-	return successor, errors.Join(successor.Save(dir), writeFile(dir, AuthorityFile, encodeCert(successor.cert.Raw)))
+	return successor, errors.Join(successor.Save(dir), successor.savePasses(dir), writeFile(dir, AuthorityFile, encodeCert(successor.cert.Raw)))
 }
 
 // Trust adds the authorities in the file at path to those of the holder in dir.
@@ -186,5 +186,5 @@ func Retire(dir string) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(dir, AuthorityFile, encodeCert(all.newest().Raw))
+	return errors.Join(writeFile(dir, AuthorityFile, encodeCert(all.newest().Raw)), removePass(dir))
 }

@@ -178,8 +178,8 @@ func rotateTheAuthority(s *shift) {
 	control := slices.Concat(s.stores, s.controllers, s.reflectors)
 
 	s.insist("authority", "new", next)
-	s.insist("authority", "trust", next+"/ca.pem", "--dir", own)
-	onEach(slices.Concat(control, s.agents), "authority", "trust", next+"/ca.pem")
+	s.insist("authority", "trust", next+"/ca.pem", next+"/operator.pass", "--dir", own)
+	onEach(slices.Concat(control, s.agents), "authority", "trust", next+"/ca.pem", next+"/store.pass", next+"/reflector.pass", next+"/host.pass")
 	reach("trusted")
 	onEach(s.controllers, "authority", "switch", next)
 	s.insist("renew")

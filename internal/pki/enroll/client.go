@@ -84,7 +84,7 @@ func (c Client) Revoke(ctx context.Context, holder pki.Peer, force bool) error {
 // Renew replaces the client's own key and certificate, which are in dir.
 func (c Client) Renew(ctx context.Context, dir string) error {
 	request := pki.NewRequest()
-	resp, err := ask(ctx, c, enrollv1.EnrollClient.Renew, &enrollv1.RenewRequest{PublicKey: request.PublicKey()})
+	resp, err := ask(ctx, c, enrollv1.EnrollClient.Renew, &enrollv1.RenewRequest{PublicKey: request.PublicKey(), Proof: request.Proof(dir)})
 	if err != nil {
 		return err
 	}

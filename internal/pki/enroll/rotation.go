@@ -60,7 +60,7 @@ func Obstacles(survey *enrollv1.SurveyResponse, authority string, want Stage) (o
 		case want >= Renewed && slices.ContainsFunc(d.Issuers, isOther) && d.Role == string(pki.Controller):
 			obstacles = append(obstacles, d.Name+" still signs as an old authority; run `ferry authority switch` there, and restart the daemon")
 		case want >= Renewed && slices.ContainsFunc(d.Issuers, isOther):
-			obstacles = append(obstacles, d.Name+" has not renewed its certificate yet; it does so within ten minutes of the controllers' switch")
+			obstacles = append(obstacles, d.Name+" has not renewed its certificate yet; it does so within ten minutes of the controllers' switch, if `ferry authority trust` has given it its pass")
 		case want >= Retired && slices.ContainsFunc(d.Trusted, isOther):
 			obstacles = append(obstacles, d.Name+" still trusts an old authority; run `ferry authority retire` there, and restart the daemon")
 		}

@@ -81,6 +81,9 @@ func (s Server) Invite(ctx context.Context, req *enrollv1.InviteRequest) (*enrol
 	if err := daemon.Require(ctx, pki.Operator); err != nil {
 		return nil, err
 	}
+	if caller := daemon.CallerGrant(ctx); s.hasOldCertificate(caller) {
+		return nil, denied("the certificate of %s is from an old authority; run `ferry renew` first", caller.Peer)
+	}
 	role, lifetime := pki.Role(req.Role), req.Lifetime.AsDuration()
 	if req.Name != "" || role != pki.Host {
 		if err := (pki.Peer{Role: role, Name: req.Name}).Check(); err != nil {
@@ -190,7 +193,17 @@ func (s Server) Renew(ctx context.Context, req *enrollv1.RenewRequest) (*enrollv
 	if err := daemon.Require(ctx, pki.Roles...); err != nil {
 		return nil, err
 	}
-	return s.sign(daemon.CallerGrant(ctx), req.PublicKey)
+	caller := daemon.CallerGrant(ctx)
+	if s.hasOldCertificate(caller) && !s.Authority.Accepts(req.Proof, caller.Role, req.PublicKey) {
+		return nil, denied("the certificate of %s is from an old authority, and the holder has no pass to the new one; run `ferry authority trust ca.pem %s` there", caller.Peer, caller.Role.PassFile())
+	}
+	return s.sign(caller, req.PublicKey)
+}
+
+// hasOldCertificate reports whether the caller's certificate could have been made with a key that
+// is being replaced. Such a caller must get nothing from the new authority by that alone.
+func (s Server) hasOldCertificate(caller pki.Grant) bool {
+	return caller.Issuer != s.Authority.Name() && caller.Issuer != s.Identity.NewestAuthority()
 }
 
 func (s Server) sign(grant pki.Grant, publicKey []byte) (*enrollv1.Certificate, error) {

@@ -365,8 +365,10 @@ func (x *HostSettings) GetUplink() float64 {
 }
 
 type RenewRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// That the caller has its role's pass. It is needed if its certificate is from an old authority.
+	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +406,13 @@ func (*RenewRequest) Descriptor() ([]byte, []int) {
 func (x *RenewRequest) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *RenewRequest) GetProof() []byte {
+	if x != nil {
+		return x.Proof
 	}
 	return nil
 }
@@ -771,10 +780,11 @@ const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"\x04rack\x18\x01 \x01(\tR\x04rack\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\x01R\x04link\x12\x16\n" +
-	"\x06uplink\x18\x04 \x01(\x01R\x06uplink\"7\n" +
+	"\x06uplink\x18\x04 \x01(\x01R\x06uplink\"V\n" +
 	"\fRenewRequest\x12'\n" +
 	"\n" +
-	"public_key\x18\x01 \x01(\fB\b\xbaH\x05z\x03\x18\x80 R\tpublicKey\"C\n" +
+	"public_key\x18\x01 \x01(\fB\b\xbaH\x05z\x03\x18\x80 R\tpublicKey\x12\x1d\n" +
+	"\x05proof\x18\x02 \x01(\fB\a\xbaH\x04z\x02\x18@R\x05proof\"C\n" +
 	"\vCertificate\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\fR\x06holder\x12\x1c\n" +
 	"\tauthority\x18\x02 \x01(\fR\tauthority\"a\n" +
