@@ -8,9 +8,9 @@
 | With `/run` full, a restart of the agent disconnected its gateways. | Adopting an external VM wrote its note again. | Adopting writes nothing. | `TestAGatewayIsAdoptedAlthoughItsDirectoryIsFull` |
 | By reading, a move whose policy changed leaked up to 256 MiB. | Its second delta cache replaced the first. | The first is freed. | `TestAMoveThatIsPlannedAgainFreesItsFirstCache` |
 | A tenant's 4,097th VM ends its broadcasts, and so its virtual IPs. | One frame is copied at most 4,096 times, and nothing refuses that VM. | **Open.** Refuse the VM if its tenant has virtual IPs, and the reverse. | `TestOneMoreVMDoesNotEndItsTenantsBroadcasts`, marked as expected to fail |
-| A host that reaches only a cut-off member of the store uses no relay, so its moves fail. | Any open connection counts as a way to the store. | **Open.** Count only members that serve. | `TestAHostThatReachesOnlyACutOffMemberUsesARelay`, likewise |
+| A host that reaches only a cut-off member of the store used no relay, so its moves failed. | Any open connection counted as a way to the store. | Only a member that says that it serves counts. | `TestAHostThatReachesOnlyACutOffMemberUsesARelay`, `TestAHostThatReachesAServingMemberUsesNoRelay` |
 
-Neither open fix has been tried. The same review found that the keeper could take an old answer of the storage for a new one, and so switch a disk's path unrehearsed. That is fixed too
+The open fix has not been tried. The same review found that the keeper could take an old answer of the storage for a new one, and so switch a disk's path unrehearsed. That is fixed too
 (`TestAnOutcomeThatNobodyCameForIsNotTakenForNews`).
 
 **Cost.** None.

@@ -94,7 +94,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 		}
 	}
 	storeDialer := relay.NewDialer(node.Identity, node.Log)
-	store := ledger.OpenVia(storeDialer.Dial, node.Identity, node.Store)
+	store := ledger.OpenOn(storeDialer, node.Identity, node.Store)
 	defer store.Close()
 
 	// The port is the lock: a second agent must not adopt the first one's VMs.

@@ -14,6 +14,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -38,6 +39,7 @@ var errNoReply = errors.New("no member replied")
 type Client struct {
 	id        *pki.Identity
 	dial      daemon.Dial
+	serving   func(member string, serves bool) // see Path
 	http      *http.Client
 	addrs     []netip.Addr
 	members   []ledgerv1.LedgerClient
@@ -59,8 +61,25 @@ func Open(id *pki.Identity, members []netip.Addr) *Client { return OpenVia(nil, 
 
 // OpenVia is Open with its own way to connect, as daemon.ClientVia has.
 func OpenVia(dial daemon.Dial, id *pki.Identity, members []netip.Addr) *Client {
+	return open(dial, func(string, bool) {}, id, members)
+}
+
+// A Path is a way to connect that depends on which members serve.
+type Path interface {
+	Dial(ctx context.Context, network, member string) (net.Conn, error)
+
+	// NoteServing is told what a member says of itself, and false once it can no longer be heard.
+	NoteServing(member string, serves bool)
+}
+
+// OpenOn is OpenVia for a Path.
+func OpenOn(path Path, id *pki.Identity, members []netip.Addr) *Client {
+	return open(path.Dial, path.NoteServing, id, members)
+}
+
+func open(dial daemon.Dial, serving func(string, bool), id *pki.Identity, members []netip.Addr) *Client {
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{id: id, dial: dial, addrs: members, http: daemon.ClientVia(dial, id, pki.Store, ""), stop: stop}
+	c := &Client{id: id, dial: dial, serving: serving, addrs: members, http: daemon.ClientVia(dial, id, pki.Store, ""), stop: stop}
 	for _, addr := range members {
 		c.members = append(c.members, ledgerv1.NewLedgerClient(c.http, daemon.URL(addr, fleet.StorePort)))
 	}

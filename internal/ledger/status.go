@@ -3,11 +3,13 @@ package ledger
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -34,6 +36,7 @@ func keepOpen(ctx context.Context, stream func()) {
 // followStatus keeps a stream open to one member, and so its connection too.
 func (c *Client) followStatus(ctx context.Context, member int) {
 	var incarnation string
+	addr := netip.AddrPortFrom(c.addrs[member], fleet.StorePort).String()
 	keepOpen(ctx, func() {
 		stream, err := c.members[member].Status(ctx, connect.NewRequest(&ledgerv1.StatusRequest{}))
 		if err != nil {
@@ -41,12 +44,14 @@ func (c *Client) followStatus(ctx context.Context, member int) {
 		}
 		defer stream.Close()
 		defer c.noteLead(member, false)
+		defer c.serving(addr, false)
 		for stream.Receive() {
 			status := stream.Msg()
 			if err := Distrust(c.id, status.Revoked); err != nil {
 				slog.Error("cannot learn which certificates are revoked", "error", err)
 			}
 			c.noteLead(member, status.Leader)
+			c.serving(addr, status.Incarnation != "")
 			if status.Incarnation != incarnation && status.Incarnation != "" {
 				incarnation = status.Incarnation
 				c.hint()

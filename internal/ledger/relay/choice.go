@@ -19,11 +19,11 @@ type node struct {
 // A choice decides which relays a host tries, when it has failed to reach a member.
 //
 // Most such failures are the member's own, and then every host of the fleet has them at
-// once. So a host tries no relay while it reaches any member. After that it tries only
+// once. So a host tries no relay while it reaches a member that serves. After that it tries only
 // a node that has called it since, and only once for each call and member. A controller
 // stops calling when it loses the store, so an outage of the store ends the tries.
 type choice struct {
-	direct int // connections that are open without a relay
+	direct int // members that serve, and are reached without a relay
 	calls  map[node]call
 }
 

@@ -27,12 +27,21 @@ type Dialer struct {
 
 	mu      sync.Mutex
 	choice  choice
-	relayed int // connections that are open through a relay
+	members map[string]reach // by address and port
+	relayed int              // connections that are open through a relay
 }
+
+// A reach is how a host stands with one member.
+type reach struct {
+	direct int  // connections that are open without a relay
+	serves bool // a member that is cut off from the others takes connections, but does not
+}
+
+func (r reach) usable() bool { return r.direct > 0 && r.serves }
 
 // NewDialer returns a dialer that knows of no relay yet.
 func NewDialer(id *pki.Identity, log *slog.Logger) *Dialer {
-	return &Dialer{id: id, log: log, direct: dialDirectly}
+	return &Dialer{id: id, log: log, direct: dialDirectly, members: map[string]reach{}}
 }
 
 // HeardFrom notes that a controller or another host has just reached this host.
@@ -74,8 +83,8 @@ func (d *Dialer) Check() error {
 func (d *Dialer) Dial(ctx context.Context, network, member string) (net.Conn, error) {
 	conn, err := d.direct(ctx, network, member)
 	if err == nil {
-		d.update(d.choice.opened)
-		return onClose(conn, func() { d.update(d.choice.closed) }), nil
+		d.updateMember(member, func(r *reach) { r.direct++ })
+		return onClose(conn, func() { d.updateMember(member, func(r *reach) { r.direct-- }) }), nil
 	}
 	var relays []node
 	d.update(func() { relays = d.choice.take(member, time.Now()) })
@@ -88,6 +97,26 @@ func (d *Dialer) Dial(ctx context.Context, network, member string) (net.Conn, er
 		err = fmt.Errorf("%w; nor through %s: %v", err, relay.Name, relayErr)
 	}
 	return nil, err
+}
+
+// NoteServing implements ledger.Path.
+func (d *Dialer) NoteServing(member string, serves bool) {
+	d.updateMember(member, func(r *reach) { r.serves = serves })
+}
+
+func (d *Dialer) updateMember(member string, change func(*reach)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	was := d.members[member]
+	now := was
+	change(&now)
+	d.members[member] = now
+	switch {
+	case now.usable() && !was.usable():
+		d.choice.opened()
+	case was.usable() && !now.usable():
+		d.choice.closed()
+	}
 }
 
 func (d *Dialer) update(change func()) {

@@ -17,7 +17,6 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/storetest"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -81,7 +80,7 @@ func TestAHostThatIsCutOffWritesAsItselfThroughARelay(t *testing.T) {
 		d.HeardFrom(relay.Peer, relay.addr.Addr())
 		return nil, errors.New("the path is cut")
 	}
-	client := ledger.OpenVia(d.Dial, id, store.Addrs)
+	client := ledger.OpenOn(d, id, store.Addrs)
 	defer client.Close()
 
 	must.Do(t, client.RegisterHost(t.Context(), fleet.Host{Name: "h0", Addr: netip.MustParseAddr("10.0.0.1")}))
@@ -101,8 +100,6 @@ func TestAHostThatIsCutOffWritesAsItselfThroughARelay(t *testing.T) {
 
 // The one member that the host reaches is cut off from the others: it takes connections, and serves nothing.
 func TestAHostThatReachesOnlyACutOffMemberUsesARelay(t *testing.T) {
-	bug := knownbug.Expect(t, 64, `tried no relay`)
-	defer bug.End()
 	store := storetest.Start(t)
 	relay := startRelay(t, store)
 	d := NewDialer(store.Identity(pki.Host, "h0"), slog.New(slog.DiscardHandler))
@@ -117,10 +114,34 @@ func TestAHostThatReachesOnlyACutOffMemberUsesARelay(t *testing.T) {
 	d.HeardFrom(relay.Peer, relay.addr.Addr())
 	conn, err := d.Dial(t.Context(), "tcp", netip.AddrPortFrom(store.Addrs[0], fleet.StorePort).String())
 	if err != nil && !strings.Contains(err.Error(), "nor through") {
-		bug.Fatalf("the host tried no relay to a member that serves: %v", err)
+		t.Fatalf("the host tried no relay to a member that serves: %v", err)
 	}
 	must.Do(t, err)
 	conn.Close()
+}
+
+// Every host would otherwise turn to the controller for each member that dies.
+func TestAHostThatReachesAServingMemberUsesNoRelay(t *testing.T) {
+	store := storetest.Start(t)
+	relay, id := startRelay(t, store), store.Identity(pki.Host, "h0")
+	d := NewDialer(id, slog.New(slog.DiscardHandler))
+	client := ledger.OpenOn(d, id, store.Addrs)
+	defer client.Close()
+	dead := netip.AddrPortFrom(storetest.Loopback(), fleet.StorePort).String()
+	awaitRelay := func(want bool) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		must.Do(t, wait.Until(ctx, func() error {
+			d.HeardFrom(relay.Peer, relay.addr.Addr())
+			if _, err := d.Dial(ctx, "tcp", dead); strings.Contains(err.Error(), "nor through") != want {
+				return err
+			}
+			return nil
+		}))
+	}
+	awaitRelay(false)
+	store.Stop()
+	awaitRelay(true)
 }
 
 func TestARelayServesOnlyHostsAndLeadsOnlyToTheStore(t *testing.T) {
