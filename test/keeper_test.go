@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -98,4 +99,37 @@ func TestAStuckKeeperHoldsUpOnlyItsOwnVMInADrain(t *testing.T) {
 	l.eventuallySays("explain stuck-0", "the keeper does not answer")
 	must.Do(t, syscall.Kill(keeper, syscall.SIGCONT))
 	must.Do(t, drain.Wait())
+}
+
+func TestALinuxGuestOutlivesItsKeepersWhileItHasAnAgent(t *testing.T) {
+	l := newLab(t, `
+fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}
+vms: [{group: web, at: r0h0, memory: 192MiB, hypervisor: qemu, fill: {zero: 0.9}, policy: {max_silence: 5s}}]
+`).up()
+	killKeeper := func(times int) {
+		t.Helper()
+		keeper, _ := l.process("ferry-keeper", "web-0")
+		must.Do(t, syscall.Kill(keeper, syscall.SIGKILL))
+		l.eventually("the keeper is replaced", func() bool { return l.countInLogs("r?h0", "a new one has taken the VM over") == times })
+		l.wantPing(l.vm("web-0"), "r1h0")
+	}
+	first, _ := l.process("qemu-system", "web-0")
+	killKeeper(1)
+	killKeeper(2)
+	l.ferry("move", "web-0", "--to", "r1h0")
+	l.eventually("the first copy has ended", func() bool { return syscall.Kill(first, 0) != nil })
+	l.eventually("the move has left one keeper", func() bool {
+		return len(slices.DeleteFunc(l.processes(), func(dir string) bool {
+			command, _ := os.ReadFile(filepath.Join(dir, "cmdline"))
+			return !strings.HasPrefix(string(command), "ferry-keeper")
+		})) == 1
+	})
+	killKeeper(3)
+	l.ferry("audit")
+
+	qemu, _ := l.process("qemu-system", "web-0")
+	keeper, _ := l.process("ferry-keeper", "web-0")
+	agent := l.pid("r1h0")
+	must.Do(t, errors.Join(syscall.Kill(agent, syscall.SIGSTOP), syscall.Kill(keeper, syscall.SIGKILL), syscall.Kill(agent, syscall.SIGKILL)))
+	l.eventually("the guest has ended", func() bool { return syscall.Kill(qemu, 0) != nil })
 }

@@ -119,6 +119,9 @@ func killKeeperSlowly(t *testing.T, vm *keeper.Copy) {
 	must.Do(t, unix.Kill(pid, unix.SIGKILL))
 }
 
+// disturb keeps a guest from being at rest, so that it dies with its keeper.
+func disturb(t *testing.T, vm *keeper.Copy) { must.Do(t, vm.Throttle(0.001, time.Hour)) }
+
 // QEMU is waiting for its keeper to read a block, of which the guest is writing a part.
 func TestAKeepersDeathDoesNotRuinTheRestOfABlock(t *testing.T) {
 	g := newDiskGuest(t, "raw", writeSectors, 0o600)
@@ -133,9 +136,62 @@ func TestAKeepersDeathDoesNotRuinTheRestOfABlock(t *testing.T) {
 	here.failReads.Store(true)
 	reads := here.read.Load()
 	g.await("reads fail", func() bool { return here.read.Load() > reads+4 })
+	disturb(t, vm)
 	killKeeperSlowly(t, vm)
 	g.await("QEMU has ended", func() bool { return here.opened.Load() == 0 })
 	g.wantOtherSectorsUnchanged(old)
+}
+
+// The kernel does not hand the next keeper a read that the dead one had taken.
+func TestAGuestGoesOnWritingAfterItsKeepersDeath(t *testing.T) {
+	g := newDiskGuest(t, "raw", writeSectors, 0o600)
+	old := make([]byte, fleet.MiB)
+	rand.Read(old)
+	must.Do(t, os.WriteFile(g.image, old, 0))
+	here := mountImage(t, g.image)
+	vm := g.launch(here.path, false)
+	g.awaitDirect(vm)
+	g.awaitLines(vm, "checked", 2)
+
+	here.failReads.Store(true)
+	reads := here.read.Load()
+	g.await("reads fail", func() bool { return here.read.Load() > reads+4 })
+	g.replaceKeeper(vm)
+	here.failReads.Store(false)
+	g.awaitLines(vm, "checked", 2)
+	g.wantOtherSectorsUnchanged(old)
+}
+
+// replaceKeeper kills a guest's first keeper, and returns once it has another.
+func (g *diskGuest) replaceKeeper(vm *keeper.Copy) {
+	outcome := make(chan error, 1)
+	vm.Replaced(func(err error) { outcome <- err })
+	must.Get(vm.DiskStatus()) // by which time the keeper has noticed that the guest is at rest
+	must.Do(g, unix.Kill(keeperOf(vm), unix.SIGKILL))
+	select {
+	case err := <-outcome:
+		must.Do(g, err)
+	case <-vm.Gone():
+		g.Fatal("the guest has died with its keeper")
+	}
+}
+
+// Only the dead keeper has heard why QEMU stopped the guest.
+func TestAGuestThatWaitsForItsStorageOutlivesItsKeeper(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", fillImage, 0o600)
+	g.qemuImg("resize", g.image, "32G")
+	here := mountImage(t, g.image)
+	vm := g.launch(here.path, false)
+	g.awaitDirect(vm)
+	g.awaitLines(vm, "checked", 2)
+
+	here.cannotGrow.Store(true)
+	g.await("the guest waits", func() bool { return must.Get(vm.DiskStatus()).Fault != "" })
+	g.replaceKeeper(vm)
+	here.cannotGrow.Store(false)
+	g.awaitLines(vm, "checked", 2)
+	must.Do(t, vm.PrepareTracking(t.Context(), time.Hour))
+	g.awaitLines(vm, "checked", 2)
 }
 
 // A QEMU that is killed cannot take back a write that is stuck at a device, and that write could
@@ -159,6 +215,7 @@ func TestADeviceStaysLockedUntilADeadGuestsWritesHaveLanded(t *testing.T) {
 
 	here.stallWrites()
 	g.await("a write is stuck", func() bool { return here.waiting.Load() > 0 })
+	disturb(t, vm)
 	must.Do(t, unix.Kill(keeperOf(vm), unix.SIGKILL))
 	<-vm.Gone()
 	if !isLocked() {

@@ -69,13 +69,37 @@ func (r *rig) wantAbortedWithNoOperator() {
 func TestACopyThatDiesAfterItsCommitLeavesTheSourcesWhole(t *testing.T) {
 	forEachProcessAt(t, []trace.Phase{trace.Committed, trace.Resumed, trace.Advertised}, func(r *rig, pid func(*host) int, phase trace.Phase) {
 		r.setMaxSilence(4 * time.Second) // a source asks again only once its pause is overdue
-		r.moveAndStrike(phase, func(r *rig) { must.Work(unix.Kill(pid(r.b), unix.SIGKILL)) })
+		r.moveAndStrike(phase, func(r *rig) {
+			must.Work(r.b.copy().Keeper().Throttle(0.001, time.Hour)) // a guest that is not at rest dies with its keeper
+			must.Work(unix.Kill(pid(r.b), unix.SIGKILL))
+		})
 		r.await("the VM to be in doubt", func() bool { return r.a.copy().State().InDoubt })
 		r.await("the recovery to be accepted", func() bool { return r.latestMove().Recover(r.t.Context(), false) == nil })
 		if owner := r.awaitRest(); owner != "A" {
 			r.t.Errorf("the VM runs on %q after %v", owner, r.passed())
 		}
 	})
+}
+
+func TestAMoveOutlastsTheKeeperOfTheCopyThatRuns(t *testing.T) {
+	t.Parallel()
+	for phase, runs := range map[trace.Phase]func(*rig) *host{
+		trace.Copying:    func(r *rig) *host { return r.a },
+		trace.Resumed:    func(r *rig) *host { return r.b },
+		trace.Advertised: func(r *rig) *host { return r.b },
+	} {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			r.moveAndStrike(phase, func(r *rig) {
+				must.Work(runs(r).copy().PingKeeper()) // by which time it has made its will
+				must.Work(unix.Kill(runs(r).keeperPid(), unix.SIGKILL))
+			})
+			if owner := r.awaitRest(); owner != "B" {
+				t.Errorf("the VM runs on %q after %v", owner, r.passed())
+			}
+		})
+	}
 }
 
 // B says Committed, and both agents die. B's copy then dies too, before it has run.

@@ -32,7 +32,7 @@ func keepEvidence(t *testing.T, guest string) string {
 		if p.runs() != guest || !p.isQEMU() {
 			continue
 		}
-		keeper, _ := procNumber(p.pid, "status", "PPid")
+		keeper := keeperOf(p.pid)
 		run("ls", "-l", procPath(keeper, "fd"))
 		run("sh", "-c", fmt.Sprintf("grep '' /proc/%d/task/*/wchan /proc/%d/task/*/wchan /proc/%d/net/dev", keeper, p.pid, keeper))
 		if err := describeQEMU(&out, keeper, p); err != nil {

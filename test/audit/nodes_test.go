@@ -40,7 +40,7 @@ func processes() (all []process) {
 		if args := strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00"); len(args) > 1 && space != "" {
 			p := process{pid, args, space}
 			if p.isQEMU() {
-				keeper, _ := procNumber(pid, "status", "PPid")
+				keeper := keeperOf(pid)
 				p.net, _ = os.Readlink(procPath(keeper, "ns/net"))
 			}
 			all = append(all, p)
@@ -69,6 +69,27 @@ func (p process) keeps() string {
 	}
 	return ""
 }
+
+// keeperOf is a hypervisor's parent, or the keeper that has replaced that, whose last argument names the hypervisor.
+func keeperOf(hypervisor int) int {
+	commandOf := func(pid int) []string {
+		line, _ := os.ReadFile(procPath(pid, "cmdline"))
+		return strings.Split(string(line), "\x00")
+	}
+	if parent, _ := procNumber(hypervisor, "status", "PPid"); commandOf(parent)[0] == "ferry-keeper" {
+		return parent
+	}
+	for _, entry := range get(os.ReadDir("/proc")) {
+		pid, _ := strconv.Atoi(entry.Name())
+		if args := commandOf(pid); len(args) > 2 && args[0] == "ferry-keeper" && args[2] == strconv.Itoa(hypervisor) {
+			return pid
+		}
+	}
+	return noProcess
+}
+
+// noProcess is above the largest pid_max.
+const noProcess = 1 << 30
 
 func procPath(pid int, file string) string { return fmt.Sprintf("/proc/%d/%s", pid, file) }
 

@@ -124,7 +124,7 @@ func copyOn(host *node, vm string, memory int64) (only *replica) {
 			if only != nil {
 				return nil
 			}
-			keeper, _ := procNumber(p.pid, "status", "PPid")
+			keeper := keeperOf(p.pid)
 			only = &replica{pid: p.pid, keeper: keeper, host: host, size: memory}
 		}
 	}

@@ -168,7 +168,7 @@ func (w *watch) look(f func()) {
 	defer w.mu.Unlock()
 	for _, p := range processes() {
 		if v := w.vms[p.runs()]; v != nil && !slices.ContainsFunc(v.copies, func(r *replica) bool { return r.pid == p.pid }) {
-			keeper, _ := procNumber(p.pid, "status", "PPid")
+			keeper := keeperOf(p.pid)
 			if i := slices.IndexFunc(w.hosts, func(n *node) bool { return n.net == p.net }); i >= 0 { // or else it is dying with its keeper
 				v.copies = append(v.copies, &replica{pid: p.pid, keeper: keeper, host: w.hosts[i], size: w.memory, isGuest: v.isGuest()})
 			}
@@ -176,6 +176,9 @@ func (w *watch) look(f func()) {
 	}
 	for _, v := range w.vms {
 		v.copies = slices.DeleteFunc(v.copies, func(r *replica) bool { return !r.alive() })
+		for _, r := range v.copies {
+			r.keeper = keeperOf(r.pid)
+		}
 		w.oneRuns(v)
 	}
 	f()

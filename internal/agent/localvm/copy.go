@@ -112,10 +112,22 @@ func (l Label) bytes() []byte {
 }
 
 func (h *Host) newCopy(spec fleet.Spec, held holder, port Port, gate fleet.Gate, label Label) *Copy {
-	return &Copy{
+	c := &Copy{
 		spec: spec, holder: held, port: port, host: &h.config, allowances: &h.allowances, log: h.config.Log.With("vm", spec.Name),
 		tasks: make(chan func()), recheck: make(chan struct{}, 1), removed: make(chan struct{}),
 		state: State{Gate: gate, Label: label},
+	}
+	if kept := c.Keeper(); kept != nil {
+		kept.Replaced(c.logNewKeeper)
+	}
+	return c
+}
+
+func (c *Copy) logNewKeeper(err error) {
+	if err != nil {
+		c.log.Error("the VM runs without a keeper, and would die with this agent; a new keeper could not be started yet", "error", err)
+	} else {
+		c.log.Warn("the VM's keeper has died, and a new one has taken the VM over")
 	}
 }
 

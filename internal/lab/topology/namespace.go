@@ -83,7 +83,7 @@ func (ns *Namespace) DialContext(ctx context.Context, network, address string) (
 }
 
 // Pids lists the other processes that run in ns, whoever started them. It adds their children
-// that have left it, as QEMU does.
+// that have left it, as QEMU does, and the hypervisors that they keep in place of a dead parent.
 func (ns *Namespace) Pids() ([]int, error) {
 	self, err := ns.file.Stat()
 	if err != nil {
@@ -105,8 +105,21 @@ func (ns *Namespace) Pids() ([]int, error) {
 			outside = append(outside, pid)
 		}
 	}
-	children := slices.DeleteFunc(outside, func(pid int) bool { return !slices.Contains(pids, parentOf(pid)) })
+	var inherited []int
+	for _, pid := range pids {
+		inherited = append(inherited, inheritedBy(pid))
+	}
+	children := slices.DeleteFunc(outside, func(pid int) bool { return !slices.Contains(pids, parentOf(pid)) && !slices.Contains(inherited, pid) })
 	return append(pids, children...), nil
+}
+
+// inheritedBy is zero for any process but a keeper that has replaced another, whose command line names its hypervisor.
+func inheritedBy(pid int) (hypervisor int) {
+	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	if words := bytes.Split(line, []byte{0}); len(words) > 2 && string(words[0]) == "ferry-keeper" {
+		hypervisor, _ = strconv.Atoi(string(words[2]))
+	}
+	return hypervisor
 }
 
 // parentOf is zero for a process that has ended.

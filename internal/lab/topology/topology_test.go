@@ -261,3 +261,24 @@ func TestPidsFindsAChildThatHasANetworkOfItsOwn(t *testing.T) {
 		t.Errorf("Pids() = %v, %v; want %d and %d", pids, err, cmd.Process.Pid, child)
 	}
 }
+
+func TestPidsFindsAHypervisorWhoseFirstKeeperHasDied(t *testing.T) {
+	ns := must.Get(NewNamespace())
+	defer ns.Close()
+	hypervisor := exec.Command("sleep", "60")
+	must.Do(t, hypervisor.Start())
+	defer hypervisor.Wait()
+	defer hypervisor.Process.Kill()
+	keeper := exec.Command("sleep", "60", fmt.Sprint(hypervisor.Process.Pid))
+	keeper.Args[0] = "ferry-keeper"
+	must.Do(t, ns.Start(keeper))
+	defer keeper.Wait()
+	defer keeper.Process.Kill()
+	var pids []int
+	for deadline := time.Now().Add(time.Minute); len(pids) < 2 && time.Now().Before(deadline); { // a command line appears a moment after the exec
+		pids = must.Get(ns.Pids())
+	}
+	if !slices.Equal(pids, []int{keeper.Process.Pid, hypervisor.Process.Pid}) {
+		t.Errorf("Pids() = %v; want %d and %d", pids, keeper.Process.Pid, hypervisor.Process.Pid)
+	}
+}

@@ -83,8 +83,14 @@ type Options struct {
 
 // New makes a TAP for a hypervisor that has yet to start, in the network namespace of port,
 // which is the file of a VM's port. The caller keeps port.
-func New(port *os.File, options Options) (*TAP, error) {
-	t := &TAP{port: -1, direct: -1, behind: -1, wakeup: -1}
+func New(port *os.File, options Options) (*TAP, error) { return join(port, options, nil) }
+
+// Rejoin takes over the queues of a TAP that another process made, and has not closed. As with a
+// new one, frames are held until Release.
+func Rejoin(port *os.File, queues []int) (*TAP, error) { return join(port, Options{}, queues) }
+
+func join(port *os.File, options Options, queues []int) (*TAP, error) {
+	t := &TAP{port: -1, queues: queues, direct: -1, behind: -1, wakeup: -1}
 	if err := t.open(port, options); err != nil {
 		t.Close()
 		return nil, fmt.Errorf("connect the guest's TAP: %w", err)
@@ -106,8 +112,10 @@ func (t *TAP) open(port *os.File, options Options) (err error) {
 	}
 	defer ns.Close()
 	return namespace.Inside(ns, func() (err error) {
-		if t.queues, err = makeQueues(options); err != nil {
-			return err
+		if t.queues == nil {
+			if t.queues, err = makeQueues(options); err != nil {
+				return err
+			}
 		}
 		return t.splice()
 	})

@@ -31,6 +31,9 @@ type Backend struct {
 
 	// Start starts one copy of a VM, with its guest stopped.
 	Start func(Machine) (Driver, error)
+
+	// Inherit takes over a running copy whose keeper has died. After an error the guest runs on.
+	Inherit func(Machine, Inheritance) (Driver, error)
 }
 
 // A Machine is what a backend is given to start one copy of a VM.
@@ -66,6 +69,7 @@ type Driver interface {
 	Lifetime
 	Transfer
 	Storage
+	Succession
 
 	Console() *Console
 }

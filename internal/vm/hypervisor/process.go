@@ -21,11 +21,21 @@ type Process struct {
 	Pid    int
 	Handle int // a pidfd
 	memory memory.Region
+
+	lifeline  *os.File // see newLifeline
+	inherited bool     // from the keeper whose child it was
 }
 
-// Spawn starts a hypervisor that dies with the calling thread.
+// Spawn starts a hypervisor that dies with its lifeline. Until it clears its parent-death signal,
+// which covers the moment before that is tied, it also dies with the calling thread.
 func Spawn(cmd *exec.Cmd) (*Process, error) {
-	p := new(Process)
+	theirs, ours, err := newLifeline()
+	if err != nil {
+		return nil, err
+	}
+	defer theirs.Close()
+	cmd.ExtraFiles = append(cmd.ExtraFiles, theirs)
+	p := &Process{lifeline: ours}
 	if cmd.SysProcAttr == nil {
 		cmd.SysProcAttr = new(unix.SysProcAttr)
 	}
@@ -35,7 +45,7 @@ func Spawn(cmd *exec.Cmd) (*Process, error) {
 		return nil, fmt.Errorf("start %s: %w", cmd.Args[0], err)
 	}
 	p.Pid = cmd.Process.Pid
-	return p, nil
+	return p, tieLifeline(theirs, p.Pid)
 }
 
 // MemoryName is what the file of a guest's memory is called in /proc.
@@ -95,6 +105,9 @@ func (p *Process) ExitFd() int { return p.Handle }
 func (p *Process) Wait() (how string) {
 	for !ipc.Await(p.Handle, time.Now().Add(time.Hour)) {
 	}
+	if p.inherited {
+		return "has ended" // only its parent is told how
+	}
 	var status unix.WaitStatus
 	_, _ = unix.Wait4(p.Pid, &status, 0, nil) // fails only if the process was reaped before
 	if status.Signaled() {
@@ -106,6 +119,7 @@ func (p *Process) Wait() (how string) {
 // Close frees the descriptors of a process that has ended, and leaves its memory be.
 func (p *Process) Close() {
 	unix.Close(p.Handle)
+	p.lifeline.Close()
 	p.memory.Faults.Close()
 }
 
@@ -120,7 +134,8 @@ func Self(name, vm string) *exec.Cmd {
 const firstGuestID = 0x7000_0000
 
 // GuestID is the user and group that the calling keeper's hypervisor should
-// run as, or 0 if the keeper is not root. No two guests on a host share one.
+// run as, or 0 if the keeper is not root. No two guests on a host share one: the
+// hypervisor stays in its first keeper's session, so the kernel does not reuse that number.
 func GuestID() int {
 	if os.Geteuid() != 0 {
 		return 0

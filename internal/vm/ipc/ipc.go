@@ -22,7 +22,7 @@ import (
 const (
 	socketType = unix.SOCK_SEQPACKET | unix.SOCK_CLOEXEC
 	maxMessage = 32 << 10 // a VM's spec and label, with room to spare
-	maxFiles   = 4
+	maxFiles   = 5
 )
 
 // A Conn is one end of a connection. Only Shutdown may be called concurrently.
@@ -89,6 +89,14 @@ func socketAt(op, path string, attach func(int, unix.Sockaddr) error) (*os.File,
 // Send passes message, as JSON, and copies of files to the peer. It fails if
 // the peer has gone or has long stopped reading.
 func (c *Conn) Send(message any, files ...*os.File) error {
+	var fds Descriptors
+	for _, file := range files {
+		fds.AddFile(file)
+	}
+	return c.send(message, fds)
+}
+
+func (c *Conn) send(message any, fds Descriptors) error {
 	data, err := json.Marshal(message)
 	if err != nil {
 		return err
@@ -97,11 +105,7 @@ func (c *Conn) Send(message any, files ...*os.File) error {
 		return fmt.Errorf("a message of %d bytes is over the limit of %d", len(data), maxMessage)
 	}
 	var rights []byte
-	if len(files) > 0 {
-		fds := make([]int, len(files))
-		for i, file := range files {
-			fds[i] = Descriptor(file)
-		}
+	if len(fds) > 0 {
 		rights = unix.UnixRights(fds...)
 	}
 	return os.NewSyscallError("sendmsg", unix.Sendmsg(c.Fd(), data, rights, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL))
@@ -138,14 +142,19 @@ func (c *Conn) Expect() {
 }
 
 func filesIn(control []byte) (files []*os.File) {
+	for _, fd := range descriptorsIn(control) {
+		files = append(files, os.NewFile(uintptr(fd), "passed file"))
+	}
+	return files
+}
+
+func descriptorsIn(control []byte) (all Descriptors) {
 	messages, _ := unix.ParseSocketControlMessage(control) // the kernel wrote them
 	for _, message := range messages {
 		fds, _ := unix.ParseUnixRights(&message)
-		for _, fd := range fds {
-			files = append(files, os.NewFile(uintptr(fd), "passed file"))
-		}
+		all = append(all, fds...)
 	}
-	return files
+	return all
 }
 
 // Fd is for Poll. It is valid until Close.

@@ -118,13 +118,13 @@ func (o Orphan) Adopt() (*Copy, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	c, err := greet(conn)
+	t, g, shared, err := receiveGreeting(conn)
 	if errors.Is(err, ErrGone) {
 		return nil, fmt.Errorf("the keeper at %s hung up", o.Socket) // which does not prove that it has ended
 	} else if err != nil {
 		return nil, err
 	}
-	return c, nil
+	return newCopy(t, g, shared), nil
 }
 
 // Upgrade does for an adopted copy what an older agent did not do at its launch: it

@@ -68,7 +68,7 @@ func TestAKeeperThatIsTooOldToPrepareIsReadyToPause(t *testing.T) {
 		old := ipc.New(theirs)
 		defer old.Close()
 		must.Do(t, old.Send(reply{Gate: fleet.Running, Error: refusal}))
-		if ready, err := (&Copy{conn: ours}).PreparePause(time.Second); !ready || err != nil {
+		if ready, err := (&Copy{tie: tie{conn: ours}}).PreparePause(time.Second); !ready || err != nil {
 			t.Errorf("after %q, ready is %t, %v", refusal, ready, err)
 		}
 	}

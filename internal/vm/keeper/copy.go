@@ -4,6 +4,7 @@
 // is the hypervisor's parent and holds the VM's memory and TAP. It promises
 // that the copy runs only while its gate says so, and that an agent which dies
 // or freezes leaves no VM paused or throttled, unless it had let go of it.
+// A keeper that dies while its guest is at rest is replaced (will.go).
 //
 // When a gate may be opened is the handover's business. This file is the
 // agent's end; keeper.go is the process.
@@ -11,6 +12,7 @@ package keeper
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -51,14 +53,17 @@ type Copy struct {
 	spec   fleet.Spec
 	memory atomic.Pointer[memory.Region]
 	tap    *os.File
-	keeper *os.File // a pidfd
 	gone   chan struct{}
 	killed atomic.Bool // by this Copy
 
-	mu      sync.Mutex // one call at a time
-	conn    *ipc.Conn
-	overdue bool   // the last request was given up, and its reply has yet to be read
-	died    string // how, once the keeper has said so
+	open  context.Context // ends with Close
+	letGo context.CancelFunc
+
+	mu       sync.Mutex // one call at a time
+	tie                 // changes only once the copy has run
+	replaced func(error)
+	overdue  bool   // the last request was given up, and its reply has yet to be read
+	died     string // how, once the keeper has said so
 }
 
 // Spec is what the copy was launched with.
@@ -214,7 +219,7 @@ func (c *Copy) destroy(q request) error {
 	return err
 }
 
-// Gone is closed when the keeper has ended, by Destroy or because the VM died,
+// Gone is closed when the copy and its keeper have ended, by Destroy or because the VM died,
 // if that is before Close. After Destroy, the memory is free by then.
 func (c *Copy) Gone() <-chan struct{} { return c.gone }
 
@@ -225,19 +230,19 @@ func (c *Copy) CauseOfDeath() string {
 	// The keeper has hung up, so this does not wait. An overdue reply may come first.
 	for _, _, err := c.receive(); err == nil; _, _, err = c.receive() {
 	}
-	return cmp.Or(c.died, "the keeper ended without giving a reason, as it does when it is killed")
+	return cmp.Or(c.died, "the keeper ended without giving a reason, as it does when it is killed, and its guest was not at rest")
 }
 
 // Close lets go of the copy and leaves it be. Every Copy must be closed, even
 // one that is gone, since it holds the TAP and the memory open. Closing the
 // last descriptor of a TAP takes tens of milliseconds.
 func (c *Copy) Close() error {
-	c.conn.Shutdown()
+	c.letGo()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.overdue = false
-	ipc.CloseAll([]*os.File{c.keeper, c.Memory().File, c.Memory().Faults, c.tap})
-	return c.conn.Close()
+	ipc.CloseAll([]*os.File{c.Memory().File, c.Memory().Faults, c.tap})
+	return c.tie.close()
 }
 
 func (c *Copy) do(q request, files ...*os.File) error {
@@ -248,9 +253,9 @@ func (c *Copy) do(q request, files ...*os.File) error {
 func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	r, passed, err = c.exchange(q, files)
+	r, passed, err = c.exchangeWithAnyKeeper(q, files)
 	switch {
-	case errors.Is(err, io.EOF), errors.Is(err, unix.EPIPE), errors.Is(err, unix.ECONNRESET), errors.Is(err, unix.EBADF):
+	case hungUp(err):
 		err = ErrGone
 	case err == nil:
 		err = r.err()
@@ -261,10 +266,19 @@ func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, e
 	return r, passed, nil
 }
 
+func hungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EBADF)
+}
+
+// mayGiveUp reports whether what a request asks for ends by itself.
+func (o op) mayGiveUp() bool {
+	return o == opState || o == opPrepare || o == opPause || o == opThrottle || o == opConsole || o.isAboutDisk()
+}
+
 // exchange never has more than one request outstanding, so no queue of old orders
 // builds up for a keeper that is stuck.
 func (c *Copy) exchange(q request, files []*os.File) (reply, []*os.File, error) {
-	mayGiveUp := q.Op == opState || q.Op == opPrepare || q.Op == opPause || q.Op == opThrottle || q.Op == opConsole || q.Op.isAboutDisk()
+	mayGiveUp := q.Op.mayGiveUp()
 	if c.overdue {
 		if mayGiveUp && !ipc.Await(c.conn.Fd(), time.Now()) {
 			return reply{}, nil, ErrNoAnswer

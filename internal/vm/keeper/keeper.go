@@ -18,7 +18,8 @@ import (
 // A keeper is the process. One goroutine does everything in turn, which is what
 // makes each change of the gate atomic.
 type keeper struct {
-	machine  hypervisor.Machine
+	order    order
+	machine  hypervisor.Machine // the order's, with its files
 	driver   hypervisor.Driver
 	self     *os.File // a pidfd, for agents to watch
 	listener *os.File
@@ -27,6 +28,7 @@ type keeper struct {
 	hostShutdown int // an eventfd
 
 	gate          gate
+	testament     testament
 	throttle      throttle
 	shutdown      shutdown
 	resumePending bool // the gate is open, and the hypervisor has yet to follow
@@ -41,6 +43,7 @@ func (k *keeper) serve() {
 	for !k.destroyed {
 		k.runTimers()
 		events, nextTending := k.tendDisk()
+		k.updateWill()
 		fds := []unix.PollFd{
 			ipc.Readable(k.driver.ExitFd()),
 			ipc.Readable(int(k.listener.Fd())),
@@ -97,21 +100,30 @@ func (k *keeper) runTimers() {
 }
 
 func (k *keeper) acceptAgent() {
-	agent, err := ipc.Accept(k.listener)
-	if err != nil {
-		return
+	if agent, err := ipc.Accept(k.listener); err == nil {
+		k.greet(agent)
 	}
+}
+
+func (k *keeper) greet(agent *ipc.Conn) {
 	k.dropAgent()
 	k.agent = agent
 	memory := k.driver.Memory()
 	hello := greeting{Spec: k.machine.Spec, Pid: memory.Pid, Base: memory.Base, HugePages: memory.HugePages}
-	if agent.Send(hello, memory.File, memory.Faults, k.machine.TAP, k.self) != nil {
+	files := []*os.File{memory.File, memory.Faults, k.machine.TAP, k.self}
+	if locker, err := ipc.NewLocker(); err == nil { // or else the guest would die with this keeper
+		k.testament.locker = locker
+		k.updateWill()
+		hello.HasLocker, files = true, append(files, locker.File())
+	}
+	if agent.Send(hello, files...) != nil {
 		k.dropAgent()
 	}
 }
 
 // dropAgent hangs up on the agent, and ends any pause or throttle that it had imposed.
 func (k *keeper) dropAgent() {
+	k.testament.close()
 	if k.agent != nil {
 		k.agent.Close()
 		k.agent = nil
@@ -129,8 +141,14 @@ func (k *keeper) handleRequest() {
 		return
 	}
 	defer ipc.CloseAll(given)
+	if !q.Op.leavesAtRest() {
+		k.testament.revoke()
+	}
 	result, err := k.do(q, given)
 	defer ipc.CloseAll(result)
+	if q.Op.leavesAtRest() {
+		k.updateWill()
+	}
 
 	r := reply{Gate: k.gate.state, Starting: k.resumePending && !k.hasRun}
 	if q.Op == opState {

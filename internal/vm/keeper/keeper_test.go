@@ -158,8 +158,9 @@ func TestANewAgentCancelsWhatTheOldOneLeftUnread(t *testing.T) {
 	must.Do(t, err)
 	r.signalKeeper(unix.SIGCONT)
 
-	r.Copy, err = greet(conn)
+	next, greeting, shared, err := receiveGreeting(conn)
 	must.Do(t, err)
+	r.Copy = newCopy(next, greeting, shared)
 	r.wantGate(fleet.Staged, "launched")
 	if err := old.Resume(nil); !errors.Is(err, ErrGone) {
 		t.Errorf("the old agent's resume gave %v", err)
@@ -225,7 +226,8 @@ func TestTheEndOfACopy(t *testing.T) {
 		"destroyed while running": func(r *rig) { must.Do(r, r.Destroy()) },
 		"destroyed while paused":  func(r *rig) { must.Do(r, errors.Join(r.Pause(time.Hour), r.Destroy())) },
 		"the hypervisor dies":     func(r *rig) { must.Do(r, unix.Kill(r.Memory().Pid, unix.SIGKILL)) },
-		"the keeper dies under a stopped hypervisor": func(r *rig) {
+		"the keeper dies in a pause, under a stopped hypervisor": func(r *rig) {
+			must.Do(r, r.Pause(time.Hour))
 			must.Do(r, unix.Kill(r.Memory().Pid, unix.SIGSTOP))
 			r.signalKeeper(unix.SIGKILL)
 		},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"time"
 
@@ -80,59 +81,70 @@ func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 		listener.Close()
 		return nil, err
 	}
-	keeper, err := spawn(ctx, o, tap, listener)
+	files := []*os.File{tap, listener}
+	if o.Machine.Memory != nil {
+		files = append(files, o.Machine.Memory)
+	}
+	cmd := hypervisor.Self(processName, o.Machine.Spec.Name)
+	orders, err := spawn(ctx, cmd, o, files...)
 	listener.Close()
 	if err != nil {
 		conn.Close()
 		return nil, err
 	}
+	orders.Close()
+	t, g, shared, err := awaitGreeting(ctx, cmd.Process, conn)
+	if err != nil {
+		return nil, err
+	}
+	return newCopy(t, g, shared), nil
+}
 
+// spawn starts a keeper, and gives it its order once it is out of the agent's
+// cgroup. So its hypervisor and the VM's memory are never in there.
+func spawn(ctx context.Context, cmd *exec.Cmd, o order, files ...*os.File) (orders *ipc.Conn, err error) {
+	orders, theirs, err := ipc.Pair()
+	if err != nil {
+		return nil, err
+	}
+	defer theirs.Close()
+	cmd.Stdin = theirs
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true}
+	if err := cmd.Start(); err != nil {
+		orders.Close()
+		return nil, err
+	}
+	if err = detach(ctx, cmd.Args[1], cmd.Process.Pid); err == nil {
+		err = orders.Send(o, files...)
+	}
+	if err != nil {
+		orders.Close()
+		cmd.Process.Kill()
+		_ = cmd.Wait() // it was killed
+		return nil, err
+	}
+	return orders, nil
+}
+
+// awaitGreeting is receiveGreeting for a keeper that has just been spawned. It kills one that fails, or is too late.
+func awaitGreeting(ctx context.Context, keeper *os.Process, conn *ipc.Conn) (t tie, g greeting, shared []*os.File, err error) {
 	spare := context.AfterFunc(ctx, func() { keeper.Kill() })
-	c, err := greet(conn)
+	t, g, shared, err = receiveGreeting(conn)
 	if !spare() {
 		if err == nil {
-			c.Close()
+			t.close()
+			ipc.CloseAll(shared)
 		}
 		err = context.Cause(ctx)
 	}
 	if err != nil {
 		keeper.Kill()
 		keeper.Wait()
-		return nil, err
+		return tie{}, g, nil, err
 	}
 	go reap(keeper)
-	return c, nil
-}
-
-// spawn starts a keeper, and gives it its order once it is out of the agent's
-// cgroup. So its hypervisor and the VM's memory are never in there.
-func spawn(ctx context.Context, o order, tap, listener *os.File) (*os.Process, error) {
-	orders, theirs, err := ipc.Pair()
-	if err != nil {
-		return nil, err
-	}
-	defer orders.Close()
-	defer theirs.Close()
-	cmd := hypervisor.Self(processName, o.Machine.Spec.Name)
-	cmd.Stdin = theirs
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
-	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true}
-	if err := cmd.Start(); err != nil {
-		return nil, err
-	}
-	files := []*os.File{tap, listener}
-	if o.Machine.Memory != nil {
-		files = append(files, o.Machine.Memory)
-	}
-	if err = detach(ctx, o.Machine.Spec.Name, cmd.Process.Pid); err == nil {
-		err = orders.Send(o, files...)
-	}
-	if err != nil {
-		cmd.Process.Kill()
-		_ = cmd.Wait() // it was killed
-		return nil, err
-	}
-	return cmd.Process, nil
+	return t, g, shared, nil
 }
 
 // neededByGuests are the systemd units that must last until a host's guests have shut down,
@@ -164,37 +176,36 @@ func reap(keeper *os.Process) {
 	keeper.Wait()
 }
 
-// greet waits for the keeper to present its copy. It closes conn if it fails.
-func greet(conn *ipc.Conn) (*Copy, error) {
-	var g greeting
+// receiveGreeting waits for the keeper to present its copy, and returns the memfd, the userfaultfd and
+// the TAP as shared. It closes conn if it fails.
+func receiveGreeting(conn *ipc.Conn) (t tie, g greeting, shared []*os.File, err error) {
 	files, err := conn.Receive(&g)
 	switch {
 	case errors.Is(err, io.EOF):
 		err = ErrGone
 	case err == nil && g.Error != "":
 		err = fmt.Errorf("%s; %w", g.Error, ErrGone)
-	case err == nil && len(files) != 4:
-		err = fmt.Errorf("the keeper passed %d files of 4 (raise the agent's limit on open files)", len(files))
+	case err == nil && len(files) < 4, err == nil && g.HasLocker && len(files) < 5:
+		err = fmt.Errorf("only %d of the keeper's files arrived (raise the agent's limit on open files)", len(files))
 	}
 	if err != nil {
 		ipc.CloseAll(files)
 		conn.Close()
-		return nil, err
+		return tie{}, g, nil, err
 	}
-	c := &Copy{
-		spec:   g.Spec,
-		tap:    files[2],
-		keeper: files[3],
-		gone:   make(chan struct{}),
-		conn:   conn,
+	t = tie{conn: conn, keeper: files[3]}
+	if g.HasLocker {
+		t.will = files[4]
 	}
-	c.memory.Store(&memory.Region{File: files[0], Faults: files[1], Pid: g.Pid, Base: g.Base, Size: g.Spec.Memory, HugePages: g.HugePages, KVM: g.Spec.Guest.Accelerator == fleet.KVM})
-	go func() {
-		if awaitExit(c.keeper) {
-			close(c.gone)
-		}
-	}()
-	return c, nil
+	return t, g, files[:3], nil
+}
+
+func newCopy(t tie, g greeting, shared []*os.File) *Copy {
+	c := &Copy{spec: g.Spec, tap: shared[2], gone: make(chan struct{})}
+	c.open, c.letGo = context.WithCancel(context.Background())
+	c.memory.Store(&memory.Region{File: shared[0], Faults: shared[1], Pid: g.Pid, Base: g.Base, Size: g.Spec.Memory, HugePages: g.HugePages, KVM: g.Spec.Guest.Accelerator == fleet.KVM})
+	c.tieTo(t)
+	return c
 }
 
 // awaitExit waits for the process of a non-blocking pidfd to end. It returns

@@ -35,7 +35,7 @@ func TestAKeeperThatIsTooOldToProbeIsBelievedOnceItsGuestHasStarted(t *testing.T
 		old := ipc.New(theirs)
 		defer old.Close()
 		must.Do(t, old.Send(reply{Starting: starting}))
-		if err := (&Copy{conn: ours}).ConfirmRan(); errors.Is(err, errNotRun) != starting {
+		if err := (&Copy{tie: tie{conn: ours}}).ConfirmRan(); errors.Is(err, errNotRun) != starting {
 			t.Errorf("with starting %t, ConfirmRan gave %v", starting, err)
 		}
 	}

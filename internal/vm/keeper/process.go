@@ -15,7 +15,7 @@ const processName = "ferry-keeper"
 
 // Any program that can launch a keeper can be one. Taking over here, and not
 // in main, spares each launch the set-up of the rest of the binary. It also
-// keeps us on the main thread, whose end is what kills the hypervisor.
+// keeps us on the main thread, which traces a hypervisor as it starts.
 func init() {
 	if os.Args[0] == processName {
 		keep()
@@ -27,27 +27,35 @@ func init() {
 func keep() {
 	ignoreStraySignals()
 	var o order
-	files, err := ipc.New(os.Stdin).Receive(&o)
-	if err != nil || len(files) < 2 {
+	orders := ipc.New(os.Stdin)
+	files, err := orders.Receive(&o)
+	k := new(keeper)
+	switch {
+	case err != nil || len(files) == 0:
 		return
-	}
-	defer removeFiles(o.Socket)
-
-	k := &keeper{machine: o.Machine, listener: files[1], seenRunning: !o.Machine.Staged, gate: gate{state: fleet.Staged, label: o.Label}}
-	k.machine.TAP = files[0]
-	if len(files) > 2 {
-		k.machine.Memory = files[2]
-	}
-	if err := k.start(); err != nil {
-		if agent, gone := ipc.Accept(k.listener); gone == nil {
-			_ = agent.Send(greeting{Error: err.Error()}) // the agent may have gone
+	case o.Inherit:
+		if err := k.inherit(files[0]); err != nil {
+			_ = orders.Send(greeting{Error: err.Error()}) // the agent may have gone
+			return
 		}
+		k.greet(orders)
+	case len(files) < 2:
 		return
+	default:
+		if err := k.start(o, files); err != nil {
+			if agent, gone := ipc.Accept(k.listener); gone == nil {
+				_ = agent.Send(greeting{Error: err.Error()}) // the agent may have gone
+			}
+			removeFiles(o.Socket)
+			return
+		}
 	}
 
 	priority.FindGroup()
 	priority.SetRealtime()
 	k.serve()
+	k.testament.close()
+	defer removeFiles(k.order.Socket)  // no sooner, since a keeper that panics leaves them to its successor
 	priority.ResetProcess(os.Getpid()) // any of its threads may be the last, which unmaps all its memory
 	if k.gate.state == fleet.Released {
 		priority.YieldFor(k.machine.Spec.Memory) // the VM runs elsewhere, and others here are on their way out
@@ -63,7 +71,7 @@ func keep() {
 	}
 	causes := append([]string{"the hypervisor " + how}, k.driver.ExitDetails()...)
 	if k.wasShutDown() {
-		if err := o.StopNotes.Write(StopNote{k.machine.Spec, k.gate.label}); err != nil {
+		if err := k.order.StopNotes.Write(StopNote{k.machine.Spec, k.gate.label}); err != nil {
 			causes = append(causes, "the keeper could not note that the VM was shut down: "+err.Error())
 		}
 	}
@@ -72,7 +80,7 @@ func keep() {
 	}
 }
 
-func (k *keeper) start() (err error) {
+func (k *keeper) watchSelf() (err error) {
 	if k.hostShutdown, err = watchForHostShutdown(); err != nil {
 		return err
 	}
@@ -81,7 +89,20 @@ func (k *keeper) start() (err error) {
 		return os.NewSyscallError("pidfd_open", err)
 	}
 	k.self = os.NewFile(uintptr(self), "keeper")
+	return nil
+}
 
+// start takes the files that came with the order.
+func (k *keeper) start(o order, files []*os.File) (err error) {
+	k.order, k.machine = o, o.Machine
+	k.machine.TAP, k.listener = files[0], files[1]
+	if len(files) > 2 {
+		k.machine.Memory = files[2]
+	}
+	k.gate, k.seenRunning = gate{state: fleet.Staged, label: o.Label}, !o.Machine.Staged
+	if err := k.watchSelf(); err != nil {
+		return err
+	}
 	if k.driver, err = backends[k.machine.Spec.Hypervisor].Start(k.machine); err != nil {
 		return err
 	}

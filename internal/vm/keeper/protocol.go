@@ -12,7 +12,7 @@ import (
 // and then each request with a reply:
 //
 //	order, with TAP, listener and perhaps a memfd →
-//	                                              ←  greeting, with memfd, userfaultfd, TAP and its own pidfd
+//	                                              ←  greeting, with memfd, userfaultfd, TAP, its own pidfd and its locker
 //	request                                       →
 //	                                              ←  reply
 //	                                              ←  one more reply, unasked, if the hypervisor dies
@@ -26,6 +26,9 @@ type order struct {
 	Socket  string // the path to remove at the end
 
 	StopNotes StopNotes
+
+	// Inherit comes alone, with a locker that holds a will. The keeper then greets on the same connection.
+	Inherit bool `json:",omitempty"`
 }
 
 type greeting struct {
@@ -33,6 +36,7 @@ type greeting struct {
 	Pid       int
 	Base      uintptr
 	HugePages bool
+	HasLocker bool   `json:",omitempty"` // older keepers have none
 	Error     string // why the launch failed; no files come with it
 }
 

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -53,18 +52,4 @@ func TestTheOOMKillerTakesAStagedQEMUFirstAndNoKeeper(t *testing.T) {
 	must.Do(t, destination.LoadDevices(handOver(source, destination)))
 	must.Do(t, destination.Resume(nil))
 	want("once resumed", destination, ordinary)
-}
-
-func TestAGuestOutlivesItsKeeper(t *testing.T) {
-	bug := knownbug.Expect(t, 14, "has died with its keeper")
-	defer bug.End()
-	r := start(t, small, false)
-	r.wantRunning()
-	r.signalKeeper(unix.SIGKILL)
-	r.wantGone()
-	// The kernel signals a dead process's children before it tells anybody of the death.
-	if status := r.status(); !strings.Contains(status, "VmSize") || !strings.Contains(status, "ShdPnd:\t0000000000000000") {
-		bug.Fatal("the guest has died with its keeper")
-	}
-	r.wantRunning()
 }

@@ -40,6 +40,10 @@ const (
 	// consolePiece is as much of a console's output as fits in one reply.
 	consolePiece = 16 << 10
 
+	// A keeper that takes a dead one's place has successorTimeout to start. If it fails, the next one is
+	// started after successorRetryInterval. Both are guesses.
+	successorTimeout, successorRetryInterval = 30 * time.Second, time.Second
+
 	// exitTimeout is how long a keeper that has hung up may take to end. It is a guess.
 	exitTimeout = 2 * time.Second
 )

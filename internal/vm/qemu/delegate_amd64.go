@@ -4,14 +4,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/net/bpf"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
@@ -25,7 +27,7 @@ import (
 //     the guest's memory. The keeper repeats it until it works.
 
 // delegateCalls is for a QEMU that has mapped the guest's memory at base.
-func (t tracee) delegateCalls(to *disk.Disk, base uintptr, size fleet.Bytes) error {
+func (t tracee) delegateCalls(to *disk.Disk, base uintptr, size fleet.Bytes) (calls delegatedCalls, err error) {
 	var filter []bpf.Instruction
 	if to.ChecksUsers() {
 		filter = append(filter, selectFallocate...)
@@ -34,14 +36,55 @@ func (t tracee) delegateCalls(to *disk.Disk, base uintptr, size fleet.Bytes) err
 		filter = append(filter, selectBlockReads(to.LongestBlockRead(), uint64(base), uint64(size))...)
 	}
 	if err := t.interrupt(); err != nil {
+		return calls, err
+	}
+	if calls.listener, err = t.addFilter(append(filter, allow)); err != nil {
+		return calls, err
+	}
+	if calls.served, err = hypervisor.NewStateFile(); err != nil {
+		return calls, err
+	}
+	if err := calls.serve(t.Pid, to); err != nil {
+		return calls, err
+	}
+	return calls, unix.PtraceDetach(t.Pid)
+}
+
+// delegatedCalls are the calls that come from one QEMU.
+type delegatedCalls struct {
+	listener int
+
+	// served holds the calls that are being carried out. The kernel hands each over only once, and writes
+	// it straight in here, so none is forgotten if the keeper dies.
+	served *os.File
+}
+
+// serve first has QEMU repeat the calls that an earlier keeper has left unanswered.
+func (c delegatedCalls) serve(pid int, to *disk.Disk) error {
+	const size = int(unsafe.Sizeof([maxDelegatedCalls]notification{}))
+	if err := c.served.Truncate(int64(size)); err != nil {
 		return err
 	}
-	listener, err := t.addFilter(append(filter, allow))
+	mapped, err := unix.Mmap(int(c.served.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
-		return err
+		return os.NewSyscallError("mmap", err)
 	}
-	go serveCalls(listener, t.Pid, to)
-	return unix.PtraceDetach(t.Pid)
+	slots := (*[maxDelegatedCalls]notification)(unsafe.Pointer(&mapped[0]))
+	for _, call := range slots {
+		if call.id != 0 {
+			answerCall(c.listener, response{id: call.id, errno: -int32(unix.EINTR)})
+		}
+	}
+	go serveCalls(c.listener, pid, to, freeSlots(slots))
+	return nil
+}
+
+func freeSlots(slots *[maxDelegatedCalls]notification) chan *notification {
+	free := make(chan *notification, len(slots))
+	for i := range slots {
+		free <- &slots[i]
+	}
+	return free
 }
 
 // A filter reads the kernel's struct seccomp_data.
@@ -132,11 +175,10 @@ type (
 
 // serveCalls returns only when the kernel says that QEMU has ended, since a call that nobody
 // serves stops the guest's disk for good.
-func serveCalls(listener, pid int, to *disk.Disk) {
-	var calls errgroup.Group
-	calls.SetLimit(maxDelegatedCalls)
+func serveCalls(listener, pid int, to *disk.Disk, free chan *notification) {
+	var calls sync.WaitGroup
 	defer unix.Close(listener)
-	defer func() { _ = calls.Wait() }() // no call returns an error
+	defer calls.Wait()
 	for {
 		ready := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
 		if _, err := unix.Poll(ready, -1); err != nil {
@@ -148,17 +190,23 @@ func serveCalls(listener, pid int, to *disk.Disk) {
 		if ready[0].Revents&unix.POLLIN == 0 {
 			continue // POLLERR means only that a signal came while the kernel waited for the filter's lock
 		}
-		var call notification
-		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&call))); errno != 0 {
+		call := <-free
+		*call = notification{}
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(call))); errno != 0 {
+			free <- call
 			continue // a signal has taken the call back
 		}
-		calls.Go(func() error {
-			answer := carryOut(call, pid, to)
-			for errno := unix.EINTR; errno == unix.EINTR; {
-				_, _, errno = unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&answer)))
-			}
-			return nil
+		calls.Go(func() {
+			answerCall(listener, carryOut(*call, pid, to))
+			free <- call
 		})
+	}
+}
+
+// answerCall does nothing if the call has been answered already.
+func answerCall(listener int, answer response) {
+	for errno := unix.EINTR; errno == unix.EINTR; {
+		_, _, errno = unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&answer)))
 	}
 }
 

@@ -24,6 +24,7 @@ type driver struct {
 	network network
 	disk    *disk.Disk // nil if the guest has none
 	route   route
+	calls   delegatedCalls
 	faults  faults
 	halt    halt
 	witness *witness.Writer

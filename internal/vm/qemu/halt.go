@@ -1,6 +1,7 @@
 package qemu
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -25,6 +26,7 @@ type halt struct {
 	resumedAt time.Time
 	examined  time.Time // the last stop that QEMU has been asked about
 	state     string    // in which QEMU has halted the guest for good, if it has
+	unknown   bool      // events may have been missed, and QEMU has not been asked since
 }
 
 // Probe counts a guest as running if it has itself gone to sleep, or waits for its storage.
@@ -46,6 +48,11 @@ func (d *driver) runState() (string, error) {
 		d.halt.state = answer.Status
 		d.Kill()
 	}
+	if answer.Status == stateWaitsForDisk { // which says nothing new, unless events were missed
+		d.running, d.faults.halted = false, true
+		d.stopped = cmp.Or(d.stopped, time.Now())
+	}
+	d.halt.unknown = false
 	return answer.Status, nil
 }
 
@@ -53,7 +60,7 @@ func (d *driver) runState() (string, error) {
 func (d *driver) tendHalt() time.Duration {
 	d.monitor.HearEvents()
 	stopped := d.stopped
-	if stopped.IsZero() || stopped.Equal(d.halt.examined) || d.faults.halted {
+	if explained := stopped.IsZero() || stopped.Equal(d.halt.examined) || d.faults.halted; explained && !d.halt.unknown {
 		return fleet.Forever
 	}
 	if _, err := d.runState(); err == nil {

@@ -34,6 +34,9 @@ func (t tracee) takeFaults() (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if _, err := t.inject(unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, 0); err != nil { // its lifeline is enough from here on
+		return nil, err
+	}
 	return os.NewFile(uintptr(ours), "userfaultfd"), unix.PtraceDetach(t.Pid)
 }
 

@@ -15,6 +15,15 @@ type tracee struct{}
 
 var errArchitecture = errors.New("QEMU guests need an x86-64 host")
 
-func traceFromExec(*hypervisor.Process) (tracee, error)             { return tracee{}, errArchitecture }
-func (tracee) takeFaults() (*os.File, error)                        { return nil, errArchitecture }
-func (tracee) delegateCalls(*disk.Disk, uintptr, fleet.Bytes) error { return errArchitecture }
+func traceFromExec(*hypervisor.Process) (tracee, error) { return tracee{}, errArchitecture }
+func (tracee) takeFaults() (*os.File, error)            { return nil, errArchitecture }
+func (tracee) delegateCalls(*disk.Disk, uintptr, fleet.Bytes) (delegatedCalls, error) {
+	return delegatedCalls{}, errArchitecture
+}
+
+type delegatedCalls struct {
+	listener int
+	served   *os.File
+}
+
+func (delegatedCalls) serve(int, *disk.Disk) error { return errArchitecture }

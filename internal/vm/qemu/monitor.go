@@ -27,6 +27,7 @@ type Monitor struct {
 	unread  []byte
 	sent    int  // the id of the last command
 	awaited bool // that command has yet to be answered
+	midLine bool // an earlier keeper may have read the beginning of the next line
 }
 
 // An Object is a JSON object.
@@ -80,6 +81,11 @@ func NewMonitor(socket *os.File, onEvent func(Event)) (*Monitor, error) {
 			return m, m.Run(Command{Name: "qmp_capabilities"})
 		}
 	}
+}
+
+// inheritMonitor goes on where a keeper that has died left off.
+func inheritMonitor(socket *os.File, onEvent func(Event)) *Monitor {
+	return &Monitor{socket: socket, onEvent: onEvent, unread: make([]byte, 0, usualLine), sent: hypervisor.UnusedCommandNumber(), midLine: true}
 }
 
 // Run sends commands all at once, and returns when the last has been answered.
@@ -172,7 +178,11 @@ func (m *Monitor) next() (msg message, err error) {
 	}
 	err = json.Unmarshal(m.unread[:end], &msg)
 	m.unread = m.unread[:copy(m.unread, m.unread[end+1:])]
-	if err != nil {
+	midLine := m.midLine
+	m.midLine = false
+	if err != nil && midLine {
+		return message{}, nil
+	} else if err != nil {
 		return msg, fmt.Errorf("read QEMU's answer: %w", err)
 	}
 	if msg.ID == m.sent {

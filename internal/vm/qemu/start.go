@@ -20,8 +20,7 @@ import (
 )
 
 // Start returns once QEMU is ready to boot the guest or, if staged, to load it.
-// It must be called on a thread that lasts as long as the guest is to. After an
-// error, it is left to the end of that thread to clear up.
+// After an error, it is left to the end of the calling process to clear up.
 func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	d := &driver{machine: m, empty: m.Staged, route: route{maxSilence: m.Spec.Policy.MaxSilence}}
 	var err error
@@ -141,7 +140,7 @@ func (d *driver) start(ram memory.Region) error {
 		return err
 	}
 	if d.disk != nil {
-		if err := traced.delegateCalls(d.disk, ram.Base, ram.Size); err != nil {
+		if d.calls, err = traced.delegateCalls(d.disk, ram.Base, ram.Size); err != nil {
 			return fmt.Errorf("filter QEMU's calls to the storage: %w", err)
 		}
 	}

@@ -63,7 +63,9 @@ type driver struct {
 	tap     *os.File
 	sent    int
 	running bool // as it was last told
-	stolen  *atomic.Int64
+
+	stealPage *os.File
+	stolen    *atomic.Int64
 
 	console    *hypervisor.Console
 	poweredOff bool
@@ -79,7 +81,6 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make the steal page: %w", err)
 	}
-	defer page.Close()
 	conn, theirs, err := ipc.Pair()
 	if err != nil {
 		return nil, err
@@ -107,11 +108,14 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	if err := process.AttachMemory(ram, m.Staged); err != nil {
 		return nil, err
 	}
-	d := &driver{Process: process, conn: conn, tap: m.TAP, stolen: stolen}
-	d.console = hypervisor.NewNotice(fmt.Sprintf("%s is a stand-in with %v of memory. It has no operating system, and reads no input.\r\n", m.Spec.Name, m.Spec.Memory))
+	d := &driver{Process: process, conn: conn, tap: m.TAP, stealPage: page, stolen: stolen, console: newConsole(m.Spec)}
 	// This changes nothing. The first command is slow at both ends, and for a staged
 	// copy it would otherwise be the resume.
 	return d, d.setRunning(false)
+}
+
+func newConsole(spec fleet.Spec) *hypervisor.Console {
+	return hypervisor.NewNotice(fmt.Sprintf("%s is a stand-in with %v of memory. It has no operating system, and reads no input.\r\n", spec.Name, spec.Memory))
 }
 
 // PreparePause has nothing to do: a stand-in has no disk.

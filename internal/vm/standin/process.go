@@ -47,6 +47,10 @@ func powerOn(keeper *ipc.Conn) (*machine, error) {
 	if err != nil || len(files) != 3 {
 		return nil, fmt.Errorf("received %d files of 3: %w", len(files), err)
 	}
+	// The keeper has tied the lifeline by now.
+	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, 0, 0, 0, 0); err != nil {
+		return nil, os.NewSyscallError("prctl", err)
+	}
 	memfd, tap, stealPage := files[0], files[1], files[2]
 	defer ipc.CloseAll(files)
 	spec := b.Machine.Spec
@@ -111,10 +115,5 @@ func become(id int) error {
 	if err := syscall.Setgid(id); err != nil {
 		return err
 	}
-	if err := syscall.Setuid(id); err != nil {
-		return err
-	}
-	// A change of user clears this. Had the keeper died meanwhile, our next
-	// message to it would fail.
-	return unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0)
+	return syscall.Setuid(id)
 }

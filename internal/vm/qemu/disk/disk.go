@@ -39,6 +39,8 @@ type Disk struct {
 	path   string
 	layers []Layer
 
+	sockets [maxLayers]*socket // on which the layers are served
+
 	fileSystem int64 // the magic number of the one that holds the image
 	readTime   atomic.Int64
 	failedRead atomic.Pointer[Failure]
@@ -87,12 +89,16 @@ func Open(dirs guestfile.Dirs, path string, id fleet.DiskID, staged bool) (*Disk
 			return nil, err
 		}
 	}
-	d := &Disk{dirs: dirs, path: path, layers: c.shape(), fileSystem: c.top().fileSystem(), chain: c, writable: !staged, unread: unreadBlocks{}, writeLimit: math.MaxInt64}
+	return newDisk(dirs, path, c, c.top().fileSystem(), !staged), nil
+}
+
+func newDisk(dirs guestfile.Dirs, path string, c *chain, fileSystem int64, writable bool) *Disk {
+	d := &Disk{dirs: dirs, path: path, layers: c.shape(), fileSystem: fileSystem, chain: c, writable: writable, unread: unreadBlocks{}, writeLimit: math.MaxInt64}
 	d.changed.L = &d.mu
 	// A goroutine keeps its processor for a while after it blocks in the kernel. Without
 	// processors of their own, the workers could keep the gate waiting for one.
 	runtime.GOMAXPROCS(processorsAtStart + workers*len(d.layers))
-	return d, nil
+	return d
 }
 
 // prepareToBoot takes the ID that the chain was opened with. An ID covers the backing files, which were
@@ -133,13 +139,25 @@ func (d *Disk) DeviceLock() *os.File {
 
 // Serve begins to serve a layer, and returns the socket that QEMU is to be given.
 func (d *Disk) Serve(layer int) (*os.File, error) {
-	ours, theirs, err := newSocket()
+	ours, theirs, err := socketPair()
+	if err == nil {
+		err = d.serveOn(layer, ours, false)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("make a socket for the disk %s: %w", d.path, err)
 	}
+	return theirs, nil
+}
+
+func (d *Disk) serveOn(layer, fd int, negotiated bool) error {
+	ours, err := newSocket(fd)
+	if err != nil {
+		return err
+	}
+	d.sockets[layer] = ours
 	buffers, err := alignedBuffer(workers * maxRequest)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	do := func(write bool, data []byte, offset int64) error {
 		if write {
@@ -147,9 +165,9 @@ func (d *Disk) Serve(layer int) (*os.File, error) {
 		}
 		return d.read(layer, data, offset)
 	}
-	s := &server{socket: ours, receiving: ours, size: d.layers[layer].size, alignment: d.layers[layer].alignment, do: do}
+	s := &server{socket: ours, receiving: ours, size: d.layers[layer].size, alignment: d.layers[layer].alignment, do: do, negotiated: negotiated}
 	go s.serve(buffers)
-	return theirs, nil
+	return nil
 }
 
 // AllowWrites comes before each resume. It lets a staged copy write, whose source may have

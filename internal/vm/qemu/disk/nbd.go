@@ -50,6 +50,7 @@ type server struct {
 	socket          io.ReadWriteCloser
 	size, alignment int64
 	do              func(write bool, data []byte, offset int64) error
+	negotiated      bool // with an earlier keeper
 
 	receiving sync.Locker // held for one whole request
 	broken    error       // why no more can be received
@@ -69,7 +70,7 @@ type request struct {
 // the protocol, after which its requests fail.
 func (s *server) serve(buffers []byte) {
 	defer s.socket.Close()
-	if s.negotiate() != nil {
+	if !s.negotiated && s.negotiate() != nil {
 		return
 	}
 	var working sync.WaitGroup

@@ -18,20 +18,24 @@ type socket struct {
 	mu        sync.Mutex // never contended; it orders one worker's writes before the next one's reads
 }
 
-// newSocket also returns QEMU's end.
-func newSocket() (s *socket, theirs *os.File, err error) {
+// socketPair returns the keeper's end of a new connection, and QEMU's.
+func socketPair() (ours int, theirs *os.File, err error) {
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, nil, os.NewSyscallError("socketpair", err)
+		return -1, nil, os.NewSyscallError("socketpair", err)
 	}
 	for _, end := range ends {
 		_ = unix.SetsockoptInt(end, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, maxRequest) // only speed depends on it
 	}
-	s = &socket{File: os.NewFile(uintptr(ends[0]), "disk"), fd: ends[0]}
+	return ends[0], os.NewFile(uintptr(ends[1]), "disk"), nil
+}
+
+func newSocket(fd int) (s *socket, err error) {
+	s = &socket{File: os.NewFile(uintptr(fd), "disk"), fd: fd}
 	if s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
 		err = s.wakeOneWorker(unix.EPOLL_CTL_ADD)
 	}
-	return s, os.NewFile(uintptr(ends[1]), "disk"), os.NewSyscallError("epoll", err)
+	return s, os.NewSyscallError("epoll", err)
 }
 
 func (s *socket) wakeOneWorker(operation int) error {

@@ -1,0 +1,92 @@
+package hypervisor
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// Succession is how a running guest passes from a keeper that has died to the next one.
+type Succession interface {
+	// AtRest reports whether a running guest can do without this driver for a while. Only a call
+	// that is part of a move may end that.
+	AtRest() bool
+
+	// Bequeath adds the files that a guest at rest depends on, and returns what Backend.Inherit
+	// needs to know. That must stay true for as long as the guest is at rest.
+	Bequeath(files *ipc.Descriptors) any
+}
+
+// An Inheritance is what Bequeath has left, perhaps in an earlier version of Ferry.
+type Inheritance struct {
+	State json.RawMessage
+	Files ipc.Descriptors
+}
+
+// newLifeline returns a pipe on which nothing is ever written. The hypervisor holds one end, and
+// the kernel kills it when the last descriptor of the other is closed. So no hypervisor outlives
+// both its keeper and that keeper's will, and a guest that nobody can find does not run.
+func newLifeline() (theirs, ours *os.File, err error) {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return nil, nil, os.NewSyscallError("pipe", err)
+	}
+	return os.NewFile(uintptr(ends[0]), "lifeline"), os.NewFile(uintptr(ends[1]), "lifeline"), nil
+}
+
+func tieLifeline(theirs *os.File, pid int) error {
+	for _, setting := range [][2]int{{unix.F_SETOWN, pid}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
+		if _, err := unix.FcntlInt(theirs.Fd(), setting[0], setting[1]); err != nil {
+			return fmt.Errorf("tie the hypervisor to its keeper: %w", err)
+		}
+	}
+	return nil
+}
+
+// A ProcessWill is a Process, as the next keeper is told of it.
+type ProcessWill struct {
+	Pid                              int
+	Base                             uintptr
+	HugePages                        bool
+	Handle, Lifeline, Memory, Faults ipc.Slot
+}
+
+// Will is for a driver's Bequeath.
+func (p *Process) Will(files *ipc.Descriptors) ProcessWill {
+	return ProcessWill{
+		Pid: p.Pid, Base: p.memory.Base, HugePages: p.memory.HugePages,
+		Handle: files.Add(p.Handle), Lifeline: files.AddFile(p.lifeline), Memory: files.AddFile(p.memory.File), Faults: files.AddFile(p.memory.Faults),
+	}
+}
+
+// Inherit returns a process that is no child of the caller's.
+func (w ProcessWill) Inherit(m Machine, files ipc.Descriptors) *Process {
+	ram := memory.Region{
+		File: files.File(w.Memory, MemoryName), Faults: files.File(w.Faults, "userfaultfd"),
+		Pid: w.Pid, Base: w.Base, Size: m.Spec.Memory, HugePages: w.HugePages,
+	}
+	return &Process{Pid: w.Pid, Handle: files[w.Handle], lifeline: files.File(w.Lifeline, "lifeline"), memory: ram, inherited: true}
+}
+
+// Bequeath leaves out what the guest has written so far.
+func (c *Console) Bequeath(files *ipc.Descriptors) ipc.Slot { return files.Add(c.port) }
+
+// InheritConsole takes over a console's socket.
+func InheritConsole(port int) *Console {
+	c := &Console{port: port}
+	go c.listen()
+	return c
+}
+
+// UnusedCommandNumber is higher than any that an earlier keeper has counted up to, or has got from
+// here. Numbering from it tells a hypervisor's answers to a dead keeper from those to this one.
+func UnusedCommandNumber() int {
+	var sinceBoot unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &sinceBoot) // every kernel has this clock
+	return int(sinceBoot.Nano() / 1000)
+}

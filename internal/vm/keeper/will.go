@@ -1,0 +1,103 @@
+package keeper
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+)
+
+// A guest that is at rest outlives its keeper. The keeper then has a will, which holds all the files
+// that the guest depends on, in a locker that its agent has too. If the keeper dies, the agent
+// starts another on that will: see successor.go.
+//
+// The keeper takes its will back before it does anything for a move. So a will always speaks of an
+// open gate, and no successor ever opens one. Without a will, or an agent to hold it, the
+// hypervisor dies with its keeper, by its lifeline.
+
+// A will is read by a keeper that may be newer, so fields may be added but never changed.
+type will struct {
+	Order         order // with the latest label
+	TAP, Listener ipc.Slot
+	SeenRunning   bool
+	Driver        json.RawMessage
+}
+
+// A testament is a keeper's locker, and what it has last put there.
+type testament struct {
+	locker      *ipc.Locker // nil unless there is an agent to hold it
+	made        bool
+	label       []byte
+	seenRunning bool
+}
+
+// revoke returns once no successor can be started.
+func (t *testament) revoke() {
+	if t.made {
+		t.locker.Empty()
+		t.made = false
+	}
+}
+
+// close leaves an agent that has been cut off with an empty locker.
+func (t *testament) close() {
+	if t.locker != nil {
+		t.locker.Close()
+	}
+	*t = testament{}
+}
+
+// leavesAtRest reports whether a will stays true during a request, and if the keeper dies halfway through.
+func (o op) leavesAtRest() bool {
+	return o == opState || o == opConsole || o == opDiskStatus || o == opRelabel
+}
+
+func (k *keeper) atRest() bool {
+	idle := k.throttle.wait(time.Now()) == fleet.Forever && !k.shutdown.begun() && !k.destroyed
+	return k.guestMayRun() && idle && k.driver.AtRest()
+}
+
+// updateWill must come between a change of the label and the reply that tells of it.
+func (k *keeper) updateWill() {
+	t := &k.testament
+	if t.locker == nil || !k.atRest() {
+		t.revoke()
+		return
+	}
+	if t.made && bytes.Equal(t.label, k.gate.label) && t.seenRunning == k.seenRunning {
+		return
+	}
+	var files ipc.Descriptors
+	w := will{Order: k.order, TAP: files.AddFile(k.machine.TAP), Listener: files.AddFile(k.listener), SeenRunning: k.seenRunning}
+	w.Order.Label = k.gate.label
+	w.Driver, _ = json.Marshal(k.driver.Bequeath(&files)) // of plain fields, so it cannot fail
+	t.made = t.locker.Put(w, files) == nil
+	t.label, t.seenRunning = k.gate.label, k.seenRunning
+}
+
+// inherit is a successor's start. It leaves the will in its locker, for another successor if this one fails.
+func (k *keeper) inherit(locker *os.File) (err error) {
+	defer locker.Close()
+	var w will
+	files, err := ipc.ReadLocker(locker, &w)
+	if err != nil {
+		return fmt.Errorf("read the last keeper's will: %w", err)
+	}
+	k.order, k.machine = w.Order, w.Order.Machine
+	k.machine.TAP, k.listener = files.File(w.TAP, "tap"), files.File(w.Listener, "listener")
+	k.gate = gate{state: fleet.Running, label: w.Order.Label}
+	k.hasRun, k.seenRunning = true, w.SeenRunning
+	if err := k.watchSelf(); err != nil {
+		return err
+	}
+	if k.driver, err = backends[k.machine.Spec.Hypervisor].Inherit(k.machine, hypervisor.Inheritance{State: w.Driver, Files: files}); err != nil {
+		return err
+	}
+	k.steerOOMKiller()
+	return nil
+}

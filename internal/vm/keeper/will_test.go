@@ -1,0 +1,205 @@
+package keeper
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+)
+
+func (r *rig) currentTie() tie {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.tie
+}
+
+func (r *rig) awaitRest() {
+	r.Helper()
+	r.eventually("the keeper has a will", func() bool { return must.Get(r.currentTie().hasWill()) })
+}
+
+// endKeeper returns once the keeper has ended.
+func (r *rig) endKeeper(signal unix.Signal) {
+	r.Helper()
+	keeper := must.Get(unix.Dup(ipc.Descriptor(r.currentTie().keeper)))
+	defer unix.Close(keeper)
+	must.Do(r, unix.PidfdSendSignal(keeper, signal, nil, 0))
+	if !ipc.AwaitFor(keeper, testTimeout) {
+		r.Fatal("the keeper is still there")
+	}
+}
+
+// hypervisorIsDoomed is for a keeper that has just ended. The kernel has signalled its hypervisor by then, if it ever will.
+func (r *rig) hypervisorIsDoomed() bool {
+	status := r.status()
+	return !strings.Contains(status, "VmSize") || !strings.Contains(status, "ShdPnd:\t0000000000000000")
+}
+
+func (r *rig) wantNotGone() {
+	r.Helper()
+	select {
+	case <-r.Gone():
+		r.Fatal("the copy is said to be gone:", r.CauseOfDeath())
+	default:
+	}
+}
+
+func TestAGuestOutlivesItsKeeper(t *testing.T) {
+	r := start(t, small, false)
+	sum := r.add(1).Value
+	for n, signal := range []unix.Signal{unix.SIGKILL, unix.SIGSEGV, unix.SIGKILL} { // the second is a crash
+		label := fmt.Sprint("label ", n)
+		must.Do(t, r.Relabel([]byte(label)))
+		r.endKeeper(signal)
+		if sum++; r.add(1).Value != sum {
+			t.Fatal("the guest has lost its memory")
+		}
+		r.wantGate(fleet.Running, label)
+		r.wantNotGone()
+	}
+
+	r.Close()
+	r.restartAgent()
+	r.endKeeper(unix.SIGKILL)
+	must.Do(t, r.Pause(time.Hour))
+	r.wantStill()
+	must.Do(t, r.Resume(nil))
+	r.wantRunning()
+	must.Do(t, r.ShutDown(0))
+	r.wantGone()
+	if _, noted := r.config.StopNotes.Read(small.Name); !noted || r.socket() != "" {
+		t.Errorf("the shutdown is noted: %t; the keeper has left %q", noted, r.socket())
+	}
+}
+
+func TestAKeeperIsReplacedThoughNobodyCallsIt(t *testing.T) {
+	r := start(t, small, false)
+	outcome := make(chan error, 1)
+	r.Replaced(func(err error) { outcome <- err })
+	r.endKeeper(unix.SIGKILL)
+	must.Do(t, <-outcome)
+	must.Do(t, unix.Kill(r.Memory().Pid, unix.SIGKILL))
+	r.wantGone()
+}
+
+// Each successor is killed a little later in its start than the one before.
+func TestAGuestOutlivesSuccessorsThatDie(t *testing.T) {
+	t.Parallel()
+	r := start(t, small, false)
+	wanted := fmt.Sprintf("%s\x00%s\x00%d\x00", processName, small.Name, r.Memory().Pid)
+	r.endKeeper(unix.SIGKILL)
+	for delay := range 3 {
+		r.eventually("a successor has been killed", func() bool {
+			for _, entry := range must.Get(os.ReadDir("/proc")) {
+				var pid int
+				if line, _ := os.ReadFile("/proc/" + entry.Name() + "/cmdline"); string(line) == wanted {
+					must.Get(fmt.Sscan(entry.Name(), &pid))
+					time.Sleep(time.Duration(delay) * time.Millisecond)
+					return unix.Kill(pid, unix.SIGKILL) == nil
+				}
+			}
+			return false
+		})
+	}
+	must.Do(t, r.Relabel([]byte("later")))
+	r.wantRunning()
+	r.wantNotGone()
+}
+
+func TestQEMUOutlivesItsKeeperAndMovesOn(t *testing.T) {
+	t.Parallel()
+	spec := counting(t)
+	source := start(t, spec, false)
+	for range 2 { // once as it was booted, and once as it has arrived
+		source.wantCounting()
+		source.awaitRest()
+		identity := must.Get(source.DiskStatus()).Identity
+		source.endKeeper(unix.SIGKILL)
+		source.wantCounting()
+		if now := must.Get(source.DiskStatus()).Identity; string(now) != string(identity) {
+			t.Errorf("the disk's identity was %s, and is %s", identity, now)
+		}
+
+		destination := start(t, spec, true)
+		must.Do(t, destination.LoadDevices(handOver(source, destination))) // which proves that the disk is still locked
+		source.wantStill()
+		must.Do(t, errors.Join(destination.Resume(nil), source.Destroy()))
+		source.wantGone()
+		source = destination
+	}
+	source.wantCounting()
+}
+
+// No successor could know whether another copy runs.
+func TestACopyBehindAShutGateDiesWithItsKeeper(t *testing.T) {
+	for gate, shut := range map[fleet.Gate]func(*rig){
+		fleet.Staged:   func(*rig) {},
+		fleet.Paused:   func(r *rig) { must.Do(r, r.Pause(time.Hour)) },
+		fleet.Released: func(r *rig) { must.Do(r, errors.Join(r.Pause(time.Hour), r.Release(nil), r.Relabel([]byte("later")))) },
+	} {
+		r := start(t, small, gate == fleet.Staged)
+		shut(r)
+		r.endKeeper(unix.SIGKILL)
+		if !r.hypervisorIsDoomed() {
+			t.Errorf("a copy that is %s has outlived its keeper", gate)
+		}
+		r.wantGone()
+		if err := r.Resume(nil); !errors.Is(err, ErrGone) {
+			t.Errorf("resuming a copy that was %s gave %v", gate, err)
+		}
+	}
+}
+
+func TestAnAgentThatHasBeenCutOffStartsNoKeeper(t *testing.T) {
+	r := start(t, small, false)
+	old := r.Copy
+	defer old.Close()
+	r.restartAgent()
+	must.Do(t, errors.Join(r.Pause(time.Hour), r.Release(nil)))
+	r.endKeeper(unix.SIGKILL)
+	if err := old.Resume(nil); !errors.Is(err, ErrGone) || !r.hypervisorIsDoomed() {
+		t.Errorf("the old agent's resume gave %v", err)
+	}
+}
+
+// The next agent would find no keeper, and say that the VM is lost.
+func TestQEMUDiesWithTheLastWhoCouldFindIt(t *testing.T) {
+	t.Parallel()
+	r := start(t, counting(t), false)
+	r.awaitRest()
+	r.mu.Lock() // as if the agent were frozen
+	must.Do(t, unix.PidfdSendSignal(ipc.Descriptor(r.keeper), unix.SIGKILL, nil, 0))
+	if !ipc.AwaitFor(ipc.Descriptor(r.keeper), testTimeout) || r.hypervisorIsDoomed() {
+		t.Error("the guest has not outlived its keeper")
+	}
+	r.will.Close()
+	r.mu.Unlock()
+	r.eventually("QEMU has ended", func() bool { return !strings.Contains(r.status(), "VmSize") })
+}
+
+func TestAGuestOutlivesItsKeeperAtAnyTime(t *testing.T) {
+	for when, prepare := range map[string]func(*rig){
+		"in a pause":       func(r *rig) { must.Do(r, r.Pause(time.Hour)) },
+		"without an agent": func(r *rig) { r.will.Close() },
+	} {
+		t.Run(when, func(t *testing.T) {
+			bug := knownbug.Expect(t, 14, "has died with its keeper")
+			defer bug.End()
+			r := start(t, small, false)
+			prepare(r)
+			r.endKeeper(unix.SIGKILL)
+			if r.hypervisorIsDoomed() {
+				bug.Error("the guest has died with its keeper")
+			}
+		})
+	}
+}

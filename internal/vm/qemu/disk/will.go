@@ -1,0 +1,96 @@
+package disk
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+)
+
+// A Will is a Disk on the direct path, as the next keeper is told of it. Its locks belong to its
+// open files, and so never lapse. Its sockets are idle, and so no request is lost in them.
+type Will struct {
+	Layers       []layerWill
+	LockFile     *fileWill // nil if that is the image
+	BackingLocks []fileWill
+	Identity     Identity
+	FileSystem   int64
+	Flusher      *ipc.Slot
+}
+
+type fileWill struct {
+	Name string
+	Slot ipc.Slot
+}
+
+type layerWill struct {
+	File        fileWill
+	Socket      ipc.Slot
+	Format      Format
+	Device      bool
+	ClusterSize int64
+	Size        int64
+	Alignment   int64
+	Header      []byte // enough of it to say where the tables were
+}
+
+// Bequeath takes the disk's flusher too, which may be nil.
+func (d *Disk) Bequeath(flusher *Flusher, files *ipc.Descriptors) *Will {
+	const fixedHeader = 104
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	leave := func(file *os.File) fileWill { return fileWill{file.Name(), files.AddFile(file)} }
+	c := d.chain
+	w := &Will{Identity: c.identity, FileSystem: d.fileSystem}
+	for n, l := range d.layers {
+		w.Layers = append(w.Layers, layerWill{
+			File: leave(c.layers[n].file), Socket: files.Add(d.sockets[n].fd), Header: c.layers[n].header[:fixedHeader],
+			Format: l.Format, Device: l.Device, ClusterSize: l.ClusterSize, Size: l.size, Alignment: l.alignment,
+		})
+	}
+	if c.lockFile != c.top().file {
+		lockFile := leave(c.lockFile)
+		w.LockFile = &lockFile
+	}
+	for _, file := range c.backingLocks {
+		w.BackingLocks = append(w.BackingLocks, leave(file))
+	}
+	if flusher != nil {
+		address := files.AddFile(flusher.address)
+		w.Flusher = &address
+	}
+	return w
+}
+
+// Inherit asks nothing of the storage, which may not be answering.
+func (w *Will) Inherit(dirs guestfile.Dirs, path string, files ipc.Descriptors) (d *Disk, flusher *Flusher, err error) {
+	take := func(f fileWill) *os.File { return files.File(f.Slot, f.Name) }
+	c := &chain{identity: w.Identity}
+	for _, l := range w.Layers {
+		opened := &image{file: take(l.File), alignment: l.Alignment}
+		if l.Device {
+			opened.status.Mode = unix.S_IFBLK
+		}
+		shape := Layer{Format: l.Format, Device: l.Device, ClusterSize: l.ClusterSize, size: l.Size, alignment: l.Alignment}
+		c.layers = append(c.layers, layer{image: opened, shape: shape, header: l.Header})
+	}
+	c.lockFile = c.top().file
+	if w.LockFile != nil {
+		c.lockFile = take(*w.LockFile)
+	}
+	for _, file := range w.BackingLocks {
+		c.backingLocks = append(c.backingLocks, take(file))
+	}
+	d = newDisk(dirs, path, c, w.FileSystem, true)
+	for n, l := range w.Layers {
+		if err := d.serveOn(n, files[l.Socket], true); err != nil {
+			return nil, nil, err
+		}
+	}
+	if w.Flusher != nil {
+		flusher = &Flusher{address: files.File(*w.Flusher, "flusher")}
+	}
+	return d, flusher, nil
+}

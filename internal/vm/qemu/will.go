@@ -1,0 +1,88 @@
+package qemu
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/network/guesttap"
+	"github.com/tallowmere/ferry/internal/system/priority"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
+	"github.com/tallowmere/ferry/internal/vm/witness"
+)
+
+// A will is a driver, as the next keeper is told of it. That keeper may be newer, so fields may be
+// added but never changed.
+type will struct {
+	Process                  hypervisor.ProcessWill
+	Monitor, Console, Errors ipc.Slot
+	Queues                   []ipc.Slot
+
+	Disk               *disk.Will // nil if the guest has none, and then the rest is unused
+	Calls, CallsServed ipc.Slot
+	MaxSilence         time.Duration
+}
+
+// AtRest is false while the keeper serves the disk: QEMU would wait for ever for a request that
+// a keeper had read, and had not answered.
+func (d *driver) AtRest() bool {
+	diskIsDirect := d.disk == nil || d.route.path == direct
+	return diskIsDirect && !d.migrating() && !d.migrationWaits() && d.network.leaseEnds.IsZero()
+}
+
+func (d *driver) Bequeath(files *ipc.Descriptors) any {
+	w := will{Process: d.Will(files), Monitor: files.AddFile(d.monitor.socket), Console: d.console.Bequeath(files), Errors: files.AddFile(d.stderr)}
+	for _, queue := range d.network.tap.Queues() {
+		w.Queues = append(w.Queues, files.Add(queue))
+	}
+	if d.disk != nil {
+		w.Disk = d.disk.Bequeath(d.route.flusher, files)
+		w.Calls, w.CallsServed = files.Add(d.calls.listener), files.AddFile(d.calls.served)
+		w.MaxSilence = d.route.maxSilence
+	}
+	return w
+}
+
+// Inherit takes over a QEMU whose guest was at rest when its keeper died. It does not wait for QEMU.
+func Inherit(m hypervisor.Machine, left hypervisor.Inheritance) (_ hypervisor.Driver, err error) {
+	var w will
+	if err := json.Unmarshal(left.State, &w); err != nil {
+		return nil, err
+	}
+	files := left.Files
+	d := &driver{Process: w.Process.Inherit(m, files), machine: m, running: true, stderr: files.File(w.Errors, "errors")}
+	d.monitor = inheritMonitor(files.File(w.Monitor, "monitor"), d.handleEvent)
+	d.console = hypervisor.InheritConsole(files[w.Console])
+	priority.ResetWeight(d.Pid) // its head start may not have ended
+
+	// The last keeper may have heard events that it had no time to act on.
+	d.halt.unknown = true
+	d.faults.mayBeRuined = true
+
+	var queues []int
+	for _, queue := range w.Queues {
+		queues = append(queues, files[queue])
+	}
+	if d.network.tap, err = guesttap.Rejoin(m.TAP, queues); err != nil {
+		return nil, err
+	}
+	d.network.running = true
+	d.network.tap.Release()
+
+	if w.Disk != nil {
+		d.route = route{path: direct, maxSilence: w.MaxSilence, filesPassed: len(w.Disk.Layers)}
+		if d.disk, d.route.flusher, err = w.Disk.Inherit(m.GuestDirs, m.Spec.Guest.Disk, files); err != nil {
+			return nil, err
+		}
+		d.calls = delegatedCalls{listener: files[w.Calls], served: files.File(w.CallsServed, "calls")}
+		if err := d.calls.serve(d.Pid, d.disk); err != nil {
+			return nil, err
+		}
+	}
+	if d.witness, err = witness.Create(m.Witness, m.Spec.Name); d.witness != nil {
+		d.witness.Resumed(time.Now())
+		go d.network.keepWitnessCurrent(d.witness)
+	}
+	return d, err
+}
