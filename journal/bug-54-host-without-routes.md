@@ -1,6 +1,6 @@
 # Bug 54: a VM is moved to a host that has no routes
 
-**State:** fixed in part. A host that has had its table and is then cut off from the reflectors can still be sent a VM.
+**State:** fixed.
 
 **How it showed.** An independent review froze one reflector, rebooted a rack, and moved VMs there two seconds after it was back. The moves committed. One VM was
 silent for 2.8 s, and lost about 1,550 requests. The judge excused that by the crash.
@@ -15,14 +15,17 @@ A table stays whole when its sessions are lost, so that a drain can finish witho
 
 An independent review found two gaps.
 
-- **A host without routes could not send its VMs away,** so its drain waited for ever. That could follow an upgrade. Fixed.
-- **A host that is cut off lacks the routes of VMs that have been created since,** and a VM that is moved there cannot answer them. After 10 s without a session, plans
-  and boots now choose such a host only for want of a better one. It stays open for a move that names the host, has no other, or was planned sooner. Refusing would stop every drain while
-  the reflectors are down. The fix left to try is for the source to hand the destination its tenant's routes.
+- **A host without routes could not send its VMs away,** so its drain waited for ever. That could follow an upgrade. It now can.
+- **A host that is cut off lacked the routes of VMs that had been created since,** and a VM that was moved there could not answer them. Refusing such a host would stop every drain while
+  the reflectors are down, and routes from the move's source would let one host draw another's traffic. So the controller sends every destination the ledger's routes for the VM's tenant
+  before the move begins, since a cut goes unnoticed for some seconds. While a host says that it has no session, the controller also sends it its tenants' routes whenever they change.
+  After 10 s without a session, plans and boots still choose such a host only for want of a better one.
 
 **Cost.** A move to a host that has just rebooted waits for the table: up to about 5 s if a reflector is frozen. After an upgrade from 0.1.0, a host takes no VM until it has heard from a reflector once.
+Each move costs one more call, of about 30 bytes for each VM of its tenant, and begins 1 s later if its destination does not answer.
 
 **Tests.** `TestAVMIsNotMovedToAHostWithoutRoutes`, `TestADrainWithoutReflectorsUsesTheHostsWhoseRoutesAreWhole`, `forwarder.TestANewAgentKnowsWhetherTheRoutesAreWhole`, a story of the judge's,
-`TestAHostWhoseRoutesAreNotKnownToBeWholeCanSendItsVMsAway` and `TestADrainAvoidsAHostThatIsCutOffFromTheReflectors`. `TestAVMIsNotMovedToAHostThatLacksItsClientsRoute` is expected to fail.
+`TestAHostWhoseRoutesAreNotKnownToBeWholeCanSendItsVMsAway`, `TestADrainAvoidsAHostThatIsCutOffFromTheReflectors`, `TestAVMIsNotMovedToAHostThatLacksItsClientsRoute`
+and `TestAHostThatHasJustBeenCutOffIsGivenItsNewVMsRoutes`.
 
 A second review took the fixes out, and saw three of these lab tests fail: the first, and the two about a drain or a move with a cut-off host.

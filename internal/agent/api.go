@@ -119,6 +119,7 @@ func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (
 	}
 	status.LacksRoutes = a.routes.Overdue()
 	status.CutOff = a.routes.CutOff()
+	status.NoSession = a.routes.Sessions() == 0
 	status.RoutesSince = a.routes.FilledUnder()
 	status.RoutesToOldAddress = a.routes.HasRoutesToOldAddress()
 	status.Spares = a.vms.Spares()
@@ -167,6 +168,20 @@ func (a *api) NextHops(_ context.Context, req *connect.Request[agentv1.NextHopsR
 		}
 	}
 	return reply(hops, err)
+}
+
+// Learn takes one route at a time, because a VM's pause may be waiting for the table.
+func (a *api) Learn(_ context.Context, req *connect.Request[agentv1.LearnRequest]) (*connect.Response[agentv1.LearnResponse], error) {
+	for _, known := range req.Msg.Routes {
+		route, err := known.Location()
+		if err == nil {
+			err = a.routes.Learn(route)
+		}
+		if err != nil {
+			return reply(&agentv1.LearnResponse{}, err)
+		}
+	}
+	return reply(&agentv1.LearnResponse{}, nil)
 }
 
 func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {

@@ -30,6 +30,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/page"
 	"github.com/tallowmere/ferry/internal/controller/reach"
+	"github.com/tallowmere/ferry/internal/controller/routefeed"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -155,6 +156,7 @@ func (c *Controller) lead(ctx context.Context) {
 		return
 	}
 	background.Go(func() { c.keepMendingRoutes(t) })
+	background.Go(func() { routefeed.Run(ctx, c.fleet) })
 	background.Go(func() { c.keepCheckingMaintenances(t) })
 	c.term.Store(t)
 	defer c.term.Store(nil)

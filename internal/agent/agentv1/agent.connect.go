@@ -62,6 +62,8 @@ const (
 	AgentServiceStatusProcedure = "/ferry.agent.v1.AgentService/Status"
 	// AgentServiceNextHopsProcedure is the fully-qualified name of the AgentService's NextHops RPC.
 	AgentServiceNextHopsProcedure = "/ferry.agent.v1.AgentService/NextHops"
+	// AgentServiceLearnProcedure is the fully-qualified name of the AgentService's Learn RPC.
+	AgentServiceLearnProcedure = "/ferry.agent.v1.AgentService/Learn"
 	// AgentServiceProfileProcedure is the fully-qualified name of the AgentService's Profile RPC.
 	AgentServiceProfileProcedure = "/ferry.agent.v1.AgentService/Profile"
 	// AgentServiceNeedsProcedure is the fully-qualified name of the AgentService's Needs RPC.
@@ -103,6 +105,8 @@ type AgentServiceClient interface {
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
 	// NextHops lists the addresses of the hosts that this one's routes lead to.
 	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
+	// Learn installs routes that the ledger states, unless the host has newer ones.
+	Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
 	Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error)
 	// Needs says what domains require of their next hosts, or why they can move nowhere.
@@ -193,6 +197,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("NextHops")),
 			connect.WithClientOptions(opts...),
 		),
+		learn: connect.NewClient[LearnRequest, LearnResponse](
+			httpClient,
+			baseURL+AgentServiceLearnProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("Learn")),
+			connect.WithClientOptions(opts...),
+		),
 		profile: connect.NewClient[ProfileRequest, ProfileResponse](
 			httpClient,
 			baseURL+AgentServiceProfileProcedure,
@@ -256,6 +266,7 @@ type agentServiceClient struct {
 	describeDomains *connect.Client[DescribeDomainsRequest, DescribeDomainsResponse]
 	status          *connect.Client[StatusRequest, StatusResponse]
 	nextHops        *connect.Client[NextHopsRequest, NextHopsResponse]
+	learn           *connect.Client[LearnRequest, LearnResponse]
 	profile         *connect.Client[ProfileRequest, ProfileResponse]
 	needs           *connect.Client[NeedsRequest, NeedsResponse]
 	admit           *connect.Client[AdmitRequest, AdmitResponse]
@@ -314,6 +325,11 @@ func (c *agentServiceClient) Status(ctx context.Context, req *connect.Request[St
 // NextHops calls ferry.agent.v1.AgentService.NextHops.
 func (c *agentServiceClient) NextHops(ctx context.Context, req *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error) {
 	return c.nextHops.CallUnary(ctx, req)
+}
+
+// Learn calls ferry.agent.v1.AgentService.Learn.
+func (c *agentServiceClient) Learn(ctx context.Context, req *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error) {
+	return c.learn.CallUnary(ctx, req)
 }
 
 // Profile calls ferry.agent.v1.AgentService.Profile.
@@ -379,6 +395,8 @@ type AgentServiceHandler interface {
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
 	// NextHops lists the addresses of the hosts that this one's routes lead to.
 	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
+	// Learn installs routes that the ledger states, unless the host has newer ones.
+	Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
 	Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error)
 	// Needs says what domains require of their next hosts, or why they can move nowhere.
@@ -465,6 +483,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("NextHops")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceLearnHandler := connect.NewUnaryHandler(
+		AgentServiceLearnProcedure,
+		svc.Learn,
+		connect.WithSchema(agentServiceMethods.ByName("Learn")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceProfileHandler := connect.NewUnaryHandler(
 		AgentServiceProfileProcedure,
 		svc.Profile,
@@ -535,6 +559,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceStatusHandler.ServeHTTP(w, r)
 		case AgentServiceNextHopsProcedure:
 			agentServiceNextHopsHandler.ServeHTTP(w, r)
+		case AgentServiceLearnProcedure:
+			agentServiceLearnHandler.ServeHTTP(w, r)
 		case AgentServiceProfileProcedure:
 			agentServiceProfileHandler.ServeHTTP(w, r)
 		case AgentServiceNeedsProcedure:
@@ -598,6 +624,10 @@ func (UnimplementedAgentServiceHandler) Status(context.Context, *connect.Request
 
 func (UnimplementedAgentServiceHandler) NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.NextHops is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Learn is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error) {

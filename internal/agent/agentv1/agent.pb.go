@@ -1280,7 +1280,9 @@ type StatusResponse struct {
 	// The route of a VM that runs here leads to an address that the host no longer has.
 	RoutesToOldAddress bool `protobuf:"varint,32,opt,name=routes_to_old_address,json=routesToOldAddress,proto3" json:"routes_to_old_address,omitempty"`
 	// The host has had no session with a reflector for a while, so it may lack the routes of new VMs.
-	CutOff    bool        `protobuf:"varint,33,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	CutOff bool `protobuf:"varint,33,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
+	// It has none now.
+	NoSession bool        `protobuf:"varint,54,opt,name=no_session,json=noSession,proto3" json:"no_session,omitempty"`
 	Leftovers []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	// The latest moves whose staged copy the host has destroyed without its having run.
 	DiscardedMoves []string `protobuf:"bytes,40,rep,name=discarded_moves,json=discardedMoves,proto3" json:"discarded_moves,omitempty"`
@@ -1398,6 +1400,13 @@ func (x *StatusResponse) GetRoutesToOldAddress() bool {
 func (x *StatusResponse) GetCutOff() bool {
 	if x != nil {
 		return x.CutOff
+	}
+	return false
+}
+
+func (x *StatusResponse) GetNoSession() bool {
+	if x != nil {
+		return x.NoSession
 	}
 	return false
 }
@@ -1737,6 +1746,171 @@ func (x *Route) GetMac() []byte {
 	return nil
 }
 
+type LearnRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Routes        []*KnownRoute          `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LearnRequest) Reset() {
+	*x = LearnRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LearnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LearnRequest) ProtoMessage() {}
+
+func (x *LearnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LearnRequest.ProtoReflect.Descriptor instead.
+func (*LearnRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *LearnRequest) GetRoutes() []*KnownRoute {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+type LearnResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LearnResponse) Reset() {
+	*x = LearnResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LearnResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LearnResponse) ProtoMessage() {}
+
+func (x *LearnResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LearnResponse.ProtoReflect.Descriptor instead.
+func (*LearnResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
+}
+
+// A KnownRoute is a location.Route that is no tombstone.
+type KnownRoute struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vni           uint32                 `protobuf:"varint,1,opt,name=vni,proto3" json:"vni,omitempty"`
+	Mac           []byte                 `protobuf:"bytes,2,opt,name=mac,proto3" json:"mac,omitempty"`
+	Ip            []byte                 `protobuf:"bytes,3,opt,name=ip,proto3" json:"ip,omitempty"`
+	Ip6           []byte                 `protobuf:"bytes,4,opt,name=ip6,proto3" json:"ip6,omitempty"`
+	Host          []byte                 `protobuf:"bytes,5,opt,name=host,proto3" json:"host,omitempty"`
+	Sequence      uint32                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownRoute) Reset() {
+	*x = KnownRoute{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownRoute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownRoute) ProtoMessage() {}
+
+func (x *KnownRoute) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownRoute.ProtoReflect.Descriptor instead.
+func (*KnownRoute) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *KnownRoute) GetVni() uint32 {
+	if x != nil {
+		return x.Vni
+	}
+	return 0
+}
+
+func (x *KnownRoute) GetMac() []byte {
+	if x != nil {
+		return x.Mac
+	}
+	return nil
+}
+
+func (x *KnownRoute) GetIp() []byte {
+	if x != nil {
+		return x.Ip
+	}
+	return nil
+}
+
+func (x *KnownRoute) GetIp6() []byte {
+	if x != nil {
+		return x.Ip6
+	}
+	return nil
+}
+
+func (x *KnownRoute) GetHost() []byte {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *KnownRoute) GetSequence() uint32 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 type ProfileRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vms           []string               `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
@@ -1746,7 +1920,7 @@ type ProfileRequest struct {
 
 func (x *ProfileRequest) Reset() {
 	*x = ProfileRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1932,7 @@ func (x *ProfileRequest) String() string {
 func (*ProfileRequest) ProtoMessage() {}
 
 func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1945,7 @@ func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileRequest.ProtoReflect.Descriptor instead.
 func (*ProfileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProfileRequest) GetVms() []string {
@@ -1791,7 +1965,7 @@ type ProfileResponse struct {
 
 func (x *ProfileResponse) Reset() {
 	*x = ProfileResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +1977,7 @@ func (x *ProfileResponse) String() string {
 func (*ProfileResponse) ProtoMessage() {}
 
 func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +1990,7 @@ func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileResponse.ProtoReflect.Descriptor instead.
 func (*ProfileResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProfileResponse) GetProfiles() map[string]*Profile {
@@ -1848,7 +2022,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +2034,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +2047,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Profile) GetMemory() int64 {
@@ -1968,7 +2142,7 @@ type Bursts struct {
 
 func (x *Bursts) Reset() {
 	*x = Bursts{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2154,7 @@ func (x *Bursts) String() string {
 func (*Bursts) ProtoMessage() {}
 
 func (x *Bursts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2167,7 @@ func (x *Bursts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bursts.ProtoReflect.Descriptor instead.
 func (*Bursts) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Bursts) GetForNs() int64 {
@@ -2049,7 +2223,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2235,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2248,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -2100,7 +2274,7 @@ type NeedsRequest struct {
 
 func (x *NeedsRequest) Reset() {
 	*x = NeedsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2286,7 @@ func (x *NeedsRequest) String() string {
 func (*NeedsRequest) ProtoMessage() {}
 
 func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2299,7 @@ func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsRequest.ProtoReflect.Descriptor instead.
 func (*NeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *NeedsRequest) GetVms() []string {
@@ -2147,7 +2321,7 @@ type NeedsResponse struct {
 
 func (x *NeedsResponse) Reset() {
 	*x = NeedsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2333,7 @@ func (x *NeedsResponse) String() string {
 func (*NeedsResponse) ProtoMessage() {}
 
 func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2346,7 @@ func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsResponse.ProtoReflect.Descriptor instead.
 func (*NeedsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NeedsResponse) GetNeeds() map[string][]byte {
@@ -2200,7 +2374,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2386,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2399,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -2252,7 +2426,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2438,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2451,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AdmitResponse) GetObstacles() map[string]string {
@@ -2303,7 +2477,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2489,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2502,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -2382,7 +2556,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2568,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2581,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -2484,7 +2658,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2670,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2683,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -2578,7 +2752,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2764,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2777,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -2631,7 +2805,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2817,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2830,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -2695,7 +2869,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2881,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2894,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -2790,7 +2964,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2976,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2989,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -2847,7 +3021,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +3033,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3046,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
 }
 
 type CancelRequest struct {
@@ -2888,7 +3062,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +3074,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3087,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -2952,7 +3126,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3138,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3151,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
 }
 
 type RecoverRequest struct {
@@ -2991,7 +3165,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3003,7 +3177,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3016,7 +3190,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -3042,7 +3216,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3228,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3241,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -3086,7 +3260,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3272,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3285,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -3130,7 +3304,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3316,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3329,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -3233,7 +3407,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
 	"\x06ending\x18\x03 \x01(\bR\x06ending\"\x0f\n" +
-	"\rStatusRequest\"\xee\a\n" +
+	"\rStatusRequest\"\x8d\b\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -3250,7 +3424,9 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\flacks_routes\x18\x1e \x01(\bR\vlacksRoutes\x12A\n" +
 	"\froutes_since\x18\x1f \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vroutesSince\x121\n" +
 	"\x15routes_to_old_address\x18  \x01(\bR\x12routesToOldAddress\x12\x17\n" +
-	"\acut_off\x18! \x01(\bR\x06cutOff\x12A\n" +
+	"\acut_off\x18! \x01(\bR\x06cutOff\x12\x1d\n" +
+	"\n" +
+	"no_session\x186 \x01(\bR\tnoSession\x12A\n" +
 	"\tleftovers\x18\x15 \x03(\v2\x18.ferry.agent.v1.LeftoverB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tleftovers\x128\n" +
 	"\x0fdiscarded_moves\x18( \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x04r\x02(@R\x0ediscardedMoves\x1a:\n" +
 	"\fPacketsEntry\x12\x10\n" +
@@ -3289,7 +3465,18 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04addr\x18\x01 \x01(\tB\a\xbaH\x04r\x02x\x01R\x04addr\x12\x1c\n" +
 	"\x03vni\x18\x02 \x01(\rB\n" +
 	"\xbaH\a*\x05\x10\x80\x80\x80\bR\x03vni\x12\x19\n" +
-	"\x03mac\x18\x03 \x01(\fB\a\xbaH\x04z\x02h\x06R\x03mac\"\"\n" +
+	"\x03mac\x18\x03 \x01(\fB\a\xbaH\x04z\x02h\x06R\x03mac\"B\n" +
+	"\fLearnRequest\x122\n" +
+	"\x06routes\x18\x01 \x03(\v2\x1a.ferry.agent.v1.KnownRouteR\x06routes\"\x0f\n" +
+	"\rLearnResponse\"\x82\x01\n" +
+	"\n" +
+	"KnownRoute\x12\x10\n" +
+	"\x03vni\x18\x01 \x01(\rR\x03vni\x12\x10\n" +
+	"\x03mac\x18\x02 \x01(\fR\x03mac\x12\x0e\n" +
+	"\x02ip\x18\x03 \x01(\fR\x02ip\x12\x10\n" +
+	"\x03ip6\x18\x04 \x01(\fR\x03ip6\x12\x12\n" +
+	"\x04host\x18\x05 \x01(\fR\x04host\x12\x1a\n" +
+	"\bsequence\x18\x06 \x01(\rR\bsequence\"\"\n" +
 	"\x0eProfileRequest\x12\x10\n" +
 	"\x03vms\x18\x01 \x03(\tR\x03vms\"\xc3\x01\n" +
 	"\x0fProfileResponse\x12Z\n" +
@@ -3438,7 +3625,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fSTAGE_PAUSED\x10\n" +
 	"\x12\x11\n" +
 	"\rSTAGE_RESUMED\x10\v\x12\x0f\n" +
-	"\vSTAGE_ENDED\x10\f2\x82\v\n" +
+	"\vSTAGE_ENDED\x10\f2\xc8\v\n" +
 	"\fAgentService\x12D\n" +
 	"\x05Start\x12\x1c.ferry.agent.v1.StartRequest\x1a\x1d.ferry.agent.v1.StartResponse\x12A\n" +
 	"\x04Stop\x12\x1b.ferry.agent.v1.StopRequest\x1a\x1c.ferry.agent.v1.StopResponse\x12M\n" +
@@ -3449,7 +3636,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\aConsole\x12\x1e.ferry.agent.v1.ConsoleRequest\x1a\x1f.ferry.agent.v1.ConsoleResponse\x12b\n" +
 	"\x0fDescribeDomains\x12&.ferry.agent.v1.DescribeDomainsRequest\x1a'.ferry.agent.v1.DescribeDomainsResponse\x12G\n" +
 	"\x06Status\x12\x1d.ferry.agent.v1.StatusRequest\x1a\x1e.ferry.agent.v1.StatusResponse\x12M\n" +
-	"\bNextHops\x12\x1f.ferry.agent.v1.NextHopsRequest\x1a .ferry.agent.v1.NextHopsResponse\x12J\n" +
+	"\bNextHops\x12\x1f.ferry.agent.v1.NextHopsRequest\x1a .ferry.agent.v1.NextHopsResponse\x12D\n" +
+	"\x05Learn\x12\x1c.ferry.agent.v1.LearnRequest\x1a\x1d.ferry.agent.v1.LearnResponse\x12J\n" +
 	"\aProfile\x12\x1e.ferry.agent.v1.ProfileRequest\x1a\x1f.ferry.agent.v1.ProfileResponse\x12D\n" +
 	"\x05Needs\x12\x1c.ferry.agent.v1.NeedsRequest\x1a\x1d.ferry.agent.v1.NeedsResponse\x12D\n" +
 	"\x05Admit\x12\x1c.ferry.agent.v1.AdmitRequest\x1a\x1d.ferry.agent.v1.AdmitResponse\x12?\n" +
@@ -3472,7 +3660,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                       // 0: ferry.agent.v1.Mode
 	(Stage)(0),                      // 1: ferry.agent.v1.Stage
@@ -3504,106 +3692,112 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*NextHopsRequest)(nil),         // 27: ferry.agent.v1.NextHopsRequest
 	(*NextHopsResponse)(nil),        // 28: ferry.agent.v1.NextHopsResponse
 	(*Route)(nil),                   // 29: ferry.agent.v1.Route
-	(*ProfileRequest)(nil),          // 30: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),         // 31: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),                 // 32: ferry.agent.v1.Profile
-	(*Bursts)(nil),                  // 33: ferry.agent.v1.Bursts
-	(*Written)(nil),                 // 34: ferry.agent.v1.Written
-	(*NeedsRequest)(nil),            // 35: ferry.agent.v1.NeedsRequest
-	(*NeedsResponse)(nil),           // 36: ferry.agent.v1.NeedsResponse
-	(*AdmitRequest)(nil),            // 37: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),           // 38: ferry.agent.v1.AdmitResponse
-	(*SendRequest)(nil),             // 39: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                  // 40: ferry.agent.v1.Permit
-	(*Grant)(nil),                   // 41: ferry.agent.v1.Grant
-	(*Window)(nil),                  // 42: ferry.agent.v1.Window
-	(*Policy)(nil),                  // 43: ferry.agent.v1.Policy
-	(*Progress)(nil),                // 44: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),            // 45: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),           // 46: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),           // 47: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),          // 48: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),          // 49: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 50: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),         // 51: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),        // 52: ferry.agent.v1.ReassertResponse
-	nil,                             // 53: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                             // 54: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                             // 55: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                             // 56: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                             // 57: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                             // 58: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                             // 59: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*LearnRequest)(nil),            // 30: ferry.agent.v1.LearnRequest
+	(*LearnResponse)(nil),           // 31: ferry.agent.v1.LearnResponse
+	(*KnownRoute)(nil),              // 32: ferry.agent.v1.KnownRoute
+	(*ProfileRequest)(nil),          // 33: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),         // 34: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),                 // 35: ferry.agent.v1.Profile
+	(*Bursts)(nil),                  // 36: ferry.agent.v1.Bursts
+	(*Written)(nil),                 // 37: ferry.agent.v1.Written
+	(*NeedsRequest)(nil),            // 38: ferry.agent.v1.NeedsRequest
+	(*NeedsResponse)(nil),           // 39: ferry.agent.v1.NeedsResponse
+	(*AdmitRequest)(nil),            // 40: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),           // 41: ferry.agent.v1.AdmitResponse
+	(*SendRequest)(nil),             // 42: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                  // 43: ferry.agent.v1.Permit
+	(*Grant)(nil),                   // 44: ferry.agent.v1.Grant
+	(*Window)(nil),                  // 45: ferry.agent.v1.Window
+	(*Policy)(nil),                  // 46: ferry.agent.v1.Policy
+	(*Progress)(nil),                // 47: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),            // 48: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),           // 49: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),           // 50: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),          // 51: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),          // 52: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 53: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),         // 54: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),        // 55: ferry.agent.v1.ReassertResponse
+	nil,                             // 56: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                             // 57: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                             // 58: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                             // 59: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                             // 60: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                             // 61: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                             // 62: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	14, // 0: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
 	19, // 1: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
 	20, // 2: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
 	26, // 3: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	53, // 4: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	54, // 5: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	56, // 4: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	57, // 5: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
 	21, // 6: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
 	22, // 7: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
 	29, // 8: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
-	55, // 9: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	34, // 10: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	33, // 11: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	34, // 12: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	56, // 13: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	57, // 14: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	58, // 15: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	59, // 16: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	40, // 17: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	41, // 18: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
-	0,  // 19: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	42, // 20: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	43, // 21: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	32, // 22: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
-	1,  // 23: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	41, // 24: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
-	25, // 25: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
-	32, // 26: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	2,  // 27: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	4,  // 28: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	6,  // 29: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
-	8,  // 30: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
-	10, // 31: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
-	12, // 32: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
-	15, // 33: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
-	17, // 34: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
-	23, // 35: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	27, // 36: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	30, // 37: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	35, // 38: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
-	37, // 39: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	39, // 40: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	45, // 41: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	47, // 42: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	49, // 43: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	51, // 44: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	3,  // 45: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	5,  // 46: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	7,  // 47: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	9,  // 48: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	11, // 49: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	13, // 50: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	16, // 51: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	18, // 52: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	24, // 53: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	28, // 54: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	31, // 55: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	36, // 56: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	38, // 57: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	44, // 58: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	46, // 59: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	48, // 60: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	50, // 61: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	52, // 62: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	45, // [45:63] is the sub-list for method output_type
-	27, // [27:45] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	32, // 9: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
+	58, // 10: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	37, // 11: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	36, // 12: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	37, // 13: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	59, // 14: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	60, // 15: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	61, // 16: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	62, // 17: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	43, // 18: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	44, // 19: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,  // 20: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	45, // 21: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	46, // 22: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	35, // 23: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,  // 24: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	44, // 25: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	25, // 26: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
+	35, // 27: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	2,  // 28: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	4,  // 29: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	6,  // 30: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
+	8,  // 31: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
+	10, // 32: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
+	12, // 33: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
+	15, // 34: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
+	17, // 35: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
+	23, // 36: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	27, // 37: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	30, // 38: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
+	33, // 39: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	38, // 40: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
+	40, // 41: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	42, // 42: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	48, // 43: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	50, // 44: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	52, // 45: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	54, // 46: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	3,  // 47: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	5,  // 48: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	7,  // 49: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	9,  // 50: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	11, // 51: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	13, // 52: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	16, // 53: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	18, // 54: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	24, // 55: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	28, // 56: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	31, // 57: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	34, // 58: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	39, // 59: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	41, // 60: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	47, // 61: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	49, // 62: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	51, // 63: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	53, // 64: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	55, // 65: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	47, // [47:66] is the sub-list for method output_type
+	28, // [28:47] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -3617,7 +3811,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   58,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,7 @@ type Report struct {
 	RoutesSince        string    // the incarnation under which its table was first filled
 	RoutesToOldAddress bool
 	CutOff             bool // from the reflectors
+	NoSession          bool // with any of them, however briefly
 }
 
 // Silent reports whether the agent failed to answer.
@@ -179,6 +180,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		h.report.RoutesSince = status.RoutesSince
 		h.report.RoutesToOldAddress = status.RoutesToOldAddress
 		h.report.CutOff = status.CutOff
+		h.report.NoSession = status.NoSession
 		if status.LacksRoutes {
 			h.report.LacksRoutes = cmp.Or(before.LacksRoutes, asked)
 		}

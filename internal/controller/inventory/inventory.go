@@ -42,6 +42,7 @@ type Inventory struct {
 	rebooting   map[string]int  // how many are between a VM's stop and its start
 	hosts       map[string]*host
 	spread      map[string]spreadCount // by group
+	tenants     map[uint32]*tenant     // by VNI
 	trueAddrs   map[string]netip.Addr  // by host: see ExpectHosts
 	inherited   Vouched                // from an earlier leader
 }
@@ -82,7 +83,7 @@ func New(store *ledger.Client, dial Dial) *Inventory {
 	inv := &Inventory{
 		dial: dial, changed: make(chan struct{}, 1),
 		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, ahead: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, unbooted: map[string]bool{}, hosts: map[string]*host{},
-		spread: map[string]spreadCount{},
+		spread: map[string]spreadCount{}, tenants: map[uint32]*tenant{},
 	}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv
@@ -153,6 +154,7 @@ func (inv *Inventory) reset(incarnation string) {
 	inv.incarnation = incarnation
 	clear(inv.vms)
 	clear(inv.spread)
+	clear(inv.tenants)
 	clear(inv.underWay)
 	clear(inv.stale)
 	for name, h := range inv.hosts {
@@ -192,6 +194,7 @@ func (inv *Inventory) add(vm fleet.VM, changed time.Time) {
 	h.heldVMs = h.heldVMs || vm.Memory > 0
 	h.count(vm, 1)
 	inv.countSpread(vm, 1)
+	inv.joinTenants(vm)
 }
 
 func (inv *Inventory) remove(name string) {
@@ -199,6 +202,7 @@ func (inv *Inventory) remove(name string) {
 		h := inv.host(vm.Host)
 		h.count(vm, -1)
 		inv.countSpread(vm, -1)
+		inv.leaveTenants(vm)
 		delete(h.vms, name)
 		delete(inv.vms, name)
 		delete(inv.underWay, name)

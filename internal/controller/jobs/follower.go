@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/jobs/turns"
+	"github.com/tallowmere/ferry/internal/controller/routefeed"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -64,6 +65,9 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 	// A move that was found open may have had its outcome. It gets another notice only if it goes on.
 	if (first != nil || f.runner.events.Owes(notice)) && f.runner.events.Announce(ctx, notice) != nil {
 		return
+	}
+	if first != nil {
+		routefeed.Prepare(ctx, f.runner.fleet, notice.Record.Spec, f.attempt.To)
 	}
 	for {
 		heard := false

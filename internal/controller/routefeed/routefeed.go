@@ -1,0 +1,84 @@
+// Package routefeed gives a host the routes of its VMs' tenants when the reflectors may not.
+//
+// A host that is cut off from them has not heard of the VMs that were created since, so a VM there
+// could not answer those. Refusing such a host would stop every drain while the reflectors are down.
+// The routes come from the ledger, as a reflector's do, and never from another host, which may lie.
+package routefeed
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// Prepare gives the destination of a move the routes that its VM needs. Every destination gets them,
+// because it takes a host seconds to find that it is cut off. If this call fails, Run makes up for it.
+func Prepare(ctx context.Context, inv *inventory.Inventory, vm fleet.Spec, to string) {
+	var tenants []uint32
+	for _, nic := range vm.NICs() {
+		tenants = append(tenants, nic.VNI)
+	}
+	if len(tenants) > 0 {
+		give(ctx, inv, to, tenants)
+	}
+}
+
+// Run keeps the hosts that have no session supplied, until ctx ends.
+func Run(ctx context.Context, inv *inventory.Inventory) {
+	tried := map[string]time.Time{}
+	fed := map[string]time.Time{} // the host has all that had changed by then
+	for wait.For(ctx, roundInterval) {
+		hosts := inv.HostsWithoutSessions()
+		for _, times := range []map[string]time.Time{tried, fed} {
+			maps.DeleteFunc(times, func(host string, _ time.Time) bool { return hosts[host] == nil })
+		}
+		var due []string
+		for name, h := range fleet.InOrder(hosts) {
+			if len(h.Tenants) > 0 && !h.Changed.Before(fed[name]) {
+				due = append(due, name)
+			}
+		}
+		slices.SortStableFunc(due, func(a, b string) int {
+			return cmp.Or(cmp.Compare(min(hosts[b].Arrivals, 1), min(hosts[a].Arrivals, 1)), tried[a].Compare(tried[b]))
+		})
+		due = due[:min(len(due), hostsPerRound)]
+
+		began := time.Now()
+		given := make([]bool, len(due))
+		var calls sync.WaitGroup
+		for i, name := range due {
+			calls.Go(func() { given[i] = give(ctx, inv, name, hosts[name].Tenants) })
+		}
+		calls.Wait()
+		for i, name := range due {
+			if tried[name] = began; given[i] {
+				fed[name] = hosts[name].AsOf
+			}
+		}
+	}
+}
+
+// give reports whether there is no need to call again. An agent of release 0.1 takes no routes.
+func give(ctx context.Context, inv *inventory.Inventory, host string, tenants []uint32) bool {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	agent, err := inv.Agent(host)
+	if err == nil {
+		_, err = agent.Learn(ctx, connect.NewRequest(agentv1.LearnRequestOf(inv.RoutesOf(tenants))))
+	}
+	if err != nil {
+		slog.Debug("cannot give a host its tenants' routes", "host", host, "error", err)
+	}
+	return err == nil || connect.CodeOf(err) == connect.CodeUnimplemented
+}

@@ -1,0 +1,14 @@
+package routefeed
+
+import "time"
+
+// All of these are guesses.
+const (
+	// While every reflector is down, the whole fleet is without sessions. A round then serves
+	// the destinations of moves first, and 4,000 hosts take about half a minute.
+	roundInterval = 250 * time.Millisecond
+	hostsPerRound = 32
+
+	// callTimeout is how long a destination that does not answer holds up the start of its move.
+	callTimeout = time.Second
+)
