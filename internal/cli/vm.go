@@ -48,6 +48,7 @@ lost VM is booted again. Exit code 0 means that every VM is running.`,
 	}
 	spec, policy := specFlags(cmd.Flags()), policyFlags(cmd.Flags())
 	count := cmd.Flags().Uint16("count", 0, "create a group of this many VMs, named NAME-0, NAME-1, …")
+	withoutBroadcast := cmd.Flags().Bool("without-broadcast", false, "let the tenant grow past 4,096 VMs, which ends its broadcast and multicast")
 	var at string
 	placeFlag(cmd, &at, "at", "the `host` or rack to run on (default: any host with room)")
 	return asOperator(cmd, noNames, func(ctx context.Context, c *console, args []string) error {
@@ -55,7 +56,7 @@ lost VM is booted again. Exit code 0 means that every VM is running.`,
 		if err != nil {
 			return badInput(err)
 		}
-		request := &ferryv1.CreateVMsRequest{}
+		request := &ferryv1.CreateVMsRequest{WithoutBroadcast: *withoutBroadcast}
 		for _, spec := range specs {
 			vm := &ferryv1.NewVM{Spec: ferryv1.SpecOf(spec), At: at}
 			vm.Spec.Policy = policy

@@ -41,7 +41,7 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 	}
 	var vms []newVM
 	err = t.jobs.WithRoom(func(room plan.Fleet) error {
-		vms, err = c.draft(ctx, req.Vms, room)
+		vms, err = c.draft(ctx, req, room)
 		if err != nil {
 			return err
 		}
@@ -135,10 +135,14 @@ type newVM struct {
 }
 
 // draft gives each VM a host and addresses. If one cannot have them, none is made.
-func (c *Controller) draft(ctx context.Context, wanted []*ferryv1.NewVM, room plan.Fleet) ([]newVM, error) {
+func (c *Controller) draft(ctx context.Context, req *ferryv1.CreateVMsRequest, room plan.Fleet) ([]newVM, error) {
+	wanted := req.Vms
 	book, err := c.addressBook(ctx, tenantsOf(wanted))
 	if err != nil {
 		return nil, err
+	}
+	if req.WithoutBroadcast {
+		book.AllowLargeTenants()
 	}
 	site := newSite(room)
 	vms := make([]newVM, len(wanted))
@@ -207,7 +211,7 @@ func (c *Controller) draftOne(ctx context.Context, spec fleet.Spec, at string, s
 		vm.Guest.NetQueues = vm.Guest.UsualNetQueues()
 		vm.Guest.SpareSocket = vm.Guest.NeedsSpareSocket()
 	}
-	if err := book.Assign(&vm.Spec); errors.Is(err, address.ErrFull) {
+	if err := book.Assign(&vm.Spec); errors.Is(err, address.ErrFull) || errors.Is(err, address.ErrTooLarge) {
 		return vm, errorf(connect.CodeResourceExhausted, "%s: %w", vm.Name, err)
 	} else if err != nil {
 		return vm, errorf(connect.CodeAlreadyExists, "%s: %w", vm.Name, err)

@@ -76,7 +76,7 @@ func (c *Controller) checkVirtualIPs(names []string, change address.Change) ([]f
 			return nil, errorf(connect.CodeInvalidArgument, "%s and %s belong to different tenants, so they cannot share an address; name the VMs of one tenant", vms[0].Name, vm.Name)
 		}
 		vm.Virtual = change.Apply(vm.Virtual)
-		if err := book.CheckVirtual(vm.Spec); err != nil {
+		if err := cmp.Or(book.CheckVirtual(vm.Spec), book.CheckChange(vm.Spec, change)); err != nil {
 			return nil, errorf(connect.CodeInvalidArgument, "%s: %w", vm.Name, err)
 		}
 	}

@@ -31,6 +31,10 @@ type TenantNetwork struct {
 // TenantPrefix is the subnet of every tenant that has no network of its own.
 var TenantPrefix = netip.MustParsePrefix("100.64.0.0/10")
 
+// MaxBroadcastVMs is the most VMs that a tenant may have and still count on broadcast and multicast.
+// Making that many copies of one frame keeps a CPU for about 10ms.
+const MaxBroadcastVMs = 4096
+
 // The MTUs that a network may have. IPv6 needs the least.
 const (
 	MinMTU     = 1280

@@ -256,10 +256,12 @@ func (x *AdoptDomainsResponse) GetFailures() map[string]string {
 }
 
 type CreateVMsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vms           []*NewVM               `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vms   []*NewVM               `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	// Lets a tenant that has no virtual IPs grow past 4,096 VMs, which ends its broadcast and multicast.
+	WithoutBroadcast bool `protobuf:"varint,2,opt,name=without_broadcast,json=withoutBroadcast,proto3" json:"without_broadcast,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CreateVMsRequest) Reset() {
@@ -297,6 +299,13 @@ func (x *CreateVMsRequest) GetVms() []*NewVM {
 		return x.Vms
 	}
 	return nil
+}
+
+func (x *CreateVMsRequest) GetWithoutBroadcast() bool {
+	if x != nil {
+		return x.WithoutBroadcast
+	}
+	return false
 }
 
 // A NewVM is a VM to create, and where.
@@ -3177,9 +3186,10 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\bfailures\x18\x02 \x03(\v2,.ferry.v1.AdoptDomainsResponse.FailuresEntryR\bfailures\x1a;\n" +
 	"\rFailuresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"5\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"b\n" +
 	"\x10CreateVMsRequest\x12!\n" +
-	"\x03vms\x18\x01 \x03(\v2\x0f.ferry.v1.NewVMR\x03vms\";\n" +
+	"\x03vms\x18\x01 \x03(\v2\x0f.ferry.v1.NewVMR\x03vms\x12+\n" +
+	"\x11without_broadcast\x18\x02 \x01(\bR\x10withoutBroadcast\";\n" +
 	"\x05NewVM\x12\"\n" +
 	"\x04spec\x18\x01 \x01(\v2\x0e.ferry.v1.SpecR\x04spec\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\tR\x02at\"3\n" +

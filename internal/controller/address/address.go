@@ -23,6 +23,8 @@ const vniCount = 1 << 24 // of which 0 is not used
 type Book struct {
 	tenants map[string]*network
 	owners  map[uint32]string // tenants, by VNI
+
+	allowsLarge bool
 }
 
 type network struct {
@@ -40,7 +42,7 @@ var ErrFull = errors.New("no address is left")
 
 // NewBook returns a book of those networks, in which no address is taken.
 func NewBook(networks ...fleet.TenantNetwork) *Book {
-	b := &Book{map[string]*network{}, map[uint32]string{}}
+	b := &Book{tenants: map[string]*network{}, owners: map[uint32]string{}}
 	for _, n := range networks {
 		b.network(n.Tenant, n.VNI).settings = n.Network
 	}
@@ -124,7 +126,7 @@ func (b *Book) Assign(vm *fleet.Spec) (err error) {
 	if err := cmp.Or(n.check(vm.IP, "--ip"), n.check(vm.IP6, "--ip6")); err != nil {
 		return err
 	}
-	if err := cmp.Or(n.checkNotVirtual(*vm), b.CheckVirtual(*vm)); err != nil {
+	if err := cmp.Or(n.checkNotVirtual(*vm), b.CheckVirtual(*vm), b.checkSize(*vm)); err != nil {
 		return err
 	}
 	b.Note(*vm)

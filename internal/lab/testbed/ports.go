@@ -118,7 +118,7 @@ func (b *Testbed) ClosePort(ctx context.Context, p *Port) error {
 }
 
 func (b *Testbed) registerPort(ctx context.Context, p *Port) (vni uint32, err error) {
-	made, err := b.API.CreateVMs(ctx, &ferryv1.CreateVMsRequest{Vms: []*ferryv1.NewVM{{Spec: ferryv1.SpecOf(p.Spec), At: p.Host.Name}}})
+	made, err := b.API.CreateVMs(ctx, &ferryv1.CreateVMsRequest{Vms: []*ferryv1.NewVM{{Spec: ferryv1.SpecOf(p.Spec), At: p.Host.Name}}, WithoutBroadcast: true})
 	if err != nil {
 		return 0, err
 	}

@@ -18,7 +18,7 @@ import (
 
 // createVMs boots the scenario's VMs and the control, and keeps their records.
 func (b *Testbed) createVMs(ctx context.Context) error {
-	var request ferryv1.CreateVMsRequest
+	request := ferryv1.CreateVMsRequest{WithoutBroadcast: true} // a lab's own clients send none
 	var memory fleet.Bytes
 	for _, vm := range b.Scenario.VMs() {
 		if vm.Group.Hypervisor == fleet.Libvirt {

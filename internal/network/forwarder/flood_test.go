@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -111,18 +110,16 @@ func TestATenantThatIsTooLargeFloodsToNobody(t *testing.T) {
 	neighbour.expect(copyFor(vm, frame))
 }
 
-// Nothing refuses the VM that makes its tenant too large, although its virtual IPs depend on multicast.
+// The controller refuses a tenant's 4,097th VM, but a new VM's route can overtake a deleted one's tombstone.
 func TestOneMoreVMDoesNotEndItsTenantsBroadcasts(t *testing.T) {
-	bug := knownbug.Expect(t, 64, `no longer hears`)
-	defer bug.End()
 	a, b, _ := newHosts(t)
 	sender, neighbour := a.boot(client), a.boot(vm)
-	for n := range maxMembers - 1 {
+	for n := range fleet.MaxBroadcastVMs - 1 {
 		announce(location.At(fillerOf(7, n), b.addr, 1), a)
 	}
 	sender.send(datagram(client, group, 0))
-	if neighbour.receive(time.Second) == nil && a.count("dropped_tenant_too_large") > 0 {
-		bug.Errorf("with %d VMs in its tenant, a VM no longer hears its neighbour's multicast", maxMembers+1)
+	if neighbour.receive(time.Second) == nil {
+		t.Errorf("with %d VMs in its tenant, a VM no longer hears its neighbour's multicast", fleet.MaxBroadcastVMs+1)
 	}
 }
 

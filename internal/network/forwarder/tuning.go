@@ -1,6 +1,10 @@
 package forwarder
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
 
 const (
 	// tapFrames is how many frames wait for a paused VM: 0.8s at 20,000 a second,
@@ -12,9 +16,9 @@ const (
 	firstSweep = 100 * time.Microsecond
 	lastSweep  = time.Second
 
-	// maxMembers is the most VMs that a tenant may have and still use broadcast and multicast.
-	// Making that many copies of one frame keeps a CPU for about 10ms.
-	maxMembers = 4096
+	// maxMembers is the most routes that a tenant may have here and still use broadcast and multicast.
+	// It has room for deleted VMs whose tombstones come after their successors' routes.
+	maxMembers = fleet.MaxBroadcastVMs + 512
 
 	// A guest may make requestBurst DHCP requests and router solicitations at once, and
 	// then one in each requestInterval. A boot with IPv6 makes about six.
