@@ -3,6 +3,7 @@ package forwarder
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"unsafe"
 
@@ -16,7 +17,8 @@ import (
 // value. Written after the forwarder's checks, that could replace an address or a port which they had
 // passed, and no program can read where it will land. So such a frame first crosses a link that has
 // no offloads, and the kernel writes its checksum there. A frame that has yet to be cut up
-// skips that step, since the kernel checks the place of its checksum as it cuts it up.
+// skips that step if the kernel is proved to check the place of its checksum as it cuts it up (probe.go).
+// On any other kernel the link cuts it up, and each segment is checked.
 //
 // The link is a veth pair that all of a host's ports share. Like the tunnel, it outlasts the agent.
 const checksumEntrance, checksumExit = "ferry-sum0", "ferry-sum1"
@@ -42,12 +44,19 @@ func (f *Forwarder) keepChecksumLink() error {
 }
 
 func (f *Forwarder) setUpChecksumLink() error {
+	var checksPlace uint32
+	if err := proveKernelChecks(); err == nil {
+		checksPlace = 1
+	} else {
+		slog.Warn("guests' large frames are cut up before they are checked, which lowers their throughput; Linux 6.12 needs none of that", "because", err)
+	}
 	entrance, exit, err := findOrMakeChecksumLink(f.links)
 	if err == nil {
 		err = errors.Join(
 			turnOffChecksumOffload(f.packets, checksumEntrance),
 			f.kernel.ChecksumEntrance.Set(uint32(entrance.Attrs().Index)),
 			f.kernel.ChecksumExit.Set(uint32(exit.Attrs().Index)),
+			f.kernel.KernelChecksPlace.Set(checksPlace),
 			attach(f.links, exit, f.kernel.BackToPort),
 			bringUp(f.links, entrance),
 		)

@@ -8,6 +8,9 @@
 // The two ends of the checksum link. They are set before any port is connected.
 __u32 checksum_entrance, checksum_exit;
 
+// The kernel has been seen to check where a large frame's checksum goes. See probe.go.
+__u32 kernel_checks_place;
+
 // has_open_checksum reports whether a device has yet to compute the frame's checksum. A program
 // cannot read that, but the kernel declines to adjust a checksum in such a frame. So this asks
 // it to adjust two bytes as if they were one, and then puts them back. An error counts as yes.
@@ -29,12 +32,12 @@ static __always_inline int needs_detour(struct __sk_buff *skb)
 	return !has_come_back && has_open_checksum(skb);
 }
 
-// detour sends a frame that has yet to be cut up straight to the exit. That leads through
-// the same queues, so it cannot overtake the smaller frames of its flow.
+// detour sends a frame that has yet to be cut up straight to the exit, if the kernel can be
+// trusted with it. That leads through the same queues, so it cannot overtake the smaller frames of its flow.
 static __always_inline int detour(struct __sk_buff *skb)
 {
 	skb->mark = skb->ifindex;
-	return skb->gso_size ? bpf_redirect(checksum_exit, BPF_F_INGRESS) : bpf_redirect(checksum_entrance, 0);
+	return skb->gso_size && kernel_checks_place ? bpf_redirect(checksum_exit, BPF_F_INGRESS) : bpf_redirect(checksum_entrance, 0);
 }
 
 // back_to_port runs at the exit.

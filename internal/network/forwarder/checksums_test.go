@@ -3,6 +3,8 @@ package forwarder
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -16,14 +18,15 @@ import (
 
 // bootWithOffloads starts a VM whose frames each come after a virtio-net header.
 func (h *host) bootWithOffloads(nic fleet.NIC) (tap *os.File) {
+	name := fmt.Sprintf("tap%x", nic.MAC[:])
 	must.Do(h.t, h.ns.Do(func() error {
 		fd := must.Get(unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0))
 		tap = os.NewFile(uintptr(fd), "tap")
-		request := must.Get(unix.NewIfreq("offloads"))
+		request := must.Get(unix.NewIfreq(name))
 		request.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
 		return unix.IoctlIfreq(fd, unix.TUNSETIFF, request)
 	}))
-	port := must.Get(h.Attach("offloads", nic))
+	port := must.Get(h.Attach(name, nic))
 	h.t.Cleanup(func() { port.Close(); tap.Close() })
 	must.Do(h.t, port.Deliver())
 	announce(location.At(nic, h.addr, 1), h)
@@ -107,4 +110,41 @@ func TestTheChecksumLinkIsMadeAgain(t *testing.T) {
 	must.Do(t, a.links.LinkDel(must.Get(a.links.LinkByName(checksumEntrance))))
 	must.Do(t, a.mend())
 	expectTCP(t, sender, receiver, vm)
+}
+
+func TestTheProbeFindsAChecksumThatTheKernelDoesNotCheck(t *testing.T) {
+	if err := probeKernel(0); !errors.Is(err, errChecksumMisplaced) {
+		t.Errorf("no kernel checks the checksum of a small frame, but the probe says: %v", err)
+	}
+	if err := probeKernel(probeSegment); err != nil && !errors.Is(err, errChecksumMisplaced) {
+		t.Errorf("the probe has no answer: %v", err)
+	}
+}
+
+// The receiver would take a large frame whole, with its checksum still open.
+func TestAKernelThatIsNotProvedToCheckHasLargeFramesCutUpFirst(t *testing.T) {
+	const segment, segments = 1000, 3
+	a, b, _ := newHosts(t)
+	sender, receiver := a.bootWithOffloads(client), a.bootWithOffloads(vm)
+	const all = unix.TUN_F_CSUM | unix.TUN_F_USO4 | unix.TUN_F_USO6
+	must.Do(t, withFD(receiver, func(fd int) error { return unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, all) }))
+	must.Do(t, a.kernel.KernelChecksPlace.Set(uint32(0)))
+
+	frame := append(datagram(client, vm, 0)[:udpChecksum+2], make([]byte, segments*segment)...)
+	binary.BigEndian.PutUint16(frame[16:], uint16(len(frame)-14))
+	header := leaveChecksum(udpHeader, udpChecksum)
+	header[1] = unix.VIRTIO_NET_HDR_GSO_UDP_L4
+	binary.NativeEndian.PutUint16(header[4:], segment)
+	must.Get(sender.Write(append(header, frame...)))
+	a.expectCount("delivered", segments)
+	for range segments {
+		got := make([]byte, 2*len(frame))
+		got = got[:must.Get(receiver.Read(got))]
+		if got[0]&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM != 0 || len(got) != virtioHeaderLen+udpChecksum+2+segment {
+			t.Fatalf("a frame of %d bytes came with the header %x", len(got), got[:virtioHeaderLen])
+		}
+	}
+
+	one, other := nicOf(7, 71), nicOf(7, 72)
+	expectTCP(t, a.plug(one, b), b.plug(other, a), other)
 }

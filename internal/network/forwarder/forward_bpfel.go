@@ -199,6 +199,7 @@ const (
 	kernelProgFromVm           = "from_vm"
 	kernelVarChecksumEntrance  = "checksum_entrance"
 	kernelVarChecksumExit      = "checksum_exit"
+	kernelVarKernelChecksPlace = "kernel_checks_place"
 	kernelVarMaxMtu            = "max_mtu"
 	kernelVarRequestBurst      = "request_burst"
 	kernelVarRequestIntervalNs = "request_interval_ns"
@@ -287,6 +288,7 @@ type kernelMapSpecs struct {
 type kernelVariableSpecs struct {
 	ChecksumEntrance  *ebpf.VariableSpec `ebpf:"checksum_entrance"`
 	ChecksumExit      *ebpf.VariableSpec `ebpf:"checksum_exit"`
+	KernelChecksPlace *ebpf.VariableSpec `ebpf:"kernel_checks_place"`
 	MaxMtu            *ebpf.VariableSpec `ebpf:"max_mtu"`
 	RequestBurst      *ebpf.VariableSpec `ebpf:"request_burst"`
 	RequestIntervalNs *ebpf.VariableSpec `ebpf:"request_interval_ns"`
@@ -370,6 +372,7 @@ func (m *kernelMaps) Close() error {
 type kernelVariables struct {
 	ChecksumEntrance  *ebpf.Variable `ebpf:"checksum_entrance"`
 	ChecksumExit      *ebpf.Variable `ebpf:"checksum_exit"`
+	KernelChecksPlace *ebpf.Variable `ebpf:"kernel_checks_place"`
 	MaxMtu            *ebpf.Variable `ebpf:"max_mtu"`
 	RequestBurst      *ebpf.Variable `ebpf:"request_burst"`
 	RequestIntervalNs *ebpf.Variable `ebpf:"request_interval_ns"`

@@ -32,6 +32,9 @@ const (
 	// over takes microseconds, and third parties follow a move within seconds.
 	lastHostTrust = 30 * time.Second
 
+	// probeTimeout is how long a probe of the kernel waits for a frame, which comes at once if at all.
+	probeTimeout = 5 * time.Second
+
 	// routesPerLookup is how many routes one system call reads back. It is a guess.
 	routesPerLookup = 4096
 )
