@@ -1,33 +1,29 @@
 # Bug 58: silence before the pause is charged to no budget
 
-**State:** fixed in part. Held frames are still charged to no budget.
+**State:** fixed.
 
 **How it showed.** With one write stuck, the keeper held all of a guest's other disk requests for 9.9 s, as it waited to pause it. On steady storage with backing files,
-a switch of the disk's path silenced a guest for up to 825 ms, under a policy of 400 ms. With one stuck queue, a guest gets no frame on its others for 3 s.
+a switch of the disk's path silenced a guest for up to 825 ms, under a policy of 400 ms. With one stuck queue, a guest got no frame on its others for 3 s.
 
 **Cause.** Each call that prepared the pause renewed the hold, and only the pause had a watchdog. The rehearsal of a switch left out the two reads that QEMU makes of each layer, with its main loop stopped.
 
-**Fixed.**
+**The fix.**
 
-- A hold of disk requests that is not ready within half of `max_silence` is let go (`disk/trial.go`). Another begins only once the requests that it waited for have finished, and after a rest as long as itself.
-  After 10 s of that, the move aborts and names the disk. The holds before a switch, and before a migration is cancelled, had no limit at all, and now have the same.
-- A rehearsal counts those reads.
+- The holds of disk requests and of frames have one clock, in the keeper (`vm/qemu/hold.go`, `disk/trial.go`). Unless the pause has begun within half of `max_silence`, both are let go, ready or not, whatever has
+  become of the agent. Another hold begins after a rest, and once the requests that the last one waited for have finished. The holds before a switch, and before a migration is cancelled, have the same limit.
+- The keeper tells the agent how long the hold has lasted. The pause's watchdog, and the time at which the handover is overdue, are their usual shares of what is left (`precopy.AfterHold`).
+- A pause that comes after its hold was let go is refused, where it used to hold again for seconds. It counts as one of the move's five late pauses. The agent begins no pass that the hold would not outlast.
+- A deaf queue is found across many short holds (`guesttap/deaf.go`). A TAP counts frames only for all its queues together. So the same queues must be left waiting, with no frame taken in the second half of any hold,
+  for 3 s in all. A guest that is only slow starts that count again. The working queues are still drained to their markers.
+- A rehearsal counts those reads. A qcow2 image's header and tables are read at once, and wait only for writes, so that a hold needs one round trip to the storage.
 
-An independent review found that a qcow2 image's hold took three round trips to the storage: the guest's requests, the header, and then the tables. Under a policy of 50 ms, an idle guest
-could no longer move at 13 ms of latency. The header and the tables are now read at once, and wait only for writes. That limit had also hidden whether a rehearsal counts its reads: the test passed without that fix.
+**What is a forecast, and not a limit.** Nothing can cut short a switch, since QEMU's main loop is stopped, nor a guest's warm-up, which follows the commit. Ferry refuses either if it is expected not to fit.
+A switch is expected to take as long as its rehearsal, and a warm-up as long as the upper quartile of its kind's. The hold is not part of that forecast, so a long hold leaves a slow warm-up less room.
+[The promises](../docs/promises.md) name both.
 
-The test of the guest's other requests failed now and then in its set-up, before any hold. That was [bug 79](bug-79-an-answer-that-waits.md), which a read can meet if it is under way as the write begins.
-The guest now begins to read once its write is stuck. What the test asserts is unchanged.
+**Cost.** A move aborts if its guest cannot once, within half of `max_silence`, finish its disk requests (tried for 10 s) and take its frames (30 s). A pause after a long hold has as little as a quarter of `max_silence`.
+A guest with one stuck queue is paused after about 6 s, and not 3. On slow storage, a disk with backing files stays on the served path more often. A keeper's request and its reply each have a new field. Older keepers hold as before.
 
-**Cost.** A move aborts if its guest's storage cannot once, in 10 s, finish the requests under way within half of `max_silence`, and for a qcow2 image answer a read after the last write. On slow storage, a disk with backing files stays on the served path more often.
-
-**Still open.**
-
-- Frames are held for up to 3 s while a queue is stuck, and the disk's requests with them. We considered letting them go and trying again, as for the disk, and did not build it: a TAP counts frames only for all its queues together, so a guest
-  that is busy and starved would pass for a deaf one, and lose frames. The fix left to try is to count each queue's frames in the steering program, and to hold only the stuck queue.
-- If the agent dies or loses its turn between preparing a pause and making it, frames and requests wait for a whole `max_silence`.
-- The time of a hold is not taken off the pause's watchdog, so the two together can reach `max_silence` before any warm-up. A hold that is ready also lasts through the agent's current pass.
-- A rehearsal goes by the mean time of the guest's requests, and by the policy of the boot or of the last move. The allowance for a kind of guest goes by the upper quartile, so one move in four is slower.
-
-**Tests.** `TestWaitingForAPauseDoesNotStopTheGuestsOtherRequests`, `TestAHoldThatWaitsForAStuckRequestLetsTheOthersGo`, `TestHoldsThatNeverGetReadyAreGivenUp`, `TestAGuestOnSlowAndSteadyStorageCanBePaused` and `TestASwitchOnSteadyStorageKeepsThePolicy` pass.
-`TestOneStuckQueueDoesNotSilenceTheOthersBeforeAPause` is marked as expected to fail.
+**Tests.** `TestOneStuckQueueDoesNotSilenceTheOthersBeforeAPause`, `TestAGuestThatIsAlwaysBehindIsNotTakenForDeaf`, `TestAHoldEndsWithinHalfOfMaxSilenceHoweverOftenItIsRenewed`, `TestAHoldThatIsReadyIsLetGoUnlessItIsKept`,
+`TestAHoldIsChargedToItsPauseAndOneThatHasLapsedIsTriedAgain`, `TestWaitingForAPauseDoesNotStopTheGuestsOtherRequests`, `TestAHoldThatWaitsForAStuckRequestLetsTheOthersGo`, `TestHoldsThatNeverGetReadyAreGivenUp`,
+`TestAGuestOnSlowAndSteadyStorageCanBePaused` and `TestASwitchOnSteadyStorageKeepsThePolicy`.

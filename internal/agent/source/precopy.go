@@ -23,8 +23,9 @@ import (
 
 // A pausableVM is what a copier needs of a keeper.
 type pausableVM interface {
-	PreparePause(lease time.Duration) (ready bool, err error)
-	Pause(watchdog time.Duration) error
+	PreparePause(maxSilence time.Duration) (ready bool, err error)
+	Held() time.Duration
+	PausePrepared(watchdog time.Duration) error
 	SaveDevices() ([]byte, error)
 	Throttle(share float64, lease time.Duration) error
 }
@@ -287,16 +288,15 @@ func (c *copier) expectPause() {
 // preparePause returns once the VM can be paused without waiting for its disk, and that disk
 // works on the destination. The VM runs meanwhile, so a wait that is long beside the last pass needs another pass.
 func (c *copier) preparePause(took time.Duration) error {
-	lease := c.planned.MaxSilence // longer than any pass that a pause can follow
 	for passEnded := time.Now(); ; {
 		ready, err := c.disk.passedJustNow(c.ctx)
 		if ready {
-			ready, err = c.vm.PreparePause(lease)
+			ready, err = c.vm.PreparePause(c.planned.MaxSilence)
 		}
 		if ready || err != nil {
 			return err
 		}
-		if time.Since(passEnded) < time.Duration(diskWaitPerPass*float64(took)) {
+		if time.Since(passEnded) < time.Duration(diskWaitPerPass*float64(took)) || !precopy.PassFitsHold(c.planned, c.vm.Held(), took) {
 			continue
 		}
 		if took, err = c.round(c.sender.Hot); err != nil {
@@ -331,8 +331,12 @@ func (c *copier) pause() (lastPass, error) {
 	c.leaveThrottle()
 	c.disk.spend()
 	c.stats.Pauses++
-	began, before, watchdog := time.Now(), c.sender.Sent(), precopy.Watchdog(c.planned)
-	if err := c.vm.Pause(watchdog); err != nil {
+	policy := precopy.AfterHold(c.planned, c.vm.Held())
+	began, before, watchdog := time.Now(), c.sender.Sent(), precopy.Watchdog(policy)
+	if err := c.vm.PausePrepared(watchdog); errors.Is(err, keeper.ErrHoldLapsed) {
+		c.stats.Pauses--
+		return lastPass{}, fmt.Errorf("%w: %w", errPauseRanLate, err)
+	} else if err != nil {
 		return lastPass{}, err
 	}
 	c.stats.Pause = trace.Pause{Stop: time.Since(began)}
@@ -355,8 +359,8 @@ func (c *copier) pause() (lastPass, error) {
 	c.stats.Wire = c.supervisor.wireSinceAhead()
 	c.stats.Pause.Pages = time.Since(began) - c.stats.Pause.Stop
 
-	due := began.Add(precopy.Overdue(c.planned))
-	return lastPass{began, c.planned, c.lastPagesTook, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Due: due, Devices: devices}}, nil
+	due := began.Add(precopy.Overdue(policy))
+	return lastPass{began, policy, c.lastPagesTook, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Due: due, Devices: devices}}, nil
 }
 
 // sendLastPages sends a paused VM's last pages, and saves its device state meanwhile.

@@ -25,8 +25,9 @@ type unsavableVM struct {
 	failure error
 }
 
-func (unsavableVM) Pause(time.Duration) error       { return nil }
-func (vm unsavableVM) SaveDevices() ([]byte, error) { return nil, vm.failure }
+func (unsavableVM) Held() time.Duration               { return 0 }
+func (unsavableVM) PausePrepared(time.Duration) error { return nil }
+func (vm unsavableVM) SaveDevices() ([]byte, error)   { return nil, vm.failure }
 
 func TestAFailureToSaveDevicesIsNotTakenForALatePause(t *testing.T) {
 	tests := []struct {
@@ -47,6 +48,31 @@ func TestAFailureToSaveDevicesIsNotTakenForALatePause(t *testing.T) {
 		if !errors.Is(err, test.failure) || errors.Is(err, errPauseRanLate) != test.late || !resumed {
 			t.Errorf("after %q the pause gave %q, and resumed is %v", test.failure, err, resumed)
 		}
+	}
+}
+
+// A heldVM's frames have been held for a while when its pause is asked for.
+type heldVM struct {
+	pausableVM
+	held, watchdog time.Duration
+	answer         error
+}
+
+func (vm *heldVM) Held() time.Duration { return vm.held }
+
+func (vm *heldVM) PausePrepared(watchdog time.Duration) error {
+	vm.watchdog = watchdog
+	return vm.answer
+}
+
+func TestAHoldIsChargedToItsPauseAndOneThatHasLapsedIsTriedAgain(t *testing.T) {
+	policy, vm := fleet.Policy{MaxSilence: 50 * time.Millisecond}, &heldVM{held: 20 * time.Millisecond, answer: keeper.ErrHoldLapsed}
+	c := &copier{
+		ctx: t.Context(), planned: policy, progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(time.Hour)}}},
+		vm: vm, sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report),
+	}
+	if _, err := c.pause(); !errors.Is(err, errPauseRanLate) || vm.watchdog != 15*time.Millisecond {
+		t.Errorf("the pause had %v, and gave %v", vm.watchdog, err)
 	}
 }
 

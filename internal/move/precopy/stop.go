@@ -14,6 +14,18 @@ func Watchdog(policy fleet.Policy) time.Duration { return pauseLimit(policy) }
 // other.
 func Overdue(policy fleet.Policy) time.Duration { return scale(policy.MaxSilence, overdueShare) }
 
+// AfterHold is the policy that is left for a pause, when the VM's frames or disk requests have
+// been held for some time already. A keeper refuses the pause if that was over half of max_silence.
+func AfterHold(policy fleet.Policy, held time.Duration) fleet.Policy {
+	policy.MaxSilence -= min(held, policy.MaxSilence/2)
+	return policy
+}
+
+// PassFitsHold reports whether there is time for another pass before a hold is let go.
+func PassFitsHold(policy fleet.Policy, held, pass time.Duration) bool {
+	return held == 0 || held+2*pass < policy.MaxSilence/2
+}
+
 // A Verdict is what to do after a pass.
 type Verdict int
 

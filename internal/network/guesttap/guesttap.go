@@ -52,7 +52,8 @@ type TAP struct {
 	direct int // a packet socket whose frames go to the guest
 	behind int // and one whose frames wait in the port
 
-	drain drain
+	drain   drain
+	hearing hearing
 
 	mu       sync.Mutex // held while frames are replayed
 	released bool

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/network/guesttap/guesttaptest"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -180,22 +179,72 @@ func TestTheFramesOfADeafGuestGoBackToThePort(t *testing.T) {
 	r.wantOnceAndInOrder(100)
 }
 
+// tryToDrain makes short holds, as a keeper does, until one is ready or so many have been let go.
+// The guest runs meanwhile, and rested is called between two holds.
+func (r *rig) tryToDrain(holds int, run, rested func()) (ready bool) {
+	const patience = 100 * time.Millisecond
+	for range holds {
+		for deadline := time.Now().Add(patience); ; run() {
+			last := !time.Now().Before(deadline)
+			if r.TryDrain(time.Millisecond, deadline) {
+				return true
+			} else if last {
+				break
+			}
+		}
+		rested()
+	}
+	return false
+}
+
 // The guest takes every frame of one queue, and none of the other.
 func TestOneStuckQueueDoesNotSilenceTheOthersBeforeAPause(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 58, `the working queue got no frame`)
-	defer bug.End()
 	r := newRig(t, 2, 1)
-	working := r.Queues()[0]
+	run := func() { r.run(r.Queues()[0], 100) }
 	r.Release()
 	r.Hold()
-	r.send(0, 100)
-	began := time.Now()
-	for !r.Drain(time.Millisecond) {
-		r.run(working, 100)
+	sent, rests := 100, 0
+	r.send(0, sent)
+	ready := r.tryToDrain(500, run, func() {
+		before := len(r.received)
+		for deadline := time.Now().Add(testTimeout); len(r.received) == before; run() {
+			if time.Now().After(deadline) {
+				t.Fatal("the working queue gets no frame, although the hold's time is up")
+			}
+		}
+		rests++
+		r.Hold()
+		r.send(sent, sent+flows)
+		sent += flows
+	})
+	if !ready || rests == 0 {
+		t.Fatalf("after %d holds that were let go, ready is %v", rests, ready)
 	}
-	if waited := time.Since(began); len(r.received) == 0 && waited > time.Second {
-		bug.Errorf("the working queue got no frame for %v, which no max_silence bounds", waited.Round(time.Second))
+	r.stop()
+	r.Release()
+	r.runUntil("every frame has come", func() bool { return len(r.received) >= sent })
+	slices.Sort(r.received)
+	if distinct := len(slices.Compact(slices.Clone(r.received))); distinct != sent || len(r.received) != sent {
+		t.Errorf("of %d frames, %d came, and %d of those differ", sent, len(r.received), distinct)
+	}
+}
+
+// No hold gets ready, for longer than deafTime. A guest that was then taken for deaf would lose frames.
+func TestAGuestThatIsAlwaysBehindIsNotTakenForDeaf(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, 1)
+	r.Release()
+	r.send(0, queueFrames)
+	for began := time.Now(); time.Since(began) < deafTime+time.Second && len(r.received) < queueFrames-1; {
+		for range 5 {
+			if r.TryDrain(0, time.Now().Add(time.Hour)) {
+				t.Fatalf("the guest may be paused, with %d frames taken", len(r.received))
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		r.run(r.queues[0], 1)
+		r.LetGo()
 	}
 }
 

@@ -2,7 +2,6 @@ package guesttap
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,23 +13,22 @@ import (
 // which is one frame in QEMU and a batch in vhost-net. But it then reads no more. So once
 // the TAP is empty each queue is sent a marker, and a reader that takes it has kept nothing else.
 type drain struct {
-	begun  bool
+	began  time.Time // zero unless Hold has been called
 	marked bool
 	done   bool
-
-	// To tell a slow guest from a deaf one.
-	taken   uint64 // the frames read from the TAP, at the last look
-	looked  time.Time
-	stalled time.Duration
+	deaf   queueSet // that are not waited for
 }
+
+// A queueSet has a bit for each queue of the guest's TAP.
+type queueSet uint64
 
 // Hold keeps the guest's new frames in the port, from now until Release.
 func (t *TAP) Hold() {
-	if t.drain.begun {
+	if !t.drain.began.IsZero() {
 		return
 	}
-	t.drain.begun = true
 	t.steerByHash() // which may wait for the lock on network devices, so no frame is held yet
+	t.drain.began = time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.released = false
@@ -48,26 +46,52 @@ func (t *TAP) steerByHash() {
 // Drain reports, within about that time, whether the guest has taken every frame that Hold did
 // not stop. It may then be paused. Call Drain after Hold, while the guest runs, until it says so.
 //
-// A guest that takes no frame for deafTime is not waited for: it has no driver, or has hung.
-// What waits in its TAP is held, and only what its hypervisor has already read can be lost.
+// A queue from which the guest takes no frame for deafTime is not waited for: it has no driver, or has
+// hung. What waits there is held, and only what the hypervisor has already read from it can be lost.
 func (t *TAP) Drain(limit time.Duration) bool {
 	d := &t.drain
 	for began := time.Now(); !d.done; {
 		switch {
-		case t.state.flow.Load()&underWay == 0 && t.resendRefused() && !t.FramesWait():
+		case t.state.flow.Load()&underWay == 0 && (d.deaf != 0 || t.resendRefused()) && t.waitingQueues()&^d.deaf == 0:
 			d.done = d.marked || !t.sendMarkers()
 			d.marked = true
+			if d.done && d.deaf != 0 {
+				t.takeBack()
+			}
 		case time.Since(began) < limit:
 			pause := unix.NsecToTimespec(int64(drainPollInterval + time.Since(began)/8))
 			_ = unix.Nanosleep(&pause, nil) // a signal only makes it shorter
-		case t.guestIsDeaf():
-			t.takeBack()
-			d.done = true
 		default:
-			return false
+			deaf := t.deafQueues()
+			if deaf&^d.deaf == 0 {
+				return false
+			}
+			d.deaf |= deaf
 		}
 	}
 	return true
+}
+
+// TryDrain is Hold and Drain, for a guest whose frames may wait only until a deadline. It begins
+// no hold after that. A hold that is not ready by then is let go, and may be tried again later.
+func (t *TAP) TryDrain(limit time.Duration, deadline time.Time) bool {
+	if left := time.Until(deadline); left > 0 {
+		t.Hold()
+		return t.Drain(min(limit, left))
+	}
+	t.LetGo()
+	return false
+}
+
+// LetGo ends a hold, if there is one, that no pause has followed.
+func (t *TAP) LetGo() {
+	if t.drain.began.IsZero() {
+		return
+	}
+	if !t.drain.done {
+		t.noteFailedHold(time.Since(t.drain.began))
+	}
+	t.Release()
 }
 
 // resendRefused reports whether the replay has left no frame between the port and the TAP.
@@ -78,15 +102,24 @@ func (t *TAP) resendRefused() bool {
 }
 
 // FramesWait reports whether any queue of the guest's TAP has a frame.
-func (t *TAP) FramesWait() bool {
+func (t *TAP) FramesWait() bool { return t.waitingQueues() != 0 }
+
+func (t *TAP) waitingQueues() (waiting queueSet) {
 	fds := make([]unix.PollFd, len(t.queues))
 	for i, queue := range t.queues {
 		fds[i] = unix.PollFd{Fd: int32(queue), Events: unix.POLLIN}
 	}
-	if _, err := unix.Poll(fds, 0); err != nil {
-		return true // a signal came, so look again
+	for {
+		if _, err := unix.Poll(fds, 0); err == nil { // or else a signal came
+			break
+		}
 	}
-	return slices.ContainsFunc(fds, func(fd unix.PollFd) bool { return fd.Revents&unix.POLLIN != 0 })
+	for i, fd := range fds {
+		if fd.Revents&unix.POLLIN != 0 {
+			waiting |= 1 << i
+		}
+	}
+	return waiting
 }
 
 // A marker is a frame that no guest takes for its own: it is to nobody, and of the type set
@@ -105,26 +138,9 @@ func (t *TAP) sendMarkers() (sent bool) {
 	return sent
 }
 
-// guestIsDeaf counts only the time in which the caller has kept looking, since what froze the
-// caller may have frozen the guest.
-func (t *TAP) guestIsDeaf() bool {
-	link, err := t.links.LinkByIndex(t.index)
-	if err != nil {
-		return false
-	}
-	d := &t.drain
-	taken := link.Attrs().Statistics.TxPackets
-	d.stalled += min(time.Since(d.looked), longestLook)
-	if taken != d.taken {
-		d.stalled = 0
-	}
-	d.taken = taken
-	d.looked = time.Now()
-	return d.stalled > deafTime
-}
-
 // takeBack moves the frames in the guest's TAP to the port, behind newer ones.
 func (t *TAP) takeBack() {
+	t.hearing = hearing{}
 	buffer := make([]byte, maxFrame)
 	for _, queue := range t.queues {
 		size := HeaderSizeOf(queue)

@@ -79,8 +79,15 @@ type Driver interface {
 type Execution interface {
 	// PreparePause does what would otherwise lengthen the pause, while the guest
 	// runs. It returns within about a millisecond, and is called until it says ready.
-	// What it does wears off by itself if no Pause follows within the lease.
-	PreparePause(lease time.Duration) (ready bool, err error)
+	// It may hold the guest's frames and disk requests, for up to half of maxSilence at a time.
+	// All that it does wears off by itself if no Pause follows.
+	PreparePause(maxSilence time.Duration) (ready bool, err error)
+
+	// Held is how long the guest's frames or disk requests have been held for.
+	Held() time.Duration
+
+	// KeepHold reports whether what PreparePause said was ready still is. Pause must then follow at once.
+	KeepHold() bool
 
 	// Pause returns once no byte of guest memory will change and the TAP will
 	// not be read. Nothing but Resume undoes that: no signal, and no failure.

@@ -46,7 +46,7 @@ var (
 
 // A Copy is an agent's hold on one copy of a VM. It is safe for concurrent use.
 //
-// State, Console, PreparePause, Pause and Throttle give up on a stuck keeper, with ErrNoAnswer:
+// State, Console, PreparePause, the pauses and Throttle give up on a stuck keeper, with ErrNoAnswer:
 // what they ask for ends by itself. Commit and Discard kill it. Any other call waits for as
 // long as the keeper is stuck, because its outcome must be known.
 type Copy struct {
@@ -55,6 +55,8 @@ type Copy struct {
 	tap    *os.File
 	gone   chan struct{}
 	killed atomic.Bool // by this Copy
+
+	heldSince atomic.Pointer[time.Time] // nil unless the last PreparePause found a hold
 
 	open  context.Context // ends with Close
 	letGo context.CancelFunc
@@ -100,16 +102,38 @@ func (c *Copy) WarmUp() (time.Duration, error) {
 
 // PreparePause reports whether Pause would now stop the VM without waiting for its disk, or
 // for its hypervisor to get ready. Call it between passes until it says so. The VM runs
-// meanwhile, and its new disk requests wait, until the pause or the end of the lease. An
-// error means that the storage has stalled for too long.
-func (c *Copy) PreparePause(lease time.Duration) (ready bool, err error) {
-	switch err = c.do(request{Op: opPrepare, For: lease}); {
+// meanwhile, and its new disk requests and frames wait, for up to half of maxSilence at a time. An
+// error means that no such hold has got ready for too long.
+func (c *Copy) PreparePause(maxSilence time.Duration) (ready bool, err error) {
+	asked := time.Now()
+	r, _, err := c.call(request{Op: opPrepare, For: maxSilence})
+	c.heldSince.Store(nil)
+	if r.Held > 0 {
+		c.heldSince.Store(new(asked.Add(-r.Held)))
+	}
+	switch {
 	case errors.Is(err, errNotReady):
 		return false, nil
 	case errors.Is(err, errTooOld):
 		return true, nil // such a keeper does it all in the pause
 	}
 	return err == nil, err
+}
+
+// Held is how long the hold that the last PreparePause found has lasted by now, at the most.
+func (c *Copy) Held() time.Duration {
+	if since := c.heldSince.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
+// ErrHoldLapsed means that the VM was not paused, and that PreparePause must be called again.
+var ErrHoldLapsed = errors.New("the pause came too late for what had been prepared")
+
+// PausePrepared is a Pause that waits for nothing. It follows a PreparePause that said ready.
+func (c *Copy) PausePrepared(watchdog time.Duration) error {
+	return c.do(request{Op: opPause, For: watchdog, Prepared: true})
 }
 
 // Pause stops a running VM. Once it returns, no byte of memory changes and the

@@ -157,6 +157,9 @@ func (k *keeper) handleRequest() {
 	} else if q.Op == opConsole {
 		r.Console, err = k.console(q)
 	}
+	if q.Op == opPrepare {
+		r.Held = k.driver.Held()
+	}
 	if q.Op == opDiskStatus {
 		r.Disk = k.driver.DiskStatus()
 	}
@@ -194,7 +197,7 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 	case opPrepare:
 		err = k.preparePause(q.For)
 	case opPause:
-		err = k.pause(q.For)
+		err = k.pause(q.For, q.Prepared)
 	case opSave:
 		return k.save()
 	case opRelease:
@@ -264,7 +267,7 @@ func unlessReady(ready bool, err error) error {
 	return err
 }
 
-func (k *keeper) pause(watchdog time.Duration) error {
+func (k *keeper) pause(watchdog time.Duration, prepared bool) error {
 	if k.gate.state != fleet.Running {
 		return fmt.Errorf("the copy is already %s", k.gate.state)
 	}
@@ -273,6 +276,9 @@ func (k *keeper) pause(watchdog time.Duration) error {
 	}
 	k.throttle.end()
 	k.runTimers()
+	if prepared && !k.driver.KeepHold() {
+		return ErrHoldLapsed
+	}
 	if err := k.driver.Pause(); err != nil {
 		// The hypervisor may yet obey, and then it must find the opposite order next.
 		_ = k.resumeHypervisor() // a failure sets resumePending, and is tried again

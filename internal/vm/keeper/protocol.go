@@ -73,6 +73,7 @@ type request struct {
 	Input      []byte `json:",omitempty"`
 	Identity   []byte `json:",omitempty"` // of the source's disk
 	KeepMemory bool   `json:",omitempty"` // with opDestroy
+	Prepared   bool   `json:",omitempty"` // with opPause: fail if the hold has been let go. Older keepers hold again.
 	Probe      bool   `json:",omitempty"` // with opState and opRelabel: ask the hypervisor too. Older keepers do not.
 }
 
@@ -85,6 +86,7 @@ type reply struct {
 	Base     uintptr `json:",omitempty"`
 	Died     string  `json:",omitempty"` // how; this reply answers no request, and is the last
 
+	Held    time.Duration            `json:",omitempty"` // after opPrepare. Older keepers do not say.
 	WarmUp  time.Duration            `json:",omitempty"`
 	Console hypervisor.ConsoleOutput `json:",omitzero"`
 	Disk    hypervisor.DiskStatus    `json:",omitzero"`
@@ -102,6 +104,8 @@ func (r reply) err() error {
 		return nil
 	case ErrNotPaused.Error():
 		return ErrNotPaused
+	case ErrHoldLapsed.Error():
+		return ErrHoldLapsed
 	case errNotReady.Error():
 		return errNotReady
 	case errTooOld.Error(), tooOldInFirstVersion:

@@ -488,3 +488,26 @@ func BenchmarkQEMUHandover(b *testing.B) {
 	}
 	s.report(b)
 }
+
+// The agent asks again and again, and never pauses: it has lost its turn.
+func TestAHoldEndsWithinHalfOfMaxSilenceHoweverOftenItIsRenewed(t *testing.T) {
+	t.Parallel()
+	const maxSilence = time.Second
+	r := start(t, counting(t), false)
+	r.wantCounting()
+	r.beginMigration(maxSilence)
+	if r.Held() == 0 {
+		t.Error("the agent is not told of the hold")
+	}
+	r.eventually("the hold is let go", func() bool { return !must.Get(r.PreparePause(maxSilence)) && r.Held() == 0 })
+	if err := r.PausePrepared(time.Hour); !errors.Is(err, ErrHoldLapsed) {
+		t.Fatalf("a pause without a hold gave %v", err)
+	}
+	r.wantCounting()
+
+	// This guest has no driver, so it does not take the second hold's marker.
+	r.eventually("a later hold leads to a pause", func() bool {
+		return must.Get(r.PreparePause(maxSilence)) && r.PausePrepared(time.Hour) == nil
+	})
+	r.wantStill()
+}

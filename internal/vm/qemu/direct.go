@@ -84,6 +84,7 @@ func (d *driver) stepToServed() (ready bool, err error) {
 
 // EndTracking lets the disk go back to the direct path soon.
 func (d *driver) EndTracking() {
+	d.hold.ends = time.Now() // no pause is coming
 	d.route.slowSince = time.Time{}
 	if d.route.tracked {
 		d.route.tracked = false

@@ -127,8 +127,7 @@ func (d *driver) prepareDisk(lease time.Duration) (ready bool, err error) {
 	return isReady(d.disk.TryHold(patienceFor(lease), lease))
 }
 
-// patienceFor is how long disk requests may be held for earlier ones. A pause has the other half
-// of max_silence, which is also the lease of a pause's preparations.
+// patienceFor is how long disk requests and frames may be held. A pause or a switch has the rest of max_silence.
 func patienceFor(maxSilence time.Duration) time.Duration {
 	return cmp.Or(maxSilence, disk.StallLimit) / 2
 }

@@ -22,6 +22,7 @@ type driver struct {
 	machine hypervisor.Machine
 	monitor *Monitor
 	network network
+	hold    hold
 	disk    *disk.Disk // nil if the guest has none
 	route   route
 	calls   delegatedCalls
@@ -73,24 +74,13 @@ func (d *driver) handleEvent(e Event) {
 	}
 }
 
-// PreparePause goes from what costs the guest least to what costs it most. Its disk requests wait
-// from the moment that the disk is prepared, and then its frames do.
-func (d *driver) PreparePause(lease time.Duration) (ready bool, err error) {
-	if !d.prepareMigration(lease) {
-		return false, nil
-	}
-	if ready, err := d.prepareDisk(lease); !ready {
-		return false, err
-	}
-	return d.network.prepare(lease), nil
-}
-
 // Tend undoes the preparations for a pause that has not come, looks after the disk, and notices a guest that QEMU has halted.
 func (d *driver) Tend() (next time.Duration) {
-	return min(d.tendHalt(), d.network.tend(), d.tendMigration(), d.tendDisk())
+	return min(d.tendHalt(), d.tendHold(), d.tendMigration(), d.tendDisk())
 }
 
 func (d *driver) Pause() error {
+	d.hold = hold{}
 	if err := d.awaitIdleDisk(); err != nil {
 		return err
 	}

@@ -20,9 +20,8 @@ import (
 
 // A network is the guest's TAP, and what the keeper has seen of the guest through it.
 type network struct {
-	leaseEnds time.Time // when to release frames that were held for a pause, or zero
-	arrived   [][]byte  // frames that came with the device state
-	arriving  bool      // the guest's next resume is its first on this host
+	arrived  [][]byte // frames that came with the device state
+	arriving bool     // the guest's next resume is its first on this host
 
 	mu       sync.Mutex // for the goroutines in watch.go
 	tap      *guesttap.TAP
@@ -90,31 +89,8 @@ func (c *CommandLine) addNetdev(g fleet.Guest, tap *guesttap.TAP) {
 
 func (d *driver) FramesWait() bool { return d.network.tap.FramesWait() }
 
-// prepare holds the guest's new frames, and reports whether it has taken the earlier ones.
-// They are released unless a pause follows within the lease.
-func (n *network) prepare(lease time.Duration) (ready bool) {
-	n.tap.Hold()
-	ready = n.tap.Drain(drainPollTime)
-	n.leaseEnds = time.Now().Add(lease)
-	return ready
-}
-
-// tend releases frames whose pause has not come, and says when to call it again.
-func (n *network) tend() time.Duration {
-	if n.leaseEnds.IsZero() {
-		return fleet.Forever
-	}
-	if left := time.Until(n.leaseEnds); left > 0 {
-		return left
-	}
-	n.leaseEnds = time.Time{}
-	n.tap.Release()
-	return fleet.Forever
-}
-
 // pause has halt stop the guest, once every frame that the guest has not received is in the port.
 func (n *network) pause(halt func() error) error {
-	n.leaseEnds = time.Time{}
 	n.tap.Hold()
 	if !n.tap.Drain(hypervisor.AnswerTimeout) {
 		return errors.New("the guest has not taken the frames that wait for it; check whether its host is overloaded")

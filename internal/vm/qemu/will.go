@@ -28,7 +28,7 @@ type will struct {
 // a keeper had read, and had not answered.
 func (d *driver) AtRest() bool {
 	diskIsDirect := d.disk == nil || d.route.path == direct
-	return diskIsDirect && !d.migrating() && !d.migrationWaits() && d.network.leaseEnds.IsZero()
+	return diskIsDirect && !d.migrating() && !d.migrationWaits() && d.hold.began.IsZero()
 }
 
 func (d *driver) Bequeath(files *ipc.Descriptors) any {

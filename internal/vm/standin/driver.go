@@ -120,6 +120,8 @@ func newConsole(spec fleet.Spec) *hypervisor.Console {
 
 // PreparePause has nothing to do: a stand-in has no disk.
 func (d *driver) PreparePause(time.Duration) (bool, error) { return true, nil }
+func (d *driver) Held() time.Duration                      { return 0 }
+func (d *driver) KeepHold() bool                           { return true }
 
 func (d *driver) Pause() error                   { return d.setRunning(false) }
 func (d *driver) Resume() error                  { return d.setRunning(true) }

@@ -8,8 +8,8 @@ import (
 
 // A hold is one spell in which new requests wait.
 type hold struct {
-	ends    time.Time
-	onTrial bool // see TryHold
+	began, ends time.Time
+	onTrial     bool // see TryHold
 
 	// What the storage said once it had answered the earlier requests.
 	surveyed bool
@@ -61,6 +61,7 @@ func (d *Disk) awaitHold(limit, lease time.Duration) error {
 }
 
 func (d *Disk) beginHold(h *hold) {
+	h.began = time.Now()
 	d.hold = h
 	go d.survey(h)
 }

@@ -28,8 +28,8 @@ func (t *trials) fail(began time.Time, active int) {
 	t.restEnds = now.Add(now.Sub(began)) // for the requests that were held
 }
 
-// TryHold is a Hold that waits for PollTime, and that lets new requests go again unless it
-// is ready within patience. It fails once that has gone on for StallLimit.
+// TryHold is a Hold that waits for PollTime, and that lets new requests go again once patience has
+// passed, unless Keep has come by then. It fails once no hold has got ready for StallLimit.
 func (d *Disk) TryHold(patience, lease time.Duration) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -40,10 +40,9 @@ func (d *Disk) TryHold(patience, lease time.Duration) error {
 			d.mu.Lock()
 			return err
 		}
-		began := time.Now()
 		h := &hold{onTrial: true}
 		d.beginHold(h)
-		time.AfterFunc(patience, func() { d.endTrial(h, began) })
+		time.AfterFunc(patience, func() { d.endTrial(h) })
 	}
 	err := d.awaitHold(PollTime, lease)
 	if err == nil {
@@ -52,14 +51,35 @@ func (d *Disk) TryHold(patience, lease time.Duration) error {
 	return err
 }
 
-// endTrial lets a hold go, unless it is ready.
-func (d *Disk) endTrial(h *hold, began time.Time) {
+// endTrial lets a hold go. Whoever wanted one that is ready has been called away.
+func (d *Disk) endTrial(h *hold) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.hold == h && h.onTrial && (d.active > 0 || !h.surveyed) {
-		d.trials.fail(began, d.active)
+	if d.hold == h && h.onTrial {
+		d.trials.fail(h.began, d.active)
 		d.endHold()
 	}
+}
+
+// Keep takes a hold off trial, for a pause that follows at once. It reports false unless there is one that is ready.
+func (d *Disk) Keep() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.hold == nil || d.active > 0 || !d.hold.surveyed {
+		return false
+	}
+	d.hold.onTrial = false
+	return true
+}
+
+// HeldSince is when new requests began to wait, or zero if they do not.
+func (d *Disk) HeldSince() time.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.hold == nil {
+		return never
+	}
+	return d.hold.began
 }
 
 // checkRested fails unless another hold may begin.

@@ -62,3 +62,19 @@ func TestHoldsThatNeverGetReadyAreGivenUp(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAHoldThatIsReadyIsLetGoUnlessItIsKept(t *testing.T) {
+	d, sector := openRaw(t, make([]byte, 1<<20), false)
+	must.Do(t, untilDone(func() error { return d.TryHold(100*time.Millisecond, time.Hour) }))
+	read := make(chan error, 1)
+	go func() { read <- d.read(0, sector, 0) }()
+	select {
+	case err := <-read:
+		must.Do(t, err)
+	case <-time.After(time.Minute):
+		t.Fatal("requests are held for the whole lease")
+	}
+	if d.Keep() {
+		t.Error("a hold that was let go is kept")
+	}
+}
