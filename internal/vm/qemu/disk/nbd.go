@@ -12,7 +12,7 @@ import (
 )
 
 // This is as much of the NBD protocol as QEMU's client needs: fixed newstyle negotiation,
-// and reads and writes with simple replies. There is no flush, because every write is
+// and reads and writes with structured replies. There is no flush, because every write is
 // durable. See doc/proto.md in github.com/NetworkBlockDevice/nbd.
 const (
 	serverMagic      = 0x4e42444d41474943 // "NBDMAGIC"
@@ -20,11 +20,13 @@ const (
 	optionReplyMagic = 0x0003e889045565a9
 	requestMagic     = 0x25609513
 	replyMagic       = 0x67446698
+	chunkMagic       = 0x668e33ef
 
 	flagFixedNewstyle = 1
 	flagHasFlags      = 1
 
 	optionGo         = 7
+	optionStructured = 8
 	replyAck         = 1
 	replyInfo        = 3
 	replyUnsupported = 1<<31 | 1
@@ -34,6 +36,13 @@ const (
 	commandRead  = 0
 	commandWrite = 1
 	commandFlush = 3
+
+	chunkIsLast = 1 // a flag
+
+	chunkNone  = 0
+	chunkData  = 1
+	chunkHole  = 2
+	chunkError = 1<<15 | 1
 
 	requestSize = 28
 	replySize   = 16
@@ -55,8 +64,11 @@ type server struct {
 	receiving sync.Locker // held for one whole request
 	broken    error       // why no more can be received
 
+	structured bool // the client has asked for structured replies, as every QEMU does
+
 	replying sync.Mutex // held for one whole reply
-	header   [replySize]byte
+	header   [32]byte   // has room for any reply's
+	nudger   nudger
 }
 
 type request struct {
@@ -85,7 +97,11 @@ func (s *server) work(buffer []byte) {
 	defer s.socket.Close() // so that the other workers end too
 	for {
 		q, err := s.next(buffer)
-		if err != nil || s.reply(q, s.do(q.write, q.data, q.offset)) != nil {
+		if err != nil {
+			return
+		}
+		s.noteRequest(&q)
+		if s.reply(&q, s.do(q.write, q.data, q.offset)) != nil {
 			return
 		}
 	}
@@ -100,7 +116,7 @@ func (s *server) next(buffer []byte) (q request, err error) {
 	return q, s.broken
 }
 
-// negotiate declines every option until the client asks for the export.
+// negotiate declines every option but structured replies, until the client asks for the export.
 func (s *server) negotiate() error {
 	greeting := be.AppendUint16(be.AppendUint64(be.AppendUint64(nil, serverMagic), optionMagic), flagFixedNewstyle)
 	var clientFlags uint32
@@ -127,7 +143,11 @@ func (s *server) negotiate() error {
 		if option.Kind == optionGo {
 			return s.describeExport()
 		}
-		if err := s.replyToOption(option.Kind, replyUnsupported, nil); err != nil {
+		answer := uint32(replyUnsupported)
+		if option.Kind == optionStructured {
+			answer, s.structured = replyAck, true
+		}
+		if err := s.replyToOption(option.Kind, answer, nil); err != nil {
 			return err
 		}
 	}
@@ -174,7 +194,7 @@ func (s *server) receive(buffer []byte) (request, error) {
 	return q, err
 }
 
-func (s *server) reply(q request, outcome error) error {
+func (s *server) reply(q *request, outcome error) error {
 	var code unix.Errno // NBD's numbers are Linux's
 	switch {
 	case errors.Is(outcome, errReturned):
@@ -186,10 +206,28 @@ func (s *server) reply(q request, outcome error) error {
 	}
 	s.replying.Lock()
 	defer s.replying.Unlock()
-	header := be.AppendUint64(be.AppendUint32(be.AppendUint32(s.header[:0], replyMagic), uint32(code)), q.cookie)
-	if _, err := s.socket.Write(header); err != nil || q.write || outcome != nil {
+	defer s.noteReply(q)
+	hasData := !q.write && outcome == nil && len(q.data) > 0
+	header := s.header[:0]
+	switch {
+	case !s.structured:
+		header = be.AppendUint64(be.AppendUint32(be.AppendUint32(header, replyMagic), uint32(code)), q.cookie)
+	case outcome != nil:
+		header = be.AppendUint16(be.AppendUint32(appendChunk(header, q, chunkIsLast, chunkError, 6), uint32(code)), 0) // with no message
+	case hasData:
+		header = be.AppendUint64(appendChunk(header, q, chunkIsLast, chunkData, 8+len(q.data)), uint64(q.offset))
+	default:
+		header = appendChunk(header, q, chunkIsLast, chunkNone, 0)
+	}
+	if _, err := s.socket.Write(header); err != nil || !hasData {
 		return err
 	}
 	_, err := s.socket.Write(q.data)
 	return err
+}
+
+// appendChunk appends the header of one part of a structured reply.
+func appendChunk(to []byte, q *request, flags, kind uint16, length int) []byte {
+	to = be.AppendUint16(be.AppendUint16(be.AppendUint32(to, chunkMagic), flags), kind)
+	return be.AppendUint32(be.AppendUint64(to, q.cookie), uint32(length))
 }

@@ -40,6 +40,10 @@ const (
 	// more than 16 outstanding.
 	workers = 16
 
+	// nudgeAfter is how long a reply must have been the last before QEMU is nudged, and half of how long
+	// it can be kept from the guest. It is a guess, above the latency of healthy storage.
+	nudgeAfter = 2 * time.Millisecond
+
 	// maxRequest is the size of each worker's buffer. QEMU splits larger requests.
 	// It is NFS's largest transfer, so a larger one would save nothing there.
 	maxRequest = 1 << 20
