@@ -95,6 +95,8 @@ func (m *Outbound) newCopier(conns []*stream.Conn) (_ transfer, err error) {
 	}
 	c.sender.Compress(m.host.Compression)
 	c.supervisor = m.supervise(c.sender, conns)
+	port := m.vm.Keeper().TAP()
+	go c.supervisor.watchBacklog(func() bool { return framesWaitIn(port) })
 	return c, nil
 }
 

@@ -36,6 +36,7 @@ type supervisor struct {
 	applying sync.Mutex // so that an older grant cannot overtake a newer one
 
 	inHotPass atomic.Bool
+	givingWay atomic.Bool // to a VM that is behind with its frames
 }
 
 // supervise returns a supervisor that is at work until the move is given up.
@@ -61,6 +62,10 @@ func (s *supervisor) applyGrant() {
 		least = leastRateAhead
 	}
 	rate := max(now.Grant.Rate, least)
+	if s.givingWay.Load() {
+		s.sender.Limit(min(rate, now.Grant.Path*leastShareOfPath))
+		return
+	}
 	s.sender.Limit(rate)
 	for _, conn := range s.conns {
 		conn.SetShare(rate / fleet.Rate(len(s.conns)))

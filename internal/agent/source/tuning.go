@@ -40,6 +40,12 @@ const (
 	// this share of its path, which shows that its connections work.
 	leastShareOfPath = 1.0 / 50
 
+	// A copy gives way once frames have been waiting for its VM for maxBehind, which is longer than the throttle
+	// lets them. It does so for up to longestGivingWay at a time, which the controller does not take for a stall.
+	maxBehind           = 15 * time.Millisecond
+	backlogLookInterval = time.Millisecond
+	longestGivingWay    = time.Second
+
 	// diskWaitPerPass is how long a pause may wait for the VM's disk before the VM's
 	// new writes call for another pass, as a share of the last pass.
 	diskWaitPerPass = 1.0 / 4

@@ -1,0 +1,65 @@
+package source
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// A copy competes with its VM for cores, for page tables and for the host's link. Whichever of them
+// makes a VM fall behind its traffic, the copy gives way until the VM has caught up. Otherwise its
+// clients would wait ever longer, and its port would at last drop their frames.
+
+// A backlog decides when the copy gives way. It does no I/O and reads no clock.
+type backlog struct {
+	looks int // in a row that have found frames waiting
+}
+
+// look takes one more look, and reports whether the copy is to give way. It counts looks and not time,
+// since what stalls the agent shows nothing about the VM. A VM that stays behind even so is deaf or
+// overloaded, and the copy goes on: it is not the cause, and a move may be the cure.
+func (b *backlog) look(framesWait bool) (giveWay bool) {
+	if b.looks++; !framesWait {
+		b.looks = 0
+	}
+	behind := time.Duration(b.looks) * backlogLookInterval
+	return behind >= maxBehind && behind < maxBehind+longestGivingWay
+}
+
+// watchBacklog lasts until the move is given up. It rests while the move copies nothing.
+func (s *supervisor) watchBacklog(framesWait func() bool) {
+	copying := func(p Progress) bool { return p.Grant.Rate > 0 && p.Stage < control.Paused }
+	for b := new(backlog); s.ctx.Err() == nil; {
+		now, _ := s.progress.read()
+		giveWay := b.look(copying(now) && framesWait())
+		if s.givingWay.Swap(giveWay) != giveWay {
+			s.applyGrant()
+		}
+		switch {
+		case b.looks > 0:
+			time.Sleep(backlogLookInterval)
+		case !copying(now):
+			_ = s.progress.await(s.ctx, copying) // fails only when the loop ends
+		case now.Stage == control.Prepared:
+			wait.For(s.ctx, superviseEvery)
+		default:
+			time.Sleep(maxBehind)
+		}
+	}
+}
+
+// framesWaitIn reports whether a VM's port has a frame. A port that has been closed has none.
+func framesWaitIn(port *os.File) (waiting bool) {
+	if raw, err := port.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			fds := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+			_, _ = unix.Poll(fds, 0) // after a signal, the next look will do
+			waiting = fds[0].Revents&unix.POLLIN != 0
+		})
+	}
+	return waiting
+}

@@ -1,0 +1,77 @@
+package source
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// The VM answers 60,000 requests a second, and half as many while it is copied at full speed.
+func TestAVMThatItsCopySlowsLosesNoFrameAndIsStillCopied(t *testing.T) {
+	const arriving, unhindered, hindered = 45, 60, 30 // frames for each look
+	var b backlog
+	waiting, longest, copied := 0, 0, 0
+	for range 10_000 {
+		answered := unhindered
+		if !b.look(waiting > 0) {
+			answered = hindered
+			copied++
+		}
+		waiting = max(waiting+arriving-answered, 0)
+		longest = max(longest, waiting)
+	}
+	if wait := time.Duration(longest/hindered) * backlogLookInterval; wait > maxBehind || copied < 4_000 {
+		t.Errorf("a request waited %v, and the copy had %d of 10,000 turns", wait, copied)
+	}
+}
+
+func TestACopyDoesNotWaitForEverForADeafVM(t *testing.T) {
+	var b backlog
+	gaveWay := 0
+	for range 10_000 {
+		if b.look(true) {
+			gaveWay++
+		}
+	}
+	if got := time.Duration(gaveWay) * backlogLookInterval; got != longestGivingWay {
+		t.Errorf("the copy gave way for %v", got)
+	}
+}
+
+// A limitedSender passes on each rate that it is held to.
+type limitedSender struct {
+	pacedSender
+	rates chan fleet.Rate
+}
+
+func (s limitedSender) Limit(rate fleet.Rate) { s.rates <- rate }
+
+func TestACopyGivesWayUntilThePortIsEmpty(t *testing.T) {
+	port, wire, err := os.Pipe()
+	must.Do(t, err)
+	defer port.Close()
+	defer wire.Close()
+	const path = 1000 * fleet.MBps
+	sender := limitedSender{rates: make(chan fleet.Rate, 4)}
+	s := &supervisor{ctx: t.Context(), sender: sender, progress: &progress{now: Progress{Grant: control.Grant{Mode: control.Finish, Rate: path, Path: path}}}}
+	go s.watchBacklog(func() bool { return framesWaitIn(port) })
+	want := func(rate fleet.Rate) {
+		t.Helper()
+		select {
+		case got := <-sender.rates:
+			if got != rate {
+				t.Fatalf("the copy is held to %v, want %v", got, rate)
+			}
+		case <-time.After(time.Minute):
+			t.Fatalf("the copy was never held to %v", rate)
+		}
+	}
+	must.Get(wire.Write([]byte{1}))
+	want(path * leastShareOfPath)
+	must.Get(port.Read(make([]byte, 1)))
+	want(path)
+}
