@@ -246,6 +246,12 @@ func (l *lab) judged(args ...string) (*judge.Report, result) {
 	return report, r
 }
 
+// runOnTime is run for a test whose subject is lateness. It fails on any that the machine's own stalls do not explain.
+func (l *lab) runOnTime() *judge.Report {
+	l.t.Helper()
+	return l.run("--judge", "timely")
+}
+
 // run plays the scenario, which must pass.
 func (l *lab) run(args ...string) *judge.Report {
 	l.t.Helper()

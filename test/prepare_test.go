@@ -12,8 +12,8 @@ func TestPreparedDrains(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			// A step may expect any outcome, because on a slow machine its drain takes over early.
 			for i, step := range newLab(t, shipped(t, name+".yaml")).run().Steps {
-				if step.Outcome == "refused" && name == "prepared-two-racks" {
-					t.Errorf("step %d was refused", i+1)
+				if (step.Outcome == "refused" || step.Outcome == "failed") && name == "prepared-two-racks" {
+					t.Errorf("step %d ended %s: %s", i+1, step.Outcome, step.Reason)
 				}
 			}
 		})

@@ -21,7 +21,7 @@ func TestAMoveThatIsTriedAgainIsNotCopiedAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			report := newLab(t, fmt.Sprintf(`
 fleet: {racks: 2, hosts_per_rack: 3, host_memory: 1GiB, host_link: 150Mbit}
-vms: [{group: db, count: 1, at: r0, memory: %v, %s dirty: {rate: 1MB/s, working_set: 0.02}, policy: {max_silence: 30s}}]
+vms: [{group: db, count: 1, at: r0, memory: %v, %s dirty: {rate: 1MB/s, working_set: 0.02}, policy: {max_silence: 5s}}]
 traffic: [{to: db, from: r1, rate: 200}]
 steps: [{drain: r0, deadline: 120s}]
 faults: [{when: {vm: any, phase: paused}, %s}]`, memory, story.guest, story.fault)).run()

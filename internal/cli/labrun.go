@@ -32,6 +32,7 @@ func labRunCommand() *cobra.Command {
 			return err
 		}
 		config.Page = *drawn
+		config.WatchDelays = verdict.judge == "timely"
 		if err := runWhereFree(cmd.Context(), &config, *keep); err != nil {
 			return labExit(err)
 		}
@@ -80,14 +81,14 @@ type verdictFlags struct{ report, judge string }
 func addVerdictFlags(cmd *cobra.Command) *verdictFlags {
 	v := new(verdictFlags)
 	cmd.Flags().StringVar(&v.report, "report", "", "also write the report to this `file`, as JSON")
-	cmd.Flags().StringVar(&v.judge, "judge", "all", "all, or safety: report the milliseconds but do not fail on them")
+	cmd.Flags().StringVar(&v.judge, "judge", "all", "all; timely: excuse lateness that the machine's own stalls explain; or safety: report the milliseconds but do not fail on them")
 	return v
 }
 
 // check finds out before a run, and not after it, that a flag will not do.
 func (v *verdictFlags) check() error {
-	if v.judge != "all" && v.judge != "safety" {
-		return badInput(fmt.Errorf("--judge takes all or safety, not %q", v.judge))
+	if v.judge != "all" && v.judge != "timely" && v.judge != "safety" {
+		return badInput(fmt.Errorf("--judge takes all, timely or safety, not %q", v.judge))
 	}
 	if _, err := os.Stat(filepath.Dir(v.report)); err != nil {
 		return badInput(fmt.Errorf("there is nowhere to write the report: %w", err))
@@ -100,7 +101,7 @@ func (v *verdictFlags) give(cmd *cobra.Command, asJSON bool, dirs ...string) err
 	if err != nil {
 		return badInput(err)
 	}
-	report := judge.Judge(run, judge.Options{SafetyOnly: v.judge == "safety"})
+	report := judge.Judge(run, judge.Options{SafetyOnly: v.judge != "all", Timely: v.judge == "timely"})
 	text, err := json.MarshalIndent(report, "", "  ")
 	if err != nil {
 		return err

@@ -3,14 +3,10 @@ package judge
 import (
 	"testing"
 	"time"
-
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 // The VM answers at half the rate of its requests for part of its copy, and then catches up. Its replies never stop.
 func TestAVMThatFallsBehindInItsMoveBreaksItsMaxSilence(t *testing.T) {
-	bug := knownbug.Expect(t, 68, "a client waited 300ms")
-	defer bug.End()
 	s := newStory(t)
 	s.behind = func(ms int) time.Duration {
 		return max(min(time.Duration(ms-1000)*time.Millisecond, time.Duration(1900-ms)*time.Millisecond/2), 0)
@@ -18,7 +14,7 @@ func TestAVMThatFallsBehindInItsMoveBreaksItsMaxSilence(t *testing.T) {
 	switch found := findings(s.judge(Options{})); found {
 	case "silence broken":
 	case "":
-		bug.Errorf("a client waited %v for its reply, and the judge finds nothing wrong", s.behind(1300))
+		t.Errorf("a client waited %v for its reply, and the judge finds nothing wrong", s.behind(1300))
 	default:
 		t.Errorf("the judge finds %q", found)
 	}

@@ -19,6 +19,10 @@ type Options struct {
 	// SafetyOnly is for noisy machines: what is only too slow is still reported,
 	// and does not fail the run.
 	SafetyOnly bool
+
+	// Timely narrows SafetyOnly. A late route, a long silence or a missed deadline fails the run after
+	// all, unless the processes concerned were kept waiting by the machine.
+	Timely bool
 }
 
 // Judge gives the verdict on a run.

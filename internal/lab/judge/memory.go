@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -76,9 +77,19 @@ func (c *checker) faultTookACopy(m *move) bool {
 	}
 	// A controller that a fault keeps from hearing the source goes by the ledger. The VM can
 	// then leave its destination again before the source has made its check.
-	unheard := slices.ContainsFunc(c.faults, func(f *fault) bool { return !f.planned && f.from < during.to })
+	unheard := slices.ContainsFunc(c.faults, func(f *fault) bool {
+		lately := span{f.from, f.to + recoveryLimit}.overlaps(during)
+		return !f.planned && lately && (f.strikes(m.From) || f.Do == scenario.Cut || c.strikesControlPlane(f))
+	})
 	movedOn := slices.ContainsFunc(m.vm.moves, func(next *move) bool { return m.resumed < next.resumed && next.resumed < during.to })
 	return unheard && movedOn
+}
+
+// strikesControlPlane reports whether a fault struck a controller or a member of the store.
+func (c *checker) strikesControlPlane(f *fault) bool {
+	return slices.ContainsFunc(f.nodes, func(node string) bool {
+		return !slices.Contains(c.Reflectors, node) && !slices.ContainsFunc(c.Hosts, func(h fleet.Host) bool { return h.Name == node })
+	})
 }
 
 // checkEveryCopyWasMoved asks that each copy that ran, but for the first, came by

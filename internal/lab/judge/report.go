@@ -64,7 +64,8 @@ type Report struct {
 	Silence        Spread  `json:"silence_ms"`
 	ControlSilence Spread  `json:"control_silence_ms"`
 	Convergence    Spread  `json:"convergence_ms"`
-	Slowdown       float64 `json:"slowdown_max"` // unexcused
+	Slowdown       float64 `json:"slowdown_max"`    // unexcused
+	LongestWait    Millis  `json:"longest_wait_ms"` // of any request that no fault held up
 
 	// ClockError is how far times from two machines may disagree. It is zero on one.
 	ClockError Millis `json:"clock_error_ms,omitzero"`

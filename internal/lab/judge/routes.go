@@ -148,6 +148,7 @@ func (c *checker) checkConvergenceOf(m *move, tables [][]record.Install) {
 	fabric := c.fabricExcuses(m.vm, m.To, span{m.resumed, never})
 	var worst time.Duration
 	var slowest string
+	var slowestWait span
 	var missed []string
 	var overLimit []lateRoute
 	for i, table := range tables {
@@ -170,7 +171,7 @@ func (c *checker) checkConvergenceOf(m *move, tables [][]record.Install) {
 		case late > convergenceLimit && installed == never && len(m.vm.tables[i]) > 0:
 			missed = append(missed, endpoint)
 		case late > worst && len(m.vm.tables[i]) > 0:
-			worst, slowest = late, endpoint
+			worst, slowest, slowestWait = late, endpoint, wait
 		}
 		used = withoutPlanned(used)
 		if len(used) > 0 && late <= convergenceLimit && (installed == never || wait.length() > convergenceLimit) {
@@ -182,7 +183,8 @@ func (c *checker) checkConvergenceOf(m *move, tables [][]record.Install) {
 		c.fail(Convergence, "the move of %s, sequence %d, never reached %s, such as %s", m, m.sequence, show.Count(len(missed), "endpoint"), missed[0])
 	}
 	if worst > convergenceLimit {
-		c.tooSlow(Convergence, "the move of %s took %s to reach %s, and the limit is %s", m, millis(worst), slowest, millis(convergenceLimit))
+		nodes := slices.Concat([]string{m.To, slowest}, c.Reflectors, c.Stores)
+		c.late(Convergence, lateness{slowestWait, worst - convergenceLimit, nodes}, "the move of %s took %s to reach %s, and the limit is %s", m, millis(worst), slowest, millis(convergenceLimit))
 	}
 	if limit := c.Scenario.Limits.ConvergenceMax; limit > 0 && worst > limit {
 		c.tooSlow(Limits, "the move of %s took %s to reach %s, and convergence_max is %s", m, millis(worst), slowest, millis(limit))

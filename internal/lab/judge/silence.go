@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/lab/record"
 )
 
@@ -57,6 +58,9 @@ func (c *checker) checkSilence() {
 				}
 			}
 		}
+		for _, k := range v.conversations {
+			c.checkWaits(v, k)
+		}
 	}
 }
 
@@ -69,17 +73,65 @@ func (c *checker) judgeSilence(v *vm, k conversation, gap span, excuses []excuse
 	if left > v.Policy.MaxSilence {
 		c.noteLongGap(v, k, gap, left)
 	}
+	over := lateness{gap, left - v.Policy.MaxSilence, c.hostsOf(v, k, gap)}
 	switch {
 	case left <= v.Policy.MaxSilence:
 		c.excuse(Silence, v, recovered, used...)
 	case recovered == never && left > time.Second:
 		c.fail(Silence, "%s fell silent at %s, and never answered again", v.Name, c.formatTime(gap.from))
 	case len(used) > 0:
-		c.tooSlow(Silence, "%s was silent for %s from %s; no fault excuses %s of that, and max_silence is %s (the fault was %s)",
+		c.late(Silence, over, "%s was silent for %s from %s; no fault excuses %s of that, and max_silence is %s (the fault was %s)",
 			v.Name, millis(gap.length()), c.formatTime(gap.from), millis(left), millis(v.Policy.MaxSilence), used[len(used)-1].fault)
 	default:
-		c.tooSlow(Silence, "%s was silent for %s at %s, and its max_silence is %s (%s)", v.Name, millis(left), c.formatTime(gap.from), millis(v.Policy.MaxSilence), c.explain(v, k, gap))
+		c.late(Silence, over, "%s was silent for %s at %s, and its max_silence is %s (%s)", v.Name, millis(left), c.formatTime(gap.from), millis(v.Policy.MaxSilence), c.explain(v, k, gap))
 	}
+}
+
+// checkWaits finds a VM that has fallen behind, whose replies are late although they never stop. It
+// leaves out the requests that a fault held up, and the unbroken queue behind them.
+func (c *checker) checkWaits(v *vm, k conversation) {
+	excuses := c.clientExcuses(v, k)
+	var worst, queue, worstQueue span
+	late, behindFault := 0, false
+	for _, r := range k.requests {
+		wait := span{r.Sent, r.At}
+		if r.At == 0 || !c.judged.holds(r.Sent) {
+			continue
+		}
+		_, excused := firstExcuse(excuses, wait)
+		tooLong := wait.length() > v.Policy.MaxSilence
+		if behindFault = excused || behindFault && tooLong; behindFault {
+			continue
+		}
+		c.report.LongestWait = max(c.report.LongestWait, millis(wait.length()))
+		if !tooLong {
+			continue
+		}
+		if late++; wait.from > queue.to {
+			queue.from = wait.from
+		}
+		queue.to = max(queue.to, wait.to)
+		if wait.length() > worst.length() {
+			worst, worstQueue = wait, queue
+		}
+	}
+	if late > 0 && !c.silentDuring(v, worst) {
+		c.late(Silence, lateness{worstQueue, worst.length() - v.Policy.MaxSilence, c.hostsOf(v, k, worst)},
+			"%s from %s to %s waited longer than its max_silence of %s; the longest waited %s, from %s",
+			show.Count(late, "request"), k.client.Host, v.Name, millis(v.Policy.MaxSilence), millis(worst.length()), c.formatTime(worst.from))
+	}
+}
+
+// silentDuring reports whether a gap between replies accounts for a wait. Such a gap is judged already.
+func (c *checker) silentDuring(v *vm, wait span) bool {
+	for _, k := range v.probes() {
+		for gap := range c.gaps(k, wait) {
+			if gap.length() > max(v.Policy.MaxSilence, wait.length()-v.Policy.MaxSilence) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // explain says what else is known about a silence.

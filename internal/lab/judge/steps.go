@@ -22,19 +22,30 @@ type step struct {
 
 func (c *checker) checkSteps() {
 	for i, planned := range c.Scenario.Steps {
-		at := slices.IndexFunc(c.Steps, func(s record.Step) bool { return s.Index == i })
-		if at < 0 {
+		orders := slices.DeleteFunc(slices.Clone(c.Steps), func(s record.Step) bool { return s.Index != i })
+		if len(orders) == 0 {
 			c.report.Steps = append(c.report.Steps, Step{Step: planned.String(), Outcome: scenario.Failed, Reason: "the step was not played"})
 			c.fail(Expect, "%s (line %d) was not played", planned, planned.Line)
 			continue
 		}
-		s := c.gatherStep(planned, c.Steps[at])
-		c.checkExpectation(s)
-		c.checkAnswer(s)
-		c.checkPreparation(s)
-		c.checkWindow(s)
-		c.checkDeadline(s)
-		c.report.Steps = append(c.report.Steps, c.measureStep(s))
+		// Only the last order got an answer. The step's window and its deadline are those of all its orders.
+		answer := orders[len(orders)-1]
+		last := c.gatherStep(planned, answer)
+		c.checkExpectation(last)
+		c.checkAnswer(last)
+		if len(orders) > 1 {
+			answer.Start = orders[0].Start
+			if answer.Outcome == scenario.Refused { // which the first order was not
+				answer.Outcome = scenario.Failed
+			}
+		}
+		whole := c.gatherStep(planned, answer)
+		c.checkPreparation(whole)
+		c.checkWindow(whole)
+		c.checkDeadline(whole)
+		measured := c.measureStep(whole)
+		measured.Outcome = last.answer.Outcome
+		c.report.Steps = append(c.report.Steps, measured)
 	}
 }
 
@@ -207,12 +218,12 @@ func (c *checker) checkDeadline(s step) {
 		limit += answerGrace
 	}
 	if s.window.length() > limit {
-		c.tooSlow(Deadline, "%s ended %s after %s, and its deadline is %s", s.Step, s.answer.Outcome, millis(s.window.length()), s.Deadline)
+		c.late(Deadline, lateness{during: s.window, excess: s.window.length() - limit}, "%s ended %s after %s, and its deadline is %s", s.Step, s.answer.Outcome, millis(s.window.length()), s.Deadline)
 		return
 	}
 	for _, m := range s.moves {
 		if late := m.phases[trace.Paused] - s.window.from; m.granted && s.Verb != scenario.Prepare && late > int64(s.Deadline) {
-			c.tooSlow(Deadline, "%s handed over %s after %s, and its deadline is %s", s.Step, m.vm.Name, millis(time.Duration(late)), s.Deadline)
+			c.late(Deadline, lateness{during: span{s.window.from, m.phases[trace.Paused]}, excess: time.Duration(late) - s.Deadline}, "%s handed over %s after %s, and its deadline is %s", s.Step, m.vm.Name, millis(time.Duration(late)), s.Deadline)
 		}
 	}
 }

@@ -60,7 +60,7 @@ func (r *Report) figures(promise Check) string {
 	case Loss:
 		return fmt.Sprintf("%d of %d requests lost; %d duplicated, %d reordered, %d redirected", p.Lost, p.Sent, p.Duplicated, p.Reordered, p.Redirected)
 	case Silence:
-		return fmt.Sprintf("%s (a VM that stayed: %s)", r.Silence, r.ControlSilence)
+		return fmt.Sprintf("%s (a VM that stayed: %s); the longest wait for a reply was %s", r.Silence, r.ControlSilence, r.LongestWait)
 	case Slowdown:
 		return fmt.Sprintf("worst %.2f", r.Slowdown)
 	}

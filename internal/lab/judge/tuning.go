@@ -28,6 +28,13 @@ const (
 	// later one has been answered.
 	longestStall = time.Second
 
+	// With Options.Timely, a stall explains stallWeight times its length, since it can cost a retry too. It
+	// counts from stallAftermath before a lateness, and until stallReportingTime after it: the kernel adds
+	// a wait to its count only when the wait has ended.
+	stallWeight        = 2
+	stallAftermath     = second / 2
+	stallReportingTime = second / 4
+
 	// answerGrace is how long after its deadline a step may take to say that it has
 	// given up, or cannot tell. A step that succeeds gets none.
 	answerGrace = 2 * time.Second

@@ -40,6 +40,7 @@ type Config struct {
 	Scenario       *scenario.Scenario // as it is to be played: scaled, and with its Seed
 	Record         string             // where a run writes its record; empty for a lab that only stays up
 	IsolatedGuests bool               // see linux.Image
+	WatchDelays    bool               // see package delays
 	AgentFlags     []string           // beyond those that the scenario asks for
 
 	// Peers are the machines of a run that is spread over several, and Part is

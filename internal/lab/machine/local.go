@@ -51,6 +51,8 @@ type Local struct {
 	clients  traffic.Group
 	tables   *tables.Watcher
 	paths    *pathprobe.Probe // nil unless there are other machines
+
+	stopWatchingDelays func() // nil unless they are watched
 }
 
 // NewLocal starts the machine's record, if the lab is to have one. It calls fail if

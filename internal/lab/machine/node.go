@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,7 @@ import (
 type node struct {
 	layout.Node
 	machine *Local
+	nsID    atomic.Uint64 // of its latest namespace, for those who cannot wait for mu
 
 	mu     sync.Mutex
 	on     bool
@@ -191,6 +193,7 @@ func (n *node) powerOn() (err error) {
 	if n.ns, err = n.machine.net.Namespace(n.Name); err != nil {
 		return err
 	}
+	n.nsID.Store(n.ns.ID())
 	for _, p := range n.ports {
 		err = errors.Join(err, topology.Replug(p.ns, n.ns, p.spec.Interface, p.spec.NIC))
 	}

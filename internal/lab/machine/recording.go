@@ -7,11 +7,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
+	"sync"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/delays"
 	"github.com/tallowmere/ferry/internal/lab/pathprobe"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/tables"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -22,7 +25,27 @@ func (m *Local) BeginRecording(ctx context.Context, vms []fleet.VM, listener Lis
 		return err
 	}
 	go m.acceptAgents(listener)
+	if m.layout.WatchDelays {
+		m.watchDelays(ctx)
+	}
 	return m.probePaths(ctx)
+}
+
+// watchDelays records how long this machine keeps each node waiting.
+func (m *Local) watchDelays(ctx context.Context) {
+	nodeOf := func(pid int) string {
+		id := topology.NamespaceIDOf(pid)
+		for name, n := range m.nodes {
+			if id != 0 && n.nsID.Load() == id {
+				return name
+			}
+		}
+		return record.TheLab
+	}
+	ctx, stop := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() { delays.Watch(ctx, nodeOf, func(d record.Delay) { m.log.Add(record.Entry{Delay: &d}) }) })
+	m.stopWatchingDelays = func() { stop(); watching.Wait() }
 }
 
 // probePaths records the stalls of the real network from the other machines, if there are any.
@@ -112,6 +135,9 @@ func (m *Local) EndRecording() error {
 	err := cmp.Or(m.clients.Stop(), m.tables.Close())
 	if m.paths != nil {
 		m.paths.Stop()
+	}
+	if m.stopWatchingDelays != nil {
+		m.stopWatchingDelays()
 	}
 	if m.simHosts != nil {
 		err = cmp.Or(err, m.simHosts.Stop())

@@ -32,6 +32,7 @@ type Run struct {
 
 	Comparisons []Comparison
 	Stalls      []Stall
+	Delays      []Delay
 
 	Clients   []History
 	Installs  []Install
@@ -144,8 +145,11 @@ func (r *Run) add(e Entry, clock timeline) {
 		clock.correct(&e.Span.Start, &e.Span.End)
 		r.Span = *e.Span
 	case e.Step != nil:
-		clock.correct(&e.Step.Start, &e.Step.PoweredOff, &e.Step.End)
-		r.Steps = append(r.Steps, *e.Step)
+		for _, order := range append(e.Step.Earlier, *e.Step) {
+			clock.correct(&order.Start, &order.PoweredOff, &order.End)
+			order.Earlier = nil
+			r.Steps = append(r.Steps, order)
+		}
 	case e.Fault != nil:
 		clock.correct(&e.Fault.Start, &e.Fault.Struck, &e.Fault.Undone, &e.Fault.End)
 		r.Faults = slices.DeleteFunc(r.Faults, func(f Fault) bool { return f.Index == e.Fault.Index && f.Start.Equal(e.Fault.Start) })
@@ -165,6 +169,9 @@ func (r *Run) add(e Entry, clock timeline) {
 	case e.Stall != nil:
 		clock.correct(&e.Stall.Start, &e.Stall.End)
 		r.Stalls = append(r.Stalls, *e.Stall)
+	case e.Delay != nil:
+		clock.correct(&e.Delay.Start, &e.Delay.End)
+		r.Delays = append(r.Delays, *e.Delay)
 	case e.Blackout != nil:
 		clock.correct(&e.Blackout.At)
 		r.Blackouts = append(r.Blackouts, *e.Blackout)

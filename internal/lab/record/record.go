@@ -36,6 +36,7 @@ type Entry struct {
 	Blackout   *Blackout   `json:"blackout,omitzero"`
 	Comparison *Comparison `json:"comparison,omitzero"`
 	Stall      *Stall      `json:"stall,omitzero"`
+	Delay      *Delay      `json:"delay,omitzero"`
 
 	// Leaks are what the fleet still held of its moves, long after they ended.
 	Leaks []string `json:"leaks,omitzero"`
@@ -105,6 +106,10 @@ type Step struct {
 	// Results has the final outcome of each VM of a move, and of each single
 	// move of a bounce.
 	Results []Result `json:"results,omitzero"`
+
+	// Earlier has the orders for the same step that the store lost, so that they were given again.
+	// Each is a Step of its own in a Run, and comes before the one that got the answer.
+	Earlier []Step `json:"earlier,omitzero"`
 }
 
 // A Result is the service's answer about one VM.
@@ -159,6 +164,16 @@ type Stall struct {
 	Held  time.Duration `json:"held"` // the longest that a datagram was overdue
 	Lost  int           `json:"lost,omitzero"`
 }
+
+// A Delay is how long one machine kept the lab's threads waiting, for a core or inside its kernel, between two looks.
+type Delay struct {
+	Start  time.Time                `json:"start"`
+	End    time.Time                `json:"end"`
+	Waited map[string]time.Duration `json:"waited"` // by node, or TheLab; all its threads together
+}
+
+// TheLab stands for what belongs to no node: the clients, the simulated hosts and the machine as a whole.
+const TheLab = "the lab"
 
 // A Change is a VM's record as the ledger came to have it. The last one of
 // each VM is the ledger's final state.

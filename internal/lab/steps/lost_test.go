@@ -20,7 +20,6 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/testbed"
 	"github.com/tallowmere/ferry/internal/pki"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -68,15 +67,16 @@ func clientOf(t *testing.T, controller ferryv1.FerryServiceHandler) *client.Clie
 
 // The judge takes "refused" to mean that nothing moved during the step.
 func TestAnOrderThatIsGivenAgainIsItsOwnStep(t *testing.T) {
-	bug := knownbug.Expect(t, 67, `2 orders are on record as one refused step`)
-	defer bug.End()
 	controller := new(forgetful)
 	player := Player{Bed: &testbed.Testbed{API: clientOf(t, controller), Progress: progress.New(true)}}
 
 	var played record.Step
 	schedule := scenario.Step{Verb: scenario.Drain, Subject: "r0", In: time.Hour, Deadline: time.Minute}
 	must.Do(t, player.runJob(t.Context(), &played, schedule, &ferryv1.Order{Drain: "r0"}))
-	if orders := controller.orders.Load(); orders > 1 && played.Outcome == scenario.Refused {
-		bug.Errorf("%d orders are on record as one refused step, although the first moved a VM", orders)
+	if orders := int(controller.orders.Load()); orders != 2 || len(played.Earlier) != 1 {
+		t.Fatalf("%d orders are on record as %+v", orders, played)
+	}
+	if first := played.Earlier[0]; first.Outcome != scenario.Failed || played.Outcome != scenario.Refused || !played.Start.Equal(first.End) || !first.Opens.Equal(played.Opens) {
+		t.Errorf("the orders are on record as %+v", played)
 	}
 }

@@ -29,7 +29,7 @@ func (p Player) runJob(ctx context.Context, played *record.Step, step scenario.S
 		order.At = timestamppb.New(played.Opens)
 		defer time.AfterFunc(step.In, p.Recorder.LogLinks).Stop()
 	}
-	job, err := p.runAttended(ctx, order)
+	job, err := p.runAttended(ctx, played, order)
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (p Player) runJob(ctx context.Context, played *record.Step, step scenario.S
 
 // runAttended follows a job as an operator who is watching it would. After the store has begun
 // again, a schedule waits to be resumed, or has to be given again.
-func (p Player) runAttended(ctx context.Context, order *ferryv1.Order) (*ferryv1.Job, error) {
+func (p Player) runAttended(ctx context.Context, played *record.Step, order *ferryv1.Order) (*ferryv1.Job, error) {
 	meter := p.Bed.Progress.Meter()
 	watch := func(job *ferryv1.Job) {
 		meter(job)
@@ -62,6 +62,8 @@ func (p Player) runAttended(ctx context.Context, order *ferryv1.Order) (*ferryv1
 		if order.At == nil || !errors.Is(err, client.ErrJobLost) || !wait.For(ctx, rescheduleDelay) {
 			return job, err
 		}
+		lost := record.Step{Index: played.Index, Start: played.Start, End: time.Now(), Opens: played.Opens, Outcome: scenario.Failed, Reason: err.Error()}
+		played.Earlier, played.Start = append(played.Earlier, lost), lost.End
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
@@ -120,6 +121,19 @@ func inheritedBy(pid int) (hypervisor int) {
 		hypervisor, _ = strconv.Atoi(string(words[2]))
 	}
 	return hypervisor
+}
+
+// ID tells a namespace from all others that exist. It is zero for one that has been closed.
+func (ns *Namespace) ID() uint64 { return inodeOf(ns.file.Stat()) }
+
+// NamespaceIDOf is the ID of a process's namespace, or zero if the process has ended.
+func NamespaceIDOf(pid int) uint64 { return inodeOf(os.Stat("/proc/" + strconv.Itoa(pid) + "/ns/net")) }
+
+func inodeOf(info os.FileInfo, err error) uint64 {
+	if err != nil {
+		return 0
+	}
+	return info.Sys().(*syscall.Stat_t).Ino
 }
 
 // parentOf is zero for a process that has ended.
