@@ -32,7 +32,7 @@ fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB, endpoints: 500}
 vms: [{group: web, count: 24, at: [r0], memory: 16MiB}]
 steps: [{wait: 2s}, {drain: r0, deadline: 3m}, {power_off: r0}]
 faults: [{when: {at: 0s}, do: slow, target: reflectors, rate: 2Mbit}]
-`).runOnTime()
+`).run()
 }
 
 // The judge fails the run if two replicas come to share a rack, or are paused at once.
