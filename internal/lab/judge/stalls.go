@@ -29,7 +29,7 @@ func (c *checker) late(check Check, l lateness, format string, args ...any) {
 // stalledFor errs towards the machine. It adds up all the threads of the nodes concerned and of the
 // lab itself, as if each had waited for the one before.
 func (c *checker) stalledFor(l lateness) (total time.Duration) {
-	during := span{l.during.from - stallAftermath, l.during.to + stallReportingTime}
+	during := span{l.during.from - min(stallAftermath, int64(l.during.length())), l.during.to + stallReportingTime}
 	for _, d := range c.Delays {
 		if !between(d.Start, d.End).overlaps(during) {
 			continue

@@ -29,11 +29,11 @@ const (
 	longestStall = time.Second
 
 	// With Options.Timely, a stall explains stallWeight times its length, since it can cost a retry too. It
-	// counts from stallAftermath before a lateness, and until stallReportingTime after it: the kernel adds
-	// a wait to its count only when the wait has ended.
+	// counts from before a lateness, by as long as that lasted or by stallAftermath if that is less. It counts
+	// until stallReportingTime afterwards, since the lab may see a wait only at its next look.
 	stallWeight        = 2
 	stallAftermath     = second / 2
-	stallReportingTime = second / 4
+	stallReportingTime = second / 10
 
 	// answerGrace is how long after its deadline a step may take to say that it has
 	// given up, or cannot tell. A step that succeeds gets none.
