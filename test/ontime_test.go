@@ -17,6 +17,6 @@ steps:
 faults:
   - {when: {vm: web-0, phase: paused}, do: freeze, target: source, for: 1s}
   - {when: {vm: web-1, phase: paused}, do: kill, target: destination, for: 200ms}
-  - {when: {at: 0s}, do: kill, target: reflector0, for: 2s}
+  - {when: {at: 0s}, do: kill, target: reflector, for: 2s}
 `).runOnTime()
 }

@@ -89,16 +89,19 @@ func (c *checker) judgeSilence(v *vm, k conversation, gap span, excuses []excuse
 
 // checkWaits finds a VM that has fallen behind, whose replies are late although they never stop. It
 // leaves out the requests that a fault held up, and the unbroken queue behind them.
+//
+// A client can stall between noting a request and sending it. So a wait counts from the next request,
+// by when this one had surely left.
 func (c *checker) checkWaits(v *vm, k conversation) {
 	excuses := c.clientExcuses(v, k)
 	var worst, queue, worstQueue span
 	late, behindFault := 0, false
-	for _, r := range k.requests {
-		wait := span{r.Sent, r.At}
-		if r.At == 0 || !c.judged.holds(r.Sent) {
+	for i, r := range k.requests {
+		if r.At == 0 || !c.judged.holds(r.Sent) || i+1 == len(k.requests) {
 			continue
 		}
-		_, excused := firstExcuse(excuses, wait)
+		wait := span{k.requests[i+1].Sent, r.At}
+		_, excused := firstExcuse(excuses, span{r.Sent, r.At})
 		tooLong := wait.length() > v.Policy.MaxSilence
 		if behindFault = excused || behindFault && tooLong; behindFault {
 			continue
