@@ -96,11 +96,15 @@ func (c *checker) checkWaits(v *vm, k conversation) {
 	excuses := c.clientExcuses(v, k)
 	var worst, queue, worstQueue span
 	late, behindFault := 0, false
-	for i, r := range k.requests {
-		if r.At == 0 || !c.judged.holds(r.Sent) || i+1 == len(k.requests) {
+	later := k.requests
+	for _, r := range k.requests {
+		for len(later) > 0 && later[0].Sent <= r.Sent { // a batch is noted at one instant
+			later = later[1:]
+		}
+		if r.At == 0 || !c.judged.holds(r.Sent) || len(later) == 0 {
 			continue
 		}
-		wait := span{k.requests[i+1].Sent, r.At}
+		wait := span{later[0].Sent, r.At}
 		_, excused := firstExcuse(excuses, span{r.Sent, r.At})
 		tooLong := wait.length() > v.Policy.MaxSilence
 		if behindFault = excused || behindFault && tooLong; behindFault {

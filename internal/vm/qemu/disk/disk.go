@@ -166,6 +166,7 @@ func (d *Disk) serveOn(layer, fd int, negotiated bool) error {
 		return d.read(layer, data, offset)
 	}
 	s := &server{socket: ours, receiving: ours, size: d.layers[layer].size, alignment: d.layers[layer].alignment, do: do, negotiated: negotiated}
+	s.structured = negotiated // every keeper that leaves a will has agreed to that
 	go s.serve(buffers)
 	return nil
 }
