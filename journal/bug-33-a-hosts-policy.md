@@ -1,6 +1,6 @@
 # Bug 33: a host can choose a VM's policy
 
-**State.** Fixed in part.
+**State.** Fixed.
 
 ## How it showed
 
@@ -9,23 +9,28 @@ with its lock held, and every move and drain hung.
 
 ## The cause
 
-No permit covers a policy or virtual IPs, and the store checked only the latter's form.
+No permit covered a policy or virtual IPs, and the store checked only the latter's form.
 
 ## The fix
 
-- The store refuses a policy that no operator could have set, and the planner's loop ends whatever it is given.
-- The store refuses any change of policy or virtual IPs under a permit of its own incarnation, since it has forgotten nothing since then.
+- A controller signs each VM's policy and virtual IPs, with a serial, as for [bug 12](bug-12-restored-settings.md). The store takes other settings from a host only with that signature, and only if
+  they are later than the record's.
+- Each permit names the serial of the settings at its issue, and is good with no earlier ones. So a host can neither strip the signature nor go back past the VM's last boot or move.
+- A rotation of the authority signs the settings again, with the permit.
+- The planner's loop ends whatever it is given.
 
-That costs nothing.
+Once any record has been signed the controllers always sign, so a host cannot stop them by posing as one of release 0.1. The costs are those of bug 12.
 
-## What is left
+## What no fix can cover
 
-If the store has lost a VM's record, or its last move, a host with the newest permit can still put it back with another valid policy, or with other virtual IPs. The fix to try is to
-have the controller sign both, with a serial of their own, and to have each keeper hold that signature. It was not attempted.
+If the store has lost a change, the VM's host is its only witness. One that withholds it cannot be told from one that was cut off when the change was made.
+
+Release 0.1 signed no settings, and nobody can take back the permits that it gave out. Under such a permit the store refuses only a policy that no operator could have set, and any change
+to a record that it has not forgotten. The VM gets a better permit at its next boot, or at its first move after a change of settings.
 
 ## Tests
 
 `TestAHostCannotHangThePlannerWithAPolicy`, `TestAHostCannotChangeAPolicyThatTheStoreKnows` and `TestAHostCannotPutBackAnImpossiblePolicy`.
-`TestAHostCannotChangeAPolicyThatTheStoreHasForgotten` is expected to fail.
+`TestAHostCannotChangeAPolicyThatTheStoreHasForgotten` and `TestAHostPutsBackOnlyTheLatestSettingsThatAControllerHasSigned` cover the signature.
 
-An independent review took out each of the store's two refusals, and saw its test fail.
+An independent review took out each of the store's two refusals of unsigned settings, and saw its test fail.

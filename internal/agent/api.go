@@ -118,6 +118,7 @@ func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (
 		status.Copies = append(status.Copies, describeCopy(vm.Spec, localvm.State{Gate: fleet.GateUnknown}))
 	}
 	status.LacksRoutes = a.routes.Overdue()
+	status.ReadsSignedSettings = true
 	status.CutOff = a.routes.CutOff()
 	status.NoSession = a.routes.Sessions() == 0
 	status.RoutesSince = a.routes.FilledUnder()

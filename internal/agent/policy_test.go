@@ -7,11 +7,14 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 func (r *rig) setMaxSilence(limit time.Duration) {
-	r.ledger.edit(func() { r.ledger.entry.VM.Policy.MaxSilence = limit })
+	r.ledger.edit(func() {
+		vm := &r.ledger.entry.VM
+		vm.Policy.MaxSilence = limit
+		vm.Spec = r.authority.SignSettings(vm.Spec)
+	})
 }
 
 func TestAMoveObeysThePolicyInTheLedger(t *testing.T) {
@@ -45,8 +48,6 @@ func TestAChangedPolicyOutlivesTheAgentAndTheStore(t *testing.T) {
 }
 
 func TestARestoredRecordDoesNotUndoARunningVMsPolicy(t *testing.T) {
-	bug := knownbug.Expect(t, 12, `the restore has put max_silence back`)
-	defer bug.End()
 	r := newRig(t)
 	r.awaitRest()
 	backup := r.ledger.read()
@@ -61,6 +62,19 @@ func TestARestoredRecordDoesNotUndoARunningVMsPolicy(t *testing.T) {
 	r.await("the host to claim the record", func() bool { return r.ledger.read().VM.Incarnation == "restored" })
 	r.awaitRest()
 	if got := r.ledger.read().VM.Policy.MaxSilence; got != time.Hour {
-		bug.Errorf("the restore has put max_silence back to %v", got)
+		t.Errorf("the restore has put max_silence back to %v", got)
 	}
+}
+
+func TestARecordThatIsNewerThanItsCopyKeepsItsPolicyThroughARestartOfTheStore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.setMaxSilence(time.Hour)
+	r.moveUntilCommitted()
+	r.awaitRest()
+	r.b.killAgent()
+	r.setMaxSilence(2 * time.Hour)
+	r.ledger.edit(func() { r.ledger.entry.Incarnation = "restarted" })
+	r.b.startAgent()
+	r.await("the copy to learn its policy", func() bool { return r.b.copy().Spec().Policy.MaxSilence == 2*time.Hour })
 }

@@ -105,6 +105,7 @@ func outwardly(record []byte) fleet.VM {
 	if !vm.Move.UnderWay() {
 		vm.Move = fleet.Move{}
 	}
+	vm.Signed = fleet.SettingsSignature{}
 	return fleet.VM{Spec: vm.Spec, Host: vm.Host, Move: vm.Move, Stopped: vm.IsShutDown()}
 }
 

@@ -187,6 +187,7 @@ func satisfies(have, want fleet.Spec) bool {
 	want.IP = cmp.Or(want.IP, have.IP)
 	want.IP6 = cmp.Or(want.IP6, have.IP6)
 	want.Network = have.Network
+	want.Signed = have.Signed
 	want.Virtual = cmp.Or(address.Change{}.Apply(want.Virtual), have.Virtual)
 	want.Guest.Accelerator = cmp.Or(want.Guest.Accelerator, have.Guest.Accelerator)
 	want.Guest.DiskID = have.Guest.DiskID
@@ -232,7 +233,8 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 	var records []fleet.VM
 	for i, vm := range vms {
 		if !vm.existed {
-			vms[i].Permit = c.authority.PermitToRun(vm.VM)
+			vms[i].Spec = c.signSettings(ctx, vm.Spec)
+			vms[i].Permit = c.authority.PermitToRun(vms[i].VM)
 			records = append(records, vms[i].VM)
 		}
 	}

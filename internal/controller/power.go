@@ -404,6 +404,9 @@ func (c *Controller) renew(ctx context.Context, vm fleet.VM, edit func(next *fle
 	c.fleet.SetBooted(vm.Name, false)
 	next := handover.Reboot(handover.Record{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()})
 	edit(&next)
+	if next.Signed.Serial == 0 {
+		next.Spec = c.signSettings(ctx, next.Spec)
+	}
 	next.Permit = c.authority.PermitToRun(next)
 	return c.replace(ctx, vm, next)
 }

@@ -28,6 +28,9 @@ func (c *Controller) SetVirtualIPs(ctx context.Context, req *ferryv1.SetVirtualI
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkSettingsAreLatest(ctx, vms); err != nil {
+		return nil, err
+	}
 	if len(req.Allow) > 0 {
 		if err := c.checkLedgerIsWhole(ctx, "the address "+req.Allow[0]); err != nil {
 			return nil, err
@@ -110,6 +113,7 @@ func (c *Controller) recordVirtualIPsOf(ctx context.Context, checked fleet.VM, c
 		case vm.Move.UnderWay(): // its destination has read the record already
 			return vm, errorf(connect.CodeFailedPrecondition, "%s is moving, and its virtual IPs cannot change meanwhile; repeat this command when the move has ended", vm.Name)
 		}
+		vm.Spec = c.signSettings(ctx, vm.Spec)
 		entry, swapped, err = c.ledger.Swap(ctx, entry, vm)
 	}
 	return entry.VM, err

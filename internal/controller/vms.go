@@ -175,6 +175,9 @@ func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyReques
 	if err != nil {
 		return nil, err
 	}
+	if err := c.checkSettingsAreLatest(ctx, vms); err != nil {
+		return nil, err
+	}
 	response := &ferryv1.SetPolicyResponse{}
 	for _, vm := range vms {
 		if _, err := req.Policy.Apply(vm.Policy); err != nil { // before a prepared copy is thrown away for it
@@ -238,6 +241,7 @@ func (c *Controller) setPolicy(ctx context.Context, entry ledger.Entry, change *
 		if err != nil {
 			return vm, connect.NewError(connect.CodeInvalidArgument, err)
 		}
+		vm.Spec = c.signSettings(ctx, vm.Spec)
 	}
 	return vm, err
 }

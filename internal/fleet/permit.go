@@ -11,8 +11,7 @@ const MaxSequence = 1 << 31
 // each move. The store requires one before it lets a host open a move, or put
 // back a record that the store has lost.
 //
-// The signature covers the VM's Spec apart from its Policy and its Virtual
-// addresses, which operators change while the VM runs.
+// The signature covers the VM's Spec apart from its Settings, which have a signature of their own.
 type Permit struct {
 	// Serial orders permits, and is zero if there is no permit. It is the time of
 	// issue in microseconds, raised if need be above the VM's previous permit.
@@ -33,6 +32,9 @@ type Permit struct {
 	// move that the store has forgotten.
 	Incarnation string `json:"incarnation,omitzero"`
 
+	// SettingsSerial is that of the VM's settings at the time of issue. The permit is good with no earlier ones.
+	SettingsSerial int64 `json:"settings_serial,omitzero"`
+
 	Signature string `json:"signature,omitzero"`
 }
 
@@ -49,8 +51,7 @@ func (p Permit) Move() Move {
 // between versions of Ferry, so a new field of Spec must be omitted when zero.
 func (p Permit) SignedText(spec Spec) []byte {
 	p.Signature = ""
-	spec.Policy = Policy{}
-	spec.Virtual = ""
+	spec = spec.WithSettings(Settings{})
 	text, err := json.Marshal([]any{"ferry permit 1", p, spec})
 	if err != nil {
 		panic(err) // a NaN, which nothing that reads a rate or a share lets through

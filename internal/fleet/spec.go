@@ -19,6 +19,9 @@ type Spec struct {
 	// VMs. As with Policy, an operator can change them while the VM runs.
 	Virtual Addrs `json:"virtual,omitzero"`
 
+	// Signed covers Policy and Virtual.
+	Signed SettingsSignature `json:"signed,omitzero"`
+
 	Workload  Workload `json:"workload,omitzero"`  // for Standin
 	Guest     Guest    `json:"guest,omitzero"`     // for QEMU
 	Domain    Domain   `json:"domain,omitzero"`    // for Libvirt, with Guest.CPUs

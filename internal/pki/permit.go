@@ -25,7 +25,7 @@ func (a *Authority) PermitToRun(vm fleet.VM) fleet.Permit {
 func (a *Authority) PermitToMove(vm fleet.VM, move fleet.Move) fleet.Permit {
 	permit := fleet.Permit{
 		Serial:   max(time.Now().UnixMicro(), vm.Permit.Serial+1),
-		Sequence: vm.Sequence, Host: move.From, MoveID: move.ID, To: move.To,
+		Sequence: vm.Sequence, Host: move.From, MoveID: move.ID, To: move.To, SettingsSerial: vm.Signed.Serial,
 	}
 	if vm.Reclaimed {
 		permit.Incarnation = vm.Incarnation
@@ -37,13 +37,17 @@ func (a *Authority) PermitToMove(vm fleet.VM, move fleet.Move) fleet.Permit {
 // Countersign returns a record's permit with a's signature in place of the one that it has.
 func (a *Authority) Countersign(vm fleet.VM) fleet.Permit {
 	permit := vm.Permit
-	digest := sha256.Sum256(permit.SignedText(vm.Spec))
+	permit.Signature = a.signText(permit.SignedText(vm.Spec))
+	return permit
+}
+
+func (a *Authority) signText(text []byte) string {
+	digest := sha256.Sum256(text)
 	signature, err := ecdsa.SignASN1(rand.Reader, a.key, digest[:])
 	if err != nil {
 		panic(err) // the key was checked when it was loaded, and the random source does not fail
 	}
-	permit.Signature = base64.RawStdEncoding.EncodeToString(signature)
-	return permit
+	return base64.RawStdEncoding.EncodeToString(signature)
 }
 
 // VerifyPermit fails unless an authority that id trusts issued a record's permit for
@@ -57,21 +61,27 @@ func (id *Identity) VerifyPermit(vm fleet.VM) (err error) {
 	return err
 }
 
-// HasOldPermit reports whether a record's permit is from an authority that id trusts, other than the newest.
+// HasOldPermit reports whether a record's permit or settings are signed by an authority that id trusts, other than the newest.
 func (id *Identity) HasOldPermit(vm fleet.VM) bool {
 	older := id.authorities[:len(id.authorities)-1]
-	return slices.ContainsFunc(older, func(authority *x509.Certificate) bool { return verifyPermit(authority, vm) == nil })
+	return slices.ContainsFunc(older, func(authority *x509.Certificate) bool {
+		return verifyPermit(authority, vm) == nil || hasSignedSettings(authority, vm.Spec)
+	})
 }
 
 // VerifyPermit fails unless a issued a record's permit for that record's Spec.
 func (a *Authority) VerifyPermit(vm fleet.VM) error { return verifyPermit(a.cert, vm) }
 
 func verifyPermit(authority *x509.Certificate, vm fleet.VM) error {
-	signature, _ := base64.RawStdEncoding.DecodeString(vm.Permit.Signature)
-	// The decoder skips line breaks, which would let a host pad a record with them.
-	canonical := base64.RawStdEncoding.EncodeToString(signature) == vm.Permit.Signature
-	if !canonical || authority.CheckSignature(x509.ECDSAWithSHA256, vm.Permit.SignedText(vm.Spec), signature) != nil {
+	if !hasSigned(authority, vm.Permit.SignedText(vm.Spec), vm.Permit.Signature) {
 		return fmt.Errorf("the record of %s has no permit from a controller of this cluster", vm.Name)
 	}
 	return nil
+}
+
+func hasSigned(authority *x509.Certificate, text []byte, encoded string) bool {
+	signature, _ := base64.RawStdEncoding.DecodeString(encoded)
+	// The decoder skips line breaks, which would let a host pad a record with them.
+	canonical := base64.RawStdEncoding.EncodeToString(signature) == encoded
+	return canonical && authority.CheckSignature(x509.ECDSAWithSHA256, text, signature) == nil
 }

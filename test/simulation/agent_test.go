@@ -50,7 +50,7 @@ var (
 )
 
 func (a *agent) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
-	status := &agentv1.StatusResponse{Incarnation: a.h.registeredUnder, DiscardedMoves: a.h.discarded}
+	status := &agentv1.StatusResponse{ReadsSignedSettings: true, Incarnation: a.h.registeredUnder, DiscardedMoves: a.h.discarded}
 	for name, c := range fleet.InOrder(a.h.copies) {
 		held := &agentv1.Copy{Vm: name, Gate: string(c.gate), Sequence: c.label.Sequence, Move: c.label.Move.ID, Memory: int64(c.spec.Memory)}
 		if c.move != nil && c.gate != fleet.Staged {

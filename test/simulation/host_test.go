@@ -159,7 +159,7 @@ func (h *host) claim(c *vmCopy) (handover.Record, error) {
 		want, err := handover.Claim(record, c.spec, c.label, h.Name)
 		if err == nil && want == record.VM {
 			c.label = c.label.Agree(record)
-			c.spec.Policy = want.Policy
+			c.spec = c.spec.WithSettings(want.Settings())
 			c.claimed = true
 			return record, nil
 		}

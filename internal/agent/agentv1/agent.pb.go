@@ -1282,8 +1282,10 @@ type StatusResponse struct {
 	// The host has had no session with a reflector for a while, so it may lack the routes of new VMs.
 	CutOff bool `protobuf:"varint,33,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// It has none now.
-	NoSession bool        `protobuf:"varint,54,opt,name=no_session,json=noSession,proto3" json:"no_session,omitempty"`
-	Leftovers []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	NoSession bool `protobuf:"varint,54,opt,name=no_session,json=noSession,proto3" json:"no_session,omitempty"`
+	// The agent can work with a record whose settings are signed. Those of release 0.1 cannot.
+	ReadsSignedSettings bool        `protobuf:"varint,50,opt,name=reads_signed_settings,json=readsSignedSettings,proto3" json:"reads_signed_settings,omitempty"`
+	Leftovers           []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	// The latest moves whose staged copy the host has destroyed without its having run.
 	DiscardedMoves []string `protobuf:"bytes,40,rep,name=discarded_moves,json=discardedMoves,proto3" json:"discarded_moves,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1407,6 +1409,13 @@ func (x *StatusResponse) GetCutOff() bool {
 func (x *StatusResponse) GetNoSession() bool {
 	if x != nil {
 		return x.NoSession
+	}
+	return false
+}
+
+func (x *StatusResponse) GetReadsSignedSettings() bool {
+	if x != nil {
+		return x.ReadsSignedSettings
 	}
 	return false
 }
@@ -2542,16 +2551,17 @@ func (x *SendRequest) GetGrant() *Grant {
 
 // A Permit is a fleet.Permit.
 type Permit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        int64                  `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Sequence      uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Host          string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
-	Move          string                 `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
-	To            string                 `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
-	Signature     string                 `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
-	Incarnation   string                 `protobuf:"bytes,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Serial         int64                  `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Sequence       uint32                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Host           string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	Move           string                 `protobuf:"bytes,4,opt,name=move,proto3" json:"move,omitempty"`
+	To             string                 `protobuf:"bytes,5,opt,name=to,proto3" json:"to,omitempty"`
+	Signature      string                 `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	Incarnation    string                 `protobuf:"bytes,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	SettingsSerial int64                  `protobuf:"varint,8,opt,name=settings_serial,json=settingsSerial,proto3" json:"settings_serial,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Permit) Reset() {
@@ -2631,6 +2641,13 @@ func (x *Permit) GetIncarnation() string {
 		return x.Incarnation
 	}
 	return ""
+}
+
+func (x *Permit) GetSettingsSerial() int64 {
+	if x != nil {
+		return x.SettingsSerial
+	}
+	return 0
 }
 
 // A Grant is a control.Grant: all that the controller allows a move.
@@ -3407,7 +3424,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
 	"\x06ending\x18\x03 \x01(\bR\x06ending\"\x0f\n" +
-	"\rStatusRequest\"\x8d\b\n" +
+	"\rStatusRequest\"\xc1\b\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -3426,7 +3443,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x15routes_to_old_address\x18  \x01(\bR\x12routesToOldAddress\x12\x17\n" +
 	"\acut_off\x18! \x01(\bR\x06cutOff\x12\x1d\n" +
 	"\n" +
-	"no_session\x186 \x01(\bR\tnoSession\x12A\n" +
+	"no_session\x186 \x01(\bR\tnoSession\x122\n" +
+	"\x15reads_signed_settings\x182 \x01(\bR\x13readsSignedSettings\x12A\n" +
 	"\tleftovers\x18\x15 \x03(\v2\x18.ferry.agent.v1.LeftoverB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tleftovers\x128\n" +
 	"\x0fdiscarded_moves\x18( \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x04r\x02(@R\x0ediscardedMoves\x1a:\n" +
 	"\fPacketsEntry\x12\x10\n" +
@@ -3550,7 +3568,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12.\n" +
 	"\x06permit\x18\b \x01(\v2\x16.ferry.agent.v1.PermitR\x06permit\x12+\n" +
-	"\x05grant\x18\t \x01(\v2\x15.ferry.agent.v1.GrantR\x05grantJ\x04\b\x04\x10\b\"\xb4\x01\n" +
+	"\x05grant\x18\t \x01(\v2\x15.ferry.agent.v1.GrantR\x05grantJ\x04\b\x04\x10\b\"\xdd\x01\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x03R\x06serial\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
@@ -3558,7 +3576,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04move\x18\x04 \x01(\tR\x04move\x12\x0e\n" +
 	"\x02to\x18\x05 \x01(\tR\x02to\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\tR\tsignature\x12 \n" +
-	"\vincarnation\x18\a \x01(\tR\vincarnation\"\xa8\x02\n" +
+	"\vincarnation\x18\a \x01(\tR\vincarnation\x12'\n" +
+	"\x0fsettings_serial\x18\b \x01(\x03R\x0esettingsSerial\"\xa8\x02\n" +
 	"\x05Grant\x12(\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x14.ferry.agent.v1.ModeR\x04mode\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x1f\n" +

@@ -50,6 +50,7 @@ func (c *Copy) agree(record handover.Record) error {
 	label := c.withLabel(old.Agree(record))
 	label.Policy = record.VM.Policy
 	label.Virtual = record.VM.Virtual
+	label.Signed = record.VM.Signed
 	if kept := c.Domain(); kept != nil && !kept.Settled() {
 		if err := kept.Settle(label.bytes()); err != nil {
 			return err

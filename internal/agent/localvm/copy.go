@@ -93,10 +93,11 @@ type Label struct {
 	// Destination is where the next agent of a released copy asks about the VM, so that it needs no store.
 	Destination netip.Addr `json:"destination,omitzero"`
 
-	// Policy and Virtual are the ledger's, when the copy last read its record. Until
+	// Policy, Virtual and Signed are the ledger's, when the copy last read its record. Until
 	// then Policy is zero, and what the copy was launched with holds.
-	Policy  fleet.Policy `json:"policy,omitzero"`
-	Virtual fleet.Addrs  `json:"virtual,omitzero"`
+	Policy  fleet.Policy            `json:"policy,omitzero"`
+	Virtual fleet.Addrs             `json:"virtual,omitzero"`
+	Signed  fleet.SettingsSignature `json:"signed,omitzero"`
 
 	// MissedWrite means that something has written to the copy's memory without tracking
 	// seeing it. That could happen again in any move, and be noticed only after the commit.
@@ -132,19 +133,20 @@ func (c *Copy) logNewKeeper(err error) {
 }
 
 // Spec says what the VM is, with the latest policy and virtual addresses that the copy has heard of.
-func (c *Copy) Spec() fleet.Spec {
-	spec := c.spec
-	if label := c.State().Label; label.Policy != (fleet.Policy{}) {
-		spec.Policy = label.Policy
-		spec.Virtual = label.Virtual
+func (c *Copy) Spec() fleet.Spec { return c.State().Label.applyTo(c.spec) }
+
+// applyTo returns the spec that a copy was launched with, with the label's settings if it has any.
+func (l Label) applyTo(launched fleet.Spec) fleet.Spec {
+	if settings := (fleet.Settings{Policy: l.Policy, Virtual: l.Virtual, Signature: l.Signed}); settings != (fleet.Settings{}) {
+		return launched.WithSettings(settings)
 	}
-	return spec
+	return launched
 }
 
 // withLabel returns the copy's label as a step of a handover changes it.
 func (c *Copy) withLabel(next handover.Label) Label {
 	old := c.State().Label
-	return Label{Label: next, Policy: old.Policy, Virtual: old.Virtual, MissedWrite: old.MissedWrite, Bursts: old.Bursts}
+	return Label{Label: next, Policy: old.Policy, Virtual: old.Virtual, Signed: old.Signed, MissedWrite: old.MissedWrite, Bursts: old.Bursts}
 }
 
 // NoteMissedWrite sets the label's MissedWrite, for as long as the copy lives. Only the

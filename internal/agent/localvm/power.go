@@ -126,7 +126,7 @@ func (h *Host) recordStop(ctx context.Context, vm string) error {
 	}
 	record, err := h.config.Records.Read(ctx, vm)
 	for err == nil {
-		next, needed := handover.Stop(record, note.Spec, label.Label, h.config.Self.Name)
+		next, needed := handover.Stop(record, label.applyTo(note.Spec), label.Label, h.config.Self.Name)
 		if !needed {
 			return notes.Remove(vm)
 		}

@@ -80,7 +80,7 @@ func (m *Outbound) run() (trace.Outcome, error) {
 	if err != nil {
 		return m.abort(err)
 	}
-	m.spec.Policy = opened.VM.Policy // no operator can change it while the move is open
+	m.spec = m.spec.WithSettings(opened.VM.Settings()) // no operator can change them while the move is open
 	conns, err := m.connect()
 	if err != nil {
 		return m.abort(err)

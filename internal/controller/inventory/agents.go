@@ -38,6 +38,8 @@ type Report struct {
 	RoutesToOldAddress bool
 	CutOff             bool // from the reflectors
 	NoSession          bool // with any of them, however briefly
+
+	ReadsSignedSettings bool
 }
 
 // Silent reports whether the agent failed to answer.
@@ -181,6 +183,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		h.report.RoutesToOldAddress = status.RoutesToOldAddress
 		h.report.CutOff = status.CutOff
 		h.report.NoSession = status.NoSession
+		h.report.ReadsSignedSettings = status.ReadsSignedSettings
 		if status.LacksRoutes {
 			h.report.LacksRoutes = cmp.Or(before.LacksRoutes, asked)
 		}

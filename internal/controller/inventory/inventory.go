@@ -45,6 +45,8 @@ type Inventory struct {
 	tenants     map[uint32]*tenant     // by VNI
 	trueAddrs   map[string]netip.Addr  // by host: see ExpectHosts
 	inherited   Vouched                // from an earlier leader
+
+	sawSignedSettings bool // in any record, ever
 }
 
 // A spreadCount is how many VMs of a group ask for each kind of spread.
@@ -136,14 +138,14 @@ func (inv *Inventory) apply(u ledger.Update) {
 		}
 		inv.remove(vm.Name)
 		inv.add(vm, changed)
+		inv.sawSignedSettings = inv.sawSignedSettings || vm.Signed.Serial > 0
 	}
 }
 
 // onlySettingsDiffer reports whether a change of a record leaves the VM's copies as they were, so
 // that what its hosts have said still holds.
 func onlySettingsDiffer(old, next fleet.VM) bool {
-	old.Policy = next.Policy
-	old.Virtual = next.Virtual
+	old.Spec = old.WithSettings(next.Settings())
 	return old == next
 }
 

@@ -18,8 +18,17 @@ const MaxDrift = 1 << 20
 //
 // If next has another permit than the record, the caller must also verify that
 // permit's signature. If it has the same one, CheckWrite lets no part of the
-// Spec change.
+// Spec change, except to later settings. The caller must verify the signature of any new settings.
 func CheckWrite(host string, r Record, next fleet.VM) error {
+	if next.WithNewerSettings(r.VM.Spec) != next.Spec || next.Permit != r.VM.Permit && next.Signed.Serial < next.Permit.SettingsSerial {
+		return errors.New("the VM has had a later policy or later virtual IPs than those")
+	}
+	if newer := r.VM.WithNewerSettings(next.Spec); r.Exists && newer != r.VM.Spec {
+		r.VM.Spec = newer
+		if next == r.VM && host == next.Host && !next.Move.UnderWay() {
+			return nil
+		}
+	}
 	fromLaterHistory := r.precedesRestoreSeenBy(next.Spec, next.Permit)
 	rises := next.Sequence != r.VM.Sequence
 	switch {

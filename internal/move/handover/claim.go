@@ -28,7 +28,16 @@ var ErrDeleted = errors.New("the ledger says that it was deleted")
 // A running copy is the truth and the ledger follows it. That one rule settles
 // a move, aborts one, and repairs a restored store. An error means that the
 // ledger cannot follow; the VM is never killed for that.
+//
+// Of the copy's settings and the record's, the later ones hold.
 func Claim(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error) {
+	spec = spec.WithNewerSettings(r.VM.Spec)
+	vm, err := claimPlace(r, spec, label, host)
+	vm.Spec = vm.WithNewerSettings(spec)
+	return vm, err
+}
+
+func claimPlace(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error) {
 	vm := r.VM
 	switch {
 	case !r.Exists && r.Incarnation == label.Incarnation:

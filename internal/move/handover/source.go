@@ -207,7 +207,7 @@ func (s *Source) redirect() []Action {
 // one can overrule it.
 func (s *Source) consult() Action {
 	if r := s.record; r.Incarnation != "" && r.yieldsTo(s.label.Permit) {
-		vm := rebuilt(s.spec, s.label.Permit)
+		vm := rebuilt(s.spec.WithNewerSettings(r.VM.Spec), s.label.Permit)
 		vm.Sequence, vm.Incarnation = s.label.Sequence, s.label.Incarnation
 		return Swap{r, vm}
 	}

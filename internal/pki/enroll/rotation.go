@@ -187,6 +187,9 @@ func (s Server) countersignPermits(ctx context.Context) error {
 			continue
 		}
 		vm.Permit = s.Authority.Countersign(vm)
+		if s.Identity.VerifySettings(vm.Spec) == nil {
+			vm.Spec = s.Authority.CountersignSettings(vm.Spec)
+		}
 		if _, _, err := s.Ledger.Swap(ctx, entry, vm); err != nil {
 			return err
 		}

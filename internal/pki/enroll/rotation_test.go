@@ -52,7 +52,7 @@ func TestOnlyTheTruePermitsOfVMsAtRestAreCountersigned(t *testing.T) {
 	incarnation := must.Get(server.Ledger.Incarnation(t.Context()))
 	var vms []fleet.VM
 	for i, name := range []string{"resting", "moving", "forged"} {
-		spec := fleet.Spec{Name: name, NIC: fleet.NIC{VNI: uint32(1 + i)}}
+		spec := store.Authority.SignSettings(fleet.Spec{Name: name, NIC: fleet.NIC{VNI: uint32(1 + i)}})
 		vm := fleet.VM{Spec: spec, Host: "a", Sequence: 1, Incarnation: incarnation}
 		vm.Permit = store.Authority.PermitToRun(vm)
 		vms = append(vms, vm)
@@ -66,6 +66,9 @@ func TestOnlyTheTruePermitsOfVMsAtRestAreCountersigned(t *testing.T) {
 		now := must.Get(server.Ledger.VM(t.Context(), vm.Name)).VM
 		if signed := successor.VerifyPermit(now) == nil; signed != (vm.Name == "resting") {
 			t.Errorf("the new authority has signed the permit of the %s VM: %v", vm.Name, signed)
+		}
+		if vm.Name == "resting" && (server.Identity.HasOldPermit(now) || server.Identity.VerifySettings(now.Spec) != nil) {
+			t.Error("the new authority has not signed the settings of the resting VM")
 		}
 	}
 }

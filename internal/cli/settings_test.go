@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// oldHost has an agent of release 0.1.
+const oldHost = "old"
+
+func TestEveryChangeOfSettingsIsSignedAsTheLatest(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	last := int64(0)
+	for _, command := range []string{"vm create db", "vm policy db --max-silence 1s", "vm virtual-ip db --allow 100.64.0.200"} {
+		r.expect(0, command)
+		serial := r.record("db").Signed.Serial
+		if serial <= last {
+			t.Errorf("after %s the serial is %d, and it was %d", command, serial, last)
+		}
+		last = serial
+	}
+	r.expect(0, "vm reboot db")
+	if permit := r.record("db").Permit; permit.SettingsSerial != last {
+		t.Errorf("the permit is good with the settings of %d, and the latest are of %d", permit.SettingsSerial, last)
+	}
+}
+
+func TestSettingsAreSignedFromWhenNoAgentIsTooOldForThat(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	host := rigHost("r0h0", 9)
+	host.Name = oldHost
+	must.Do(t, r.ledger.RegisterHost(t.Context(), host))
+	r.expect(0, "vm create db --at r0h0")
+	r.expect(0, "vm policy db --max-silence 1s")
+	if r.record("db").Signed.Serial != 0 {
+		t.Error("an old agent could not take db")
+	}
+	r.expect(0, "host down "+oldHost)
+	r.expect(0, "vm reboot db")
+	r.expect(0, "host up "+oldHost)
+	r.expect(0, "vm create web --at r0h0")
+	if r.record("db").Signed.Serial == 0 || r.record("web").Signed.Serial == 0 {
+		t.Error("the settings of db or web are not signed")
+	}
+}
+
+func TestARestoredRecordsSettingsAreNotChangedBeforeItsHostHasReported(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	backup := r.record("db")
+	r.afterPowerCut(func() {
+		r.store.Wipe()
+		restored := ledger.Entry{Incarnation: must.Get(r.ledger.Incarnation(t.Context()))}
+		_, _, err := r.ledger.Swap(t.Context(), restored, backup)
+		must.Do(t, err)
+	})
+	r.expect(0, "host down r0h0") // so that no command waits for its report
+	r.expect(3, "vm policy db --max-silence 1s", "later settings")
+	r.expect(3, "vm virtual-ip db --revoke 100.64.0.200", "later settings")
+	r.expect(0, "host down r0h0 --fenced")
+	r.expect(0, "vm policy db --max-silence 1s")
+}

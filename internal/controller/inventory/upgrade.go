@@ -1,0 +1,38 @@
+package inventory
+
+import (
+	"context"
+	"slices"
+)
+
+// MaySignSettings is false while a fleet is being upgraded from release 0.1, whose agents can
+// neither boot nor move a VM with signed settings. Once any VM has had those it stays true, so
+// no host can turn signing off by posing as an old one.
+func (inv *Inventory) MaySignSettings(ctx context.Context) bool {
+	may, unasked := inv.maySignSettings()
+	if len(unasked) > 0 && len(unasked) <= pollsPerSecond {
+		inv.Ask(ctx, unasked...)
+		may, _ = inv.maySignSettings()
+	}
+	return may
+}
+
+// maySignSettings also names the hosts whose answers would settle the question.
+func (inv *Inventory) maySignSettings() (may bool, unasked []string) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	if inv.sawSignedSettings {
+		return true, nil
+	}
+	for name, h := range inv.hosts { // any order
+		switch hasAnswered := h.report.Addr.IsValid(); {
+		case !h.HasAgent() || h.Down || h.report.ReadsSignedSettings:
+		case hasAnswered:
+			return false, nil
+		case !h.report.Silent():
+			unasked = append(unasked, name)
+		}
+	}
+	slices.Sort(unasked)
+	return len(unasked) == 0, unasked
+}

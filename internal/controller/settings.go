@@ -1,0 +1,34 @@
+package controller
+
+import (
+	"context"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// signSettings returns the spec with its policy and virtual IPs signed as the VM's latest, unless
+// some agents are too old for that.
+func (c *Controller) signSettings(ctx context.Context, spec fleet.Spec) fleet.Spec {
+	if spec.Signed.Serial == 0 && !c.fleet.MaySignSettings(ctx) {
+		return spec
+	}
+	return c.authority.SignSettings(spec)
+}
+
+// checkSettingsAreLatest must pass before settings are changed. A change to a restored record would
+// sign the rest of the backup's settings as the latest, although the VM's host may have later ones.
+func (c *Controller) checkSettingsAreLatest(ctx context.Context, vms []fleet.VM) error {
+	for _, vm := range vms {
+		if vm.Incarnation == c.fleet.Incarnation() {
+			continue
+		}
+		if current, err := c.completeCensus(ctx); err != nil || current.IsWhole() {
+			return err
+		}
+		if err := c.checkLedgerIsWhole(ctx, "later settings than the record of "+vm.Name); err != nil {
+			return err
+		}
+		return c.fleet.Sync(ctx)
+	}
+	return nil
+}

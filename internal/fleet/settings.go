@@ -1,0 +1,46 @@
+package fleet
+
+import "encoding/json"
+
+// Settings are the parts of a Spec that an operator can change while the VM runs.
+type Settings struct {
+	Policy    Policy
+	Virtual   Addrs
+	Signature SettingsSignature
+}
+
+// A SettingsSignature is a controller's word for a VM's policy and virtual IPs. With it a host can
+// put back settings that the store has forgotten, and cannot choose them. It is zero for a VM that
+// has been neither booted nor changed since release 0.1.
+type SettingsSignature struct {
+	// Serial orders one VM's settings. It is the time of signing in microseconds, raised if need be
+	// above the last.
+	Serial int64  `json:"serial"`
+	Value  string `json:"value,omitzero"`
+}
+
+// Settings returns the VM's.
+func (s Spec) Settings() Settings { return Settings{s.Policy, s.Virtual, s.Signed} }
+
+// WithSettings returns the spec with other settings.
+func (s Spec) WithSettings(next Settings) Spec {
+	s.Policy, s.Virtual, s.Signed = next.Policy, next.Virtual, next.Signature
+	return s
+}
+
+// WithNewerSettings returns the spec with the settings of other, if those are later ones of the same VM.
+func (s Spec) WithNewerSettings(other Spec) Spec {
+	if other.NIC == s.NIC && other.Signed.Serial > s.Signed.Serial {
+		return s.WithSettings(other.Settings())
+	}
+	return s
+}
+
+// SettingsText returns the bytes that Signed covers. They must not change between versions of Ferry.
+func (s Spec) SettingsText() []byte {
+	text, err := json.Marshal([]any{"ferry settings 1", s.Signed.Serial, s.Name, s.VNI, s.MAC, s.Policy, s.Virtual})
+	if err != nil {
+		panic(err) // a NaN, which nothing that reads a share lets through
+	}
+	return text
+}
