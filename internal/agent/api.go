@@ -76,6 +76,7 @@ func (a *api) Start(ctx context.Context, req *connect.Request[agentv1.StartReque
 func (a *api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest]) (*connect.Response[agentv1.StopResponse], error) {
 	vm, err := a.vms.Find(req.Msg.Vm)
 	if vm == nil {
+		a.vms.ForgetStopped(req.Msg.Vm)
 		return reply(&agentv1.StopResponse{}, err)
 	}
 	now := vm.State()
@@ -91,13 +92,19 @@ func (a *api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest
 	return reply(&agentv1.StopResponse{}, err)
 }
 
-func (a *api) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
+func (a *api) Status(_ context.Context, req *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
 	packets, err := a.kernel.Counters()
 	if err != nil {
 		a.log.Warn("cannot read the forwarder's counts", "error", err)
 	}
 	in, out := a.metrics.traffic()
 	status := &agentv1.StatusResponse{Incarnation: a.registration.incarnation(), Packets: packets, TenantIn: float64(in), TenantOut: float64(out)}
+	if stopped := req.Msg.Stopped; stopped != nil {
+		a.vms.ExpectStopped(stopped.Digests)
+	}
+	if !a.vms.StopsAreRecordedUnder(status.Incarnation) {
+		status.Incarnation = ""
+	}
 	status.Allowances = agentv1.AllowancesOf(a.vms.Allowances())
 	unmanaged := a.vms.UnmanagedDomains()
 	unadopted := a.vms.Unadopted() // first, so that a copy that is adopted meanwhile is not missed

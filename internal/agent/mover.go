@@ -62,6 +62,7 @@ func (m *mover) ledgerAgreed(vm *localvm.Copy, last fleet.Move) {
 
 // storeChanged has every copy check its record under a new incarnation of the store.
 func (m *mover) storeChanged(incarnation string) {
+	m.vms.RecheckStops(incarnation)
 	for _, vm := range m.vms.All() {
 		// The ledger may have forgotten a move that was opened before. A move that is
 		// waiting for its turn would keep its VM from claiming its record.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
@@ -123,8 +123,6 @@ func TestAVMThatOnlyALaterVersionUnderstandsIsNotBooted(t *testing.T) {
 
 func TestAHostPutsBackAStoppedVMThatTheStoreHasLost(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 16, `the stopped VM is gone`)
-	defer bug.End()
 	r := newRig(t)
 	must.Do(t, r.a.copy().ShutDown(t.Context(), math.MaxUint32, 0))
 	r.awaitStopped()
@@ -135,6 +133,54 @@ func TestAHostPutsBackAStoppedVMThatTheStoreHasLost(t *testing.T) {
 	r.a.startAgent()
 	must.Do(t, r.a.mover().vms.RecordStops(t.Context()))
 	if !r.ledger.read().VM.Stopped {
-		bug.Error("after the wipe the stopped VM is gone")
+		t.Error("after the wipe the stopped VM is gone")
+	}
+}
+
+// A drain gives the stopped VM to B, and an operator then changes its policy. Each time the hosts are polled.
+func TestAStoppedVMsRecordFollowsItToAnotherHostAndEndsWithIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	must.Do(t, r.a.copy().ShutDown(t.Context(), math.MaxUint32, 0))
+	r.awaitStopped()
+	poll := func() {
+		vm := r.ledger.read().VM
+		for name, h := range map[string]*host{"A": r.a, "B": r.b} {
+			digests := map[string]uint64{}
+			if vm.Host == name {
+				digests[vmName] = vm.Digest()
+			}
+			h.mover().vms.ExpectStopped(digests)
+			must.Do(t, h.mover().vms.RecordStops(t.Context()))
+		}
+	}
+	wipe := func(incarnation string) {
+		r.ledger.edit(func() { r.ledger.entry = ledger.Entry{Incarnation: incarnation} })
+		for _, h := range []*host{r.a, r.b} {
+			if h.mover().vms.StopsAreRecordedUnder(incarnation) {
+				t.Error("a host vouches for stopped VMs that it has not put back")
+			}
+			h.mover().storeChanged(incarnation)
+			r.await("the host to vouch", func() bool { return h.mover().vms.StopsAreRecordedUnder(incarnation) })
+		}
+	}
+	r.ledger.edit(func() {
+		vm := &r.ledger.entry.VM
+		vm.Host = "B"
+		vm.Permit = r.authority.PermitToRun(*vm)
+	})
+	poll()
+	r.setMaxSilence(time.Hour)
+	poll()
+	want := r.ledger.read().VM
+	wipe("second")
+	if got := r.ledger.read().VM; got != want {
+		t.Errorf("after a wipe the record is %+v, and it was %+v", got, want)
+	}
+
+	r.ledger.edit(func() { r.ledger.entry = ledger.Entry{Incarnation: "second"} })
+	poll()
+	if wipe("third"); r.ledger.read().Exists {
+		t.Error("a wipe has brought back a VM that was deleted")
 	}
 }

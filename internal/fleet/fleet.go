@@ -6,6 +6,8 @@
 package fleet
 
 import (
+	"encoding/json"
+	"hash/fnv"
 	"net/netip"
 	"time"
 )
@@ -98,6 +100,13 @@ type VM struct {
 
 // IsShutDown reports whether the record says that the VM is stopped, and its host has confirmed that.
 func (vm VM) IsShutDown() bool { return vm.Stopped && !vm.MayBeBooting }
+
+// Digest tells one version of a record from another. It is no proof against forgery.
+func (vm VM) Digest() uint64 {
+	digest := fnv.New64a()
+	_ = json.NewEncoder(digest).Encode(vm) // of plain fields, so it cannot fail
+	return digest.Sum64()
+}
 
 // A Move is one attempt to take a VM to another host. A retry is a new Move.
 type Move struct {

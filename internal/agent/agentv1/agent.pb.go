@@ -1221,7 +1221,9 @@ func (x *Leftover) GetEnding() bool {
 }
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The VMs that the ledger has shut down on this host, which keeps their records. Left out: not known.
+	Stopped       *StoppedVMs `protobuf:"bytes,1,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1254,6 +1256,58 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *StatusRequest) GetStopped() *StoppedVMs {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
+}
+
+type StoppedVMs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The digest of each VM's record, by name.
+	Digests       map[string]uint64 `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoppedVMs) Reset() {
+	*x = StoppedVMs{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoppedVMs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoppedVMs) ProtoMessage() {}
+
+func (x *StoppedVMs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoppedVMs.ProtoReflect.Descriptor instead.
+func (*StoppedVMs) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *StoppedVMs) GetDigests() map[string]uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
 }
 
 type StatusResponse struct {
@@ -1294,7 +1348,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1360,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1373,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatusResponse) GetCopies() []*Copy {
@@ -1444,7 +1498,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1510,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1523,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Allowance) GetDevicesNs() int64 {
@@ -1507,7 +1561,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1573,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1586,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Copy) GetVm() string {
@@ -1608,7 +1662,7 @@ type NextHopsRequest struct {
 
 func (x *NextHopsRequest) Reset() {
 	*x = NextHopsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1674,7 @@ func (x *NextHopsRequest) String() string {
 func (*NextHopsRequest) ProtoMessage() {}
 
 func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1687,7 @@ func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsRequest.ProtoReflect.Descriptor instead.
 func (*NextHopsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NextHopsRequest) GetRoutesTo() []string {
@@ -1653,7 +1707,7 @@ type NextHopsResponse struct {
 
 func (x *NextHopsResponse) Reset() {
 	*x = NextHopsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1719,7 @@ func (x *NextHopsResponse) String() string {
 func (*NextHopsResponse) ProtoMessage() {}
 
 func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1732,7 @@ func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsResponse.ProtoReflect.Descriptor instead.
 func (*NextHopsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NextHopsResponse) GetAddrs() []string {
@@ -1706,7 +1760,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1772,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1785,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Route) GetAddr() string {
@@ -1764,7 +1818,7 @@ type LearnRequest struct {
 
 func (x *LearnRequest) Reset() {
 	*x = LearnRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1830,7 @@ func (x *LearnRequest) String() string {
 func (*LearnRequest) ProtoMessage() {}
 
 func (x *LearnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1843,7 @@ func (x *LearnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnRequest.ProtoReflect.Descriptor instead.
 func (*LearnRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LearnRequest) GetRoutes() []*KnownRoute {
@@ -1807,7 +1861,7 @@ type LearnResponse struct {
 
 func (x *LearnResponse) Reset() {
 	*x = LearnResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1873,7 @@ func (x *LearnResponse) String() string {
 func (*LearnResponse) ProtoMessage() {}
 
 func (x *LearnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1886,7 @@ func (x *LearnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnResponse.ProtoReflect.Descriptor instead.
 func (*LearnResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 // A KnownRoute is a location.Route that is no tombstone.
@@ -1850,7 +1904,7 @@ type KnownRoute struct {
 
 func (x *KnownRoute) Reset() {
 	*x = KnownRoute{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1916,7 @@ func (x *KnownRoute) String() string {
 func (*KnownRoute) ProtoMessage() {}
 
 func (x *KnownRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1929,7 @@ func (x *KnownRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRoute.ProtoReflect.Descriptor instead.
 func (*KnownRoute) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KnownRoute) GetVni() uint32 {
@@ -1929,7 +1983,7 @@ type ProfileRequest struct {
 
 func (x *ProfileRequest) Reset() {
 	*x = ProfileRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +1995,7 @@ func (x *ProfileRequest) String() string {
 func (*ProfileRequest) ProtoMessage() {}
 
 func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2008,7 @@ func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileRequest.ProtoReflect.Descriptor instead.
 func (*ProfileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProfileRequest) GetVms() []string {
@@ -1974,7 +2028,7 @@ type ProfileResponse struct {
 
 func (x *ProfileResponse) Reset() {
 	*x = ProfileResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2040,7 @@ func (x *ProfileResponse) String() string {
 func (*ProfileResponse) ProtoMessage() {}
 
 func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2053,7 @@ func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileResponse.ProtoReflect.Descriptor instead.
 func (*ProfileResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ProfileResponse) GetProfiles() map[string]*Profile {
@@ -2031,7 +2085,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2097,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2110,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Profile) GetMemory() int64 {
@@ -2151,7 +2205,7 @@ type Bursts struct {
 
 func (x *Bursts) Reset() {
 	*x = Bursts{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2217,7 @@ func (x *Bursts) String() string {
 func (*Bursts) ProtoMessage() {}
 
 func (x *Bursts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2230,7 @@ func (x *Bursts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bursts.ProtoReflect.Descriptor instead.
 func (*Bursts) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Bursts) GetForNs() int64 {
@@ -2232,7 +2286,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2298,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2311,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -2283,7 +2337,7 @@ type NeedsRequest struct {
 
 func (x *NeedsRequest) Reset() {
 	*x = NeedsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2349,7 @@ func (x *NeedsRequest) String() string {
 func (*NeedsRequest) ProtoMessage() {}
 
 func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2362,7 @@ func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsRequest.ProtoReflect.Descriptor instead.
 func (*NeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NeedsRequest) GetVms() []string {
@@ -2330,7 +2384,7 @@ type NeedsResponse struct {
 
 func (x *NeedsResponse) Reset() {
 	*x = NeedsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2396,7 @@ func (x *NeedsResponse) String() string {
 func (*NeedsResponse) ProtoMessage() {}
 
 func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2409,7 @@ func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsResponse.ProtoReflect.Descriptor instead.
 func (*NeedsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *NeedsResponse) GetNeeds() map[string][]byte {
@@ -2383,7 +2437,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2449,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2462,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -2435,7 +2489,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2501,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2514,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AdmitResponse) GetObstacles() map[string]string {
@@ -2486,7 +2540,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2498,7 +2552,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2511,7 +2565,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -2566,7 +2620,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2632,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2645,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -2675,7 +2729,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2741,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2754,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -2769,7 +2823,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +2835,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +2848,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -2822,7 +2876,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2888,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2901,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -2886,7 +2940,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2898,7 +2952,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2911,7 +2965,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -2981,7 +3035,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3047,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3060,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -3038,7 +3092,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3104,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3117,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
 }
 
 type CancelRequest struct {
@@ -3079,7 +3133,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3145,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3158,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -3143,7 +3197,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3209,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3222,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
 }
 
 type RecoverRequest struct {
@@ -3182,7 +3236,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3248,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3261,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -3233,7 +3287,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3299,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3312,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -3277,7 +3331,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3343,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3356,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -3321,7 +3375,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3387,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3400,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -3423,8 +3477,15 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bLeftover\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
-	"\x06ending\x18\x03 \x01(\bR\x06ending\"\x0f\n" +
-	"\rStatusRequest\"\xc1\b\n" +
+	"\x06ending\x18\x03 \x01(\bR\x06ending\"E\n" +
+	"\rStatusRequest\x124\n" +
+	"\astopped\x18\x01 \x01(\v2\x1a.ferry.agent.v1.StoppedVMsR\astopped\"\x8b\x01\n" +
+	"\n" +
+	"StoppedVMs\x12A\n" +
+	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
+	"\fDigestsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc1\b\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -3679,7 +3740,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                       // 0: ferry.agent.v1.Mode
 	(Stage)(0),                      // 1: ferry.agent.v1.Stage
@@ -3705,118 +3766,122 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*UnmanagedDomain)(nil),         // 21: ferry.agent.v1.UnmanagedDomain
 	(*Leftover)(nil),                // 22: ferry.agent.v1.Leftover
 	(*StatusRequest)(nil),           // 23: ferry.agent.v1.StatusRequest
-	(*StatusResponse)(nil),          // 24: ferry.agent.v1.StatusResponse
-	(*Allowance)(nil),               // 25: ferry.agent.v1.Allowance
-	(*Copy)(nil),                    // 26: ferry.agent.v1.Copy
-	(*NextHopsRequest)(nil),         // 27: ferry.agent.v1.NextHopsRequest
-	(*NextHopsResponse)(nil),        // 28: ferry.agent.v1.NextHopsResponse
-	(*Route)(nil),                   // 29: ferry.agent.v1.Route
-	(*LearnRequest)(nil),            // 30: ferry.agent.v1.LearnRequest
-	(*LearnResponse)(nil),           // 31: ferry.agent.v1.LearnResponse
-	(*KnownRoute)(nil),              // 32: ferry.agent.v1.KnownRoute
-	(*ProfileRequest)(nil),          // 33: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),         // 34: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),                 // 35: ferry.agent.v1.Profile
-	(*Bursts)(nil),                  // 36: ferry.agent.v1.Bursts
-	(*Written)(nil),                 // 37: ferry.agent.v1.Written
-	(*NeedsRequest)(nil),            // 38: ferry.agent.v1.NeedsRequest
-	(*NeedsResponse)(nil),           // 39: ferry.agent.v1.NeedsResponse
-	(*AdmitRequest)(nil),            // 40: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),           // 41: ferry.agent.v1.AdmitResponse
-	(*SendRequest)(nil),             // 42: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                  // 43: ferry.agent.v1.Permit
-	(*Grant)(nil),                   // 44: ferry.agent.v1.Grant
-	(*Window)(nil),                  // 45: ferry.agent.v1.Window
-	(*Policy)(nil),                  // 46: ferry.agent.v1.Policy
-	(*Progress)(nil),                // 47: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),            // 48: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),           // 49: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),           // 50: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),          // 51: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),          // 52: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 53: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),         // 54: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),        // 55: ferry.agent.v1.ReassertResponse
-	nil,                             // 56: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                             // 57: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                             // 58: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                             // 59: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                             // 60: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                             // 61: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                             // 62: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*StoppedVMs)(nil),              // 24: ferry.agent.v1.StoppedVMs
+	(*StatusResponse)(nil),          // 25: ferry.agent.v1.StatusResponse
+	(*Allowance)(nil),               // 26: ferry.agent.v1.Allowance
+	(*Copy)(nil),                    // 27: ferry.agent.v1.Copy
+	(*NextHopsRequest)(nil),         // 28: ferry.agent.v1.NextHopsRequest
+	(*NextHopsResponse)(nil),        // 29: ferry.agent.v1.NextHopsResponse
+	(*Route)(nil),                   // 30: ferry.agent.v1.Route
+	(*LearnRequest)(nil),            // 31: ferry.agent.v1.LearnRequest
+	(*LearnResponse)(nil),           // 32: ferry.agent.v1.LearnResponse
+	(*KnownRoute)(nil),              // 33: ferry.agent.v1.KnownRoute
+	(*ProfileRequest)(nil),          // 34: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),         // 35: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),                 // 36: ferry.agent.v1.Profile
+	(*Bursts)(nil),                  // 37: ferry.agent.v1.Bursts
+	(*Written)(nil),                 // 38: ferry.agent.v1.Written
+	(*NeedsRequest)(nil),            // 39: ferry.agent.v1.NeedsRequest
+	(*NeedsResponse)(nil),           // 40: ferry.agent.v1.NeedsResponse
+	(*AdmitRequest)(nil),            // 41: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),           // 42: ferry.agent.v1.AdmitResponse
+	(*SendRequest)(nil),             // 43: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                  // 44: ferry.agent.v1.Permit
+	(*Grant)(nil),                   // 45: ferry.agent.v1.Grant
+	(*Window)(nil),                  // 46: ferry.agent.v1.Window
+	(*Policy)(nil),                  // 47: ferry.agent.v1.Policy
+	(*Progress)(nil),                // 48: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),            // 49: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),           // 50: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),           // 51: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),          // 52: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),          // 53: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 54: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),         // 55: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),        // 56: ferry.agent.v1.ReassertResponse
+	nil,                             // 57: ferry.agent.v1.StoppedVMs.DigestsEntry
+	nil,                             // 58: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                             // 59: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                             // 60: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                             // 61: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                             // 62: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                             // 63: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                             // 64: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	14, // 0: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
 	19, // 1: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
 	20, // 2: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
-	26, // 3: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	56, // 4: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	57, // 5: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
-	21, // 6: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
-	22, // 7: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
-	29, // 8: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
-	32, // 9: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
-	58, // 10: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	37, // 11: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	36, // 12: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	37, // 13: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	59, // 14: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	60, // 15: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	61, // 16: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	62, // 17: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	43, // 18: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	44, // 19: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
-	0,  // 20: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	45, // 21: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	46, // 22: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	35, // 23: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
-	1,  // 24: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	44, // 25: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
-	25, // 26: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
-	35, // 27: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	2,  // 28: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	4,  // 29: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	6,  // 30: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
-	8,  // 31: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
-	10, // 32: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
-	12, // 33: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
-	15, // 34: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
-	17, // 35: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
-	23, // 36: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	27, // 37: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	30, // 38: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
-	33, // 39: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	38, // 40: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
-	40, // 41: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	42, // 42: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	48, // 43: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	50, // 44: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	52, // 45: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	54, // 46: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	3,  // 47: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	5,  // 48: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	7,  // 49: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	9,  // 50: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	11, // 51: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	13, // 52: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	16, // 53: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	18, // 54: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	24, // 55: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	28, // 56: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	31, // 57: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	34, // 58: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	39, // 59: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	41, // 60: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	47, // 61: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	49, // 62: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	51, // 63: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	53, // 64: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	55, // 65: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	47, // [47:66] is the sub-list for method output_type
-	28, // [28:47] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 3: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
+	57, // 4: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	27, // 5: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
+	58, // 6: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	59, // 7: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	21, // 8: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
+	22, // 9: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
+	30, // 10: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
+	33, // 11: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
+	60, // 12: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	38, // 13: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	37, // 14: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	38, // 15: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	61, // 16: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	62, // 17: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	63, // 18: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	64, // 19: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	44, // 20: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	45, // 21: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,  // 22: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	46, // 23: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	47, // 24: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	36, // 25: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,  // 26: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	45, // 27: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	26, // 28: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
+	36, // 29: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	2,  // 30: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	4,  // 31: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	6,  // 32: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
+	8,  // 33: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
+	10, // 34: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
+	12, // 35: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
+	15, // 36: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
+	17, // 37: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
+	23, // 38: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	28, // 39: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	31, // 40: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
+	34, // 41: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	39, // 42: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
+	41, // 43: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	43, // 44: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	49, // 45: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	51, // 46: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	53, // 47: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	55, // 48: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	3,  // 49: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	5,  // 50: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	7,  // 51: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	9,  // 52: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	11, // 53: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	13, // 54: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	16, // 55: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	18, // 56: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	25, // 57: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	29, // 58: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	32, // 59: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	35, // 60: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	40, // 61: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	42, // 62: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	48, // 63: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	50, // 64: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	52, // 65: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	54, // 66: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	56, // 67: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	49, // [49:68] is the sub-list for method output_type
+	30, // [30:49] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -3830,7 +3895,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   61,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

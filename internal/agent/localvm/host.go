@@ -100,11 +100,18 @@ type Host struct {
 
 	claimRounds *claimRounds
 	keeperEnded chan struct{} // the keeper may have left a note that its VM has shut down
+
+	stopped        *stoppedVMs
+	stopsChanged   chan struct{}
+	recordingStops sync.Mutex
 }
 
 // NewHost returns a host with no copies. Call Adopt before anybody is answered.
 func NewHost(ctx context.Context, config Config) *Host {
-	return &Host{ctx: ctx, config: config, room: newRoom(config.Self.Memory), claimRounds: newClaimRounds(), keeperEnded: make(chan struct{}, 1)}
+	return &Host{
+		ctx: ctx, config: config, room: newRoom(config.Self.Memory), claimRounds: newClaimRounds(), stopped: loadStoppedVMs(string(config.Keepers.StopNotes)),
+		stopsChanged: make(chan struct{}, 1), keeperEnded: make(chan struct{}, 1),
+	}
 }
 
 // Find returns the host's copy of a VM, or nil if there is certainly none. It fails
@@ -263,6 +270,7 @@ func (h *Host) Start(c *Copy, finishMove func()) (err error) {
 		c.advertise(now.Label.Sequence)
 	}
 	h.room.occupy(c)
+	h.ForgetStopped(c.spec.Name)
 	go h.watchDisk(c)
 	go h.watchDomain(c)
 	go func() {

@@ -91,6 +91,7 @@ func (h *Host) keepRecordingStops() {
 		}
 		select {
 		case <-h.keeperEnded:
+		case <-h.stopsChanged:
 		case <-retry:
 		case <-h.ctx.Done():
 			return
@@ -99,10 +100,17 @@ func (h *Host) keepRecordingStops() {
 }
 
 // RecordStops tells the ledger of the VMs whose keepers have left a note that they shut down.
-// Without that they would be taken for lost.
-func (h *Host) RecordStops(ctx context.Context) (err error) {
+// Without that they would be taken for lost. It also puts back the stopped VMs that the store has lost.
+func (h *Host) RecordStops(ctx context.Context) error {
+	h.recordingStops.Lock()
+	defer h.recordingStops.Unlock()
+	doubted, incarnation := h.stopped.takeDoubted()
+	err := h.checkDoubtedStops(ctx, doubted)
 	for _, vm := range h.config.Keepers.StopNotes.VMs() {
 		err = errors.Join(err, h.RecordStop(ctx, vm))
+	}
+	if !errors.Is(err, ErrStoreUnavailable) {
+		h.stopped.noteChecked(incarnation)
 	}
 	return err
 }
@@ -128,6 +136,7 @@ func (h *Host) recordStop(ctx context.Context, vm string) error {
 	for err == nil {
 		next, needed := handover.Stop(record, label.applyTo(note.Spec), label.Label, h.config.Self.Name)
 		if !needed {
+			h.followStopped(vm, record)
 			return notes.Remove(vm)
 		}
 		record, err = h.config.Records.Swap(ctx, record, next)

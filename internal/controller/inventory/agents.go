@@ -115,7 +115,7 @@ func (inv *Inventory) due() (names []string) {
 		case !h.HasAgent() || h.asking:
 		case !h.Down && (h.report.Silent() || inv.unsure(h)):
 			troubled = append(troubled, h)
-		case time.Since(h.report.Asked) >= pollEvery:
+		case time.Since(h.report.Asked) >= pollEvery || h.stopsChanged.After(h.report.Asked):
 			others = append(others, h)
 		}
 	}
@@ -150,7 +150,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	asked := time.Now()
 	call, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{}))
+	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{Stopped: inv.stoppedOn(name)}))
 	if ctx.Err() != nil {
 		return // the caller gave up, which says nothing about the host
 	}
@@ -197,6 +197,23 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	if before.Silent() != h.report.Silent() || before.Incarnation != h.report.Incarnation || before.LacksRoutes != h.report.LacksRoutes {
 		inv.notify()
 	}
+}
+
+// stoppedOn tells a host which records to keep. It leaves out a VM that is being started or deleted.
+func (inv *Inventory) stoppedOn(name string) *agentv1.StoppedVMs {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	h := inv.hosts[name]
+	if h == nil {
+		return nil
+	}
+	stopped := &agentv1.StoppedVMs{Digests: map[string]uint64{}}
+	for name := range h.vms { // any order
+		if vm := inv.vms[name]; vm.IsShutDown() && inv.booting[name] == 0 {
+			stopped.Digests[name] = vm.Digest()
+		}
+	}
+	return stopped
 }
 
 // AskAt asks for a host's copies at an address that is not yet its own, and keeps nothing of the answer.

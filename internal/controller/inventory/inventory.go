@@ -78,6 +78,8 @@ type host struct {
 	agent  agentv1.AgentServiceClient
 	report Report
 	asking bool
+
+	stopsChanged time.Time // the record of a stopped VM has come, gone or changed; the host is told at once
 }
 
 // New returns an empty inventory, which Run fills.
@@ -232,6 +234,7 @@ func (inv *Inventory) countSpread(vm fleet.VM, n int) {
 // count leaves out a stopped VM, which is placed afresh when it starts.
 func (h *host) count(vm fleet.VM, n int) {
 	if vm.Stopped {
+		h.stopsChanged = time.Now()
 		return
 	}
 	h.usedVCPUs += n * vm.Guest.CPUs

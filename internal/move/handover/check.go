@@ -61,6 +61,7 @@ func checkUnderSamePermit(host string, r Record, next fleet.VM) error {
 		isSource && (next == aborted(vm) || next == recovered(vm)),
 		isDestination && (next == aborted(vm) || next == settled(vm) && !r.stale()),
 		isDestination && next.Move.Declined > vm.Move.Declined && next == declined(vm, next.Move.Declined),
+		r.stale() && r.mayBeReclaimedBy(host) && !vm.Stopped && putsBack(host, r, vm, next),
 		r.mayBeConfirmedBy(host) && next == confirmed(vm, r.Incarnation),
 		r.mayBeReclaimedBy(host) && reclaims(host, r, vm, next):
 		return nil
@@ -73,12 +74,12 @@ func opens(host string, r Record, next fleet.VM) bool {
 	return atRestHere && next.Move.From == host && next == Open(r, next.Permit)
 }
 
-// restores reports whether next is what its permit proves, written either by a
-// host that runs the VM or by a source that waits to hear how its move ended.
+// restores reports whether next is what its permit proves, written by a
+// host that runs the VM or has it stopped, or by a source that waits to hear how its move ended.
 func restores(host string, r Record, next fleet.VM) bool {
 	vm := rebuilt(next.Spec, next.Permit)
 	if !next.Move.UnderWay() {
-		return reclaims(host, r, vm, next)
+		return reclaims(host, r, vm, next) || putsBack(host, r, vm, next)
 	}
 	vm.Sequence, vm.Incarnation = next.Sequence, next.Incarnation
 	plausible := int64(next.Sequence) <= int64(next.Permit.Sequence)+MaxDrift
@@ -92,4 +93,12 @@ func reclaims(host string, r Record, vm, next fleet.VM) bool {
 	least := int64(r.VM.Sequence)
 	most := max(least, int64(next.Permit.Sequence)+MaxDrift)
 	return least <= highest && highest <= most && next == reclaimed(vm, host, r.Incarnation, uint32(highest))
+}
+
+// putsBack reports whether next is vm as host puts it back stopped, with a sequence that the record or
+// the permit bears out.
+func putsBack(host string, r Record, vm, next fleet.VM) bool {
+	least := max(r.VM.Sequence, next.Permit.Sequence)
+	plausible := least <= next.Sequence && int64(next.Sequence) <= max(int64(least), int64(next.Permit.Sequence)+MaxDrift)
+	return plausible && next.Incarnation != r.Incarnation && next == putBack(vm, host, next.Incarnation, next.Sequence)
 }

@@ -19,6 +19,37 @@ func Stop(r Record, spec fleet.Spec, label Label, host string) (next fleet.VM, n
 	return next, err == nil
 }
 
+// PutBack returns the record that host must swap in, given that the VM's record had it shut down there when
+// host last read it, as kept. It returns false unless the store has forgotten some of that.
+//
+// The VM may have been started elsewhere while host was away. So the record stays stale, like one from
+// a backup: it changes no route, yields to any later permit, and no VM boots on its word alone.
+func PutBack(r, kept Record, host string) (next fleet.VM, needed bool) {
+	spec, sequence := kept.VM.WithNewerSettings(r.VM.Spec), max(r.VM.Sequence, kept.VM.Sequence)
+	switch {
+	case r.Incarnation == kept.Incarnation:
+		return r.VM, false
+	case r.yieldsTo(kept.VM.Permit):
+		return putBack(rebuilt(spec, kept.VM.Permit), host, kept.VM.Incarnation, sequence), true
+	case !r.stale() || !r.mayBeReclaimedBy(host) || r.VM.Permit != kept.VM.Permit:
+		return r.VM, false
+	}
+	next = r.VM
+	next.Spec = spec
+	if !next.Stopped {
+		next = putBack(next, host, next.Incarnation, sequence)
+	}
+	return next, next != r.VM
+}
+
+// putBack is the record of a VM that was stopped on host under an earlier incarnation.
+func putBack(vm fleet.VM, host, incarnation string, sequence uint32) fleet.VM {
+	vm = reclaimed(vm, host, incarnation, 0)
+	vm.Sequence = sequence
+	vm.Reclaimed = false
+	return stopped(vm)
+}
+
 // stopped is the record of a VM that has been shut down on its host.
 func stopped(vm fleet.VM) fleet.VM {
 	vm.Stopped = true

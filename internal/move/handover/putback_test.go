@@ -1,0 +1,49 @@
+package handover
+
+import (
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// The VM has moved from A to B, and was stopped there.
+func TestAStoppedVMIsPutBackUnlessTheStoreKnowsBetter(t *testing.T) {
+	spec := fleet.Spec{Name: "db", NIC: fleet.NIC{VNI: 1}}
+	onA := fleet.VM{Spec: spec, Host: "A", Sequence: 1, Incarnation: "then", Permit: fleet.Permit{Serial: 1, Sequence: 1, Host: "A"}}
+	moving := Open(Record{VM: onA}, fleet.Permit{Serial: 2, Sequence: 1, Host: "A", MoveID: "m", To: "B"})
+	kept := Record{VM: stopped(settled(moving)), Exists: true, Incarnation: "then"}
+	onC := fleet.VM{Spec: spec, Host: "C", Sequence: 4, Incarnation: "then", Permit: fleet.Permit{Serial: 3, Sequence: 4, Host: "C"}}
+
+	for name, test := range map[string]struct{ found, want fleet.VM }{
+		"no record":               {fleet.VM{}, kept.VM},
+		"before the move":         {onA, kept.VM},
+		"in the move":             {moving, kept.VM},
+		"before the stop":         {settled(moving), kept.VM},
+		"after the stop":          {kept.VM, kept.VM},
+		"started elsewhere since": {onC, onC},
+	} {
+		r := Record{VM: test.found, Exists: test.found.Name != "", Incarnation: "now"}
+		next, needed := PutBack(r, kept, "B")
+		if next != test.want || needed != (next != r.VM) {
+			t.Errorf("%s: got %+v, %v", name, next, needed)
+		}
+		if !needed {
+			continue
+		}
+		if err := CheckWrite("B", r, next); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		current, ahead := next, next
+		current.Incarnation = "now"
+		ahead.Sequence += 2 * MaxDrift
+		if CheckWrite("C", r, next) == nil || CheckWrite("B", r, current) == nil || CheckWrite("B", r, ahead) == nil {
+			t.Errorf("%s: the store takes a record that no permit bears out", name)
+		}
+	}
+
+	r := Record{VM: kept.VM, Exists: true, Incarnation: "now"}
+	next, err := Claim(r, spec, Label{Sequence: 4, Incarnation: "then", Permit: onC.Permit}, "C")
+	if err != nil || next.Host != "C" || next.Stopped || CheckWrite("C", r, next) != nil {
+		t.Errorf("a host that runs the VM cannot overrule the record that was put back: %+v, %v", next, err)
+	}
+}
