@@ -63,6 +63,7 @@ func (c *Controller) recordDisk(ctx context.Context, vm fleet.VM) (fleet.VM, err
 	}
 	next := vm
 	next.Guest.DiskID = fleet.DiskID(answer.Msg.Id)
+	next.DiskGeneration = 0
 	c.takingDisk.Lock()
 	defer c.takingDisk.Unlock()
 	if err := c.checkNobodyTookDisk(ctx, next, otherDisks); err != nil {

@@ -93,6 +93,10 @@ type VM struct {
 	// Host may have begun a boot just before, and may be running the VM by now.
 	MayBeBooting bool `json:"may_be_booting,omitzero"`
 
+	// DiskGeneration is what the VM's host marked its disk with when it last shut down, or zero. The VM
+	// boots from no earlier generation.
+	DiskGeneration uint32 `json:"disk_generation,omitzero"`
+
 	// TooNew is not stored. It is set on reading a record that a later version of Ferry
 	// wrote, with fields that this type lacks.
 	TooNew bool `json:"-"`

@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // Config is all that the copies on a host depend on.
@@ -155,6 +156,9 @@ func (h *Host) Boot(ctx context.Context, name string) error {
 	}
 	if err == nil && !handover.MayBoot(record, spec, h.config.Self.Name) {
 		err = fmt.Errorf("the ledger does not give %s to %s as a new VM", name, h.config.Self.Name)
+	}
+	if err == nil {
+		err = disk.CheckGeneration(h.config.Keepers.GuestDirs, spec.Guest.Disk, spec.Guest.DiskID, record.VM.DiskGeneration)
 	}
 	if err != nil {
 		h.room.vacate(spec)()

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // ShutDown asks a running copy to shut down, cuts its power after grace, and returns once it
@@ -139,6 +140,9 @@ func (h *Host) recordStop(ctx context.Context, vm string) error {
 			h.followStopped(vm, record)
 			return notes.Remove(vm)
 		}
+		if next.Stopped {
+			next.DiskGeneration = h.nextDiskGeneration(next)
+		}
 		record, err = h.config.Records.Swap(ctx, record, next)
 		if record.VM == next {
 			label.Label = label.Agree(record)
@@ -149,4 +153,17 @@ func (h *Host) recordStop(ctx context.Context, vm string) error {
 		return notes.Remove(vm)
 	}
 	return err
+}
+
+// nextDiskGeneration marks the disk of a VM that has shut down. A VM without signed settings may be in a
+// fleet that has agents of release 0.1, which would not boot it from a record with a generation.
+func (h *Host) nextDiskGeneration(vm fleet.VM) uint32 {
+	if vm.Signed.Serial == 0 {
+		return vm.DiskGeneration
+	}
+	generation, err := disk.NextGeneration(h.config.Keepers.GuestDirs, vm.Guest.Disk, vm.Guest.DiskID, vm.DiskGeneration)
+	if err != nil {
+		h.config.Log.Warn("cannot mark the disk of a VM that has shut down, so a rollback to its last run would not be noticed", "vm", vm.Name, "error", err)
+	}
+	return generation
 }

@@ -55,6 +55,9 @@ func checkUnderSamePermit(host string, r Record, next fleet.VM) error {
 	// the store may have forgotten that the move settled.
 	isSource := vm.Move.UnderWay() && host == vm.Host && !r.stale()
 	isDestination := vm.Move.UnderWay() && host == vm.Move.To
+	if next.Stopped && !vm.Stopped {
+		vm.DiskGeneration = max(vm.DiskGeneration, next.DiskGeneration)
+	}
 	isOwnerAtRest := !vm.Move.UnderWay() && host == vm.Host && !r.stale()
 	switch {
 	case isOwnerAtRest && next != vm && (next == stopped(vm) || next == running(vm)),
@@ -78,6 +81,9 @@ func opens(host string, r Record, next fleet.VM) bool {
 // host that runs the VM or has it stopped, or by a source that waits to hear how its move ended.
 func restores(host string, r Record, next fleet.VM) bool {
 	vm := rebuilt(next.Spec, next.Permit)
+	if next.Stopped {
+		vm.DiskGeneration = next.DiskGeneration
+	}
 	if !next.Move.UnderWay() {
 		return reclaims(host, r, vm, next) || putsBack(host, r, vm, next)
 	}

@@ -12,6 +12,10 @@ func TestAStoppedVMIsPutBackUnlessTheStoreKnowsBetter(t *testing.T) {
 	onA := fleet.VM{Spec: spec, Host: "A", Sequence: 1, Incarnation: "then", Permit: fleet.Permit{Serial: 1, Sequence: 1, Host: "A"}}
 	moving := Open(Record{VM: onA}, fleet.Permit{Serial: 2, Sequence: 1, Host: "A", MoveID: "m", To: "B"})
 	kept := Record{VM: stopped(settled(moving)), Exists: true, Incarnation: "then"}
+	kept.VM.DiskGeneration = 7
+	if err := CheckWrite("B", Record{settled(moving), true, "then"}, kept.VM); err != nil || Reboot(kept).DiskGeneration != 7 {
+		t.Errorf("the disk's generation does not reach the next boot: %v", err)
+	}
 	onC := fleet.VM{Spec: spec, Host: "C", Sequence: 4, Incarnation: "then", Permit: fleet.Permit{Serial: 3, Sequence: 4, Host: "C"}}
 
 	for name, test := range map[string]struct{ found, want fleet.VM }{

@@ -15,6 +15,7 @@ func Reboot(r Record) fleet.VM {
 	if r.VM.Move.UnderWay() {
 		vm.Sequence++ // the source may have taken its copy back, and skipped a sequence
 	}
+	vm.DiskGeneration = r.VM.DiskGeneration
 	if r.stale() || r.VM.Reclaimed {
 		vm.Sequence += restoreJump
 	}

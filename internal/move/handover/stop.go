@@ -30,7 +30,9 @@ func PutBack(r, kept Record, host string) (next fleet.VM, needed bool) {
 	case r.Incarnation == kept.Incarnation:
 		return r.VM, false
 	case r.yieldsTo(kept.VM.Permit):
-		return putBack(rebuilt(spec, kept.VM.Permit), host, kept.VM.Incarnation, sequence), true
+		next = putBack(rebuilt(spec, kept.VM.Permit), host, kept.VM.Incarnation, sequence)
+		next.DiskGeneration = kept.VM.DiskGeneration
+		return next, true
 	case !r.stale() || !r.mayBeReclaimedBy(host) || r.VM.Permit != kept.VM.Permit:
 		return r.VM, false
 	}
@@ -38,6 +40,7 @@ func PutBack(r, kept Record, host string) (next fleet.VM, needed bool) {
 	next.Spec = spec
 	if !next.Stopped {
 		next = putBack(next, host, next.Incarnation, sequence)
+		next.DiskGeneration = max(next.DiskGeneration, kept.VM.DiskGeneration)
 	}
 	return next, next != r.VM
 }

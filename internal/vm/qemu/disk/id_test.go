@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
@@ -72,19 +71,28 @@ func TestATwinOfADiskIsRefused(t *testing.T) {
 	}
 }
 
-// A snapshot of the storage puts back the file's bytes, and leaves it the same file.
+// A snapshot of the storage puts back the file's bytes and attributes, and leaves it the same file.
 func TestADiskThatWasRolledBackIsRefused(t *testing.T) {
-	bug := knownbug.Expect(t, 16, `the old image passes`)
-	defer bug.End()
 	path := t.TempDir() + "/disk.img"
 	old := make([]byte, 1<<20)
 	must.Do(t, os.WriteFile(path, old, 0o600))
 	id := must.Get(Identify(guestfile.Anywhere, path))
+	if _, mark := id.Parts(); mark == "" {
+		return // this file system has only fingerprints
+	}
+	first := must.Get(NextGeneration(guestfile.Anywhere, path, id, 0))
+	snapshot := make([]byte, 32)
+	snapshot = snapshot[:must.Get(unix.Getxattr(path, generationAttribute, snapshot))]
+
 	must.Do(t, os.WriteFile(path, bytes.Repeat([]byte{1}, len(old)), 0o600))
-	must.Do(t, Check(guestfile.Anywhere, path, id))
+	second := must.Get(NextGeneration(guestfile.Anywhere, path, id, first))
+	must.Do(t, CheckGeneration(guestfile.Anywhere, path, id, second))
+	must.Do(t, CheckGeneration(guestfile.Anywhere, path, id, first)) // as after a restore of the store
 
 	must.Do(t, os.WriteFile(path, old, 0o600))
-	if Check(guestfile.Anywhere, path, id) == nil {
-		bug.Error("the old image passes for the VM's own")
+	must.Do(t, unix.Setxattr(path, generationAttribute, snapshot, 0))
+	_, _ = NextGeneration(guestfile.Anywhere, path, id, second) // a late agent must not make it pass
+	if err := CheckGeneration(guestfile.Anywhere, path, id, second); err == nil || !strings.Contains(err.Error(), "rolled back") {
+		t.Errorf("the old image passes for the VM's own: %v", err)
 	}
 }
