@@ -1,6 +1,6 @@
 # Bug 47: a corrected clock shifts a window
 
-**State:** fixed in part.
+**State:** fixed.
 
 **How it showed.** In the simulation, a drain had 15 s. The leader changed, the clocks were put back by a minute, and a source was allowed to pause a VM
 at 60.8 s. The rule `window` hid this, because it added every step of a clock to every deadline.
@@ -11,12 +11,16 @@ clock, so a step *before* a change of leader shifted the window too.
 **Fix.** A new leader ties a job's window to its monotonic clock. The ledger's clock goes on evenly through a step of any running controller's, and a job's times are
 described and stored by the present clock.
 
-**What remains.** A step that no running controller could measure. If the clocks are put back while none leads, the next leader knows only that the time
-is not before the last heartbeat, so a deadline is late by at most the time without a leader. After a restore, it may be late by the whole step, and a step forwards makes it early by as much. No
-controller has a clock that spans that gap. A fix left to try is to ask the agents, whose monotonic clocks do.
+No controller has a clock that spans a time when none leads, or the age of a backup. The hosts do: a job has work only while some VM runs, and that VM's host has not rebooted. So the leader tells
+each agent the ledger's time at every poll, and the agent keeps it by the host's uptime, in a file that outlasts the agent. A new leader asks nine hosts at a time before it resumes any job,
+and takes the time on which at least two, and most of those that answer, agree (`controller/inventory/clock.go`). No one host can shift a deadline.
 
-**Cost.** After a step, the history shows that leader's earlier jobs by the corrected clock.
+**The limit.** If no two hosts answer a new leader within half a second, nothing that it can trust has measured the gap. It could only refuse to lead, and then nobody could declare those hosts down.
+It goes by the last heartbeat and its own clock.
 
-**Tests.** The simulation's rule `window`, which now allows only for such unseen steps. `TestAClockThatIsPutBackWhileNobodyLeadsDelaysNoDeadline` is expected to fail.
+**Cost.** A change of leader takes one more call, or half a second if most hosts do not answer. After a step, the history shows that leader's earlier jobs by the corrected clock.
 
-An independent review read the fix, and found the simulation's new rule stricter than the old.
+**Tests.** `TestAClockThatIsPutBackWhileNobodyLeadsDelaysNoDeadline`, `TestNoOneHostDecidesTheTime` and `TestTheLedgersTimeOutlastsAnAgentButNotABoot`. The simulation's rule `window` now allows
+for a step only if the hosts could not have told the time.
+
+An independent review read the first part of the fix, and found the simulation's new rule stricter than the old.

@@ -30,6 +30,7 @@ import (
 type api struct {
 	self         string
 	clock        agentv1.Clock
+	ledgerTime   *timeKeeper
 	vms          *localvm.Host
 	sender       *source.Sender
 	receiver     *destination.Receiver
@@ -92,7 +93,7 @@ func (a *api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest
 	return reply(&agentv1.StopResponse{}, err)
 }
 
-func (a *api) Status(_ context.Context, req *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
+func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
 	packets, err := a.kernel.Counters()
 	if err != nil {
 		a.log.Warn("cannot read the forwarder's counts", "error", err)
@@ -104,6 +105,9 @@ func (a *api) Status(_ context.Context, req *connect.Request[agentv1.StatusReque
 	}
 	if !a.vms.StopsAreRecordedUnder(status.Incarnation) {
 		status.Incarnation = ""
+	}
+	if ctx.Err() == nil { // or else the request may be of any age
+		status.LedgerTimeNs = a.ledgerTime.exchange(req.Msg.LedgerTimeNs)
 	}
 	status.Allowances = agentv1.AllowancesOf(a.vms.Allowances())
 	unmanaged := a.vms.UnmanagedDomains()

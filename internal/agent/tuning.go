@@ -43,3 +43,7 @@ const vcpusPerCPU = 16
 // maxReasonBytes keeps a move's report within what a controller accepts. A reason may quote the
 // move's destination, which chooses its own words.
 const maxReasonBytes = 4096
+
+// ledgerTimeSlack is how far a leader's word for the time may be from the host's before the host
+// takes it. Less is put down to a slow call. It is a guess.
+const ledgerTimeSlack = 250 * time.Millisecond

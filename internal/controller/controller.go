@@ -125,6 +125,7 @@ func (c *Controller) lead(ctx context.Context) {
 		slog.Warn("this controller was elected, but could not read which hosts have reported", "error", err)
 		return
 	}
+	c.fleet.TakeOverClock(ctx)
 	background.Go(func() { c.keepSavingVouched(ctx) })
 	background.Go(func() { c.keepCompletingCensus(ctx) })
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"crypto/rand"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -11,7 +12,8 @@ import (
 // The ledger's clock is the first leader's, handed on from each leader to the
 // next in the heartbeats. A time that is stored by it means the same to every
 // controller, however far apart their own clocks are. It takes no part in a step of a
-// leader's wall clock. Safety never rests on it.
+// leader's wall clock. A leader that has not seen the last one at work cannot tell how long ago
+// that was, so the hosts keep the time too: see SetClock. Safety never rests on it.
 
 type heartbeat struct {
 	ID    string        `json:"id"`
@@ -62,15 +64,26 @@ type offset struct {
 }
 
 func (c *clock) attach(term context.Context) context.Context {
-	return context.WithValue(term, aheadKey{}, offset{c.ahead, time.Now()})
+	current := new(atomic.Pointer[offset])
+	current.Store(&offset{c.ahead, time.Now()})
+	return context.WithValue(term, aheadKey{}, current)
 }
 
 // Ahead is how far the ledger's clock is ahead of this machine's wall clock, during a term
 // of Lead. It is zero in a fleet whose clocks have always agreed, and have never been stepped.
 func Ahead(term context.Context) time.Duration {
-	o, found := term.Value(aheadKey{}).(offset)
+	current, found := term.Value(aheadKey{}).(*atomic.Pointer[offset])
 	if !found {
 		return 0
 	}
+	o := current.Load()
 	return o.ahead - fleet.ClockSteps(o.at, time.Now())
+}
+
+// SetClock corrects the ledger's clock for a term of Lead, given how far witnesses have it ahead of
+// this machine's. Nothing may use the clock before that. It puts a difference within a lease down to slow calls.
+func SetClock(term context.Context, ahead time.Duration) {
+	if current, found := term.Value(aheadKey{}).(*atomic.Pointer[offset]); found && (ahead-Ahead(term)).Abs() > lease {
+		current.Store(&offset{ahead, time.Now()})
+	}
 }

@@ -3,8 +3,6 @@ package ledger
 import (
 	"testing"
 	"time"
-
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 func TestCandidateLearnsTheLedgersClock(t *testing.T) {
@@ -38,18 +36,5 @@ func TestCandidateLearnsTheLedgersClock(t *testing.T) {
 		if c.ahead != test.want {
 			t.Errorf("%s: the ledger's clock is taken to be %v ahead, want %v", test.name, c.ahead, test.want)
 		}
-	}
-}
-
-func TestAClockThatIsPutBackWhileNobodyLeadsDelaysNoDeadline(t *testing.T) {
-	bug := knownbug.Expect(t, 47, `deadline is put off by 30s`)
-	defer bug.End()
-	const unled, step = 30 * time.Second, -time.Minute
-	lastBeat := time.Unix(1e9, 0)
-	ownClock := lastBeat.Add(unled + step)
-	var c clock
-	c.hear(heartbeat{ID: "a", Time: lastBeat}, ownClock, ownClock)
-	if late := lastBeat.Add(unled).Sub(ownClock.Add(c.ahead)); late > lease {
-		bug.Errorf("every deadline is put off by %v", late)
 	}
 }

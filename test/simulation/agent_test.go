@@ -49,8 +49,15 @@ var (
 	errNoStore = connect.NewError(connect.CodeUnavailable, errors.New("cannot reach the ledger"))
 )
 
-func (a *agent) Status(context.Context, *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
+func (a *agent) Status(ctx context.Context, req *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
 	status := &agentv1.StatusResponse{ReadsSignedSettings: true, Incarnation: a.h.registeredUnder, DiscardedMoves: a.h.discarded}
+	if told := req.Msg.LedgerTimeNs; told != 0 && ctx.Err() == nil {
+		a.h.ledgerTime = told
+		a.h.toldTime = time.Now()
+	}
+	if a.h.ledgerTime != 0 {
+		status.LedgerTimeNs = a.h.ledgerTime + int64(time.Since(a.h.toldTime))
+	}
 	for name, c := range fleet.InOrder(a.h.copies) {
 		held := &agentv1.Copy{Vm: name, Gate: string(c.gate), Sequence: c.label.Sequence, Move: c.label.Move.ID, Memory: int64(c.spec.Memory)}
 		if c.move != nil && c.gate != fleet.Staged {

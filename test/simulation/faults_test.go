@@ -39,12 +39,13 @@ var faults = []*kind{
 
 // weather is what has gone wrong in a run. A rule that demands an outcome waits for calm.
 type weather struct {
-	active    int       // faults that have begun, or are about to, and have not ended
-	troubled  time.Time // when the last of them ended
-	restored  time.Time
-	clockSkew time.Duration // the sum of all jumps
-	unled     time.Duration // for how long in all no controller has led
-	reshaped  bool          // an agent has changed its settings
+	active     int       // faults that have begun, or are about to, and have not ended
+	troubled   time.Time // when the last of them ended
+	restored   time.Time
+	clockSkew  time.Duration // the sum of all jumps
+	unled      time.Duration // for how long in all no controller has led
+	timeUntold time.Time     // when last none led, and the hosts could not have told the next one the time
+	reshaped   bool          // an agent has changed its settings
 }
 
 // calmFor reports whether no fault has been active for so long.

@@ -31,6 +31,9 @@ type host struct {
 
 	discarded []string // the moves whose staged copy this agent has destroyed
 
+	ledgerTime int64 // as it was told at toldTime, since it last booted
+	toldTime   time.Time
+
 	registeredUnder string    // the store's incarnation
 	registerAgain   time.Time // unless zero: the store has denied its settings
 	missedRoutes    bool      // a VM has moved while it was cut off from the reflectors
@@ -84,6 +87,7 @@ func (h *host) killAgent() {
 func (h *host) powerOff() {
 	h.killAgent()
 	h.off = true
+	h.ledgerTime = 0
 	for _, m := range h.moves {
 		m.end(abortedReport("the source lost power"))
 	}

@@ -295,17 +295,30 @@ func (w *world) objection(o *order, lasts time.Duration, sent dispatch) string {
 	return ""
 }
 
-// unseenSteps is how far a deadline may be put off by steps of the clocks that no controller could
-// measure, which is bug 47: at most by the time for which none has led, unless the store began again.
+// unseenSteps is how far a deadline may be put off by steps of the clocks that neither a controller
+// nor the hosts could measure: at most by the time for which none has led, unless the store began again.
 func (w *world) unseenSteps(o *order) time.Duration {
 	const slowStart = 2 * time.Second // the ledger's clock puts so small a difference down to a slow write
 	switch {
 	case w.clockSkew == 0:
 		return 0
+	case w.timeUntold.Before(o.given):
+		return slowStart
 	case w.restored.After(o.given):
 		return w.clockSkew + slowStart
 	}
 	return min(w.clockSkew, w.unled-o.unled) + slowStart
+}
+
+// hostsCanTellTheTime reports whether any new leader would hear the ledger's time from two hosts.
+func (w *world) hostsCanTellTheTime() bool {
+	witnesses := 0
+	for _, h := range w.hosts {
+		if h.ledgerTime != 0 && h.agent.alive() && h.cutFromControllers == 0 && !w.store.hosts[h.Name].Down {
+			witnesses++
+		}
+	}
+	return witnesses >= 2 && !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.cutFromHosts > 0 })
 }
 
 // A savedOrder is one that a backup may hold.

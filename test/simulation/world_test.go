@@ -122,6 +122,9 @@ func (w *world) tick() {
 	for last := time.Now(); wait.For(w.ctx, w.dice.between(20*time.Millisecond, 100*time.Millisecond)); last = time.Now() {
 		if w.leader() == nil {
 			w.unled += time.Since(last)
+			if !w.hostsCanTellTheTime() {
+				w.timeUntold = time.Now()
+			}
 		}
 		for _, h := range w.hosts {
 			h.tend()

@@ -1223,7 +1223,9 @@ func (x *Leftover) GetEnding() bool {
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The VMs that the ledger has shut down on this host, which keeps their records. Left out: not known.
-	Stopped       *StoppedVMs `protobuf:"bytes,1,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped *StoppedVMs `protobuf:"bytes,1,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// The time by the ledger's clock, in nanoseconds since 1970, for the host to keep. Zero: not known.
+	LedgerTimeNs  int64 `protobuf:"varint,2,opt,name=ledger_time_ns,json=ledgerTimeNs,proto3" json:"ledger_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1263,6 +1265,13 @@ func (x *StatusRequest) GetStopped() *StoppedVMs {
 		return x.Stopped
 	}
 	return nil
+}
+
+func (x *StatusRequest) GetLedgerTimeNs() int64 {
+	if x != nil {
+		return x.LedgerTimeNs
+	}
+	return 0
 }
 
 type StoppedVMs struct {
@@ -1338,8 +1347,10 @@ type StatusResponse struct {
 	// It has none now.
 	NoSession bool `protobuf:"varint,54,opt,name=no_session,json=noSession,proto3" json:"no_session,omitempty"`
 	// The agent can work with a record whose settings are signed. Those of release 0.1 cannot.
-	ReadsSignedSettings bool        `protobuf:"varint,50,opt,name=reads_signed_settings,json=readsSignedSettings,proto3" json:"reads_signed_settings,omitempty"`
-	Leftovers           []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
+	ReadsSignedSettings bool `protobuf:"varint,50,opt,name=reads_signed_settings,json=readsSignedSettings,proto3" json:"reads_signed_settings,omitempty"`
+	// What the ledger's clock reads now, by a leader's last word and the host's uptime. Zero: not known.
+	LedgerTimeNs int64       `protobuf:"varint,51,opt,name=ledger_time_ns,json=ledgerTimeNs,proto3" json:"ledger_time_ns,omitempty"`
+	Leftovers    []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	// The latest moves whose staged copy the host has destroyed without its having run.
 	DiscardedMoves []string `protobuf:"bytes,40,rep,name=discarded_moves,json=discardedMoves,proto3" json:"discarded_moves,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1472,6 +1483,13 @@ func (x *StatusResponse) GetReadsSignedSettings() bool {
 		return x.ReadsSignedSettings
 	}
 	return false
+}
+
+func (x *StatusResponse) GetLedgerTimeNs() int64 {
+	if x != nil {
+		return x.LedgerTimeNs
+	}
+	return 0
 }
 
 func (x *StatusResponse) GetLeftovers() []*Leftover {
@@ -3477,15 +3495,16 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bLeftover\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
-	"\x06ending\x18\x03 \x01(\bR\x06ending\"E\n" +
+	"\x06ending\x18\x03 \x01(\bR\x06ending\"k\n" +
 	"\rStatusRequest\x124\n" +
-	"\astopped\x18\x01 \x01(\v2\x1a.ferry.agent.v1.StoppedVMsR\astopped\"\x8b\x01\n" +
+	"\astopped\x18\x01 \x01(\v2\x1a.ferry.agent.v1.StoppedVMsR\astopped\x12$\n" +
+	"\x0eledger_time_ns\x18\x02 \x01(\x03R\fledgerTimeNs\"\x8b\x01\n" +
 	"\n" +
 	"StoppedVMs\x12A\n" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc1\b\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfa\b\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -3505,7 +3524,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\acut_off\x18! \x01(\bR\x06cutOff\x12\x1d\n" +
 	"\n" +
 	"no_session\x186 \x01(\bR\tnoSession\x122\n" +
-	"\x15reads_signed_settings\x182 \x01(\bR\x13readsSignedSettings\x12A\n" +
+	"\x15reads_signed_settings\x182 \x01(\bR\x13readsSignedSettings\x127\n" +
+	"\x0eledger_time_ns\x183 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\xb0\xf6\x8c\xf4\x9e\xeb?(\x00R\fledgerTimeNs\x12A\n" +
 	"\tleftovers\x18\x15 \x03(\v2\x18.ferry.agent.v1.LeftoverB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tleftovers\x128\n" +
 	"\x0fdiscarded_moves\x18( \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x04r\x02(@R\x0ediscardedMoves\x1a:\n" +
 	"\fPacketsEntry\x12\x10\n" +

@@ -150,7 +150,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	asked := time.Now()
 	call, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{Stopped: inv.stoppedOn(name)}))
+	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{Stopped: inv.stoppedOn(name), LedgerTimeNs: inv.ledgerTime()}))
 	if ctx.Err() != nil {
 		return // the caller gave up, which says nothing about the host
 	}

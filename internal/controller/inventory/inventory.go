@@ -47,6 +47,8 @@ type Inventory struct {
 	inherited   Vouched                // from an earlier leader
 
 	sawSignedSettings bool // in any record, ever
+
+	clockTerm context.Context // the last term whose clock has been set
 }
 
 // A spreadCount is how many VMs of a group ask for each kind of spread.

@@ -15,6 +15,12 @@ const (
 	pollsPerSecond = 500
 	pollTick       = 200 * time.Millisecond
 
+	// A new leader asks clockWitnesses hosts at a time for the ledger's time, and gives up after clockTimeout.
+	// Answers within clockAgreement of each other agree. All three are guesses.
+	clockWitnesses = 9
+	clockTimeout   = 500 * time.Millisecond
+	clockAgreement = time.Second
+
 	// nextHopsTimeout is how long a host has to read its whole routing table, of
 	// up to 120,000 routes. It is a generous guess.
 	nextHopsTimeout = 2 * time.Second

@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A timeKeeper carries the ledger's clock from one leader to the next. It goes by the host's
+// uptime, which no step of a wall clock changes, and which lasts as long as the host's VMs do.
+type timeKeeper struct {
+	path string // of a file for the next agent
+	boot string // the kernel's ID for this boot
+
+	mu     sync.Mutex
+	atBoot int64 // the ledger's time then, or zero
+}
+
+func newTimeKeeper(path string) *timeKeeper {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, no file matches
+	k := &timeKeeper{path: path, boot: strings.TrimSpace(string(id))}
+	text, _ := os.ReadFile(path) // which the first agent after a boot does not find
+	var boot string
+	if _, err := fmt.Sscanln(string(text), &boot, &k.atBoot); err != nil || boot != k.boot {
+		k.atBoot = 0
+	}
+	return k
+}
+
+// exchange takes the ledger's time unless that is zero, and returns it if it is known.
+func (k *timeKeeper) exchange(told int64) int64 {
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // every kernel has this clock
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if atBoot := told - uptime.Nano(); told != 0 && time.Duration(atBoot-k.atBoot).Abs() > ledgerTimeSlack {
+		k.atBoot = atBoot
+		_ = os.WriteFile(k.path, fmt.Appendln(nil, k.boot, atBoot), 0o600) // or else the next agent is told again
+	}
+	if k.atBoot == 0 {
+		return 0
+	}
+	return k.atBoot + uptime.Nano()
+}
