@@ -193,7 +193,9 @@ func TestShowGivesTheCommandThatCreatesTheSameVM(t *testing.T) {
 		r.expect(0, "vm show one", "To create it again", before.MAC.String())
 		r.expect(0, "vm delete one")
 		r.expect(0, strings.Join(shown.Create[1:], " "))
-		if after := r.record("one"); after.Spec != before.Spec {
+		after := r.record("one")
+		after.Signed = before.Signed // each VM has its own
+		if after.Spec != before.Spec {
 			t.Errorf("%v\ncreated %+v\nand not %+v", shown.Create, after.Spec, before.Spec)
 		}
 		r.expect(0, "vm delete one")
