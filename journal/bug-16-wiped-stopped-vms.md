@@ -1,13 +1,28 @@
 # Bug 16: a wipe loses stopped VMs
 
-**State:** open.
+**State:** fixed.
 
-**How it showed.** By reading, and now in a test. After a wipe, stopped VMs and the networks that have no running VM are gone, and their addresses can be given out again.
-A disk image that has been rolled back still passes for the VM's own.
+**How it showed.** By reading, and then in tests. After a wipe, stopped VMs and the networks that had no running VM were gone, and their addresses could be given out again.
+A disk image that had been rolled back still passed for the VM's own.
 
-**Cause.** A host removes a VM's stop note once the ledger has the stop. A disk's mark never changes.
+**Cause.** A host removed a VM's stop note once the ledger had the stop. Only the store knew of a network with no VM. A disk's mark never changed.
 
-**Fix left to try.** Keep the note until the VM starts or is deleted, and put the record back from it. A drain that gives a stopped VM to another host must then move the note, and a deletion
-must reach a host that is away. For the image, raise a generation in its mark at each stop. Neither has been attempted.
+**Fix.**
 
-**Tests.** `TestAHostPutsBackAStoppedVMThatTheStoreHasLost` and `TestADiskThatWasRolledBackIsRefused` are expected to fail.
+- A host keeps the record of each VM that is shut down on it (`agent/localvm/stopped.go`). Each poll tells it which those are, so the record follows a drain, a change of settings and a deletion,
+  also to a host that was away. The host vouches under a new incarnation only once it has put them back.
+- The record comes back stale, like one from a backup (`handover.PutBack`). It changes no route, and yields to a later permit, so a host that has missed the VM's start elsewhere does no harm.
+- Each controller keeps the networks on its disk, beside the list of hosts (`controller/census/networks.go`).
+- A shutdown raises a generation in an attribute of the image, and the stop records it. No VM boots from an earlier one without `--new-disk`.
+
+**What no fix can cover.** Each of these leaves no witness.
+
+- A stopped VM is lost if its host is fenced as well as the store wiped, and a network with no VM if the controllers lose their disks too.
+- A VM that was deleted while its host was away comes back stopped, if the store is wiped before that host returns.
+- Old bytes that are copied into an image look like any other edit that an operator makes while the VM is stopped. A guest that crashed has marked nothing, so a rollback within its last run
+  is not noticed. Nor can a device, or a file system without extended attributes, be marked.
+
+**Cost.** One synced file for each stop, and a digest for each stopped VM in each poll. Booting from a rolled-back snapshot needs `--new-disk`. A VM that release 0.1 booted gets generations from its next boot on.
+
+**Tests.** `TestAHostPutsBackAStoppedVMThatTheStoreHasLost`, `TestAStoppedVMsRecordFollowsItToAnotherHostAndEndsWithIt`, `TestAStoppedVMIsPutBackUnlessTheStoreKnowsBetter`,
+`TestANetworkWithNoVMOutlastsAWipeUnlessItWasDeleted`, `TestADiskThatWasRolledBackIsRefused`, and on real processes `TestAStoppedVMOutlastsADrainAndAWipe`.

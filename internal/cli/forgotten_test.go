@@ -185,3 +185,15 @@ func TestNoVMBootsWithTheAddressOfOneThatRuns(t *testing.T) {
 		t.Errorf("after both were started at once:\n%s", list)
 	}
 }
+
+func TestANetworkWithNoVMOutlastsAWipeUnlessItWasDeleted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "network create acme --subnet 10.1.0.0/24")
+	r.expect(0, "network create gone --subnet 10.2.0.0/24")
+	r.expect(0, "network delete gone")
+	r.afterPowerCut(r.store.Wipe)
+	if listed := r.expect(0, "network list", "10.1.0.0/24"); strings.Contains(listed, "gone") {
+		t.Errorf("a wipe has brought back a network that was deleted:\n%s", listed)
+	}
+}

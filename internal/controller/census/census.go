@@ -47,6 +47,8 @@ type memory struct {
 	Incarnation string       `json:"incarnation"`
 	Count       int64        `json:"count"`
 	Hosts       []fleet.Host `json:"hosts"`
+
+	Networks []fleet.TenantNetwork `json:"networks,omitempty"`
 }
 
 // IsWhole reports whether the ledger is known to have the name, the addresses and the device of

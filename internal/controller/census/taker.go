@@ -96,6 +96,8 @@ type Taker struct {
 	disk    Disk
 	memory  memory
 	unsaved bool
+
+	networksRead bool // from the ledger, by this process
 }
 
 // NewTaker returns a taker that remembers nothing.
@@ -161,7 +163,11 @@ func (t *Taker) Update(ctx context.Context, edit func(*Census)) (Census, error) 
 	if !current {
 		return Census{}, ledger.ErrDeposed
 	}
-	t.remember(memory{incarnation, census.Count, hosts})
+	networks, err := t.networksAt(ctx, census)
+	if err != nil {
+		return Census{}, err
+	}
+	t.remember(memory{incarnation, census.Count, hosts, networks})
 	return census, nil
 }
 
@@ -174,6 +180,9 @@ func (t *Taker) catchUp(ctx context.Context, census *Census, incarnation string)
 		census.begin(incarnation, len(marks) > 0, time.Now().UnixMicro())
 	}
 	if t.memory.Incarnation != incarnation {
+		if err := t.putBackNetworks(ctx, *census); err != nil {
+			return err
+		}
 		census.add(t.memory, func(name string) bool {
 			h, known := t.fleet.Host(name)
 			return known && !h.Forgotten
