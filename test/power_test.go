@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -56,4 +58,47 @@ vms: [{group: web, at: r0h0, memory: 192MiB, hypervisor: qemu, fill: {zero: 0.9}
 	l.ferry("vm", "stop", "web-0", "--timeout", "1h") // so only the guest itself can end it
 	l.ferry("vm", "start", "web-0")
 	l.wantPing(l.vm("web-0"), "r0h0")
+}
+
+func TestAStoppedVMOutlastsADrainAndAWipe(t *testing.T) {
+	l := newLab(t, fourHosts).up()
+	old := l.createStandIn("db", "acme", "--at", "r0h1")
+	l.createStandIn("gone", "acme", "--at", "r1h1")
+	l.ferry("vm", "stop", "db", "gone", "--force")
+	l.ferry("vm", "delete", "gone")
+	l.ferry("drain", "r0h1")
+	l.ferry("undrain", "r0h1")
+	l.ferry("vm", "policy", "db", "--max-silence", "777ms")
+	host := l.vm("db").Host
+	agent := l.kill(host)
+	agent.start()
+	l.eventually("the host has kept the latest record", func() bool {
+		record, _ := os.ReadFile(*agent.flag("--data") + "/stopped/db.record")
+		return strings.Contains(string(record), "777000000")
+	})
+
+	l.wipeStore()
+	if web := l.createStandIn("web", "acme"); web.IP == old.IP {
+		t.Errorf("the stopped VM's address %s was given out again", old.IP)
+	}
+	if vm := l.vm("db"); vm.State != "stopped" || vm.Host != host || l.try("vm", "list", "gone").code == 0 {
+		t.Errorf("after the wipe there are:\n%s", l.ferry("vm", "list"))
+	}
+	l.eventuallySays("vm show db", "777ms")
+	l.ferry("vm", "start", "db")
+	l.wantPing(old, "r1h0")
+}
+
+func TestAVMDoesNotBootFromAnImageThatWasRolledBack(t *testing.T) {
+	l := newLab(t, "fleet: {racks: 1, hosts_per_rack: 1, host_memory: 1GiB}").up()
+	image := l.makeImage("db.qcow2")
+	l.ferry(blankGuest("db", "bank", image)...)
+	l.ferry("vm", "reboot", "--force", "db")
+	l.ferry("vm", "stop", "--force", "db")
+	must.Do(t, unix.Setxattr(image, "user.ferry.generation", []byte("1"), unix.XATTR_REPLACE)) // as in a snapshot from the second run
+	if r := l.try("vm", "start", "db"); r.code == 0 || !strings.Contains(r.String(), "rolled back") {
+		t.Errorf("want the image to be refused: %v", r)
+	}
+	l.ferry("vm", "start", "db", "--new-disk")
+	l.ferry("vm", "reboot", "--force", "db")
 }
