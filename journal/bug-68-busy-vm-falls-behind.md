@@ -6,12 +6,13 @@
 throttled. The report gave a silence of 25 ms, since it measured only the gaps between replies.
 
 **Cause.** Nothing in a move watched whether its VM kept up with its traffic. The stand-in has one serving thread, and three quarters of its time goes to the reply's way through the lab's network, which the kernel does inside its write.
-What a copy at 10 Gb/s adds to that was not traced, because four cores cannot copy so fast. The throttle was a second cause: it stalled a VM whatever its traffic.
+On a shared machine a request took it 22 to 29 µs, so 45,000 a second filled its core, and it lost requests before any move had begun. On a quiet one it has little to spare.
+A profile of that thread during a copy at 0.5 Gb/s was the same as before it, but for 0.5% spent on the copy's own packets. What a copy at 10 Gb/s adds was not traced, because four cores cannot copy so fast. The throttle was a second cause: it stalled a VM whatever its traffic.
 
 **The fix** does not depend on what the copy takes from the VM.
 
-- The source's agent watches the VM's port. Once frames have been waiting for 15 ms, the copy drops to a fiftieth of its path until the port is empty (`agent/source/backlog.go`). A VM that is still behind after 1 s of that
-  is deaf or overloaded without the copy, which then goes on. A QEMU guest's frames reach its port when it is 1,024 behind on a queue.
+- The source's agent watches the VM's port. Once frames have been waiting for 50 ms, the copy drops to a fiftieth of its path until the port is empty (`agent/source/backlog.go`). A VM that is still behind after 1 s of that
+  is deaf or overloaded without the copy, which then ignores the next 10 s of backlog. A QEMU guest's frames reach its port when it is 1,024 behind on a queue.
 - A keeper puts off the next stall once frames have been waiting for 10 ms, until the guest has taken them all.
 - The judge holds each request of each client to `max_silence`, and reports the longest wait.
 

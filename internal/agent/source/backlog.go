@@ -16,18 +16,24 @@ import (
 
 // A backlog decides when the copy gives way. It does no I/O and reads no clock.
 type backlog struct {
-	looks int // in a row that have found frames waiting
+	behind  time.Duration // for which every look has found frames waiting
+	ignored time.Duration // of such looks, before the copy gives way again
 }
 
 // look takes one more look, and reports whether the copy is to give way. It counts looks and not time,
 // since what stalls the agent shows nothing about the VM. A VM that stays behind even so is deaf or
 // overloaded, and the copy goes on: it is not the cause, and a move may be the cure.
 func (b *backlog) look(framesWait bool) (giveWay bool) {
-	if b.looks++; !framesWait {
-		b.looks = 0
+	if !framesWait {
+		b.behind = 0
+		return false
 	}
-	behind := time.Duration(b.looks) * backlogLookInterval
-	return behind >= maxBehind && behind < maxBehind+longestGivingWay
+	b.behind += backlogLookInterval
+	b.ignored = max(b.ignored-backlogLookInterval, 0)
+	if b.ignored == 0 && b.behind == maxBehind+longestGivingWay {
+		b.ignored = ignoreOverload
+	}
+	return b.ignored == 0 && b.behind >= maxBehind && b.behind < maxBehind+longestGivingWay
 }
 
 // watchBacklog lasts until the move is given up. It rests while the move copies nothing.
@@ -40,14 +46,14 @@ func (s *supervisor) watchBacklog(framesWait func() bool) {
 			s.applyGrant()
 		}
 		switch {
-		case b.looks > 0:
+		case b.behind > 0:
 			time.Sleep(backlogLookInterval)
 		case !copying(now):
 			_ = s.progress.await(s.ctx, copying) // fails only when the loop ends
 		case now.Stage == control.Prepared:
 			wait.For(s.ctx, superviseEvery)
 		default:
-			time.Sleep(maxBehind)
+			time.Sleep(idleLookInterval)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"math/rand/v2"
 	"os"
 	"testing"
 	"time"
@@ -24,7 +25,7 @@ func TestAVMThatItsCopySlowsLosesNoFrameAndIsStillCopied(t *testing.T) {
 		waiting = max(waiting+arriving-answered, 0)
 		longest = max(longest, waiting)
 	}
-	if wait := time.Duration(longest/hindered) * backlogLookInterval; wait > maxBehind || copied < 4_000 {
+	if wait := time.Duration(longest/hindered) * backlogLookInterval; wait > 30*time.Millisecond || copied < 4_000 {
 		t.Errorf("a request waited %v, and the copy had %d of 10,000 turns", wait, copied)
 	}
 }
@@ -39,6 +40,27 @@ func TestACopyDoesNotWaitForEverForADeafVM(t *testing.T) {
 	}
 	if got := time.Duration(gaveWay) * backlogLookInterval; got != longestGivingWay {
 		t.Errorf("the copy gave way for %v", got)
+	}
+}
+
+// The first VM is overloaded whatever the copy does, and catches up now and then. The second is
+// stalled for nine tenths of its time, and takes all its frames in between.
+func TestACopyGoesOnUnlessGivingWayHelps(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	for name, framesWait := range map[string]func(look int) bool{
+		"overloaded": func(look int) bool { return look%1500 > 0 },
+		"throttled":  func(int) bool { return dice.IntN(10) > 0 },
+	} {
+		var b backlog
+		gaveWay := 0
+		for look := range 100_000 {
+			if b.look(framesWait(look)) {
+				gaveWay++
+			}
+		}
+		if gaveWay > 15_000 || name == "throttled" && gaveWay > 2_000 {
+			t.Errorf("the copy of the %s VM lost %d of 100,000 turns", name, gaveWay)
+		}
 	}
 }
 

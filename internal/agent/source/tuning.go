@@ -40,11 +40,15 @@ const (
 	// this share of its path, which shows that its connections work.
 	leastShareOfPath = 1.0 / 50
 
-	// A copy gives way once frames have been waiting for its VM for maxBehind, which is longer than the throttle
-	// lets them. It does so for up to longestGivingWay at a time, which the controller does not take for a stall.
-	maxBehind           = 15 * time.Millisecond
+	// A copy gives way once every look for maxBehind has found frames waiting for its VM. Fewer looks would
+	// often do so by chance, if the VM is throttled. All of these are guesses.
+	maxBehind           = 50 * time.Millisecond
 	backlogLookInterval = time.Millisecond
-	longestGivingWay    = time.Second
+	idleLookInterval    = 10 * time.Millisecond
+
+	// If the VM has not caught up after longestGivingWay, the next ignoreOverload of its backlog is ignored.
+	longestGivingWay = time.Second
+	ignoreOverload   = 10 * time.Second
 
 	// diskWaitPerPass is how long a pause may wait for the VM's disk before the VM's
 	// new writes call for another pass, as a share of the last pass.
