@@ -1,14 +1,26 @@
 # Bug 34: a former host can have an unproven record moved
 
-**State:** open.
+**State:** fixed.
 
-**How it showed.** By reading, and in the exploration. After a wipe or a restore, a former host that lies can claim a VM while the true host is cut off. A move's permit then locks the true
-host out, and the destination runs a second copy. The liar can also claim the highest sequence that its permit allows, so that after a second wipe the true host's claim is refused.
-A newer backup that is restored after an older one, with a slow clock, can leave a VM `unknown`.
+**How it showed.** By reading, and in the exploration.
 
-**Cause.** A move is permitted without the guard that stands before a boot. Nothing renews a permit whose drift has been used up.
+1. After a wipe or a restore, a former host that lies claimed a VM while the true host was cut off. A move's permit then locked the true host out, and the destination ran a second copy.
+2. The liar claimed the highest sequence that its permit allows. The true host went higher, and after a second wipe the store refused its claim.
+3. A VM was booted from an old backup under a slow clock. When a newer backup was restored, its copy could not claim the record.
 
-**Fix left to try.** The census of [bug 4](bug-04-forgotten-vms.md) now tells a wipe from a restart. While the ledger is not whole, permit no move of an unproven record, and show that in the dry run. Its
-price is that one dead host stops every drain after a wipe, until an operator fences it. Once all hosts have reported, give a new permit to each record that has drifted. Neither has been attempted.
+**Cause.** A move was permitted without the guard that stands before a boot. A host asked for more drift than the store allows. A boot's sequence was not far enough above the newer backup's to show that it came later.
 
-**Tests.** `TestAVMThatMayRunOnAnUnheardHostIsNotMoved`, `TestACopyClaimsItsRecordFromANewerBackupThanItWasBootedFrom` and `TestALiarThatUsesUpTheDriftLocksTheTrueHostOutAfterAnotherWipe` are expected to fail.
+**Fix.**
+
+1. While the ledger is not whole ([bug 4](bug-04-forgotten-vms.md)), a reclaimed record moves only once every host has reported or is fenced. `ferry move` refuses, and a drain waits and says why.
+   One dead host would then stop every drain, so the controllers recall where each VM was when the store went away (`inventory/former.go`). A VM moves at once if they recall it on the host that has claimed it.
+   One controller may have been cut off, so they exchange their last 64 changes through the census, and must all have the same digest. A claim that contradicts a controller's memory waits even if the ledger seems whole.
+2. A host claims no more than its permit allows. If its copy is higher, it has the record but does not yet use it (`handover.ErrDrifted`). The leader's repair of routes raises the record above the copy, and gives it a new permit once all hosts have reported.
+3. A boot from an unproven record raises the sequence by 64,000, and not 1,000. Its permit then outranks any backup that is up to 63,000 sequences, or some sixty restores, ahead.
+
+**Cost.** If the store has forgotten something, and a controller has also restarted or is gone, one dead host stops all moves until `ferry host down HOST --fenced`. A plain restart of the store stops none.
+After the store has begun again, each controller keeps about 100 bytes for each VM.
+
+**Tests.** `TestAVMThatMayRunOnAnUnheardHostIsNotMoved`, `TestAfterAWipeADeadHostHoldsUpOnlyTheVMsThatItMayRun`, `TestOneControllersMemoryLetsNoVMMoveAfterAWipe`, `TestADeadHostHoldsUpNoMoveIfTheStoreHasOnlyRestarted` and
+`TestADrainWaitsForAHostThatMayRunItsVM`; `TestALiarThatUsesUpTheDriftLocksTheTrueHostOutAfterAnotherWipe` and `TestADriftedRecordRisesAboveItsCopy`; `TestACopyClaimsItsRecordFromANewerBackupThanItWasBootedFrom`.
+The exploration no longer steps around the second case.

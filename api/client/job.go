@@ -110,7 +110,7 @@ func (c *Client) resubmit(ctx context.Context, order *ferryv1.Order, given time.
 	due := given.Add(order.WindowLength())
 	for began := time.Now(); ; wait.For(ctx, leaderPollInterval) {
 		job, err := c.submit(ctx, order, given)
-		if job.GetOutcome() != ferryv1.Refused && connect.CodeOf(err) != connect.CodeNotFound {
+		if code := connect.CodeOf(err); job.GetOutcome() != ferryv1.Refused && code != connect.CodeNotFound && code != connect.CodeFailedPrecondition {
 			return job, err
 		}
 		if time.Now().After(due) || time.Since(began) > hostsReportTimeout {

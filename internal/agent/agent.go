@@ -160,7 +160,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	mux.Handle(agentv1.NewAgentServiceHandler(&api{
 		self: self.Name, vms: mover.vms, sender: mover.sender, receiver: mover.receiver, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, domains: domains,
 		ledgerTime:   newTimeKeeper(filepath.Join(config.Run, "ledger-time")),
-		registration: registration, kernel: kernel, routes: routes, metrics: metrics, log: node.Log,
+		registration: registration, hostList: openHostList(filepath.Join(node.Data, "host-list"), node.Log), kernel: kernel, routes: routes, metrics: metrics, log: node.Log,
 	}, connect.WithCompressMinBytes(compressFrom)))
 	return node.Serve(ctx, fleet.AgentPort, relay.Serve(node.Store, daemon.Only(storeDialer.NoteCallers(mux), pki.Controller)))
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
+	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
@@ -38,6 +39,7 @@ type api struct {
 	guestDirs    guestfile.Dirs
 	domains      domain.Config
 	registration *registration
+	hostList     *hostList
 	kernel       *forwarder.Forwarder
 	routes       *endpoint.Endpoint
 	metrics      *metrics
@@ -134,6 +136,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 	status.NoSession = a.routes.Sessions() == 0
 	status.RoutesSince = a.routes.FilledUnder()
 	status.RoutesToOldAddress = a.routes.HasRoutesToOldAddress()
+	status.HostList = a.hostList.edition()
 	status.Spares = a.vms.Spares()
 	status.DiscardedMoves = a.receiver.Discarded()
 	for _, leftover := range a.vms.Leftovers() { // last, so that a copy that is given up meanwhile is not missed
@@ -194,6 +197,17 @@ func (a *api) Learn(_ context.Context, req *connect.Request[agentv1.LearnRequest
 		}
 	}
 	return reply(&agentv1.LearnResponse{}, nil)
+}
+
+func (a *api) Sequences(_ context.Context, req *connect.Request[agentv1.SequencesRequest]) (*connect.Response[agentv1.SequencesResponse], error) {
+	answer := &agentv1.SequencesResponse{}
+	for _, asked := range req.Msg.Routes {
+		key := location.Key{VNI: asked.Vni}
+		copy(key.MAC[:], asked.Mac)
+		route, _ := a.routes.Highest(key)
+		answer.Sequences = append(answer.Sequences, route.Sequence)
+	}
+	return reply(answer, nil)
 }
 
 func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {

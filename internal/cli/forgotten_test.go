@@ -106,6 +106,7 @@ func TestRoutesShowAForgottenHostToAControllerThatHasLostItsDiskToo(t *testing.T
 	r.afterPowerCut(func() {
 		r.store.Wipe()
 		must.Do(t, os.Remove(r.disk))
+		r.hostLists.Clear()
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.nextHops = []string{"10.0.0.1"}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -8,10 +9,12 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/census"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -238,8 +241,6 @@ func TestAVMThatMayRunOnAnUnheardHostIsNotDeleted(t *testing.T) {
 // for a move would lock that host out.
 func TestAVMThatMayRunOnAnUnheardHostIsNotMoved(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 34, `the move of an unproven record is accepted`)
-	defer bug.End()
 	r := newRig(t)
 	r.expect(0, "vm create web --at r0h0")
 	r.afterPowerCut(func() {
@@ -254,6 +255,104 @@ func TestAVMThatMayRunOnAnUnheardHostIsNotMoved(t *testing.T) {
 	})
 	r.expect(3, "vm reboot web", "r0h1")
 	if r.run("move web --to r1h0 --dry-run").code == 0 {
-		bug.Error("the move of an unproven record is accepted")
+		t.Error("the move of an unproven record is accepted")
 	}
+	r.expect(0, "drain r0h0 --dry-run --json", "may be running on r0h1")
+	r.expect(0, "host down r0h1 --fenced")
+	r.expect(0, "move web --to r1h0 --dry-run")
+}
+
+// wipeUnderController wipes the store while r0h1 is dead. The records are then claimed by these hosts.
+func (r *rig) wipeUnderController(claimants map[string]string) {
+	var claims []fleet.VM
+	for name, host := range claimants {
+		vm := r.record(name)
+		vm.Host, vm.Reclaimed = host, true
+		r.hold(host, name, runningCopy(vm))
+		claims = append(claims, vm)
+	}
+	r.setDead("r0h1", true)
+	r.store.Wipe()
+	r.register(rigHost("r0h0", 1))
+	r.register(rigHost("r1h0", 3))
+	for _, vm := range claims {
+		vm.Incarnation = must.Get(r.ledger.Incarnation(r.Context()))
+		must.Do(r, r.ledger.Create(r.Context(), vm))
+	}
+}
+
+func TestAfterAWipeADeadHostHoldsUpOnlyTheVMsThatItMayRun(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --count 2 --at r0h0")
+	r.expect(0, "vm create db --count 2 --at r0h1")
+	r.wipeUnderController(map[string]string{"web-0": "r0h0", "web-1": "r0h0", "db-0": "r0h0"})
+	r.await("web can be moved", func() bool { return r.run("move web --to r1h0 --dry-run").code == 0 })
+	r.expect(0, "host down r0h1")
+	r.expect(3, "move db-0 --to r1h0 --dry-run --deadline 3s", "may be running on r0h1")
+	r.expect(3, "move db --to r1h0 --dry-run", "the group db")
+	r.expect(3, "vm virtual-ip db --revoke 100.64.0.200", "the group db")
+}
+
+// The other controller may have led, and moved the VM, while this one was cut off.
+func TestOneControllersMemoryLetsNoVMMoveAfterAWipe(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	other := inventory.New(r.ledger, r.dial)
+	ctx, stop := context.WithCancel(t.Context())
+	go other.Run(ctx)
+	must.Get(census.NewTaker("other", r.ledger, other).Update(ctx, nil))
+	stop()
+	r.expect(0, "vm create web --at r0h0")
+	r.wipeUnderController(map[string]string{"web": "r0h0"})
+	r.await("the move is refused", func() bool {
+		got := r.run("move web --to r1h0 --dry-run --deadline 3s")
+		if got.code == 0 {
+			t.Fatal("the move is accepted")
+		}
+		return strings.Contains(got.stdout+got.stderr, "may be running on r0h1")
+	})
+}
+
+func TestADeadHostHoldsUpNoMoveIfTheStoreHasOnlyRestarted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h1")
+	r.afterPowerCut(r.store.Restart)
+	incarnation := must.Get(r.ledger.Incarnation(t.Context()))
+	r.editRecord("web", func(vm *fleet.VM) { vm.Incarnation, vm.Reclaimed = incarnation, true })
+	r.expect(0, "move web --to r1h0 --dry-run")
+}
+
+func TestAVMInDoubtIsRecoveredAfterARestartOnceEveryHostHasReported(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h0")
+	r.cutOffSinceTheRestore()
+	r.leaveInDoubt("web")
+	r.setDead("r1h0", false)
+	r.editRecord("web", func(vm *fleet.VM) { vm.Incarnation = "old" })
+	for _, command := range []string{"recover web", "recover web --boot"} {
+		r.expect(3, command, "may have moved on")
+	}
+	r.expect(0, "host down "+contradictedHost+" --fenced")
+	r.hold("r0h1", "web", &agentv1.Copy{Vm: "web", Gate: string(fleet.Released), InDoubt: true})
+	r.run("audit") // which asks every host
+	r.expect(3, "recover web", "r0h1 holds a copy")
+	r.hold("r0h1", "web", nil)
+	r.await("web is recovered", func() bool { return r.run("recover web").code == 0 })
+}
+
+func TestADriftedRecordRisesAboveItsCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h0")
+	r.editRecord("web", func(vm *fleet.VM) { vm.Sequence, vm.Reclaimed = handover.MaxDrift+1003, true })
+	held := runningCopy(r.record("web"))
+	held.Sequence += 1002
+	r.hold("r0h0", "web", held)
+	r.await("web has a new permit", func() bool {
+		r.run("audit")
+		return r.record("web").Permit.Sequence > held.Sequence
+	})
 }

@@ -63,6 +63,8 @@ type Controller struct {
 
 	backingFiles backingFiles
 
+	sharedHostList atomic.Pointer[fleet.Edition] // see shareHostListNow
+
 	checks atomic.Int32 // how many calls are waiting for a place to be safe to power off
 
 	term       atomic.Pointer[term] // nil unless it leads and is ready
@@ -85,7 +87,7 @@ type term struct {
 func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
 	hosts := inventory.New(store, agents)
 	confirmed := &confirmations{routes: routes, inventory: hosts}
-	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, census: census.NewTaker(store, hosts), confirmed: confirmed, authority: authority}
+	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, census: census.NewTaker(self.Name, store, hosts), confirmed: confirmed, authority: authority}
 	connects := func(ctx context.Context, h fleet.Host) bool { return c.Connects != nil && c.Connects(ctx, h) }
 	c.reach = &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts, confirmed, connects}}
 	return c
@@ -128,6 +130,7 @@ func (c *Controller) lead(ctx context.Context) {
 	c.fleet.TakeOverClock(ctx)
 	background.Go(func() { c.keepSavingVouched(ctx) })
 	background.Go(func() { c.keepCompletingCensus(ctx) })
+	background.Go(func() { c.keepSharingHostList(ctx) })
 
 	eventLog, err := events.Open(ctx, c.ledger, c.self.Name)
 	if err != nil {

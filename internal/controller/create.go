@@ -45,6 +45,9 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 		if err != nil {
 			return err
 		}
+		if err := c.outbidForgottenRoutes(ctx, t, req.Vms, vms); err != nil {
+			return err
+		}
 		t.jobs.ForgetHomes(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return existing[name].Name != "" }))
 		return c.record(ctx, vms)
 	})

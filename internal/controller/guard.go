@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"connectrpc.com/connect"
 
@@ -81,6 +82,8 @@ func (c *Controller) giveOut(call context.Context, write func(context.Context) e
 	errCount := c.raiseCount(ctx) // which also brings the inventory up to date
 	if errors.Is(errWrite, ledger.ErrUnavailable) || errCount != nil {
 		t.resign()
+	} else if err := c.shareHostListNow(ctx); err != nil {
+		slog.Warn("cannot give the hosts the list of hosts yet", "error", err)
 	}
 	return cmp.Or(errWrite, errCount)
 }

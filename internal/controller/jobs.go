@@ -16,6 +16,11 @@ func (c *Controller) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobReques
 	if err != nil {
 		return nil, err
 	}
+	if _, unknown := t.jobs.Get(req.GetOrder().GetId()); unknown != nil {
+		if err := c.checkAllToMoveAreKnown(ctx, req.GetOrder().GetMove()); err != nil {
+			return nil, err
+		}
+	}
 	job, err := t.jobs.Submit(ctx, req, daemon.Caller(ctx).Name)
 	return &ferryv1.SubmitJobResponse{Job: job}, err
 }

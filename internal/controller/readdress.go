@@ -50,6 +50,9 @@ func (c *Controller) ReaddressHost(ctx context.Context, req *ferryv1.ReaddressHo
 		return nil, err
 	}
 	c.fleet.Ask(ctx, host.Name)
+	if err := c.shareHostListNow(ctx); err != nil {
+		return nil, err
+	}
 	host, _ = c.fleet.Host(host.Name)
 	return &ferryv1.ReaddressHostResponse{Host: describeHosts([]inventory.Host{host}, t.jobs.Reserved())[0]}, nil
 }
@@ -82,7 +85,8 @@ func (c *Controller) checkOldMachineIsGone(ctx context.Context, host inventory.H
 func (c *Controller) restoreAddresses(ctx context.Context) error {
 	c.addressing.Lock()
 	defer c.addressing.Unlock()
-	current, err := c.census.Update(ctx, nil)
+	c.askHostsNotYetAsked(ctx, hostsAskedAtOnce) // one may have a list with the new address
+	current, err := c.readHostLists(ctx)
 	for _, missing := range current.Missing {
 		if h, _ := c.fleet.Host(missing.Name); err == nil && h.FalseAddress && !h.Forgotten {
 			err = c.ledger.UpdateHosts(ctx, []string{h.Name}, func(h *fleet.Host) { h.Addr = missing.Addr })

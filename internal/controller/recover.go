@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 
@@ -127,6 +128,12 @@ func (c *Controller) recoverByResuming(ctx context.Context, vm fleet.VM, fenced 
 	if err := c.checkNotStrayed(vm); err != nil {
 		return nil, err
 	}
+	if !fenced && vm.Move.UnderWay() && vm.Incarnation != c.fleet.Incarnation() {
+		if err := c.checkHasNotMovedOn(ctx, vm); err != nil {
+			return nil, err
+		}
+		fenced = true // which the source cannot find out for itself
+	}
 	agent, err := c.fleet.Agent(vm.Host)
 	if err != nil {
 		return nil, err
@@ -178,11 +185,42 @@ func (c *Controller) checkDestinationGone(ctx context.Context, vm inventory.VM, 
 	case fenced:
 		return c.checkNoRivalRuns(vm.VM, false)
 	case vm.Stale:
-		return errorf(connect.CodeFailedPrecondition, "the store was restored while %s was moving, so the VM may have moved on from %s\n  try: once every host has reported or is powered off, add --fenced", vm.Name, vm.Move.To)
+		return cmp.Or(c.checkHasNotMovedOn(ctx, vm.VM), c.checkNoRivalRuns(vm.VM, false))
 	case !answered:
 		return errorf(connect.CodeFailedPrecondition, "%s may be running on %s, whose agent does not answer\n  try: reboot %[2]s; or power it off, confirm that it is off, and add --fenced", vm.Name, vm.Move.To)
 	}
 	return c.checkMayBoot(ctx, vm.VM, false)
+}
+
+// checkHasNotMovedOn is for a VM whose move began before the store last did. It fails unless no host
+// but the source has a copy, by the word of every host.
+func (c *Controller) checkHasNotMovedOn(ctx context.Context, vm fleet.VM) error {
+	const cure = "try: once every host has reported, repeat this command; or once every other host has reported or is powered off, add --fenced"
+	if source, _ := c.fleet.Host(vm.Host); !source.Report.CopyOf(vm.Name).GetInDoubt() {
+		return errorf(connect.CodeFailedPrecondition, "%s is moving from %s to %s, and is not in doubt\n  try: wait a few seconds, and check `ferry vm list %[1]s`", vm.Name, vm.Move.From, vm.Move.To)
+	}
+	if to, _ := c.fleet.Host(vm.Move.To); !to.Report.Answered() || !to.Vouched {
+		return errorf(connect.CodeFailedPrecondition, "%s may be running on %s, which has not reported since the store began again\n  %s", vm.Name, vm.Move.To, cure)
+	}
+	if other, mayRun := c.fleet.MayAlsoRun(vm); mayRun {
+		return errorf(connect.CodeFailedPrecondition, "the store began again while %s was moving, so the VM may have moved on to %s, which has not reported since\n  %s", vm.Name, other.Name, cure)
+	}
+	if err := c.checkRunsNowhereElse(ctx, vm, false); err != nil {
+		return err
+	}
+	for _, h := range c.fleet.Hosts("") {
+		if h.Name != vm.Host && h.Report.CopyOf(vm.Name) != nil {
+			return errorf(connect.CodeFailedPrecondition, "%s holds a copy of %s\n  try: restore the network between %[1]s, %[3]s and the store, and the move finishes by itself", h.Name, vm.Name, vm.Host)
+		}
+	}
+	// A host that has vouched has first claimed the record of any copy that it runs.
+	if err := c.fleet.Sync(ctx); err != nil {
+		return err
+	}
+	if now, _ := c.fleet.VM(vm.Name); now != vm {
+		return errorf(connect.CodeFailedPrecondition, "the record of %s has just changed\n  try: check `ferry vm list %[1]s`, and repeat this command", vm.Name)
+	}
+	return nil
 }
 
 // checkLostMayBoot keeps a lost VM from being booted on a host that may soon lose power,

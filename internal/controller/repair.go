@@ -41,12 +41,22 @@ func (c *Controller) auditRecords(ctx context.Context) (found []*ferryv1.WrongRe
 	}
 	for _, p := range audit.Records(c.fleet.VMs(func(fleet.VM) bool { return true }), tombstones) {
 		wrong := &ferryv1.WrongRecord{Vm: p.VM, Problem: p.Description, Remedy: p.Remedy}
+		if p.Drifted {
+			p.Above = c.renewal(ctx, p.VM)
+		}
 		if p.Remedy == "" {
 			wrong.Remedy, wrong.Repaired = outcomeOf(c.raise(ctx, p.VM, p.Above))
 		}
 		found = append(found, wrong)
 	}
 	return found, nil
+}
+
+// renewal is the sequence above which a drifted record must rise: see handover.ErrDrifted.
+func (c *Controller) renewal(ctx context.Context, name string) uint32 {
+	vm := c.currentVMs(ctx, name)[name]
+	host, _ := c.fleet.Host(vm.Host)
+	return handover.Renewal(vm.VM, host.Report.CopyOf(name).GetSequence())
 }
 
 // auditCopies finds the VMs that run on a host to which the ledger does not give them.

@@ -103,3 +103,15 @@ const (
 	// maxBuriedOnOneWord is how many tombstones a leader writes by itself for what only one endpoint has.
 	maxBuriedOnOneWord = 4096
 )
+
+// Giving the hosts the list of hosts, which takes about 30 kB for 4,000. All are guesses.
+const (
+	hostListTimeout = time.Second
+
+	// hostListsGivenFirst is how many hosts get a new list before a VM is created or a host readdressed.
+	hostListsGivenFirst = 16
+
+	// The others get it at the pace at which they are polled.
+	shareHostListInterval = time.Second
+	hostListsGivenAtOnce  = 500
+)

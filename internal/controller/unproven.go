@@ -25,8 +25,13 @@ import (
 // record has it. subject is what the caller is about to give out. It waits a little for hosts that
 // are about to report.
 func (c *Controller) checkLedgerIsWhole(ctx context.Context, subject string) error {
+	return awaitReports(ctx, func() (bool, error) { return c.findGapInLedger(ctx, subject) })
+}
+
+// awaitReports repeats a check for a little while, if its failure may pass without an operator.
+func awaitReports(ctx context.Context, check func() (mayPass bool, err error)) error {
 	for until := time.Now().Add(reportsTimeout); ; {
-		mayPass, err := c.findGapInLedger(ctx, subject)
+		mayPass, err := check()
 		if !mayPass || err == nil || time.Now().After(until) || !wait.For(ctx, reportsInterval) {
 			return cmp.Or(ctx.Err(), err)
 		}
@@ -44,6 +49,9 @@ func (c *Controller) findGapInLedger(ctx context.Context, subject string) (mayPa
 	}
 	if current.Searched {
 		return false, nil
+	}
+	if unread := c.hostsWithNewerLists(current); len(unread) > 0 {
+		return true, errorf(connect.CodeFailedPrecondition, "%s may know of a forgotten host on which a VM has %s, and has not shown its list of hosts\n  try: repeat this command in a few seconds; if that does not help, run `ferry doctor` on %[1]s, or stop its agent", unread[0].Name, subject)
 	}
 	switch addr, searched, err := c.fleet.FindForgottenVM(ctx); {
 	case err != nil:
@@ -72,6 +80,24 @@ func (c *Controller) checkGroupsAreWhole(ctx context.Context, names []string) er
 		return c.fleet.Sync(ctx)
 	}
 	return nil
+}
+
+// checkAllToMoveAreKnown is checkGroupsAreWhole for a move, which its client orders again after a
+// wipe. It passes as soon as the records that it needs are back, whatever other hosts are silent.
+func (c *Controller) checkAllToMoveAreKnown(ctx context.Context, names []string) error {
+	return awaitReports(ctx, func() (bool, error) {
+		unsure := slices.IndexFunc(names, func(name string) bool {
+			_, isVM := c.fleet.VM(name)
+			return !isVM && !c.fleet.HasAllOfGroup(name)
+		})
+		if unsure < 0 {
+			return false, nil
+		}
+		if current, err := c.completeCensus(ctx); err != nil || current.IsWhole() {
+			return false, err
+		}
+		return c.blameUnvouched("the name or the group " + names[unsure])
+	})
 }
 
 func (c *Controller) blameUnvouched(subject string) (mayPass bool, err error) {

@@ -24,6 +24,9 @@ func (c *Controller) SetVirtualIPs(ctx context.Context, req *ferryv1.SetVirtualI
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if err := c.checkGroupsAreWhole(ctx, req.Names); err != nil {
+		return nil, err
+	}
 	vms, err := c.checkVirtualIPs(req.Names, change) // before a prepared copy is thrown away for it
 	if err != nil {
 		return nil, err

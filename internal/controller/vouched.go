@@ -78,7 +78,7 @@ func (c *Controller) keepCompletingCensus(ctx context.Context) {
 }
 
 func (c *Controller) completeCensus(ctx context.Context) (census.Census, error) {
-	current, err := c.census.Update(ctx, nil) // which tells the inventory of the missing hosts
+	current, err := c.readHostLists(ctx)
 	if err != nil || current.IsWhole() {
 		return current, err
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/test/audit/record"
 )
 
@@ -101,19 +100,14 @@ func loseOneDiskWhileAnotherIsBehind(s *shift) {
 
 // recoverAfterARestart has the store begin again while a VM is in doubt. Its destination has rebooted.
 func recoverAfterARestart(s *shift) {
-	t, v := s.t, s.vms[0]
-	bug := knownbug.Expect(t, 75, `pass --fenced`)
-	defer bug.End()
+	v := s.vms[0]
 	powerOn := s.leaveInDoubt(v)
 	s.loseStore("store-lose-one")
 	powerOn()
 	s.insist("audit") // every host has answered
 	var c *record.Command
-	if !eventually(10, func() bool { c = s.run("recover", v.name); return c.Exit == 0 }) {
-		eventually(patience, func() bool { c = s.run("recover", v.name); return strings.Contains(c.Stderr, "pass --fenced") })
-		bug.Errorf("%v: %s", c, c.Stderr)
-		s.insist("recover", v.name, "--fenced")
-	}
+	recovered := eventually(patience, func() bool { c = s.run("recover", v.name); return c.Exit == 0 })
+	s.require("P15", recovered, "%v: %s", c, c.Stderr)
 	s.require("P15", s.answers(v), "%s does not answer after its recovery", v.name)
 }
 

@@ -60,10 +60,18 @@ const (
 	AgentServiceDescribeDomainsProcedure = "/ferry.agent.v1.AgentService/DescribeDomains"
 	// AgentServiceStatusProcedure is the fully-qualified name of the AgentService's Status RPC.
 	AgentServiceStatusProcedure = "/ferry.agent.v1.AgentService/Status"
+	// AgentServiceKeepHostListProcedure is the fully-qualified name of the AgentService's KeepHostList
+	// RPC.
+	AgentServiceKeepHostListProcedure = "/ferry.agent.v1.AgentService/KeepHostList"
+	// AgentServiceShowHostListProcedure is the fully-qualified name of the AgentService's ShowHostList
+	// RPC.
+	AgentServiceShowHostListProcedure = "/ferry.agent.v1.AgentService/ShowHostList"
 	// AgentServiceNextHopsProcedure is the fully-qualified name of the AgentService's NextHops RPC.
 	AgentServiceNextHopsProcedure = "/ferry.agent.v1.AgentService/NextHops"
 	// AgentServiceLearnProcedure is the fully-qualified name of the AgentService's Learn RPC.
 	AgentServiceLearnProcedure = "/ferry.agent.v1.AgentService/Learn"
+	// AgentServiceSequencesProcedure is the fully-qualified name of the AgentService's Sequences RPC.
+	AgentServiceSequencesProcedure = "/ferry.agent.v1.AgentService/Sequences"
 	// AgentServiceProfileProcedure is the fully-qualified name of the AgentService's Profile RPC.
 	AgentServiceProfileProcedure = "/ferry.agent.v1.AgentService/Profile"
 	// AgentServiceNeedsProcedure is the fully-qualified name of the AgentService's Needs RPC.
@@ -103,10 +111,16 @@ type AgentServiceClient interface {
 	DescribeDomains(context.Context, *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
+	// KeepHostList has this host keep the controllers' list of hosts on its disk, in place of any other.
+	KeepHostList(context.Context, *connect.Request[KeepHostListRequest]) (*connect.Response[KeepHostListResponse], error)
+	// ShowHostList returns that list.
+	ShowHostList(context.Context, *connect.Request[ShowHostListRequest]) (*connect.Response[ShowHostListResponse], error)
 	// NextHops lists the addresses of the hosts that this one's routes lead to.
 	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
 	// Learn installs routes that the ledger states, unless the host has newer ones.
 	Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error)
+	// Sequences gives the highest sequence that this host has heard for some MACs.
+	Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
 	Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error)
 	// Needs says what domains require of their next hosts, or why they can move nowhere.
@@ -191,6 +205,18 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("Status")),
 			connect.WithClientOptions(opts...),
 		),
+		keepHostList: connect.NewClient[KeepHostListRequest, KeepHostListResponse](
+			httpClient,
+			baseURL+AgentServiceKeepHostListProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("KeepHostList")),
+			connect.WithClientOptions(opts...),
+		),
+		showHostList: connect.NewClient[ShowHostListRequest, ShowHostListResponse](
+			httpClient,
+			baseURL+AgentServiceShowHostListProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ShowHostList")),
+			connect.WithClientOptions(opts...),
+		),
 		nextHops: connect.NewClient[NextHopsRequest, NextHopsResponse](
 			httpClient,
 			baseURL+AgentServiceNextHopsProcedure,
@@ -201,6 +227,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceLearnProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("Learn")),
+			connect.WithClientOptions(opts...),
+		),
+		sequences: connect.NewClient[SequencesRequest, SequencesResponse](
+			httpClient,
+			baseURL+AgentServiceSequencesProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("Sequences")),
 			connect.WithClientOptions(opts...),
 		),
 		profile: connect.NewClient[ProfileRequest, ProfileResponse](
@@ -265,8 +297,11 @@ type agentServiceClient struct {
 	console         *connect.Client[ConsoleRequest, ConsoleResponse]
 	describeDomains *connect.Client[DescribeDomainsRequest, DescribeDomainsResponse]
 	status          *connect.Client[StatusRequest, StatusResponse]
+	keepHostList    *connect.Client[KeepHostListRequest, KeepHostListResponse]
+	showHostList    *connect.Client[ShowHostListRequest, ShowHostListResponse]
 	nextHops        *connect.Client[NextHopsRequest, NextHopsResponse]
 	learn           *connect.Client[LearnRequest, LearnResponse]
+	sequences       *connect.Client[SequencesRequest, SequencesResponse]
 	profile         *connect.Client[ProfileRequest, ProfileResponse]
 	needs           *connect.Client[NeedsRequest, NeedsResponse]
 	admit           *connect.Client[AdmitRequest, AdmitResponse]
@@ -322,6 +357,16 @@ func (c *agentServiceClient) Status(ctx context.Context, req *connect.Request[St
 	return c.status.CallUnary(ctx, req)
 }
 
+// KeepHostList calls ferry.agent.v1.AgentService.KeepHostList.
+func (c *agentServiceClient) KeepHostList(ctx context.Context, req *connect.Request[KeepHostListRequest]) (*connect.Response[KeepHostListResponse], error) {
+	return c.keepHostList.CallUnary(ctx, req)
+}
+
+// ShowHostList calls ferry.agent.v1.AgentService.ShowHostList.
+func (c *agentServiceClient) ShowHostList(ctx context.Context, req *connect.Request[ShowHostListRequest]) (*connect.Response[ShowHostListResponse], error) {
+	return c.showHostList.CallUnary(ctx, req)
+}
+
 // NextHops calls ferry.agent.v1.AgentService.NextHops.
 func (c *agentServiceClient) NextHops(ctx context.Context, req *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error) {
 	return c.nextHops.CallUnary(ctx, req)
@@ -330,6 +375,11 @@ func (c *agentServiceClient) NextHops(ctx context.Context, req *connect.Request[
 // Learn calls ferry.agent.v1.AgentService.Learn.
 func (c *agentServiceClient) Learn(ctx context.Context, req *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error) {
 	return c.learn.CallUnary(ctx, req)
+}
+
+// Sequences calls ferry.agent.v1.AgentService.Sequences.
+func (c *agentServiceClient) Sequences(ctx context.Context, req *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error) {
+	return c.sequences.CallUnary(ctx, req)
 }
 
 // Profile calls ferry.agent.v1.AgentService.Profile.
@@ -393,10 +443,16 @@ type AgentServiceHandler interface {
 	DescribeDomains(context.Context, *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
+	// KeepHostList has this host keep the controllers' list of hosts on its disk, in place of any other.
+	KeepHostList(context.Context, *connect.Request[KeepHostListRequest]) (*connect.Response[KeepHostListResponse], error)
+	// ShowHostList returns that list.
+	ShowHostList(context.Context, *connect.Request[ShowHostListRequest]) (*connect.Response[ShowHostListResponse], error)
 	// NextHops lists the addresses of the hosts that this one's routes lead to.
 	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
 	// Learn installs routes that the ledger states, unless the host has newer ones.
 	Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error)
+	// Sequences gives the highest sequence that this host has heard for some MACs.
+	Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
 	Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error)
 	// Needs says what domains require of their next hosts, or why they can move nowhere.
@@ -477,6 +533,18 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("Status")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceKeepHostListHandler := connect.NewUnaryHandler(
+		AgentServiceKeepHostListProcedure,
+		svc.KeepHostList,
+		connect.WithSchema(agentServiceMethods.ByName("KeepHostList")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceShowHostListHandler := connect.NewUnaryHandler(
+		AgentServiceShowHostListProcedure,
+		svc.ShowHostList,
+		connect.WithSchema(agentServiceMethods.ByName("ShowHostList")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceNextHopsHandler := connect.NewUnaryHandler(
 		AgentServiceNextHopsProcedure,
 		svc.NextHops,
@@ -487,6 +555,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceLearnProcedure,
 		svc.Learn,
 		connect.WithSchema(agentServiceMethods.ByName("Learn")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceSequencesHandler := connect.NewUnaryHandler(
+		AgentServiceSequencesProcedure,
+		svc.Sequences,
+		connect.WithSchema(agentServiceMethods.ByName("Sequences")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceProfileHandler := connect.NewUnaryHandler(
@@ -557,10 +631,16 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceDescribeDomainsHandler.ServeHTTP(w, r)
 		case AgentServiceStatusProcedure:
 			agentServiceStatusHandler.ServeHTTP(w, r)
+		case AgentServiceKeepHostListProcedure:
+			agentServiceKeepHostListHandler.ServeHTTP(w, r)
+		case AgentServiceShowHostListProcedure:
+			agentServiceShowHostListHandler.ServeHTTP(w, r)
 		case AgentServiceNextHopsProcedure:
 			agentServiceNextHopsHandler.ServeHTTP(w, r)
 		case AgentServiceLearnProcedure:
 			agentServiceLearnHandler.ServeHTTP(w, r)
+		case AgentServiceSequencesProcedure:
+			agentServiceSequencesHandler.ServeHTTP(w, r)
 		case AgentServiceProfileProcedure:
 			agentServiceProfileHandler.ServeHTTP(w, r)
 		case AgentServiceNeedsProcedure:
@@ -622,12 +702,24 @@ func (UnimplementedAgentServiceHandler) Status(context.Context, *connect.Request
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Status is not implemented"))
 }
 
+func (UnimplementedAgentServiceHandler) KeepHostList(context.Context, *connect.Request[KeepHostListRequest]) (*connect.Response[KeepHostListResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.KeepHostList is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ShowHostList(context.Context, *connect.Request[ShowHostListRequest]) (*connect.Response[ShowHostListResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.ShowHostList is not implemented"))
+}
+
 func (UnimplementedAgentServiceHandler) NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.NextHops is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Learn is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Sequences is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error) {

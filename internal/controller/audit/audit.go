@@ -28,6 +28,8 @@ type Problem struct {
 	// VM's sequence above Above, with a new permit.
 	Remedy string
 	Above  uint32
+
+	Drifted bool // the VM's host may know a higher sequence than its record
 }
 
 // Records returns the problems that the ledger alone shows, by VM.
@@ -59,7 +61,7 @@ func Records(vms []fleet.VM, tombstones []ledger.Tombstone) (problems []Problem)
 			})
 		case vm.Permit.Serial != 0 && vm.Sequence > vm.Permit.Sequence+handover.MaxDrift/2:
 			problems = append(problems, Problem{
-				VM: vm.Name, Description: fmt.Sprintf("the sequence of %s is so far above its permit's that its host might not be able to restore its record", vm.Name),
+				VM: vm.Name, Description: fmt.Sprintf("the sequence of %s is so far above its permit's that its host might not be able to restore its record", vm.Name), Drifted: true,
 			})
 		}
 	}

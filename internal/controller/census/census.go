@@ -3,7 +3,8 @@
 // A store that begins again cannot tell whether it has lost anything. So every controller keeps
 // two things on its own disk: the list of hosts, and a count that the leader raises in the ledger
 // before a VM may use a new name, address or device. A store that comes back with a lower count has
-// forgotten something, and only the hosts can say what.
+// forgotten something, and only the hosts can say what. They also keep the list of hosts, in case
+// the controllers lose their disks too.
 //
 // The package decides nothing about VMs. The controller's guard does that.
 package census
@@ -11,6 +12,7 @@ package census
 import (
 	"slices"
 
+	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -34,6 +36,16 @@ type Census struct {
 	// Searched means that the hosts' routes have shown no forgotten VM, under this incarnation.
 	Searched bool `json:"searched,omitzero"`
 
+	// Edition is the last list of hosts that was given to the hosts, or taken in from one.
+	Edition       fleet.Edition `json:"edition,omitzero"`
+	EditionDigest string        `json:"edition_digest,omitzero"`
+
+	// Controllers names all that have ever run, and so may have led.
+	Controllers []string `json:"controllers,omitempty"`
+
+	// Recalled has, by controller, where the VMs were when the last incarnation ended.
+	Recalled map[string]inventory.Recollection `json:"recalled,omitempty"`
+
 	// Missing are the hosts that have no record, or whose record has another address.
 	Missing []fleet.Host `json:"missing,omitempty"`
 
@@ -44,9 +56,11 @@ type Census struct {
 
 // A memory is what one controller last knew.
 type memory struct {
-	Incarnation string       `json:"incarnation"`
-	Count       int64        `json:"count"`
-	Hosts       []fleet.Host `json:"hosts"`
+	Incarnation string        `json:"incarnation"`
+	Count       int64         `json:"count"`
+	Hosts       []fleet.Host  `json:"hosts"`
+	Controllers []string      `json:"controllers,omitempty"`
+	Edition     fleet.Edition `json:"edition,omitzero"`
 
 	Networks []fleet.TenantNetwork `json:"networks,omitempty"`
 }
@@ -54,6 +68,11 @@ type memory struct {
 // IsWhole reports whether the ledger is known to have the name, the addresses and the device of
 // every VM that may be running.
 func (c Census) IsWhole() bool { return c.Confirmed && !c.Short }
+
+// allRecall reports whether every controller has that digest of where the VMs were.
+func (c Census) allRecall(digest string) bool {
+	return digest != "" && !slices.ContainsFunc(c.Controllers, func(name string) bool { return c.Recalled[name].Digest != digest })
+}
 
 // NoteAllReported is for when every host has said what it runs, or has been fenced.
 func (c *Census) NoteAllReported() {
@@ -76,7 +95,7 @@ func (c *Census) Overrule(host string) {
 // begin carries the document over into a new incarnation. It is zero if the store had none.
 func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 	*c = Census{
-		Incarnation: incarnation, Count: c.Count, CountFound: c.Count, Missing: c.Missing,
+		Incarnation: incarnation, Count: c.Count, CountFound: c.Count, Missing: c.Missing, Controllers: c.Controllers, Edition: c.Edition, EditionDigest: c.EditionDigest,
 		Short: fromBackup || c.Count > 0 && !c.IsWhole(), Forgot: fromBackup,
 	}
 	if c.Count == 0 {
@@ -90,10 +109,7 @@ func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 func (c *Census) add(m memory, isRecorded func(host string) bool) {
 	switch {
 	case m.Count > c.CountFound:
-		c.Short = true
-		c.Forgot = true
-		c.Count = max(c.Count, m.Count)
-		c.Raise()
+		c.noteLoss(m.Count)
 	case m.Count == c.CountFound:
 		c.Confirmed = true
 	default:
@@ -101,11 +117,25 @@ func (c *Census) add(m memory, isRecorded func(host string) bool) {
 	}
 	newest := m.Count >= c.Remembered
 	c.Remembered = max(c.Remembered, m.Count)
+	c.expect(m.Hosts, newest, isRecorded)
+	c.noteEdition(m.Edition)
+}
+
+// noteLoss is for a store that has come back with less than it had at that count.
+func (c *Census) noteLoss(count int64) {
+	c.Short = true
+	c.Forgot = true
+	c.Count = max(c.Count, count)
+	c.Raise()
+}
+
+// expect adds hosts to Missing. The taker strikes out those that the ledger has.
+func (c *Census) expect(hosts []fleet.Host, newest bool, isRecorded func(host string) bool) {
 	listed := map[string]int{}
 	for i, h := range c.Missing {
 		listed[h.Name] = i
 	}
-	for _, h := range m.Hosts {
+	for _, h := range hosts {
 		switch i, isListed := listed[h.Name]; {
 		case slices.Contains(c.Overruled, h.Name):
 		case isListed && newest:

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -89,6 +90,7 @@ var errDiskHangs = errors.New("the disk does not answer")
 // A Taker keeps the document, the inventory and one controller's memory in step, whether or
 // not that controller leads.
 type Taker struct {
+	self   string // the controller's name
 	ledger *ledger.Client
 	fleet  *inventory.Inventory
 
@@ -101,8 +103,8 @@ type Taker struct {
 }
 
 // NewTaker returns a taker that remembers nothing.
-func NewTaker(store *ledger.Client, hosts *inventory.Inventory) *Taker {
-	return &Taker{ledger: store, fleet: hosts, busy: make(chan struct{}, 1)}
+func NewTaker(self string, store *ledger.Client, hosts *inventory.Inventory) *Taker {
+	return &Taker{self: self, ledger: store, fleet: hosts, busy: make(chan struct{}, 1)}
 }
 
 // UseDisk reads what the controller knew when it last ran. Call it before any other method.
@@ -130,18 +132,52 @@ func (t *Taker) Run(ctx context.Context) {
 // Update brings the census up to date, applies edit unless that is nil, and returns the census
 // once the inventory and this controller's disk reflect it.
 func (t *Taker) Update(ctx context.Context, edit func(*Census)) (Census, error) {
+	census, _, err := t.update(ctx, edit)
+	return census, err
+}
+
+// Learn takes in the list that a host has shown.
+func (t *Taker) Learn(ctx context.Context, l List) (Census, error) {
+	return t.Update(ctx, func(next *Census) {
+		next.Learn(l, t.isRecorded)
+		t.strikeOutRecorded(next)
+	})
+}
+
+// Publish returns the list that the hosts are to keep. The ledger has its edition before any host does.
+func (t *Taker) Publish(ctx context.Context, authority *pki.Authority) (List, error) {
+	census, hosts, err := t.update(ctx, nil)
+	list := List{census.Edition, census.Count, hosts}
+	digest := list.Digest(authority)
+	if err != nil || digest == census.EditionDigest {
+		return list, err
+	}
+	census, err = t.Update(ctx, func(next *Census) {
+		if next.Edition == list.Edition { // or else those hosts may be out of date
+			next.Publish(digest, time.Now())
+		}
+	})
+	if err == nil && census.EditionDigest != digest {
+		return t.Publish(ctx, authority)
+	}
+	list.Edition = census.Edition
+	return list, err
+}
+
+func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet.Host, error) {
 	select {
 	case t.busy <- struct{}{}:
 		defer func() { <-t.busy }()
 	case <-ctx.Done():
-		return Census{}, ctx.Err()
+		return Census{}, nil, ctx.Err()
 	}
 	if err := t.fleet.Sync(ctx); err != nil {
-		return Census{}, err
+		return Census{}, nil, err
 	}
 	incarnation := t.fleet.Incarnation()
 	var census Census
 	err := t.ledger.UpdateDocumentUnder(ctx, incarnation, documentKey, func(old []byte) ([]byte, error) {
+		census = Census{} // this may be a second try
 		if json.Unmarshal(old, &census) != nil || census.Incarnation == "" {
 			census = Census{}
 		}
@@ -153,22 +189,24 @@ func (t *Taker) Update(ctx context.Context, edit func(*Census)) (Census, error) 
 		}
 		return json.Marshal(census)
 	})
-	if err == nil && census.Count != t.memory.Count {
-		err = t.fleet.Sync(ctx) // the hosts that are remembered must be no older than the count
+	if err == nil && (census.Count != t.memory.Count || census.Edition != t.memory.Edition) {
+		err = t.fleet.Sync(ctx) // the hosts that are remembered must be no older than those
 	}
 	if err != nil {
-		return Census{}, err
+		return Census{}, nil, err
 	}
-	hosts, current := t.fleet.ExpectHosts(incarnation, census.Missing)
+	hosts, current := t.fleet.ExpectHosts(incarnation, census.Edition, census.Missing)
 	if !current {
-		return Census{}, ledger.ErrDeposed
+		return Census{}, nil, ledger.ErrDeposed
 	}
+	own, _ := t.fleet.Recollect(incarnation, nil)
+	t.fleet.NoteCensus(incarnation, census.IsWhole(), census.allRecall(own.Digest))
 	networks, err := t.networksAt(ctx, census)
 	if err != nil {
-		return Census{}, err
+		return Census{}, nil, err
 	}
-	t.remember(memory{incarnation, census.Count, hosts, networks})
-	return census, nil
+	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, networks})
+	return census, hosts, nil
 }
 
 func (t *Taker) catchUp(ctx context.Context, census *Census, incarnation string) error {
@@ -183,13 +221,26 @@ func (t *Taker) catchUp(ctx context.Context, census *Census, incarnation string)
 		if err := t.putBackNetworks(ctx, *census); err != nil {
 			return err
 		}
-		census.add(t.memory, func(name string) bool {
-			h, known := t.fleet.Host(name)
-			return known && !h.Forgotten
-		})
+		census.add(t.memory, t.isRecorded)
 	}
-	census.Missing = slices.DeleteFunc(census.Missing, func(h fleet.Host) bool { return t.fleet.IsRecordedAt(incarnation, h.Name, h.Addr) })
+	t.strikeOutRecorded(census)
+	census.Controllers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(census.Controllers, t.memory.Controllers, []string{t.self}))))
+	if own, recalls := t.fleet.Recollect(incarnation, census.Recalled); recalls {
+		if census.Recalled == nil {
+			census.Recalled = map[string]inventory.Recollection{}
+		}
+		census.Recalled[t.self] = own
+	}
 	return nil
+}
+
+func (t *Taker) isRecorded(name string) bool {
+	h, known := t.fleet.Host(name)
+	return known && !h.Forgotten
+}
+
+func (t *Taker) strikeOutRecorded(census *Census) {
+	census.Missing = slices.DeleteFunc(census.Missing, func(h fleet.Host) bool { return t.fleet.IsRecordedAt(census.Incarnation, h.Name, h.Addr) })
 }
 
 // remember does not fail with the disk. A controller whose disk is full would otherwise create no VM.

@@ -40,6 +40,8 @@ type Report struct {
 	NoSession          bool // with any of them, however briefly
 
 	ReadsSignedSettings bool
+	KeepsHostList       bool
+	HostList            fleet.Edition // of the list of hosts that it keeps
 }
 
 // Silent reports whether the agent failed to answer.
@@ -184,6 +186,8 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		h.report.CutOff = status.CutOff
 		h.report.NoSession = status.NoSession
 		h.report.ReadsSignedSettings = status.ReadsSignedSettings
+		h.report.KeepsHostList = status.HostList != nil
+		h.report.HostList = status.HostList.Fleet()
 		if status.LacksRoutes {
 			h.report.LacksRoutes = cmp.Or(before.LacksRoutes, asked)
 		}
@@ -261,8 +265,9 @@ func (inv *Inventory) disconnected(name string) (vms []fleet.VM) {
 
 // hasVouched reports whether the ledger is known to show every VM that the host runs: the host has
 // a record, and its agent has said so at its true address, under this incarnation of the store.
+// Nor may it know of hosts that the controller does not.
 func (inv *Inventory) hasVouched(h *host) bool {
-	return !h.forgotten && h.report.Incarnation == inv.incarnation && h.report.Addr == h.Addr && !inv.hasFalseAddress(h)
+	return !h.forgotten && !h.report.HostList.Supersedes(inv.hostList) && h.report.Incarnation == inv.incarnation && h.report.Addr == h.Addr && !inv.hasFalseAddress(h)
 }
 
 // unsure reports whether jobs have to wait for the host to vouch. They do not wait for a host
@@ -293,19 +298,23 @@ func (inv *Inventory) IsUnproven(vm fleet.VM) bool {
 func (inv *Inventory) isUnproven(vm fleet.VM) bool { return inv.stale[vm.Name] || vm.Reclaimed }
 
 func (inv *Inventory) mayAlsoRun(vm fleet.VM) (other fleet.Host, found bool) {
-	if !inv.isUnproven(vm) {
-		return other, false
+	if inv.isUnproven(vm) {
+		other = inv.firstUnvouched()
 	}
+	return other, other.Name != ""
+}
+
+// firstUnvouched is the first host that Unvouched would return, or zero.
+func (inv *Inventory) firstUnvouched() (first fleet.Host) {
 	for _, h := range inv.hosts { // any order
 		if !h.HasAgent() || inv.hasVouchedToAnyLeader(h) {
 			continue
 		}
-		if !found || other.Down && !h.Down || other.Down == h.Down && h.Name < other.Name {
-			other = h.Host
-			found = true
+		if first.Name == "" || first.Down && !h.Down || first.Down == h.Down && h.Name < first.Name {
+			first = h.Host
 		}
 	}
-	return other, found
+	return first
 }
 
 // Booting says that VMs are being started or deleted, until done is called. Their

@@ -16,11 +16,15 @@ import (
 // ExpectHosts takes in the hosts whose records are missing or have a false address. It returns
 // every host that has an agent, by name and at its true address. It does nothing, and is not
 // current, if the store has begun again.
-func (inv *Inventory) ExpectHosts(incarnation string, missing []fleet.Host) (all []fleet.Host, current bool) {
+func (inv *Inventory) ExpectHosts(incarnation string, edition fleet.Edition, missing []fleet.Host) (all []fleet.Host, current bool) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
 	if incarnation != inv.incarnation {
 		return nil, false
+	}
+	if inv.hostList != edition {
+		inv.hostList = edition
+		inv.notify()
 	}
 	inv.trueAddrs = map[string]netip.Addr{}
 	for _, record := range missing {

@@ -44,7 +44,9 @@ type Inventory struct {
 	spread      map[string]spreadCount // by group
 	tenants     map[uint32]*tenant     // by VNI
 	trueAddrs   map[string]netip.Addr  // by host: see ExpectHosts
-	inherited   Vouched                // from an earlier leader
+	hostList    fleet.Edition          // the last list of hosts that the census has taken in
+	history     history
+	inherited   Vouched // from an earlier leader
 
 	sawSignedSettings bool // in any record, ever
 
@@ -157,6 +159,9 @@ func onlySettingsDiffer(old, next fleet.VM) bool {
 // hosts that have agents, so that a rack is not taken for empty or open meanwhile.
 func (inv *Inventory) reset(incarnation string) {
 	restored := inv.incarnation != incarnation
+	if restored {
+		inv.rememberRecords()
+	}
 	inv.incarnation = incarnation
 	clear(inv.vms)
 	clear(inv.spread)

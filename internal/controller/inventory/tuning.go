@@ -32,4 +32,12 @@ const (
 	// otherRacksSampled is how many racks, besides the one being surveyed, have one
 	// host's routes read. It is a guess at how many racks do not reboot together.
 	otherRacksSampled = 3
+
+	// tablesSampled is how many hosts are asked for a forgotten route's sequence. It is a guess: one
+	// is enough unless it has been cut off, or lies.
+	tablesSampled = 8
+
+	// latestRecalled is how many of the last changes to VMs one controller can have missed, and still
+	// learn from another. It is a guess, and is about two seconds of a rack's drain.
+	latestRecalled = 64
 )

@@ -3,6 +3,7 @@ package inventory
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -38,10 +39,15 @@ func (inv *Inventory) View(scope job.Scope) *job.View {
 			v.Unmanaged[name] = inv.unmanaged(h)
 		}
 	}
+	unheard := sync.OnceValue(inv.firstUnvouched)
 	for _, name := range slices.AppendSeq(vms, maps.Keys(inv.underWay)) {
 		vm, known := inv.vms[name]
 		if _, shown := v.VMs[name]; known && !shown && vm.Hypervisor != fleet.External {
-			v.VMs[name] = inv.describe(vm)
+			described := inv.describe(vm)
+			if inv.needsEveryReport(vm) {
+				described.MayRunOn = unheard().Name
+			}
+			v.VMs[name] = described
 		}
 	}
 	for vm, name := range scope.Destinations {

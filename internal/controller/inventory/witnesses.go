@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -149,4 +150,41 @@ func (inv *Inventory) nicsOn(host string) map[routeKey]bool {
 		}
 	}
 	return nics
+}
+
+// PastSequences asks a few of the hosts whose tables are older than the store for the sequences of
+// these NICs' routes. It returns a list for each that has answered, with zero for no route.
+func (inv *Inventory) PastSequences(ctx context.Context, nics []fleet.NIC) (tables [][]uint32, err error) {
+	incarnation := inv.Incarnation()
+	hosts := slices.DeleteFunc(inv.Hosts(""), func(h Host) bool {
+		return !h.mayWitness() || h.Report.RoutesSince == "" || h.Report.RoutesSince == incarnation
+	})
+	request := &agentv1.SequencesRequest{}
+	for _, nic := range nics {
+		request.Routes = append(request.Routes, &agentv1.Route{Vni: nic.VNI, Mac: nic.MAC[:]})
+	}
+	ctx, cancel := context.WithTimeout(ctx, nextHopsTimeout)
+	defer cancel()
+	answers := make([][]uint32, min(len(hosts), tablesSampled))
+	var asks sync.WaitGroup
+	for i := range answers {
+		agent, err := inv.Agent(hosts[i*len(hosts)/len(answers)].Name) // they are in order of rack
+		if err != nil {
+			continue
+		}
+		asks.Go(func() {
+			answer, err := agent.Sequences(ctx, connect.NewRequest(request))
+			if connect.CodeOf(err) == connect.CodeUnimplemented { // the agent is yet to be upgraded
+				answers[i] = make([]uint32, len(nics))
+			} else if err == nil {
+				answers[i] = answer.Msg.Sequences
+			}
+		})
+	}
+	asks.Wait()
+	tables = slices.DeleteFunc(answers, func(answer []uint32) bool { return len(answer) != len(nics) })
+	if len(tables) == 0 && len(hosts) > 0 {
+		return nil, fmt.Errorf("%s has not shown its routes", hosts[0].Name)
+	}
+	return tables, nil
 }

@@ -306,3 +306,19 @@ func TestAForgottenHostIsFoundThoughTheRestOfItsRackHasRebooted(t *testing.T) {
 		s.expect("j", ferryv1.Partial)
 	})
 }
+
+func TestADrainWaitsForAHostThatMayRunItsVM(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.depose()
+		s.with(func() { s.dead["r2h0"] = true })
+		s.edit("a", func(vm *fleet.VM) { vm.Reclaimed = true })
+		s.startController()
+		s.submit(&ferryv1.Order{Id: "first", Drain: "r0", Deadline: durationpb.New(15 * time.Second)})
+		if reason := s.expect("first", ferryv1.Partial).Moves[0].Reason; !strings.Contains(reason, "may be running on r2h0") {
+			t.Errorf("the VM stayed because %s", reason)
+		}
+		s.submit(&ferryv1.Order{Id: "second", Drain: "r0"})
+		s.with(func() { s.dead["r2h0"] = false })
+		s.expect("second", ferryv1.Drained)
+	})
+}

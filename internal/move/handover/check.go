@@ -12,6 +12,12 @@ import (
 // moves of one VM.
 const MaxDrift = 1 << 20
 
+// Renewal returns the sequence that a controller must exceed when it renews a drifted record, given
+// the one that its host reports. A liar may have used up the drift once, and the true host's claims add to that.
+func Renewal(vm fleet.VM, reported uint32) uint32 {
+	return max(vm.Sequence, uint32(min(int64(reported), int64(vm.Permit.Sequence)+2*MaxDrift)))
+}
+
 // CheckWrite fails unless replacing the record by next is a step that an honest
 // host could take. The store runs it on every write by a host, so that a host
 // which has been broken into can affect only the VMs that a controller put there.

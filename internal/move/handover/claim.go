@@ -15,11 +15,19 @@ const (
 	// forgotten. Those are at most a few above the running copy's own: one set aside
 	// for a destination, and a recovery's.
 	restoreJump = 1000
+
+	// bootJump does that for a VM that has no running copy, and so may have gone on through many moves
+	// and restores. It also puts the boot's permit a restoreJump above any backup from those times.
+	bootJump = 64 * restoreJump
 )
 
 // ErrDeleted means that an operator deleted the VM while its host could not be
 // reached. It keeps running, but has no place on the network.
 var ErrDeleted = errors.New("the ledger says that it was deleted")
+
+// ErrDrifted means that the copy's sequence is too far above its permit's for the store to take the
+// host's word. The host has the record, and a controller has yet to raise its sequence.
+var ErrDrifted = errors.New("its sequence needs a new permit, which a controller gives by itself")
 
 // Claim returns the record as it must be, given that a copy with this label
 // runs on host and is in no move. The agent swaps until the two agree, and only
@@ -39,11 +47,14 @@ func Claim(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error
 
 func claimPlace(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, error) {
 	vm := r.VM
+	highest := func(permit fleet.Permit) uint32 {
+		return max(vm.Sequence, min(label.Sequence, permit.Sequence+MaxDrift))
+	}
 	switch {
 	case !r.Exists && r.Incarnation == label.Incarnation:
 		return vm, ErrDeleted
 	case r.yieldsTo(label.Permit), r.precedesRestoreSeenBy(spec, label.Permit):
-		return reclaimed(rebuilt(spec, label.Permit), host, r.Incarnation, max(vm.Sequence, label.Sequence)), nil
+		return reclaimed(rebuilt(spec, label.Permit), host, r.Incarnation, highest(label.Permit)), nil
 	case !r.Exists:
 		return vm, errors.New("the store has lost its record, and the VM is older than permits; restore a backup of the store")
 	case vm.NIC != spec.NIC:
@@ -53,9 +64,11 @@ func claimPlace(r Record, spec fleet.Spec, label Label, host string) (fleet.VM, 
 		return confirmed(vm, r.Incarnation), nil
 	case r.mayBeReclaimedBy(host) && (vm.Host == host || label.Move.ID == vm.Move.ID):
 		// A destination claims only for the copy that the move brought, not for a stray one.
-		return reclaimed(vm, host, r.Incarnation, max(vm.Sequence, label.Sequence)), nil
+		return reclaimed(vm, host, r.Incarnation, highest(vm.Permit)), nil
 	case vm.Host == host && vm.Move.UnderWay() && label.Sequence == vm.Sequence+recoveryStep:
 		return recovered(vm), nil // the source had redirected: see Source.heard
+	case vm.Host == host && vm.Reclaimed && vm.Sequence < label.Sequence:
+		return vm, ErrDrifted
 	case vm.Host == host && vm.Move.UnderWay():
 		return aborted(vm), nil
 	case vm.Host == host:

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 func TestAStrayCopyOnADestinationCannotClaimTheRecord(t *testing.T) {
@@ -79,14 +78,12 @@ func TestACopyThatHasOutlivedAWipeClaimsARecordFromBeforeIt(t *testing.T) {
 
 // The VM is booted from an old backup under a slow clock, and then a newer backup is restored.
 func TestACopyClaimsItsRecordFromANewerBackupThanItWasBootedFrom(t *testing.T) {
-	bug := knownbug.Expect(t, 34, `the ledger gives it to b`)
-	defer bug.End()
 	spec := fleet.Spec{Name: "db", NIC: fleet.NIC{VNI: 1}}
 	older := fleet.VM{Spec: spec, Host: "a", Sequence: 1, Incarnation: "1", Permit: fleet.Permit{Serial: 10, Sequence: 1, Host: "a"}}
 	newer := fleet.VM{Spec: spec, Host: "b", Sequence: 5, Incarnation: "1", Permit: fleet.Permit{Serial: 60, Sequence: 5, Host: "b"}}
 	booted := Reboot(Record{VM: older, Exists: true, Incarnation: "2"})
 	label := Label{Sequence: booted.Sequence, Incarnation: "2", Permit: fleet.Permit{Serial: 11, Sequence: booted.Sequence, Host: "a"}}
 	if _, err := Claim(Record{VM: newer, Exists: true, Incarnation: "3"}, spec, label, "a"); err != nil {
-		bug.Error(err)
+		t.Error(err)
 	}
 }

@@ -3,6 +3,7 @@
 package handover
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -11,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 // bounds limit one history. Faults are agents' restarts, power losses, and the
@@ -23,7 +23,6 @@ type bounds struct {
 	domain        bool // the VM is one of libvirt's; see libvirt_test.go
 	deaths        bool // a copy that has yet to run may stall or die under its agent; see deaths_test.go
 	liar          bool // a former owner of the VM is hostile
-	knownGap      bool // the store may begin again after the liar has used up the whole drift
 }
 
 var deep = flag.Bool("deep", false, "also retry a pause under two faults and a liar, which takes minutes and several GiB")
@@ -282,20 +281,14 @@ func (s *stepper) formerOwner() {
 		if s.bounds.liar && CheckWrite(formerPermit.Host, r, lie) == nil {
 			s.step(disturbance, store, "A FORMER OWNER CLAIMS THE VM", func(w *world) {
 				w.ledger, w.swaps = intern(Record{lie, true, r.Incarnation}), [4]interned[Swap]{}
-				w.driftUsedUp = w.driftUsedUp || faultMayFollow && drift == MaxDrift
 			})
 		}
 	}
 }
 
-// This is a defect, which docs/threat-model.md lists. Once it is fixed, delete bounds.knownGap.
 func TestALiarThatUsesUpTheDriftLocksTheTrueHostOutAfterAnotherWipe(t *testing.T) {
-	known := knownbug.Expect(t, 34, `^after two wipes, the store refuses`)
-	defer known.End()
-	if _, problem := explore(bounds{faults: 2, liar: true, knownGap: true}, bug{}); strings.Count(problem, "WIPED") == 2 {
-		known.Errorf("after two wipes, %s", strings.SplitN(problem, "\n", 2)[0])
-	} else if problem != "" {
-		t.Errorf("the exploration found %q", problem)
+	if _, problem := explore(bounds{faults: 3, liar: true}, bug{}); problem != "" {
+		t.Error(problem)
 	}
 }
 
@@ -304,6 +297,12 @@ func (s *stepper) owner(i int) {
 	want, err := Claim(r, spec, label, hostNames[i])
 	opening := Swap{r, Open(r, permitFor(r.VM, s.from.moves+1, hostNames[1-i]))}
 	switch {
+	case errors.Is(err, ErrDrifted):
+		s.step(theStore, store, "a controller raises the sequence", func(w *world) {
+			raised := r.VM
+			raised.Sequence = Renewal(r.VM, label.Sequence) + recoveryStep
+			w.write(raised)
+		})
 	case err != nil:
 		s.step(0, i, "claims", func(w *world) { w.fail("%s runs, but %v", hostNames[i], err) })
 	case want != r.VM:
@@ -453,9 +452,6 @@ func (s *stepper) faults() {
 		})
 	}
 
-	if s.from.driftUsedUp && !s.bounds.knownGap {
-		return
-	}
 	restore := func(w *world, r Record) {
 		r.Incarnation = strconv.Itoa(int(w.faults) + 1)
 		w.ledger, w.backup, w.swaps = intern(r), 0, [4]interned[Swap]{}

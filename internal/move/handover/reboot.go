@@ -17,7 +17,7 @@ func Reboot(r Record) fleet.VM {
 	}
 	vm.DiskGeneration = r.VM.DiskGeneration
 	if r.stale() || r.VM.Reclaimed {
-		vm.Sequence += restoreJump
+		vm.Sequence += bootJump
 	}
 	return vm
 }

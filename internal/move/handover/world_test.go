@@ -36,7 +36,6 @@ type world struct {
 	lostPower    bool   // some host has
 	forgot       bool   // an agent has restarted after it had discarded a copy
 	lost         bool   // a power loss took the VM's only copy, as it may
-	driftUsedUp  bool   // a liar has claimed the highest sequence that its permit allows
 	broken       interned[string]
 }
 

@@ -35,6 +35,7 @@ type Trial struct {
 	outage outage
 
 	blockedBySilentHost bool
+	awaitsReports       bool                          // see checkProven
 	tooSlow             map[*plan.Transfer]fleet.Rate // the best path of each move that its policy blocks
 
 	drainNow, drainOncePrepared plan.Drain       // if the draft copies ahead
@@ -78,6 +79,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 			task.SetState(TaskSkipped, a.draft.planForStopped(vm, v))
 		case here != nil && !task.SatisfiedBy(here.Host) && !waitsItsTurn(task, v, running):
 			task.From = here.Name
+			t.checkProven(task, vm)
 			t.wanted = append(t.wanted, &task.Transfer)
 			takenOver[task.VM.Name] = true
 			if earlier := running.Moving[task.VM.Name]; task.CanTakeOver(earlier, v) {
@@ -98,6 +100,19 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 	t.clones = append(t.clones, s.futureMoves(s.rivals(a.draft), a.draft, t.booked, v)...)
 	t.outage = s.outageBefore(a.draft, v)
 	return t
+}
+
+// checkProven refuses a move by hand of a VM that may be running elsewhere. Any other job waits for
+// the host's report, and says so.
+func (t *Trial) checkProven(task *Task, vm VM) {
+	switch {
+	case vm.MayRunOn == "":
+	case t.draft.byHand():
+		t.awaitsReports = true
+		t.unmovable = append(t.unmovable, plan.Blocker{Kind: busy, Transfer: &task.Transfer, Reason: vm.unprovenReason(), Cure: vm.unprovenCure()})
+	default:
+		task.SetState(TaskQueued, vm.unprovenReason()+"; "+vm.unprovenCure())
+	}
 }
 
 // findUnmovable returns the blocker of a VM that no plan could move.
@@ -226,7 +241,7 @@ func requeueIfClosed(hosts plan.Fleet, moves []*plan.Transfer) {
 
 func (t *Trial) admit() {
 	t.Verdict = plan.Admit(t.view.Fleet, t.clones, t.wanted)
-	t.blockedBySilentHost = t.silentHostsWouldHelp()
+	t.blockedBySilentHost = t.awaitsReports || t.silentHostsWouldHelp()
 }
 
 func (t *Trial) forecastDrain() {

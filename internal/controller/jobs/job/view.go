@@ -1,6 +1,7 @@
 package job
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -60,6 +61,10 @@ type VM struct {
 	// then still unknown, and not lost, if some other host has not reported since a restore.
 	Absent bool
 
+	// MayRunOn names a host that has not reported since a wipe or a restore, and may be the VM's true
+	// host. A move would lock it out. Only a View sets this.
+	MayRunOn string
+
 	// These are the kinds of spread that any VM of its group asks for.
 	GroupSpread, GroupSpreadRacks bool
 
@@ -67,6 +72,14 @@ type VM struct {
 	RunsOnHost bool
 
 	SpareAt string // the host that has kept the memory of its last move, if one has
+}
+
+func (vm VM) unprovenReason() string {
+	return fmt.Sprintf("%s may be running on %s, which has not reported since the store was wiped or restored", vm.Name, vm.MayRunOn)
+}
+
+func (vm VM) unprovenCure() string {
+	return fmt.Sprintf("start the agent of %s; or confirm that it is powered off, and run ferry host down %[1]s --fenced", vm.MayRunOn)
 }
 
 // AssumeAnswering returns the fleet as it would be if the silent hosts that are

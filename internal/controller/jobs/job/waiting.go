@@ -111,6 +111,10 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 			return
 		}
 	}
+	if vm.MayRunOn != "" {
+		s.failIfStuck(task, TaskAborted, vm.unprovenReason()+"; "+vm.unprovenCure(), t)
+		return
+	}
 	task.Held = !task.Profiled || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) || s.mightPauseWithItsGroup(task)
 	switch {
 	case !task.Blocked():

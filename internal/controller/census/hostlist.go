@@ -1,0 +1,83 @@
+package census
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// A List is the hosts as a leader knew them. Every host keeps one, signed, so that
+// the hosts are known for as long as any machine has its disk.
+type List struct {
+	Edition fleet.Edition `json:"edition"`
+	Count   int64         `json:"count"`
+	Hosts   []fleet.Host  `json:"hosts"`
+}
+
+// Digest changes with the hosts, and with the authority that is to sign them.
+func (l List) Digest(authority *pki.Authority) string {
+	text, _ := json.Marshal([]any{authority.Fingerprint(), l.Hosts}) // of plain fields, so it cannot fail
+	sum := sha256.Sum256(text)
+	return hex.EncodeToString(sum[:])
+}
+
+// Sign returns the list as a host keeps it.
+func (l List) Sign(authority *pki.Authority) (*agentv1.HostList, error) {
+	var body bytes.Buffer
+	packer := gzip.NewWriter(&body)
+	if err := errors.Join(json.NewEncoder(packer).Encode(l), packer.Close()); err != nil {
+		return nil, err
+	}
+	signature, err := authority.SignHostList(body.Bytes())
+	return &agentv1.HostList{Edition: agentv1.EditionOf(l.Edition), Body: body.Bytes(), Signature: signature}, err
+}
+
+// OpenList reads what a host has shown. It fails unless the authority has signed that.
+func OpenList(shown *agentv1.HostList, authority *pki.Authority) (l List, err error) {
+	if err := authority.VerifyHostList(shown.GetBody(), shown.GetSignature()); err != nil {
+		return l, err
+	}
+	text, err := gzip.NewReader(bytes.NewReader(shown.Body))
+	if err == nil {
+		err = json.NewDecoder(text).Decode(&l)
+	}
+	return l, err
+}
+
+// Publish begins a new edition, unless the hosts are those of the last.
+func (c *Census) Publish(digest string, now time.Time) {
+	if digest == c.EditionDigest {
+		return
+	}
+	if c.Edition.Number == 0 {
+		c.Edition.Founded = now.UnixMicro()
+	}
+	c.Edition.Number++
+	c.EditionDigest = digest
+}
+
+// Learn takes in a host's list, if that is one which both the store and the controllers have lost.
+func (c *Census) Learn(l List, isRecorded func(host string) bool) {
+	if !l.Edition.Supersedes(c.Edition) {
+		return
+	}
+	c.noteLoss(l.Count)
+	c.Remembered = max(c.Remembered, l.Count)
+	c.expect(l.Hosts, true, isRecorded)
+	c.noteEdition(l.Edition)
+}
+
+func (c *Census) noteEdition(edition fleet.Edition) {
+	if edition.Supersedes(c.Edition) {
+		c.Edition = edition
+		c.EditionDigest = ""
+	}
+}
