@@ -50,8 +50,8 @@ func controllerCommand() *cobra.Command {
 		}
 		store := ledger.Open(node.Identity, node.Store)
 		defer store.Close()
-		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store,
-			controller.Agents(node.Identity), reflector.NewClient(node.Identity, reflectors))
+		routes := reflector.NewClient(node.Identity, reflectors)
+		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store, controller.Agents(node.Identity), routes)
 		c.UseDisk(census.WithTimeout(census.File(filepath.Join(node.Data, "hosts.json"))))
 		c.Webhooks = webhooks
 		c.Connects = controller.AgentConnects
@@ -61,6 +61,8 @@ func controllerCommand() *cobra.Command {
 
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { c.Run(ctx); return nil })
+		pruner := reflector.Pruner{Ledger: store, Reflectors: routes, Check: c.CheckMayPrune}
+		g.Go(func() error { pruner.Run(ctx); return nil })
 		g.Go(func() error { return node.Serve(ctx, fleet.ControllerPort, relay.Serve(node.Store, c.Handler())) })
 		server := enroll.Server{Authority: authority, Identity: node.Identity, Ledger: store, Store: node.Store, Reflectors: reflectors, Certs: node.Certs}
 		server.Record = func(ctx context.Context, author, kind, subject string) error {

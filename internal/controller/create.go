@@ -233,10 +233,15 @@ func (c *Controller) draftOne(ctx context.Context, spec fleet.Spec, at string, s
 }
 
 func (c *Controller) record(ctx context.Context, vms []newVM) error {
+	floor, err := c.ledger.Floor(ctx)
+	if err != nil {
+		return err
+	}
 	var records []fleet.VM
 	for i, vm := range vms {
 		if !vm.existed {
 			vms[i].Spec = c.signSettings(ctx, vm.Spec)
+			vms[i].Sequence = max(vm.Sequence, floor.Sequence+1)
 			vms[i].Permit = c.authority.PermitToRun(vms[i].VM)
 			records = append(records, vms[i].VM)
 		}
@@ -248,7 +253,7 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 	if _, err := c.findGapInLedger(ctx, "the name or the addresses of "+records[0].Name); err != nil {
 		return err
 	}
-	err := c.giveOut(ctx, func(ctx context.Context) error { return c.ledger.Create(ctx, records...) })
+	err = c.giveOut(ctx, func(ctx context.Context) error { return c.ledger.Create(ctx, records...) })
 	if errors.Is(err, ledger.ErrExists) {
 		return connect.NewError(connect.CodeAlreadyExists, err)
 	}

@@ -58,6 +58,18 @@ func (c *Controller) bury(ctx context.Context, t *term, differences []reflector.
 	return left
 }
 
+// CheckMayPrune fails unless this controller leads, and every VM that exists has a record that is above its tombstone.
+func (c *Controller) CheckMayPrune(ctx context.Context) error {
+	if _, err := c.leading(); err != nil {
+		return err
+	}
+	if _, err := c.addressesInUse(ctx); err != nil {
+		return err
+	}
+	_, err := c.auditRecords(ctx)
+	return err
+}
+
 // addressesInUse fails unless the ledger is known to have every VM of which a host holds a copy.
 func (c *Controller) addressesInUse(ctx context.Context) (*audit.Addresses, error) {
 	census, err := c.completeCensus(ctx)

@@ -25,6 +25,7 @@ type Update struct {
 	VMs          []fleet.VM // in the order in which they last changed
 	DeletedVMs   []string
 	Tombstones   []Tombstone
+	Floor        *Floor // nil if it has not changed, or if a Reset finds none
 	Hosts        []fleet.Host
 	RemovedHosts []string
 }
@@ -44,7 +45,7 @@ type Mirror struct {
 
 // Mirror returns a mirror whose Run calls apply, one update at a time.
 func (c *Client) Mirror(apply func(Update)) *Mirror {
-	return c.mirror(apply, ledgerv1.HostPrefix, ledgerv1.TombstonePrefix, ledgerv1.VMPrefix)
+	return c.mirror(apply, ledgerv1.FloorKey, ledgerv1.HostPrefix, ledgerv1.TombstonePrefix, ledgerv1.VMPrefix)
 }
 
 // FollowHosts runs a mirror of the hosts alone, until ctx ends. Agents must not
@@ -131,7 +132,9 @@ func updateOf(resp *ledgerv1.ReadResponse, reset bool) Update {
 			u.RemovedHosts = append(u.RemovedHosts, name)
 		case table+"/" == ledgerv1.HostPrefix:
 			hosts = append(hosts, record)
-		case !gone:
+		case record.Key == ledgerv1.FloorKey:
+			u.Floor = new(floorIn(record.Value))
+		case table+"/" == ledgerv1.TombstonePrefix && !gone:
 			tombstones = append(tombstones, record)
 		}
 	}

@@ -79,7 +79,7 @@ func Hopeless(err error) bool {
 
 func made(changes []*ledgerv1.Change, found []*ledgerv1.Record) bool {
 	for i, change := range changes {
-		if !bytes.Equal(found[i].Value, change.Value) {
+		if change.Value != nil && !bytes.Equal(found[i].Value, change.Value) {
 			return false
 		}
 	}

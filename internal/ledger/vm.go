@@ -127,7 +127,7 @@ func (c *Client) create(ctx context.Context, vms []fleet.VM) error {
 func (c *Client) Delete(ctx context.Context, old Entry) (now Entry, deleted bool, err error) {
 	vm := old.VM
 	nics := vm.Identities()
-	keys := []string{ledgerv1.VMPrefix + vm.Name}
+	keys := []string{ledgerv1.VMPrefix + vm.Name, ledgerv1.FloorKey}
 	for _, nic := range nics {
 		keys = append(keys, ledgerv1.TombstoneKey(nic))
 	}
@@ -137,9 +137,9 @@ func (c *Client) Delete(ctx context.Context, old Entry) (now Entry, deleted bool
 		if now, err = entryOf(found); err != nil || now != old {
 			return now, false, err
 		}
-		next := min(vm.Sequence, math.MaxUint32-1) + 1
-		changes := []*ledgerv1.Change{change(found.Records[0], nil)}
-		for i, record := range found.Records[1:] {
+		next := min(max(vm.Sequence, floorIn(found.Records[1].Value).Sequence), math.MaxUint32-1) + 1
+		changes := []*ledgerv1.Change{change(found.Records[0], nil), {Old: found.Records[1]}}
+		for i, record := range found.Records[2:] {
 			earlier, _ := decode[Tombstone]("", record.Value) // a damaged one is replaced
 			changes = append(changes, change(record, encode(Tombstone{vm.Name, nics[i], max(next, earlier.Sequence)})))
 		}
@@ -157,16 +157,14 @@ func (c *Client) Delete(ctx context.Context, old Entry) (now Entry, deleted bool
 
 // Bury writes tombstones for routes whose VMs the ledger does not know. It lowers none.
 func (c *Client) Bury(ctx context.Context, tombstones ...Tombstone) error {
-	for some := range slices.Chunk(tombstones, batch) {
-		keys := make([]string, len(some))
-		for i, t := range some {
-			keys[i] = ledgerv1.TombstoneKey(t.NIC)
-		}
-		err := c.update(ctx, keys, func(i int, old []byte) ([]byte, error) {
-			if earlier, _ := decode[Tombstone]("", old); earlier.Sequence > some[i].Sequence {
-				return old, nil
+	for some := range slices.Chunk(tombstones, tombstonesPerWrite) {
+		err := c.updateTombstones(ctx, some, func(i int, old []byte, floor Floor) []byte {
+			next := some[i]
+			next.Sequence = max(next.Sequence, floor.Sequence+1)
+			if earlier, _ := decode[Tombstone]("", old); earlier.Sequence > next.Sequence {
+				return old
 			}
-			return encode(some[i]), nil
+			return encode(next)
 		})
 		if err != nil {
 			return fmt.Errorf("write tombstones: %w", err)

@@ -17,6 +17,7 @@ const (
 	RevokedPrefix   = "revoked/" // like RevokedKey, but a record for each holder
 
 	RevokedKey   = "revoked"
+	FloorKey     = "floor"
 	LeaderKey    = "leader/term"
 	HeartbeatKey = "leader/heartbeat"
 )

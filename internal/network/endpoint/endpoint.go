@@ -39,6 +39,9 @@ type LastingInstaller interface {
 	// Tombstones returns the last tombstone that was installed for each key.
 	Tombstones() ([]location.Route, error)
 
+	// Forget removes a key from those.
+	Forget(location.Key) error
+
 	// Unanswered returns those of the installed routes whose addresses are not in effect.
 	Unanswered(installed map[location.Key]location.Route) ([]location.Key, error)
 

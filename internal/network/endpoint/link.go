@@ -23,6 +23,7 @@ type link struct {
 	standby   bool
 	session   atomic.Pointer[session.Session] // the latest
 	current   atomic.Bool                     // a session is up, and has caught up
+	dropped   atomic.Uint32                   // as this session has given it: see hearDropped
 
 	// unsent has the last route of each VM that was advertised or withdrawn since
 	// the reflector was told. It is nil between sessions. Endpoint.mu guards it.
@@ -115,6 +116,7 @@ func (l *link) serve(s *session.Session) error {
 	}()
 	err := s.Receive(func(m evpn.Message) error { return l.hear(s, m) })
 	<-told
+	l.dropped.Store(0)
 
 	l.mu.Lock()
 	l.unsent = nil
@@ -220,6 +222,8 @@ func (l *link) hear(s *session.Session, m evpn.Message) error {
 		return l.hearRights(m.Body)
 	case evpn.Outlived:
 		return l.noteOutlived()
+	case evpn.Dropped:
+		return l.hearDropped(m.Body)
 	case evpn.Recompare:
 		return s.Send(l.catchup())
 	case evpn.Confirm:

@@ -29,6 +29,7 @@ import (
 //	                          ←   Hosts(added, removed)…, from an empty list at first
 //	                          ←   Rights(added, removed)…, likewise; older versions ignore these
 //	                          ←   Outlived, if the store has begun again since the reflector started; likewise
+//	                          ←   Dropped(sequence): no route will follow that a tombstone up to it has ended; likewise
 const (
 	Catchup Type = 240 + iota
 	Confirm
@@ -40,6 +41,7 @@ const (
 	Recompare
 	Rights
 	Outlived
+	Dropped
 )
 
 // AppendOutlived appends an Outlived.
@@ -69,7 +71,7 @@ func DecodeDigest(body []byte) (*location.Digest, error) {
 	return d, nil
 }
 
-// AppendMark appends a Confirm or a Confirmed, or an Audited, whose mark is the
+// AppendMark appends a Confirm, a Confirmed or a Dropped, or an Audited, whose mark is the
 // number of buckets that differ.
 func AppendMark(b []byte, t Type, mark uint64) []byte {
 	return binary.BigEndian.AppendUint64(appendHeader(b, t, 8), mark)

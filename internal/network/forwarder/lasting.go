@@ -42,6 +42,9 @@ func (f *Forwarder) noteTombstone(route location.Route) error {
 	return f.kernel.Tombstones.Put(key6Of(route.Key), value)
 }
 
+// Forget removes the tombstone of a key.
+func (f *Forwarder) Forget(key location.Key) error { return remove(f.kernel.Tombstones, key6Of(key)) }
+
 // Tombstones returns the last tombstone that was installed for each key. No call of Install may overlap it.
 func (f *Forwarder) Tombstones() (tombstones []location.Route, err error) {
 	err = each(f.kernel.Tombstones, func(key kernelKey6, value kernelTombstone) {

@@ -47,3 +47,14 @@ func TestAnAddressThatHasLostItsRouteIsFound(t *testing.T) {
 		t.Error("the address went with another route, and that is not seen")
 	}
 }
+
+func TestAForgottenTombstoneIsNotInherited(t *testing.T) {
+	a, _, _ := newHosts(t)
+	kept, dropped := location.Tombstone(routedNIC(1), 3), location.Tombstone(routedNIC(2), 2)
+	announce(kept, a)
+	announce(dropped, a)
+	must.Do(t, a.Forget(dropped.Key))
+	if left := must.Get(a.Tombstones()); len(left) != 1 || left[0].Key != kept.Key {
+		t.Errorf("the kernel has the tombstones %v, want only %s", left, kept)
+	}
+}

@@ -1,9 +1,9 @@
 // Package location decides which host a VM's packets go to.
 //
 // The route with the highest mobility sequence wins, in whatever order routes
-// arrive (RFC 7432, section 15). Unlike plain EVPN, a table never forgets: a
+// arrive (RFC 7432, section 15). Unlike plain EVPN, a table outlasts its sessions: a
 // route stays until a newer one replaces it, and a deleted VM leaves a
-// tombstone. The package does no I/O and reads no clock. Whether a route is
+// tombstone, which goes only once no older route is left anywhere. The package does no I/O and reads no clock. Whether a route is
 // true is for the reflectors to check.
 package location
 

@@ -11,7 +11,7 @@ import (
 //
 // A Go map would take over 100 bytes a route. This takes 27, and has almost no
 // pointers for the collector to follow: entries lie packed in the order they
-// came, and are found through an open-addressed index. Keys are never removed.
+// came, and are found through an open-addressed index.
 type Table struct {
 	chunks []*[chunkSize]entry
 	count  uint32
@@ -127,6 +127,55 @@ func (t *Table) apply(r *Route, hash uint64, install func(Route) error) error {
 	}
 	t.digest.toggle(hash, p, r.IP6)
 	return nil
+}
+
+// Forget removes a route if it is the table's, and reports whether it was. Any older one could then win.
+func (t *Table) Forget(r Route) bool {
+	hash := r.Key.hash()
+	e, slot := t.find(r.Key.pack(), hash)
+	if e == nil || t.route(t.number(slot)) != r {
+		return false
+	}
+	t.digest.toggle(hash, e.place(), r.IP6)
+	n, last := t.number(slot), t.route(t.count-1)
+	_, lastSlot := t.find(last.Key.pack(), last.Key.hash())
+
+	// The last entry fills the gap.
+	*e = *t.entry(t.count - 1)
+	t.index[lastSlot] = (n+1)<<tagBits | t.index[lastSlot]&tagMask
+	if t.ip6s.usual != nil {
+		t.ip6s.set(n, last.Key, last.IP6)
+		t.ip6s.set(t.count-1, last.Key, netip.Addr{})
+	}
+	if t.count--; t.count%chunkSize == 0 {
+		t.chunks[len(t.chunks)-1] = nil
+		t.chunks = t.chunks[:len(t.chunks)-1]
+	}
+	t.vacate(slot)
+	return true
+}
+
+// vacate frees a slot, and files again those after it whose search may have passed over it.
+func (t *Table) vacate(slot int) {
+	t.index[slot] = 0
+	for slot = t.next(slot); t.index[slot] != 0; slot = t.next(slot) {
+		held, free := t.index[slot], t.home(t.entry(t.number(slot)).key().hash())
+		t.index[slot] = 0
+		for t.index[free] != 0 {
+			free = t.next(free)
+		}
+		t.index[free] = held
+	}
+}
+
+// TombstonesUpTo lists the tombstones that are no higher than sequence.
+func (t *Table) TombstonesUpTo(sequence uint32) (tombstones []Route) {
+	for r := range t.All() {
+		if r.Deleted() && r.Sequence <= sequence {
+			tombstones = append(tombstones, r)
+		}
+	}
+	return tombstones
 }
 
 // All yields every winning route, tombstones too.

@@ -204,6 +204,9 @@ func (r *Reflector) conclude(a *audit) *reflectorv1.AuditResponse {
 		if known && (!firm || unsettled || want != a.want[d.key]) {
 			continue
 		}
+		if !known && d.has.Deleted() && r.isForgotten(d.has) { // the endpoint has yet to hear that from another reflector
+			continue
+		}
 		found := &reflectorv1.Difference{Vm: rec.name, Endpoints: numbersOf(endpoints)}
 		if known {
 			found.Want = messageOf(want)

@@ -29,11 +29,12 @@ type peer struct {
 	backlogged  chan struct{} // wakes sendBacklog
 	jitterShare float64       // its share of a lag's jitter
 
-	sending   sync.Mutex                         // keeps what is sent in order; held to change these five
+	sending   sync.Mutex                         // keeps what is sent in order; held to change these six
 	sent      atomic.Uint64                      // the place that it has been sent up to
 	asked     atomic.Uint64                      // the last place that it was asked to confirm
 	hostList  atomic.Pointer[location.HostList]  // as it has been sent
 	rightList atomic.Pointer[location.RightList] // likewise
+	dropped   atomic.Uint32                      // likewise
 	plain     *plainSpeaker                      // nil unless it is a third party, which only sendBacklog serves
 
 	catchingUp atomic.Bool // it has asked for the table
@@ -121,7 +122,7 @@ func (p *peer) hear(m evpn.Message) error {
 
 // isOwed reports whether the peer has anything to be sent.
 func (p *peer) isOwed() bool {
-	return p.sent.Load() < p.due() || p.lacksHosts() || p.lacksRights() || p.mustAsk() || p.mustAudit()
+	return p.sent.Load() < p.due() || p.lacksHosts() || p.lacksRights() || p.lacksDropped() || p.mustAsk() || p.mustAudit()
 }
 
 // offer sends what the peer is owed, as far as that takes no waiting, and returns
@@ -148,7 +149,7 @@ func (p *peer) offer() (sent fleet.Bytes) {
 // sendOwed reports whether send took all that the peer is owed. Questions follow the log,
 // so that the peer has heard what they ask about. The caller holds sending.
 func (p *peer) sendOwed(send sendFunc) bool {
-	return p.sendHosts(send) && p.sendLog(send) && p.sendRights(send) && p.sendConfirm(send) && p.sendAudit(send)
+	return p.sendHosts(send) && p.sendLog(send) && p.sendRights(send) && p.sendDropped(send) && p.sendConfirm(send) && p.sendAudit(send)
 }
 
 // sendBacklog does all that may have to wait for the peer, until the session ends.

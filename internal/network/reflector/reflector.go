@@ -17,6 +17,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,7 +80,8 @@ type Reflector struct {
 	hostList  atomic.Pointer[location.HostList]
 	rightList atomic.Pointer[location.RightList]
 	wanted    atomic.Uint64 // the place in the log that peers are to confirm
-	outlived  atomic.Bool   // the table may have what the store has since forgotten
+	dropped   atomic.Pointer[drop]
+	outlived  atomic.Bool // the table may have what the store has since forgotten
 
 	egress        egress
 	quota         downloadQuota
@@ -108,6 +110,7 @@ func New(config Config) *Reflector {
 		hostsChanged:  make(chan struct{}, 1),
 	}
 	r.log.Store(newLog())
+	r.dropped.Store(new(drop))
 	r.hostList.Store(noHosts)
 	r.rightList.Store(noRights)
 	r.mirror = config.Ledger.Mirror(r.follow)
@@ -165,7 +168,10 @@ func (r *Reflector) follow(u ledger.Update) {
 		r.outlived.Store(true)
 	}
 	facts, removed := r.registry.update(u)
-	r.publish(facts)
+	r.publish(slices.DeleteFunc(facts, func(fact location.Route) bool { return fact.Deleted() && r.isForgotten(fact) }))
+	if u.Reset || r.registry.dropped != r.dropped.Load().sequence {
+		r.dropTombstones()
+	}
 	if hosts, rights := r.lister.update(u), r.rights.update(u); hosts || rights {
 		wait.Wake(r.hostsChanged)
 	}
@@ -243,7 +249,7 @@ type meshInstaller struct{ r *Reflector }
 func (m meshInstaller) Install(route location.Route) error {
 	m.r.mu.Lock()
 	defer m.r.mu.Unlock()
-	if m.r.routes.table.Wants(route) {
+	if m.r.routes.table.Wants(route) && !m.r.isForgotten(route) {
 		m.r.publish([]location.Route{route})
 	}
 	return nil

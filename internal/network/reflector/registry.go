@@ -18,6 +18,7 @@ const maxParked = 1024
 // routes are true. It does no I/O and reads no clock.
 type registry struct {
 	incarnation string
+	dropped     uint32 // see ledger.Floor
 	hosts       ledger.HostAddrs
 	vms         map[location.Key]record
 	moving      map[location.Key]bool // the VMs that have an open move
@@ -80,6 +81,10 @@ func (g *registry) update(u ledger.Update) (facts []location.Route, removed []ne
 	if u.Reset {
 		clear(g.vms)
 		clear(g.moving)
+		g.dropped = 0
+	}
+	if u.Floor != nil {
+		g.dropped = u.Floor.Dropped
 	}
 	g.incarnation = u.Incarnation
 

@@ -70,8 +70,8 @@ func (t *routes) encoded(n int) []byte {
 func (t *routes) latestIn(buckets []int) []byte {
 	var found []location.Route
 	for _, key := range t.latest {
-		r, _ := t.table.Get(key)
-		if _, wanted := slices.BinarySearch(buckets, r.Bucket()); wanted {
+		r, held := t.table.Get(key)
+		if _, wanted := slices.BinarySearch(buckets, r.Bucket()); held && wanted {
 			found = append(found, r)
 		}
 	}

@@ -190,3 +190,18 @@ const (
 // thirdPartyLag is how long a speaker that is not Ferry's may take to install the routes that its
 // kernel has received. FRR took about 50 ms.
 const thirdPartyLag = time.Second
+
+// When tombstones are dropped. These are guesses.
+const (
+	// maxTombstones is about as many as a large fleet has VMs, so its tables are at most twice their least size.
+	maxTombstones = 100_000
+
+	// highestFloor leaves every new VM half of all the sequences.
+	highestFloor = fleet.MaxSequence / 2
+
+	pruneEvery          = 10 * time.Minute
+	pruneConfirmTimeout = time.Minute
+
+	// routesPerConfirm fills about a tenth of maxRequestBytes.
+	routesPerConfirm = 32_768
+)

@@ -41,11 +41,13 @@ type newRoute struct {
 	// the permit's, so a permit from before the VM was deleted cannot bring it back.
 	sequence uint32
 	refusal  connect.Code
+
+	absent bool // the VM has no record, so it must be above the floor too
 }
 
-func routesOf(vm *fleet.VM, sequence uint32, refusal connect.Code) (routes []newRoute) {
-	for _, nic := range vm.Identities() {
-		routes = append(routes, newRoute{vm.Name, nic, sequence, refusal})
+func routesOf(vm versions[fleet.VM], sequence uint32, refusal connect.Code) (routes []newRoute) {
+	for _, nic := range vm.next.Identities() {
+		routes = append(routes, newRoute{vm.next.Name, nic, sequence, refusal, vm.old == nil})
 	}
 	return routes
 }
@@ -76,9 +78,9 @@ func checkWrite(self *pki.Identity, caller pki.Peer, req *ledgerv1.WriteRequest)
 		switch old, next := e.vm.old, e.vm.next; {
 		case next == nil:
 		case caller.Role == pki.Host && (old == nil || old.Permit != next.Permit) && !opensMove(*next, req.Incarnation):
-			added = append(added, routesOf(next, next.Permit.Sequence, connect.CodePermissionDenied)...)
+			added = append(added, routesOf(e.vm, next.Permit.Sequence, connect.CodePermissionDenied)...)
 		case old == nil:
-			added = append(added, routesOf(next, next.Sequence, connect.CodeFailedPrecondition)...)
+			added = append(added, routesOf(e.vm, next.Sequence, connect.CodeFailedPrecondition)...)
 		}
 	}
 	return added, nil
@@ -271,7 +273,7 @@ func checkRackName(ctx context.Context, read func(context.Context, []string) (*l
 	return err
 }
 
-// aboveTombstones checks that each added VM is above the tombstone of its route,
+// aboveTombstones checks that each added VM is above the tombstone of its route and the floor,
 // and returns conditions that keep it so. That also stops a late duplicate of a
 // VM's creation from bringing it back once it is deleted.
 func aboveTombstones(ctx context.Context, r Records, added []newRoute) (guards []*ledgerv1.Change, err error) {
@@ -282,11 +284,18 @@ func aboveTombstones(ctx context.Context, r Records, added []newRoute) (guards [
 	for i, route := range added {
 		keys[i] = ledgerv1.TombstoneKey(route.nic)
 	}
-	found, err := r.Read(ctx, keys)
+	found, err := r.Read(ctx, append(keys, ledgerv1.FloorKey))
 	if err != nil {
 		return nil, err
 	}
-	for i, record := range found.Records {
+	var floor ledger.Floor
+	_ = json.Unmarshal(found.Records[len(added)].Value, &floor) // there may be none
+	guards = []*ledgerv1.Change{{Old: found.Records[len(added)]}}
+	for i, record := range found.Records[:len(added)] {
+		if route := added[i]; route.absent && floor.Sequence > 0 && route.sequence <= floor.Sequence {
+			return nil, connect.NewError(route.refusal, fmt.Errorf("%s is at sequence %d, but every VM up to %d that has no record was deleted",
+				route.vm, route.sequence, floor.Sequence))
+		}
 		var tombstone ledger.Tombstone
 		if route := added[i]; json.Unmarshal(record.Value, &tombstone) == nil && route.sequence <= tombstone.Sequence {
 			return nil, connect.NewError(route.refusal, fmt.Errorf("%s is at sequence %d, but the VM with its MAC %s was deleted at %d",
