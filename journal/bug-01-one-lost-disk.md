@@ -53,6 +53,7 @@ goes on when its leader is revoked.
 - **A drain stops if one member is dead for good and another restarts,** even with its own disk. That wait is needed as things are: the survivor sees the same as if it had been cut off,
   the other two had written, and one of them had come back with an old disk. The way to shorten it is for the leader to retire a dead member's seat, so that the survivor is in every quorum. The exception for
   a majority that has not restarted would then have to go, since its quorum need not include the survivor. That was not attempted.
+  A member that is stopped gently could instead tell the survivor how far its disk had come. That was only considered: it would not cover a crash, and the survivor would have to prove that the member had not voted since.
   With five members and one of them silent, a restarted member took 9 to 25 s to vote again (4 runs, on a busy machine), and the loss of a third in that time stops the store too.
 
 A second review checked those mends. The last only lets a member leave its cluster sooner, which is always safe; the rule for founding is as it was. It found one older gap:
