@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -37,4 +38,31 @@ func TestADomainWhoseQEMUDiesIsLostAlthoughLibvirtIsLate(t *testing.T) {
 	l.eventually("the keeper has ended", func() bool { return len(here.pids("ferry-domain-keeper")) == 0 })
 	time.Sleep(3 * time.Second) // for the agent to record a stop, if it has a note of one
 	l.eventually("the domain is lost", func() bool { return l.vm("db").State == "lost" })
+}
+
+// QEMU has paused the guest, and libvirt has yet to hear of that when the image is replaced and the move is aborted.
+func TestAnAbortThatMeetsThePauseGivesTheGuestNoOtherDisk(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	path := l.image("db.raw", 'A')
+	here.adopt(diskXML(path, "raw", "vda", ""))
+	daemon := here.pids("libvirtd")[0]
+	frozen := make(chan struct{})
+	l.at(trace.Copying, func() {
+		syscall.Kill(daemon, syscall.SIGSTOP)
+		close(frozen)
+	})
+	l.moveUntil(frozen)
+	l.eventually("QEMU has paused the guest", func() bool { return here.ticks("db") == "" })
+	here.sh("mv %s %s.old; mv %s %[1]s", path, path, l.image("new.raw", 'B'))
+	time.Sleep(time.Second) // for the keeper to notice
+	syscall.Kill(daemon, syscall.SIGCONT)
+	here.sh("virsh list")
+	here.ticks("db")
+	here.sh("mv %s.old %[1]s", path)
+	l.eventually("the guest runs again", func() bool { return l.hosts[l.vm("db").Host].ticks("db") != "" })
+	for _, h := range l.hosts {
+		if other := strings.Trim(h.console("db"), "A"); other != "" {
+			t.Errorf("on %s the guest has read another disk: %.20q", h.name, other)
+		}
+	}
 }

@@ -4,6 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/procfs"
@@ -46,6 +50,38 @@ func (p process) isToldToEnd() bool {
 	var pending uint64
 	_, _ = fmt.Sscanf(line, "%x", &pending) // likewise
 	return pending&(1<<(unix.SIGTERM-1)) != 0
+}
+
+// senderNames are those that QEMU gives the thread that sends a guest, before and since version 9.1.
+var senderNames = []string{"live_migration\n", "mig/src/main\n"}
+
+// holdSender calls do while that thread stands still, and not at all if there is none. The kernel lets
+// the thread go if this process dies.
+func (p process) holdSender(do func()) {
+	names, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/comm", p.Pid)) // the pattern is well formed
+	i := slices.IndexFunc(names, func(path string) bool {
+		name, _ := os.ReadFile(path) // the thread may have ended
+		return slices.Contains(senderNames, string(name))
+	})
+	if i < 0 {
+		return
+	}
+	thread, _ := strconv.Atoi(filepath.Base(filepath.Dir(names[i]))) // the kernel named the directory
+	<-inBackground(func() error {
+		runtime.LockOSThread() // never unlocked, so that the tracer ends with this goroutine
+		if unix.PtraceSeize(thread) != nil || unix.PtraceInterrupt(thread) != nil {
+			return nil
+		}
+		var status unix.WaitStatus
+		_, err := unix.Wait4(thread, &status, unix.WALL, nil)
+		for err == unix.EINTR {
+			_, err = unix.Wait4(thread, &status, unix.WALL, nil)
+		}
+		if err == nil && status.Stopped() {
+			do()
+		}
+		return unix.PtraceDetach(thread)
+	})
 }
 
 // open returns a pidfd, or os.ErrProcessDone.

@@ -9,8 +9,6 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -28,7 +26,6 @@ func (k *domainKeeper) seal(s *sending, job *libvirt.Conn, n note) error {
 	k.mu.Lock()
 	err := s.failure // after which nobody would let the process go on
 	if err == nil {
-		s.stopped = true
 		err = k.signal(unix.SIGSTOP)
 	}
 	k.mu.Unlock()
@@ -53,34 +50,6 @@ func (k *domainKeeper) seal(s *sending, job *libvirt.Conn, n note) error {
 		libvirt.AllowEdits(n.Spec.Name) // callOff may have come first
 	}
 	return err
-}
-
-// watchDisks aborts the attempt if a disk is replaced, while QEMU still has the right one open. Once the guest
-// is paused that is left to seal, since an abort would have QEMU open the wrong one. So QEMU stands still
-// until any news of a pause has come.
-func (k *domainKeeper) watchDisks(s *sending, n note) {
-	var replaced error
-	for replaced == nil && wait.For(s.ctx, diskCheckInterval) {
-		replaced = n.Disks.CheckUnchanged()
-	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	paused := func() bool { return !s.deadline.IsZero() }
-	if replaced == nil || s.failure != nil || paused() || k.signal(unix.SIGSTOP) != nil {
-		return
-	}
-	if !k.await(pauseEventWait, paused) && k.sending == s {
-		// QEMU may be just about to pause, and would not notice a cut stream until it had let go of its
-		// disks. It does that only when libvirt tells it to go on, so libvirt's cancel must be there first.
-		go func() { _ = s.daemon.DomainAbortJob(n.handle()) }() // the cut stream ends the job too
-		k.await(pauseEventWait, paused)
-		if k.sending == s {
-			k.abortSending(replaced)
-		}
-	}
-	if !s.stopped && k.note.Gate == fleet.Running && cmp.Or(k.sending, s) == s { // so this undoes no seal
-		_ = k.signal(unix.SIGCONT) // fails only if QEMU has ended
-	}
 }
 
 func (k *domainKeeper) signal(signal unix.Signal) error {

@@ -30,8 +30,9 @@ type sending struct {
 	cancel context.CancelFunc
 	stream *os.File
 
+	performing context.Context // ends when libvirt has stopped sending; set before stream
+
 	deadline time.Time // zero until the guest is paused; then when the watchdog resumes it
-	stopped  bool      // QEMU's process, for the seal
 	sealed   bool
 	failure  error
 }
@@ -44,7 +45,8 @@ func (k *domainKeeper) abortSending(cause error) {
 	}
 	s.failure = cause
 	if s.stream != nil {
-		shutDown(s.stream) // a QEMU that is stuck on it would not hear libvirt
+		k.cutting = true
+		go k.cutStream(s, k.note)
 	}
 	s.cancel()
 	k.changed.Tell()
@@ -65,7 +67,7 @@ func (k *domainKeeper) send(agent *ipc.Conn, q request) error {
 	}
 	k.await(fleet.Forever, func() bool { return s.failure != nil || k.note.Gate == fleet.Released })
 	s.cancel()
-	if s.stream != nil {
+	if s.stream != nil && s.failure == nil {
 		s.stream.Close()
 	}
 	k.sending = nil
@@ -285,6 +287,10 @@ func (k *domainKeeper) perform(s *sending, job *libvirt.Conn, domain virt.Domain
 			}
 		}
 	}()
+
+	performing, stop := context.WithCancel(context.Background())
+	defer stop()
+	k.update(func() { s.performing = performing })
 
 	os.Remove(k.files.stream())
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: k.files.stream()})

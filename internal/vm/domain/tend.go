@@ -80,7 +80,7 @@ func (k *domainKeeper) tend() (why string) {
 	backoff := wait.Backoff{First: retryInterval, Last: redialInterval}
 	for {
 		k.mu.Lock()
-		now := situation{note: k.note, daemon: k.daemon, qemuGone: k.qemuGone, busy: k.sending != nil || k.staging}
+		now := situation{note: k.note, daemon: k.daemon, qemuGone: k.qemuGone, busy: k.sending != nil || k.cutting || k.staging}
 		changed := k.changed.Next()
 		if now.Ending && k.inbound != nil {
 			shutDown(k.inbound)

@@ -33,8 +33,11 @@ const (
 	abortAfter   = time.Second
 	suspendAfter = 10 * time.Second
 
-	// pauseEventWait is how long libvirt has to pass on that QEMU has paused a guest whose disk was replaced.
-	pauseEventWait = 250 * time.Millisecond
+	// diskCheckWait is how long an abort waits for that look, before it takes the disks for replaced.
+	diskCheckWait = 20 * time.Millisecond
+
+	// senderHold is how long QEMU has to answer while its sending thread is held. The guest may be waiting for that thread.
+	senderHold = 50 * time.Millisecond
 
 	// endingTime is how long a copy may take to end before `ferry audit` names it.
 	endingTime = 10 * time.Second
