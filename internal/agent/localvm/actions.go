@@ -91,7 +91,7 @@ func (c *Copy) Commit(next handover.Label) error {
 	if kept := c.Keeper(); kept != nil {
 		return kept.Commit(c.withLabel(next).bytes())
 	}
-	return c.Domain().Commit(c.withLabel(next).bytes())
+	return c.Domain().Commit(c.withLabel(next).bytes(), next.Committed)
 }
 
 // RehearseCommit gives a staged copy the label that it already has. A keeper's first

@@ -54,7 +54,7 @@ type domainKeeper struct {
 
 	sending   *sending                   // nil unless libvirt may be sending the guest
 	cutting   bool                       // the stream of an attempt that has failed; see cut.go
-	hangUpJob context.CancelFunc         // from the start of sending until libvirt's job has ended
+	hangUpJob context.CancelFunc         // from the start of sending or receiving until libvirt's job has ended
 	monitor   net.Conn                   // see monitor.go
 	backlogs  map[fleet.MAC]*tap.Backlog // from the start of sending until the guest runs again
 	inbound   *os.File                   // the stream, while a staged copy is being loaded
@@ -253,6 +253,9 @@ func (k *domainKeeper) answer(q request) reply {
 	defer k.mu.Unlock()
 	if err := k.checkSession(q); err != nil {
 		return replyOf(err)
+	}
+	if q.Commits {
+		return replyOf(k.commit(q.Label))
 	}
 	if k.note.Ending && q.Op != opDestroy && q.Op != opHandOver {
 		return replyOf(keeper.ErrGone)

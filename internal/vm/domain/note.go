@@ -69,6 +69,11 @@ type note struct {
 	Loaded  bool `json:"loaded,omitzero"`
 	Defined bool `json:"defined,omitzero"`
 
+	// Job is how far libvirt's job for a loaded copy has come, and is empty once that has ended. Committed
+	// means that the source has let go, so that it may end.
+	Job       jobState `json:"job,omitzero"`
+	Committed bool     `json:"committed,omitzero"`
+
 	// Unsettled means that the guest has come here, and the ledger does not show that yet. Its source may
 	// still be told to resume it, so the marker must stay, and autostart must stay off.
 	Unsettled bool `json:"unsettled,omitzero"`
@@ -79,6 +84,13 @@ type note struct {
 	// Unsealed means that a job has been opened in order to end the copy. See endQEMU.
 	Unsealed bool `json:"unsealed,omitzero"`
 }
+
+type jobState string
+
+const (
+	jobOpen   jobState = "open"   // so the guest has not run here
+	jobEnding jobState = "ending" // it may have ended
+)
 
 // owed is what a move has left to be done for a domain, once its gate is open and no stream is being sent.
 type owed struct {

@@ -46,6 +46,7 @@ type request struct {
 	Limits  Limits    `json:",omitzero"`
 
 	Config  Config `json:",omitzero"`  // of a new agent, when it takes hold
+	Commits bool   `json:",omitempty"` // with a label: the source of this staged copy has let go
 	Settled bool   `json:",omitempty"` // with a label: the ledger gives the domain to this host
 }
 

@@ -1,11 +1,14 @@
 package domain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+
+	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
@@ -14,10 +17,11 @@ import (
 )
 
 // This file is the keeper's part in taking a domain. libvirt never resumes a destination by
-// itself. Until the guest is loaded, it ends that QEMU if the job's connection is lost.
+// itself, but obeys `virsh resume` once its job has ended. So that job stays open until the commit, when the
+// source has let go. libvirt ends the QEMU of an open job if it restarts, or if the job's connection is lost.
 
 // receive fills a staged copy. It returns once the copy holds the whole guest, or never will.
-func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) error {
+func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (err error) {
 	n, err := k.openReceiving(q)
 	if err != nil {
 		return err
@@ -34,7 +38,12 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) er
 		return err
 	}
 	ctx, hangUp := context.WithCancel(context.Background())
-	defer hangUp()
+	k.update(func() { k.hangUpJob = hangUp })
+	defer func() {
+		if err != nil {
+			k.closeJob()
+		}
+	}()
 	job, err := n.Config.Daemon.Dial(ctx)
 	if err != nil {
 		return err
@@ -70,10 +79,18 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) er
 	if err := define(job, n, offer); err != nil {
 		return err
 	}
+	loaded, err := job.WatchLoad(ctx, n.handle())
+	if err != nil {
+		return err
+	}
+	if err := job.Anchor(n.handle()); err != nil {
+		return err
+	}
 	if err := k.connect(agent, n, socket, cookie); err != nil {
 		return err
 	}
-	if err := job.Finish(n.handle()); err != nil {
+	if !k.awaitLoad(loaded) {
+		err := cmp.Or(k.whyNotLoaded(job, n), errors.New("its QEMU has failed"))
 		return fmt.Errorf("libvirt could not load %s: %w", n.Spec.Name, err)
 	}
 	for _, device := range n.TAPs {
@@ -85,7 +102,89 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) er
 	return k.lockAndEdit(func(n *note) {
 		n.Loaded, n.Unsettled, n.Disks = true, true, disks
 		n.Owed.Autostart, n.Owed.Marker = offer.Autostart, true
+		n.Job = jobOpen
 	})
+}
+
+func (k *domainKeeper) awaitLoad(loaded <-chan bool) bool {
+	for {
+		k.mu.Lock()
+		gone, changed := k.qemuGone, k.changed.Next()
+		k.mu.Unlock()
+		if gone {
+			return false
+		}
+		select {
+		case whole := <-loaded:
+			return whole
+		case <-changed:
+		}
+	}
+}
+
+// whyNotLoaded returns libvirt's account. It asks only when there is no QEMU left that the end of the job could let run.
+func (k *domainKeeper) whyNotLoaded(job *libvirt.Conn, n note) error {
+	k.mu.Lock()
+	gone := k.await(stopEventWait, func() bool { return k.qemuGone })
+	k.mu.Unlock()
+	if !gone {
+		return nil
+	}
+	return job.Finish(n.handle())
+}
+
+// commit returns once libvirt's job has ended, so that the guest no longer depends on it. An error means
+// that the copy has never run, and never will. The caller holds the lock.
+func (k *domainKeeper) commit(label []byte) error {
+	if !k.note.Ending {
+		if err := k.edit(func(n *note) { n.Label, n.Committed = label, true }); err != nil {
+			return err
+		}
+	}
+	k.await(fleet.Forever, func() bool { return k.note.Job == "" || k.note.Ending })
+	if k.note.Ending && (k.note.Job == jobOpen || !k.note.Committed) {
+		return keeper.ErrGone
+	}
+	return nil
+}
+
+// finish ends the job of a copy whose source has let go. A `virsh resume` that has been waiting may then run it.
+func (k *domainKeeper) finish(now situation) error {
+	if now.daemon == nil {
+		return libvirt.ErrNoAnswer
+	}
+	switch now.Config.Daemon.Arrival(now.Spec.Name) {
+	case libvirt.Prepared:
+		if err := now.Disks.CheckUnchanged(); err != nil {
+			return err
+		}
+		var err error
+		k.update(func() {
+			if err = keeper.ErrGone; !k.note.Ending { // or the source may be running again
+				err = k.edit(func(n *note) { n.Job = jobEnding })
+			}
+		})
+		if err != nil {
+			return err
+		}
+		if err := now.daemon.Finish(now.handle()); err != nil {
+			if errors.As(err, new(virt.Error)) || now.Config.Daemon.Arrival(now.Spec.Name) != "" {
+				err = errors.Join(err, k.lockAndEdit(func(n *note) { n.Job = jobOpen }))
+			}
+			return err
+		}
+	case "":
+		// An earlier keeper has ended the job, or else libvirt has restarted and is ending QEMU.
+		if now.Job == jobOpen {
+			return errors.New("libvirt has lost the job")
+		}
+	default:
+		return errors.New("libvirt is still obeying an earlier keeper")
+	}
+	if !k.closeJob() {
+		_ = now.daemon.DropAnchor(now.handle()) // or else it goes with the domain
+	}
+	return k.lockAndEdit(func(n *note) { n.Job = "" })
 }
 
 func (k *domainKeeper) openReceiving(q request) (note, error) {

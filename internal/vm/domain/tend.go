@@ -34,6 +34,9 @@ func (k *domainKeeper) followDaemon() {
 			if k.daemon != nil || first { // libvirt may have died with the last keeper
 				k.queueAtMonitor()
 			}
+			if k.daemon != nil && k.note.Job == jobOpen && k.note.Gate == fleet.Staged {
+				_ = k.edit(func(n *note) { n.Ending = true }) // as the next libvirt would, but the source need not wait for that
+			}
 			k.daemon = nil
 			k.abortSending(libvirt.ErrNoAnswer)
 		})
@@ -127,6 +130,8 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 		return "", k.lockAndEdit(func(n *note) { n.Ending = n.Gate == fleet.Staged })
 	case now.qemuGone:
 		return "", nil // whether the definition stays depends on how the move ends
+	case now.Job != "" && (now.Committed || now.Gate == fleet.Running):
+		return "", k.finish(now)
 	case now.Gate != fleet.Running:
 		return "", k.keepPaused(now)
 	case now.Owed.Abort || now.Owed.Resume || now.Owed != owed{} && !now.Unsettled:
@@ -141,8 +146,8 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 	return "", nil
 }
 
-// keepPaused undoes a `virsh resume` of a copy that may not run. The guest has run twice by then,
-// so such a copy is never used: a staged one is ended.
+// keepPaused undoes a `virsh resume` of a copy whose gate is shut. libvirt's job lets that through only for a committed
+// copy, which is unharmed by it, or for one that an older keeper has staged, which may have run twice and is ended.
 func (k *domainKeeper) keepPaused(now situation) error {
 	if now.daemon == nil {
 		return nil
@@ -155,7 +160,7 @@ func (k *domainKeeper) keepPaused(now situation) error {
 		return err
 	}
 	return k.lockAndEdit(func(n *note) {
-		n.Ending = n.Ending || n.Gate == fleet.Staged
+		n.Ending = n.Ending || n.Gate == fleet.Staged && !n.Committed
 		n.Owed.Resume = n.Owed.Resume || n.Gate == fleet.Running // the gate has opened meanwhile
 	})
 }
@@ -184,7 +189,7 @@ func (k *domainKeeper) pay(now situation) error {
 		return k.lockAndEdit(func(n *note) {
 			n.Owed.Abort = false
 			n.Owed.Resume = false
-			n.Loaded = false
+			n.Loaded, n.Committed = false, false
 		})
 	case now.Owed.Downtime != 0:
 		if err := daemon.DomainMigrateSetMaxDowntime(domain, now.Owed.Downtime, 0); err != nil {
@@ -329,6 +334,9 @@ func (k *domainKeeper) endQEMU(now situation) error {
 	case err != nil && now.SharesFiles && !now.Unsealed:
 		return err // the copy stays paused until libvirt is back
 	case err != nil:
+	case now.Config.Daemon.Arrival(now.Spec.Name) != "":
+		daemon.CancelArrival(now.handle())
+		return k.signal(unix.SIGKILL) // in case libvirt has failed to
 	case now.SharesFiles:
 		if err := k.lockAndEdit(func(n *note) { n.Unsealed = true }); err != nil {
 			return err

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// This file lets a source's job outlast the process that began it.
+// This file lets a move's job outlast the process that began it.
 //
 // The daemon ends a job when its connection closes, and asks QEMU something as it does so, in the one
 // thread that serves all its clients. If that QEMU is stopped, the whole daemon hangs.
@@ -32,6 +32,17 @@ var phaseInStatus = regexp.MustCompile(`<job [^>]*async='migration out'[^>]* pha
 
 // Phase is empty unless the domain is being sent away. It reads the daemon's file, since no call tells.
 func (d Daemon) Phase(name string) Phase { return Phase(d.findInStatus(name, phaseInStatus)) }
+
+// The phases of a destination's job.
+const (
+	Prepared  Phase = "prepare" // QEMU is loading the guest, or has; the job waits for Finish
+	Finishing Phase = "finish3"
+)
+
+var arrivalInStatus = regexp.MustCompile(`<job [^>]*async='migration in'[^>]* phase='(\w+)'`)
+
+// Arrival is Phase for a domain that is being received.
+func (d Daemon) Arrival(name string) Phase { return Phase(d.findInStatus(name, arrivalInStatus)) }
 
 var monitorInStatus = regexp.MustCompile(`<monitor path='([^']*)'`)
 

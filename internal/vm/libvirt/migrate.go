@@ -1,6 +1,8 @@
 package libvirt
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -141,10 +143,44 @@ func (c *Conn) Perform(domain virt.Domain, cookie []byte, socket string) error {
 	return err
 }
 
-// Finish returns when the destination's QEMU has loaded the whole stream, and leaves the guest paused.
-// It can be called before Perform, and so is not in the pause. After an error, libvirt has ended that QEMU.
-func (c *Conn) Finish(domain virt.Domain) error {
-	_, _, err := c.DomainMigrateFinish3Params([]virt.TypedParam{text("destination_name", domain.Name)}, nil, uint32(migration&^virt.MigrateChangeProtection), 0)
+// WatchLoad returns a channel that takes one value: whether the destination's QEMU has loaded the whole
+// stream. Unlike Finish, it leaves the job open. It says nothing of a QEMU that dies.
+func (c *Conn) WatchLoad(ctx context.Context, domain virt.Domain) (<-chan bool, error) {
+	ctx, unsubscribe := context.WithCancel(ctx)
+	events, err := c.SubscribeQEMUEvents(ctx, domain.Name)
+	if err != nil {
+		unsubscribe()
+		return nil, err
+	}
+	loaded := make(chan bool, 1)
+	go func() {
+		defer unsubscribe()
+		defer close(loaded)
+		for event := range events {
+			var details struct{ Status string }
+			if event.Event != "MIGRATION" || json.Unmarshal(event.Details, &details) != nil {
+				continue
+			}
+			if ctx.Err() == nil && (details.Status == "completed" || details.Status == "failed") {
+				loaded <- details.Status == "completed"
+				unsubscribe()
+			}
+		}
+	}()
+	return loaded, nil
+}
+
+// Finish ends the destination's job once its QEMU has loaded the whole stream, and leaves the guest paused.
+// Any connection will do. If libvirt refuses, it has ended that QEMU.
+func (c *Conn) Finish(domain virt.Domain) error { return c.finish(domain, 0) }
+
+// CancelArrival ends that job and its QEMU, and leaves the owners of the domain's shared files alone.
+func (c *Conn) CancelArrival(domain virt.Domain) {
+	_ = c.finish(domain, 1) // which always fails
+}
+
+func (c *Conn) finish(domain virt.Domain, cancelled int32) error {
+	_, _, err := c.DomainMigrateFinish3Params([]virt.TypedParam{text("destination_name", domain.Name)}, nil, uint32(migration&^virt.MigrateChangeProtection), cancelled)
 	return err
 }
 
