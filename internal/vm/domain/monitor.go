@@ -12,6 +12,7 @@ import (
 // The next libvirt has no job to hold commands back, and QEMU aborts on some while its disks are inactive. QEMU's
 // monitor serves one client at a time, in order. So the keeper gets in ahead of that libvirt, and has the
 // disks made active again before it lets libvirt in. Only a guest that stays here needs that.
+// The hook does as much without a keeper, but a host may still have an older one.
 
 // queueAtMonitor is called when libvirt has gone. The caller holds the lock.
 func (k *domainKeeper) queueAtMonitor() {

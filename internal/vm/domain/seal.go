@@ -17,7 +17,7 @@ import (
 //
 // libvirt's job is its lock on the domain: a command that comes during a move waits for the job's end,
 // and would then act on the paused copy. So the job stays open until the guest runs again or the copy has
-// ended. But a libvirt that restarts with a job open may resume the guest. So the copy is released only
+// ended. But a libvirt that restarts with a job open resumes the guest, as Ferry's hook sees to. So the copy is released only
 // once it is sealed: its QEMU's process is stopped, and obeys nobody.
 
 // seal stops QEMU's process, and then checks that libvirt has left the guest paused. That is asked on
@@ -63,7 +63,7 @@ func (k *domainKeeper) callOff(now situation) error {
 	if phase == libvirt.Performed || now.QEMU.isStopped() {
 		// QEMU would open its disks again by their paths. The guest stays paused until those are right.
 		if err := now.Disks.CheckUnchanged(); err != nil {
-			return err
+			return errors.Join(err, k.signal(unix.SIGSTOP)) // or a libvirt that restarts would resume it
 		}
 	}
 	libvirt.AllowEdits(now.Spec.Name)

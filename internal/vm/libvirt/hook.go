@@ -18,8 +18,11 @@ import (
 
 // This file keeps libvirt from starting a domain that may be running on another host.
 
-// HookPath is where Ferry's package puts the hook.
-const HookPath = "/etc/libvirt/hooks/qemu.d/ferry"
+// HookPath is where Ferry's package puts the hook. The daemon calls it through a link at DaemonHookPath when it starts.
+const (
+	HookPath       = "/etc/libvirt/hooks/qemu.d/ferry"
+	DaemonHookPath = "/etc/libvirt/hooks/daemon.d/ferry"
+)
 
 //go:embed hook.sh
 var hook string

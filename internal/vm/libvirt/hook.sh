@@ -1,20 +1,41 @@
 #!/bin/sh
-# Ferry's hook for libvirt, /etc/libvirt/hooks/qemu.d/ferry. It refuses to start a domain that was in a
-# move when this host last knew of it, and so may be running on another host.
+# Ferry's hook for libvirt, /etc/libvirt/hooks/qemu.d/ferry, to which daemon.d/ferry is a link. It does
+# what must come before libvirt's next step, whether or not any process of Ferry's is alive.
 #
 # libvirtd finds a new hook when it starts or reloads. `ferry doctor` checks that it has.
 
 # This must be the directory `moving` in the agent's data directory.
 markers='/var/lib/ferry/agent/moving'
 
-[ "$2/$3" = prepare/begin ] || exit 0
-marker=$markers/$(sed -n 's|^  <uuid>\([0-9a-f-]*\)</uuid>$|\1|p')
-[ -f "$marker" ] || exit 0
+uuid() { sed -n 's|^  <uuid>\([0-9a-f-]*\)</uuid>$|\1|p'; }
 
-# Ferry locks the marker while it starts the domain's QEMU for a move to this host.
-flock --shared --nonblock --conflict-exit-code 75 3 3<"$marker"
-[ $? = 75 ] && exit 0
+# A domain that was in a move when this host last knew of it may be running on another host.
+refuse_if_moving() {
+	marker=$markers/$(uuid)
+	[ -f "$marker" ] || exit 0
 
-echo "Ferry was moving $1, which may be running on another host. Ferry's agent ends this refusal once it knows; see \`ferry vm list $1\`." \
-	"If you know that it runs nowhere, remove $marker" >&2
-exit 1
+	# Ferry locks the marker while it starts the domain's QEMU for a move to this host.
+	flock --shared --nonblock --conflict-exit-code 75 3 3<"$marker"
+	[ $? = 75 ] && exit 0
+
+	echo "Ferry was moving $1, which may be running on another host. Ferry's agent ends this refusal once it knows; see \`ferry vm list $1\`." \
+		"If you know that it runs nowhere, remove $marker" >&2
+	exit 1
+}
+
+# A new libvirtd would leave a guest that has been sent paused, and obey commands on which its QEMU aborts. Told
+# that the move has failed, it resumes the guest first. A copy that must not run does not hear that: Ferry has
+# stopped its QEMU's process, and lets it go on only if the guest is to stay.
+fail_sent_moves() {
+	for status in /run/libvirt/qemu/*.xml; do
+		if [ -f "$status" ] && [ -f "$markers/$(sed 's/^  //' "$status" | uuid)" ]; then
+			sed -i "/^  <job .*async='migration out'/s/phase='perform3_done'/phase='confirm3_cancelled'/" "$status"
+		fi
+	done
+}
+
+if [ "$2/$3" = prepare/begin ]; then
+	refuse_if_moving "$1"
+elif [ "$1/$2" = -/start ]; then
+	fail_sent_moves
+fi
