@@ -36,7 +36,7 @@ func agentCommand() *cobra.Command {
 	flags.StringVar(&config.Run, "run", "/run/ferry", "a `directory` for runtime state, which must last until the host reboots")
 	flags.StringSliceVar((*[]string)(&config.GuestDirs), "guest-dirs", guestfile.Default, "the only `directories` from which guests' disks, kernels and initrds are opened")
 	flags.StringVar((*string)(&config.Libvirt), "libvirt", string(libvirt.DefaultDaemon), "the `socket` of the libvirt daemon whose domains may be adopted; empty to leave libvirt alone")
-	flags.StringSliceVar(&config.DomainsMayUse, "domains-may-use", nil, "more `parts` that a domain from another host may have: directories, or elements of its XML such as devices/filesystem")
+	flags.StringSliceVar(&config.DomainsMayUse, "domains-may-use", nil, "more `parts` that a domain from another host may have: directories, storage such as rbd://host:port/pool, secret:UUID, or elements of its XML such as devices/filesystem")
 	flags.BoolVar(&config.MoveEmulated, "move-emulated-domains", false, "for labs: move libvirt's domains that run without KVM, although QEMU may corrupt their memory")
 	flags.StringVar(&config.Rehearsal.Witness, "witness", "", "for rehearsals: a `directory` where hypervisors record when their VMs ran")
 	flags.StringVar(&config.Rehearsal.Observer, "observer", "", "for rehearsals: a local `socket` that is told of every phase of every move")

@@ -174,6 +174,15 @@ func (h thisHost) BackingFile(image string) (backing vet.Backing, err error) {
 	return vet.Backing{Path: name, Format: string(format), IsDevice: stat.Mode&unix.S_IFMT == unix.S_IFBLK}, err
 }
 
+func (h thisHost) DataFile(image string) (string, error) {
+	file, err := h.user.open(image)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	return disk.DataFile(file)
+}
+
 func (h thisHost) Resolve(path string) (target string, err error) {
 	err = h.user.look(func() error {
 		// The links in /proc could lead into another mount namespace, whose paths mislead.

@@ -29,6 +29,9 @@ func (c *checker) disk(disk *element) error {
 		if err != nil {
 			return err
 		}
+		if err := c.header(layer, path, format); err != nil {
+			return err
+		}
 		if c.running && layer.child("backingStore") == nil {
 			if err := c.nameBacking(layer, path, format); err != nil {
 				return err
@@ -50,13 +53,21 @@ func (c *checker) diskSource(source *element, readOnly bool) (path string, err e
 			paths = append(paths, source.get(attribute))
 		}
 	}
+	if source.get("protocol") != "" {
+		if len(paths) > 0 || source.get("pool") != "" {
+			return "", errors.New("has two sources")
+		}
+		return "", c.networkDisk(source)
+	}
 	if source.get("pool") != "" {
 		volume, err := c.host.VolumePath(source.get("pool"), source.get("volume"))
 		if err != nil {
 			return "", fmt.Errorf("is not here: %w", err)
 		}
-		if strings.HasPrefix(volume, "/") { // or else QEMU reaches it over the network
+		if strings.HasPrefix(volume, "/") {
 			paths = append(paths, volume)
+		} else if err := c.need("pool:"+source.get("pool"), "is in one of this host's pools on the network"); err != nil {
+			return "", err
 		}
 	}
 	switch len(paths) {

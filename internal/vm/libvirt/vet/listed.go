@@ -90,6 +90,7 @@ var valueRules = map[string]func(*checker, string) error{
 	"devices/disk/source@file": anyText, "devices/disk/source@dev": anyText, "devices/serial/source@path": anyText,
 
 	"devices/disk@type":                        matching(`file|block|volume|network`),
+	"os/nvram/source@protocol":                 matching(``),
 	"devices/disk@rawio":                       matching(`no`),
 	"devices/disk@sgio":                        matching(`filtered`),
 	"devices/disk/source@protocol":             matching(`rbd|iscsi|gluster|nbd`),

@@ -20,7 +20,7 @@ type Rules struct {
 	GuestDirs []string `json:"guest_dirs,omitzero"`
 
 	// Allowed has more directories or files, for any use, and more elements, such as
-	// devices/filesystem. Nothing within such an element is checked.
+	// devices/filesystem. Nothing within such an element is checked. It also has what network.go asks for.
 	Allowed []string `json:"allowed,omitzero"`
 }
 
@@ -34,6 +34,9 @@ type Host interface {
 
 	// BackingFile reads the header of a qcow2 image. The Path is empty if that names none.
 	BackingFile(image string) (Backing, error)
+
+	// DataFile reads it too. The name is empty if the image holds its own data.
+	DataFile(image string) (string, error)
 
 	// Resolve follows the symbolic links in a path.
 	Resolve(path string) (string, error)
@@ -104,6 +107,9 @@ func (c *checker) check(e *element, path string) error {
 		if outside := (outsideError{}); errors.As(err, &outside) {
 			cure = filepath.Dir(outside.path)
 		}
+		if unlisted := (unlistedError{}); errors.As(err, &unlisted) {
+			cure = unlisted.entry
+		}
 		return fmt.Errorf("the domain's %.100q %w; change the domain, or add %.200q to domains-may-use in this agent's configuration", path, err, cure)
 	}
 	return c.checkChildren(e, path)
@@ -112,6 +118,9 @@ func (c *checker) check(e *element, path string) error {
 func (c *checker) checkItself(e *element, kind string) error {
 	if !isListed(kind) {
 		return errors.New("is not among the parts that another host may send")
+	}
+	if err := c.secrets(e); err != nil {
+		return err
 	}
 	if rule := elementRules[kind]; rule != nil {
 		if err := rule(c, e); err != nil {

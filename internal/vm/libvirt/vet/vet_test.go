@@ -24,6 +24,9 @@ func (fakeHost) HasInterface(name string) bool           { return name == "tap-b
 func (h fakeHost) CarriesGuests(name string) bool { return h.HasInterface(name) }
 
 func (fakeHost) VolumePath(pool, volume string) (string, error) {
+	if pool == "ceph" {
+		return "rbd/" + volume, nil
+	}
 	return "/" + pool + "/" + volume, nil
 }
 
@@ -33,6 +36,10 @@ func (fakeHost) BackingFile(image string) (Backing, error) {
 		"/guests/thief":   {Path: "/dev/sda", Format: "raw", IsDevice: true},
 		"/guests/loop":    {Path: "/guests/loop", Format: "qcow2"},
 	}[image], nil
+}
+
+func (fakeHost) DataFile(image string) (string, error) {
+	return map[string]string{"/guests/split": "/guests/a:b", "/guests/remote": "nbd://vault/bank"}[image], nil
 }
 
 func (fakeHost) Resolve(path string) (string, error) {
@@ -45,7 +52,11 @@ func (fakeHost) Resolve(path string) (string, error) {
 	return path, nil
 }
 
-var rules = Rules{GuestDirs: []string{"/guests"}}
+var rules = Rules{GuestDirs: []string{"/guests"}, Allowed: []string{"rbd://ceph/pool", "nbd:///", "secret:guests"}}
+
+func remote(format, source, within string) string {
+	return device(fmt.Sprintf(`<disk type='network'><driver type='%s'/><source %s>%s</source></disk>`, format, source, within))
+}
 
 func domain(parts string) string {
 	return `<domain type='kvm' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'><name>db</name><uuid>1234</uuid>` + parts + `</domain>`
@@ -116,6 +127,23 @@ func TestWhatAnotherHostMayNotSend(t *testing.T) {
 		{"another domain's variables", `<os><nvram>/var/lib/libvirt/qemu/nvram/db-2_VARS.fd</nvram></os>`, "outside"},
 		{"new variables behind a link", `<os><nvram>/guests/dir/new</nvram></os>`, `"/etc/cron.d/new"`},
 
+		{"a disk on any server", remote("raw", `protocol='nbd' name='x'`, `<host name='127.0.0.1' port='22'/>`), `add "nbd://127.0.0.1:22/x"`},
+		{"or on a second one", remote("raw", `protocol='rbd' name='pool/db'`, `<host name='ceph'/><host name='mine'/>`), `add "rbd://mine/pool"`},
+		{"or in another pool", remote("raw", `protocol='rbd' name='pool2/bank'`, `<host name='ceph'/>`), `add "rbd://ceph/pool2"`},
+		{"by dots in its name", remote("raw", `protocol='rbd' name='pool/../bank'`, `<host name='ceph'/>`), "not a plain"},
+		{"by a slash in its server's", remote("raw", `protocol='rbd' name='bank'`, `<host name='ceph/pool'/>`), "slash"},
+		{"by this host's own configuration", remote("raw", `protocol='rbd' name='pool/db'`, ""), `add "rbd:///pool"`},
+		{"by one of its storage pools", disk("raw", `pool='ceph' volume='bank'`, ""), `add "pool:ceph"`},
+		{"behind a file", remote("raw", `file='/guests/db' protocol='nbd' name='x'`, `<host name='vault'/>`), "two sources"},
+		{"under an image", disk("qcow2", `file='/guests/db'`, `<backingStore type='network'><format type='raw'/><source protocol='nbd' name='x'><host name='vault'/></source></backingStore>`), "not listed"},
+		{"as an image's data", disk("qcow2", `file='/guests/remote'`, "<backingStore/>"), "is no file"},
+		{"in a header that cannot be read", remote("qcow2", `protocol='rbd' name='pool/db'`, `<host name='ceph'/>`), `add "unread-headers"`},
+		{"or in one of another format", disk("vmdk", `file='/guests/db'`, "<backingStore/>"), `add "unread-headers"`},
+		{"as the variables of UEFI", `<os><nvram type='network'><source protocol='nbd' name='x'/></nvram></os>`, "may not choose"},
+		{"a secret for a server", remote("raw", `protocol='rbd' name='pool/db'`, `<host name='ceph'/><auth username='admin'><secret type='ceph' usage='admin'/></auth>`), `add "secret:admin"`},
+		{"or for an image", disk("raw", `file='/guests/bank'`, `<encryption format='luks'><secret type='passphrase' usage='guests' uuid='5678'/></encryption>`), `add "secret:5678"`},
+		{"or for a TPM", device(`<tpm><backend type='emulator'><encryption secret='5678'/></backend></tpm>`), `add "secret:5678"`},
+
 		{"a console that root writes anywhere", device(`<serial type='file'><source path='/etc/cron.d/new'/></serial>`), "outside"},
 		{"or where the other host can plant a link", device(`<console type='file'><source path='/guests/new'/></console>`), "outside"},
 		{"or a log there", device(`<channel type='pty'><log file='/guests/new'/></channel>`), "outside"},
@@ -163,6 +191,8 @@ func TestWhatOrdinaryDomainsHave(t *testing.T) {
 		`<sysinfo type='fwcfg'><entry name='opt/org.example/list'>a,,b</entry><entry name='opt/org.example/config' file='/guests/db.ign'/></sysinfo>`,
 		device(`<interface type='direct'><source dev='eth1' mode='bridge'/></interface><graphics type='vnc'><listen type='socket'/></graphics>`),
 		disk("raw", `pool='guests' volume='db'`, ""),
+		disk("qcow2", `file='/guests/split'`, ""),
+		remote("raw", `protocol='rbd' name='pool/db'`, `<host name='ceph'/><auth username='guests'><secret type='ceph' usage='guests'/></auth>`),
 		disk("raw", `file='/usr/share/virtio-win/drivers.iso'`, "<readonly/>"),
 		disk("raw", `file='/var/lib/libvirt/images/db'`, ""),
 	} {

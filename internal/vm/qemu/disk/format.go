@@ -63,10 +63,9 @@ func (h header) clusterSize() int64 { return 1 << min(h.uint32(20), 21) }
 // check refuses what QEMU could not move safely.
 func (h header) check() error {
 	const (
-		cure             = "make a plain copy with qemu-img convert -O qcow2"
-		externalDataFile = 1 << 2 // among the incompatible features
-		bitmaps          = 1 << 0 // among the autoclear features
-		maxVirtualSize   = 1 << 60
+		cure           = "make a plain copy with qemu-img convert -O qcow2"
+		bitmaps        = 1 << 0 // among the autoclear features
+		maxVirtualSize = 1 << 60
 	)
 	switch {
 	case string(h[:4]) != qcow2Magic || h.virtualSize() > maxVirtualSize:
@@ -114,7 +113,27 @@ func BackingFile(image io.ReaderAt) (name string, format Format, err error) {
 	return h.backingFile()
 }
 
-const backingFormatExtension = 0xe2792aca
+// DataFile returns the name under which such an image keeps its data, or nothing if it holds that itself.
+func DataFile(image io.ReaderAt) (string, error) {
+	h := make(header, headerSize)
+	if _, err := image.ReadAt(h, 0); err != nil && err != io.EOF {
+		return "", err
+	}
+	if string(h[:4]) != qcow2Magic || !h.hasFeatures() || h.uint64(72)&externalDataFile == 0 {
+		return "", nil
+	}
+	name := h.extension(dataFileExtension)
+	if len(name) == 0 {
+		return "", errors.New("the image has an external data file whose name cannot be read")
+	}
+	return string(name), nil
+}
+
+const (
+	backingFormatExtension = 0xe2792aca
+	dataFileExtension      = 0x44415441
+	externalDataFile       = 1 << 2 // among the incompatible features
+)
 
 func (h header) extension(kind int64) []byte {
 	at := int64(72)
