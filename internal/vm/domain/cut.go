@@ -30,9 +30,10 @@ func (k *domainKeeper) watchDisks(s *sending, n note) {
 
 // cutStream returns when QEMU can write no more. The keeper's share in the stream keeps it whole until then.
 func (k *domainKeeper) cutStream(s *sending, n note) {
-	defer k.update(func() { k.cutting = false })
+	defer k.update(func() { k.cutting = nil })
 	defer s.stream.Close()
 	defer shutDown(s.stream) // a QEMU that is stuck on it would not hear libvirt
+	k.askWhoStopped(s, n)
 	if hasSucceeded(inBackground(n.Disks.CheckUnchanged), diskCheckWait) {
 		return
 	}

@@ -96,6 +96,7 @@ const (
 type owed struct {
 	Abort     bool   `json:"abort,omitzero"`     // libvirt may have a job of Ferry's open, and may have paused the guest
 	Resume    bool   `json:"resume,omitzero"`    // the guest is paused for Ferry's sake, whatever reason libvirt gives
+	Suspend   bool   `json:"suspend,omitzero"`   // an operator has suspended the guest, and libvirt may have undone that
 	Autostart bool   `json:"autostart,omitzero"` // it is off during a move, or a host that rebooted would start a second copy
 	Marker    bool   `json:"marker,omitzero"`    // it keeps libvirt from starting the domain; see leftover.go
 	Downtime  uint64 `json:"downtime,omitzero"`  // the limit that the domain had, in milliseconds

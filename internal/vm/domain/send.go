@@ -34,7 +34,11 @@ type sending struct {
 
 	deadline time.Time // zero until the guest is paused; then when the watchdog resumes it
 	sealed   bool
-	failure  error
+
+	// These are from QEMU's own events; see suspend.go.
+	halted, switching, suspended bool
+
+	failure error
 }
 
 // abortSending has the guest run on here, unless it has been released. The caller holds the lock.
@@ -45,7 +49,7 @@ func (k *domainKeeper) abortSending(cause error) {
 	}
 	s.failure = cause
 	if s.stream != nil {
-		k.cutting = true
+		k.cutting = s
 		go k.cutStream(s, k.note)
 	}
 	s.cancel()
@@ -103,6 +107,9 @@ func (k *domainKeeper) sendAndSeal(s *sending, n note) error {
 	if err != nil {
 		return err
 	}
+	if err := k.watchStops(ctx, s, job, n.handle()); err != nil {
+		return err
+	}
 	cookie, err := k.offer(s, job, n)
 	if err != nil {
 		return err
@@ -136,6 +143,7 @@ func (k *domainKeeper) performAndSeal(s *sending, job *libvirt.Conn, n note, coo
 	}
 	var eventIsLate bool
 	k.update(func() {
+		k.await(fleet.Forever, func() bool { return s.switching || s.failure != nil }) // for news of a suspend
 		eventIsLate = s.deadline.IsZero()
 		k.notePause(s)
 		k.tell(s, News{Sent: true})
@@ -169,7 +177,7 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 		return nil, err
 	}
 	if err := k.lockAndEdit(func(n *note) {
-		n.Owed = owed{Abort: true, Autostart: autostart != 0, Marker: true, Downtime: downtime}
+		n.Owed = owed{Abort: true, Autostart: autostart != 0, Marker: true, Downtime: downtime, Suspend: n.Owed.Suspend}
 		n.Disks = libvirt.Disks{}
 	}); err != nil {
 		return nil, err

@@ -83,7 +83,7 @@ func (k *domainKeeper) tend() (why string) {
 	backoff := wait.Backoff{First: retryInterval, Last: redialInterval}
 	for {
 		k.mu.Lock()
-		now := situation{note: k.note, daemon: k.daemon, qemuGone: k.qemuGone, busy: k.sending != nil || k.cutting || k.staging}
+		now := situation{note: k.note, daemon: k.daemon, qemuGone: k.qemuGone, busy: k.sending != nil || k.cutting != nil || k.staging}
 		changed := k.changed.Next()
 		if now.Ending && k.inbound != nil {
 			shutDown(k.inbound)
@@ -134,7 +134,7 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 		return "", k.finish(now)
 	case now.Gate != fleet.Running:
 		return "", k.keepPaused(now)
-	case now.Owed.Abort || now.Owed.Resume || now.Owed != owed{} && !now.Unsettled:
+	case now.Owed.Abort || now.Owed.Resume || now.Owed.Suspend || now.Owed != owed{} && !now.Unsettled:
 		return "", k.pay(now)
 	case now.Ending:
 		return "Ferry has released the domain", giveBackTAPs(now.note)
@@ -176,7 +176,7 @@ func (k *domainKeeper) pay(now situation) error {
 	switch {
 	case daemon == nil:
 		return libvirt.ErrNoAnswer
-	case now.Owed.Abort || now.Owed.Resume:
+	case now.Owed.Abort || now.Owed.Resume || now.Owed.Suspend:
 		if now.arriving() { // QEMU is about to open its disks again by their paths
 			if err := now.Disks.CheckUnchanged(); err != nil {
 				return err
@@ -188,7 +188,7 @@ func (k *domainKeeper) pay(now situation) error {
 		k.closeBacklogs()
 		return k.lockAndEdit(func(n *note) {
 			n.Owed.Abort = false
-			n.Owed.Resume = false
+			n.Owed.Resume, n.Owed.Suspend = false, false
 			n.Loaded, n.Committed = false, false
 		})
 	case now.Owed.Downtime != 0:
@@ -216,7 +216,7 @@ func (k *domainKeeper) allowBoot(now situation) error {
 	return k.lockAndEdit(func(n *note) { n.Owed.Autostart, n.Owed.Marker = false, false })
 }
 
-// makeRun ends what is left of Ferry's job, and resumes the guest if the move has paused it.
+// makeRun ends what is left of Ferry's job, and resumes the guest if the move has paused it, unless an operator has too.
 func makeRun(daemon *libvirt.Conn, n note) error {
 	if n.Owed.Abort {
 		hasJob, err := daemon.HasJob(n.handle())
@@ -233,6 +233,8 @@ func makeRun(daemon *libvirt.Conn, n note) error {
 		return err
 	case status == libvirt.Absent:
 		return errors.New("the domain has ended")
+	case n.Owed.Suspend:
+		return daemon.DomainSuspend(n.handle())
 	case status == libvirt.PausedForMove, status == libvirt.Paused && n.Owed.Resume:
 		return daemon.DomainResume(n.handle())
 	}

@@ -36,6 +36,9 @@ const (
 	// diskCheckWait is how long an abort waits for that look, before it takes the disks for replaced.
 	diskCheckWait = 20 * time.Millisecond
 
+	// switchoverWait is how long QEMU has to say that a pause is its own, before it is asked.
+	switchoverWait = 10 * time.Millisecond
+
 	// senderHold is how long QEMU has to answer while its sending thread is held. The guest may be waiting for that thread.
 	senderHold = 50 * time.Millisecond
 

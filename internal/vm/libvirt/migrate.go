@@ -2,12 +2,12 @@ package libvirt
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	virt "github.com/digitalocean/go-libvirt"
 )
@@ -146,28 +146,13 @@ func (c *Conn) Perform(domain virt.Domain, cookie []byte, socket string) error {
 // WatchLoad returns a channel that takes one value: whether the destination's QEMU has loaded the whole
 // stream. Unlike Finish, it leaves the job open. It says nothing of a QEMU that dies.
 func (c *Conn) WatchLoad(ctx context.Context, domain virt.Domain) (<-chan bool, error) {
-	ctx, unsubscribe := context.WithCancel(ctx)
-	events, err := c.SubscribeQEMUEvents(ctx, domain.Name)
-	if err != nil {
-		unsubscribe()
-		return nil, err
-	}
 	loaded := make(chan bool, 1)
-	go func() {
-		defer unsubscribe()
-		defer close(loaded)
-		for event := range events {
-			var details struct{ Status string }
-			if event.Event != "MIGRATION" || json.Unmarshal(event.Details, &details) != nil {
-				continue
-			}
-			if ctx.Err() == nil && (details.Status == "completed" || details.Status == "failed") {
-				loaded <- details.Status == "completed"
-				unsubscribe()
-			}
+	var once sync.Once
+	return loaded, c.WatchQEMU(ctx, domain, func(event QEMUEvent) {
+		if event == MigrationCompleted || event == MigrationFailed || event == "" {
+			once.Do(func() { loaded <- event == MigrationCompleted })
 		}
-	}()
-	return loaded, nil
+	})
 }
 
 // Finish ends the destination's job once its QEMU has loaded the whole stream, and leaves the guest paused.

@@ -1,0 +1,76 @@
+package domain
+
+import (
+	"context"
+	"errors"
+
+	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file keeps an operator's `virsh suspend` during a move.
+//
+// libvirt reports that as the move's own pause, so the keeper listens to QEMU. QEMU's own stop is followed at once
+// by the switchover. A stop that is followed by another pass is somebody else's. It ends the attempt. libvirt then
+// resumes the guest, as after any failure, and the keeper suspends it again.
+
+var errSuspended = errors.New("the domain was suspended during its move")
+
+// watchStops lasts as long as ctx.
+func (k *domainKeeper) watchStops(ctx context.Context, s *sending, job *libvirt.Conn, domain virt.Domain) error {
+	return job.WatchQEMU(ctx, domain, func(event libvirt.QEMUEvent) {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		switch event {
+		case libvirt.GuestStopped:
+			s.halted = true
+			if s.performing == nil {
+				k.keepSuspended(s)
+			}
+		case libvirt.GuestResumed:
+			s.halted = false
+		case libvirt.PassBegan:
+			if s.halted && !s.switching {
+				k.keepSuspended(s)
+			}
+		case libvirt.SwitchingOver, libvirt.MigrationCompleted:
+			s.switching = true
+		}
+		k.changed.Tell()
+	})
+}
+
+// askWhoStopped is for an attempt that has failed before the events have told. libvirt notes such a question
+// as a taint, so no other attempt asks it.
+func (k *domainKeeper) askWhoStopped(s *sending, n note) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	known := func() bool { return !s.halted && s.deadline.IsZero() || s.switching || s.suspended }
+	if k.await(switchoverWait, known) {
+		return
+	}
+	answered := false
+	go func() {
+		suspended, _ := s.daemon.IsStoppedByCommand(n.handle()) // after an error, the guest runs again
+		k.update(func() {
+			if answered = true; suspended && !s.switching {
+				k.keepSuspended(s)
+			}
+		})
+	}()
+	k.await(libvirt.CallTimeout, func() bool { return answered || known() })
+}
+
+// keepSuspended needs the lock. It heeds no stop after the attempt's end, since hastenAbort makes one.
+func (k *domainKeeper) keepSuspended(s *sending) {
+	if s.suspended || k.note.Gate != fleet.Running || k.sending != s && k.cutting != s {
+		return
+	}
+	s.suspended = true
+	_ = k.edit(func(n *note) { n.Owed.Suspend = true }) // if that fails, the guest runs again
+	if k.sending == s {
+		k.abortSending(errSuspended)
+	}
+}
