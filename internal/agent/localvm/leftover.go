@@ -5,6 +5,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // This file is what moves have left of libvirt's domains, as when the host lost power in one.
@@ -14,7 +15,15 @@ func (h *Host) Leftovers() []domain.Leftover { return h.config.Domains.Leftovers
 
 // keepResolvingLeftovers asks the ledger about each leftover that has no keeper, until the agent stops.
 func (h *Host) keepResolvingLeftovers() {
-	for ok := true; ok; ok = wait.For(h.ctx, leftoverInterval) {
+	for round, ok := 0, true; ok; round, ok = round+1, wait.For(h.ctx, leftoverInterval) {
+		for _, joined := range h.config.Domains.UnkeptJoined() {
+			if round%stoppedDomainRounds != 0 && !h.RunsUnmanaged(joined.Name) {
+				continue
+			}
+			if err := h.unjoinIfReleased(joined); err != nil {
+				h.config.Log.Debug("cannot yet tell whether a domain is to stay off its bridges", "vm", joined.Name, "error", err)
+			}
+		}
 		for _, leftover := range h.config.Domains.Unkept() {
 			if err := h.whileAbsent(h.ctx, leftover.Name, func() error { return h.resolve(leftover) }); err != nil {
 				h.config.Log.Debug("cannot yet clear up after a domain's move", "vm", leftover.Name, "error", err)
@@ -33,6 +42,25 @@ func (h *Host) resolve(leftover domain.Leftover) error {
 		h.config.Log.Info("cleared up after a domain's move", "vm", leftover.Name, "owner", record.VM.Host)
 	}
 	return err
+}
+
+// unjoinIfReleased is for a domain that was released while it was shut off, or has gone to another host. A first
+// look comes without the VM's room, so as not to hold up the agent that is taking the domain back.
+func (h *Host) unjoinIfReleased(joined libvirt.Joined) error {
+	isReleased := func() (bool, error) {
+		record, err := h.config.Records.Read(h.ctx, joined.Name)
+		isOther := !record.Exists || record.VM.Domain.UUID != joined.UUID
+		return err == nil && (isOther || ownerOf(record, joined.UUID, h.config.Self.Name) == domain.AnotherHost), err
+	}
+	if released, err := isReleased(); !released {
+		return err
+	}
+	return h.whileAbsent(h.ctx, joined.Name, func() error {
+		if released, err := isReleased(); !released {
+			return err
+		}
+		return h.config.Domains.Unjoin(h.ctx, joined)
+	})
 }
 
 // ownerOf takes no proof from a record that is missing, or is from before the store began again.

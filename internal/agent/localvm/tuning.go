@@ -117,3 +117,6 @@ const (
 
 // leftoverInterval is how often the ledger is asked about a domain that a move has left on this host. It is a guess.
 const leftoverInterval = time.Second
+
+// stoppedDomainRounds is how many of those pass between questions about a domain that is shut off. It is a guess.
+const stoppedDomainRounds = 60

@@ -118,6 +118,9 @@ func launch(ctx context.Context, n note) (*Copy, error) {
 	if err := errors.Join(os.MkdirAll(n.Config.Dir, 0o700), n.Config.StopNotes.Remove(n.Spec.Name)); err != nil {
 		return nil, err
 	}
+	if err := n.Config.noteJoined(n.Spec); err != nil {
+		return nil, err
+	}
 	f := n.Config.filesOf(n.Spec.Name)
 	if err := f.write(n); err != nil {
 		return nil, err
@@ -163,6 +166,9 @@ func (o Orphan) Adopt(ctx context.Context) (*Copy, error) {
 	if err != nil {
 		c.close()
 		return nil, err
+	}
+	if r.Gate != "" {
+		_ = o.config.noteJoined(o.Spec) // launch has, unless it was of an older release; a full disk must not stop this
 	}
 	c.session = r.Session
 	c.first = r

@@ -94,6 +94,9 @@ func keep(f files) error {
 	if !last.leavesMarker() {
 		_ = last.Config.unmark(last.Spec) // if this fails, the agent sees to it
 	}
+	if last.Ending {
+		_ = last.Config.Markers.RemoveJoined(last.Spec.Domain.UUID) // likewise
+	}
 	os.Remove(f.socket())
 	if err := os.Remove(f.note()); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package domain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -137,7 +138,9 @@ func findTAP(definition *libvirt.Definition, mac fleet.MAC) (tap.TAP, error) {
 		case card.Obstacle != "":
 			return tap.TAP{}, fmt.Errorf("the interface %s of %s cannot join a tenant's network: %s", mac, definition.Name(), card.Obstacle)
 		default:
-			return tap.Find(card.Device, mac, card.Queues)
+			found, err := tap.Find(card.Device, mac, card.Queues)
+			found.Bridge = cmp.Or(found.Bridge, card.Master) // the hook may have taken it out
+			return found, err
 		}
 	}
 	return tap.TAP{}, fmt.Errorf("the domain %s has no interface with the MAC %s; run `ferry vm release %[1]s`, and adopt it again", definition.Name(), mac)

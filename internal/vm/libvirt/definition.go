@@ -82,6 +82,7 @@ func (d *Definition) WritableFiles() (paths []string) {
 type Interface struct {
 	MAC    fleet.MAC
 	Bridge string // or the libvirt network that it is on
+	Master string // the bridge device, while the domain runs
 	Device string // the TAP on the host, while the domain runs
 	Queues int
 
@@ -102,9 +103,9 @@ func (d *Definition) Interfaces() (interfaces []Interface) {
 		switch source := described.Source; {
 		case source == nil:
 		case source.Bridge != nil:
-			card.Bridge = source.Bridge.Bridge
+			card.Bridge, card.Master = source.Bridge.Bridge, source.Bridge.Bridge
 		case source.Network != nil:
-			card.Bridge = source.Network.Network
+			card.Bridge, card.Master = source.Network.Network, source.Network.Bridge
 		}
 		if described.Target != nil {
 			card.Device = described.Target.Dev

@@ -34,8 +34,29 @@ fail_sent_moves() {
 	done
 }
 
+# libvirt has put the domain's TAPs into their bridges, and has yet to start QEMU. Those that are on a tenant's
+# network leave again, and lose the frames that they have been sent. A macvlan keeps each from being put back.
+leave_bridges() {
+	definition=$(cat)
+	joined=${markers%/*}/joined/$(printf '%s\n' "$definition" | uuid)
+	[ -f "$joined" ] || exit 0
+	printf '%s\n' "$definition" |
+		sed -n "/^    <interface /,/^    <\/interface>/{s/^      <mac address='\([^']*\)'.*/mac \1/p;s/^      <target dev='\([^']*\)'.*/tap \1/p;}" |
+		while read -r kind value; do
+			if [ "$kind" = mac ]; then
+				mac=$value
+			elif grep -qiF "\"$mac\"" "$joined" && [ -d "/sys/class/net/$value/brport" ]; then
+				length=$(cat "/sys/class/net/$value/tx_queue_len")
+				ip link set dev "$value" nomaster && ip link set dev "$value" txqueuelen 0 && ip link set dev "$value" txqueuelen "$length" || exit 1
+				ip link add link "$value" name "fpin$(cat "/sys/class/net/$value/ifindex")" type macvlan || true
+			fi
+		done
+}
+
 if [ "$2/$3" = prepare/begin ]; then
 	refuse_if_moving "$1"
+elif [ "$2/$3" = start/begin ]; then
+	leave_bridges
 elif [ "$1/$2" = -/start ]; then
 	fail_sent_moves
 fi
