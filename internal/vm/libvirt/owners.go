@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
@@ -31,9 +32,10 @@ func (d Daemon) ownershipCure(settingsFile string) string {
 		return fmt.Sprintf("on every host, make QEMU's user the owner of the images of domains that are shut off, "+
 			"set `dynamic_ownership = 0` in %s, and %s", settingsFile, restart)
 	}
-	edited, editedErr := os.Stat(settingsFile)
+	var edited unix.Stat_t // by its ctime, since `cp -p` and rsync keep a file's older mtime
+	editedErr := unix.Stat(settingsFile, &edited)
 	started, startedErr := os.Stat(filepath.Join(d.pidFiles(), "driver.pid"))
-	if editedErr == nil && startedErr == nil && edited.ModTime().After(started.ModTime()) {
+	if editedErr == nil && startedErr == nil && time.Unix(edited.Ctim.Unix()).After(started.ModTime()) {
 		return fmt.Sprintf("%s has changed since libvirtd read it, so %s", settingsFile, restart)
 	}
 	return ""
