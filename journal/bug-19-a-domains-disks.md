@@ -1,6 +1,6 @@
 # Bug 19: a domain is committed onto another backing file or a replaced image
 
-**State:** fixed, but for a race in the abort that is described below.
+**State:** fixed.
 
 **How it showed.** A guest read another disk after its move, if a backing file had been replaced, if each host had its own, or if an image was replaced during the copy. Under `root_squash` the checks were skipped.
 
@@ -12,15 +12,19 @@ by its SHA-256, so equal copies still move. What root may not see is looked at a
 QEMU opens a writable image again by its path in the pause, and at any resume. So the paths are looked at during the copy, at the seal, when the destination has loaded the guest, and before each resume.
 A guest whose image is not at its path stays paused until it is.
 
-**What cannot be closed** without a change to QEMU: a rename in the moment between Ferry's last look and QEMU's own `open`, or within a tenth of a second before a stream breaks in the pause, since QEMU then resumes by itself.
+**The abort had a race of its own.** QEMU pauses the guest, waits for libvirt's word, and lets go of its disks. If the migration fails after that, it opens them again and runs the guest at once.
+So an abort that met the pause gave the guest the other file, as an overloaded machine once showed. Now every abort looks at the paths before it cuts the stream (`vm/domain/cut.go`). If one is wrong:
+
+- While the guest runs, the keeper holds QEMU's sending thread with `ptrace`, and has libvirt cancel the migration. The thread cannot get to the disks meanwhile, however late libvirt is.
+- If the guest is paused, the keeper stops QEMU's process until the file is back.
+
+Three other ways fail. Stopping QEMU for a fixed time while libvirt cancels depends on libvirt's speed. Suspending the guest does not help, since libvirt resumes it after any failure.
+And a migration cannot be left to succeed into nothing, because QEMU waits for its destination's answer.
+
+**What cannot be closed** without a change to QEMU, which opens the path and asks nobody: a rename after Ferry's last look. That look comes just before each resume and abort of Ferry's own. If something
+else breaks a migration in its pause, as the death of the keeper, libvirtd or the destination's QEMU does, it is up to a tenth of a second old.
 A network disk is named by its definition, and Ferry cannot tell if a name resolves otherwise on two hosts.
 
-**The cost.** A guest whose image is replaced in mid-copy stands still for 500 ms, so that the abort cannot meet QEMU's own pause. Three `stat` calls for each writable disk in the pause. Each host reads a local read-only image once after it has booted, which delays that first move.
+**The cost.** Three `stat` calls for each writable disk in the pause, and one in an abort. Each host reads a local read-only image once after it has booted, which delays that first move.
 
-An independent review read the checks for a path to a resume that skips them, and found none. But `TestADomainKeepsItsDisks` then failed once on an overloaded machine: the source's
-guest read the new file after the abort. By reading, its QEMU had been just about to pause. It then lets go of its disks before it notices the cut stream, and opens them again by name.
-The keeper now has libvirt cancel the migration while QEMU stands still, so that the cancel reaches QEMU before any order to go on. No test can aim at that moment, so the cause is not proved.
-**That narrows the race, and does not close it:** nothing confirms that the cancel is queued, and a libvirtd that takes over 250 ms is too late. It can also meet [the hang of bug 18](bug-18-commands-in-a-move.md), which the keeper ends after 10 s.
-The fix left to try is to keep the guest suspended through such an abort, and resume it only once QEMU has the right file open.
-
-**Tests.** `TestADomainKeepsItsDisks`, `TestEveryDiskThatAGuestHasAtAPathIsCompared` and `TestADiskThatRootMayNotSeeIsComparedAsQEMUsUser`.
+**Tests.** `TestADomainKeepsItsDisks`, `TestAnAbortThatMeetsThePauseGivesTheGuestNoOtherDisk`, `TestEveryDiskThatAGuestHasAtAPathIsCompared` and `TestADiskThatRootMayNotSeeIsComparedAsQEMUsUser`.

@@ -30,15 +30,18 @@ A signed digest of the definition was only considered. The source supplies the t
 - Step 5 passed files without a name, and all in `/var/lib/libvirt/qemu`. So an image's data file could be another guest's memory, by way of `/proc`, or
   its keys. Now only what QEMU has mapped or cannot read passes as its own.
 
+**A source could also name any network disk, with any of libvirt's secrets.** The destination would connect from its own address, and give the guest another tenant's volume, or show a password to the source's own server.
+Each server's URL, each pool on the network and each secret must now be in `domains-may-use` (`vet/network.go`). So must images whose headers Ferry cannot read, and a header may name no URL as its data file.
+
 **What no check of a definition can close.** libvirt opens files by their paths. A host that replaces an image by a link at the right moment can still have libvirt
 give the link's target to QEMU's user, although step 5 then ends that QEMU. Any host that shares the storage can do the same at every `virsh start`, with or
 without Ferry. The mount option `nosymfollow` stops both, and the threat model says so. Such a host can also
-write any backing file into an image's header, which libvirt reads at the next `virsh start`, unless the persistent definition has the chain.
+write any backing file into an image's header, which libvirt reads at the next `virsh start`, unless the persistent definition has the chain. And it can write a data file's URL there after the check, since QEMU reads the header itself.
 
 A source can also choose its destination, by needing a bridge that only one host has. A planner must respect what a domain needs, so the threat model's
 sentence that denied this is corrected, and the review's test of that sentence was not kept.
 
-**The cost.** A domain with other parts or paths no longer moves until the operator allows them in `domains-may-use`. A qcow2 image must name the format of its backing file.
+**The cost.** A domain with other parts, paths, network disks or secrets no longer moves until the operator allows them in `domains-may-use`. A qcow2 image must name the format of its backing file.
 A dry run carries both definitions, which is about 20 KiB for each domain.
 
 **The tests:** `TestASourceCannotRunAProgramOnItsDestination`, `TestASourceCannotReadAFileOfItsDestination`, `TestASourceCannotReadAnotherGuestsMemory`, `TestADomainFromVirtInstallMoves`, and the stories in package `vet`.

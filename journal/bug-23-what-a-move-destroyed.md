@@ -18,7 +18,7 @@
 **The cost.** With libvirt's default settings, and storage that does not squash root, no domain with an image moves until the operator has changed that setting.
 
 **An independent review found** that an edit of `qemu.conf` ended the refusal at once, while libvirtd still had its old setting, and that Ferry took any line that said 0, where libvirt takes the first.
-Both now refuse the move: `TestOwnershipIsOffOnlyIfTheDaemonHasReadThat`. So after any edit of that file, such domains wait for a restart of libvirtd.
+Both now refuse the move: `TestOwnershipIsOffOnlyIfTheDaemonHasReadThat`. So after any change to that file, even one that keeps its mtime, such domains wait for a restart of libvirtd.
 And the cure kept domains that were shut off from booting, since their images were root's. The refusal and the guide now say to change their owner.
 
 **Tests.** `TestADomainKeepsItsCheckpoints`, `TestEndingThePausedCopyLeavesTheDiskToTheOther` and `TestAnAbortedMoveLeavesTheDestinationsOwnDefinitionAlone`.

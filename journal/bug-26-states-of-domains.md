@@ -1,6 +1,6 @@
 # Bug 26: a domain's state is wrong, and a suspend in mid-copy is undone
 
-**State:** fixed in part.
+**State:** fixed.
 
 **How it showed.** A domain whose QEMU had died was listed as `stopped`, and a suspended one as `running`. A `virsh suspend` during the copy was undone.
 
@@ -8,11 +8,14 @@
 
 **The fix.** The keeper hears libvirt's reason for a stop, and leaves no note of a shutdown if QEMU has crashed, so the domain is `lost`. It passes on that libvirt has the guest paused, as the new state `suspended`.
 
-**Open: the suspend in mid-copy.** Only QEMU can tell the two pauses apart, and only until its copy ends. The fix left to try is to ask its `query-status` at the pause's event, and then to leave the destination paused.
-libvirt marks the domain as tainted for that, and resumes the source by itself if the move fails, so the keeper would have to suspend it again. No attempt has been made.
+For the third, it listens to QEMU (`vm/domain/suspend.go`). A stop that is followed by another pass, and not by the switchover, is an operator's. If the attempt fails before that shows, the keeper asks QEMU's `query-status`.
+Such a stop aborts the attempt, and the keeper notes that it owes a suspend.
 
-**The cost.** Programs that read a VM's state can meet `suspended`. A QEMU that exits while libvirtd is away counts as crashed.
+**What cannot be closed** without a change to libvirt. It resumes a guest after any failed migration, within the job, so the guest runs for a moment before the keeper suspends it again. A suspend that comes in the move's own pause
+succeeds and does nothing: libvirt sends QEMU no command, and nobody an event. Only a living keeper hears QEMU's events, so a suspend is also undone if the keeper or libvirtd dies before the keeper has noted it.
+
+**The cost.** libvirt marks a domain as tainted if the keeper has had to ask. Programs that read a VM's state can meet `suspended`. A QEMU that exits while libvirtd is away counts as crashed.
 
 **An independent review found** that a dead QEMU was still listed as `stopped` if libvirt needed over two seconds to notice it. The keeper now waits for that: `TestADomainWhoseQEMUDiesIsLostAlthoughLibvirtIsLate`.
 
-**Tests.** `TestADomainWhoseQEMUDiesIsLost` and `TestADomainThatDoesNotRunIsNotListedAsRunning`. `TestASuspendedDomainStaysSuspended` expects the open part.
+**Tests.** `TestADomainWhoseQEMUDiesIsLost`, `TestADomainThatDoesNotRunIsNotListedAsRunning` and `TestASuspendedDomainStaysSuspended`.
