@@ -14,7 +14,7 @@ Such a stop aborts the attempt, and the keeper notes that it owes a suspend.
 **What cannot be closed** without a change to libvirt. It resumes a guest after any failed migration, within the job, so the guest runs for a moment before the keeper suspends it again. A suspend that comes in the move's own pause
 succeeds and does nothing: libvirt sends QEMU no command, and nobody an event. Only a living keeper hears QEMU's events, so a suspend is also undone if the keeper or libvirtd dies before the keeper has noted it.
 
-**The cost.** libvirt marks a domain as tainted if the keeper has had to ask. Programs that read a VM's state can meet `suspended`. A QEMU that exits while libvirtd is away counts as crashed.
+**The cost.** Each copy begins 150 ms later, since QEMU announces no last pass in its first 100 ms. libvirt marks a domain as tainted if the keeper has had to ask. Programs that read a VM's state can meet `suspended`. A QEMU that exits while libvirtd is away counts as crashed.
 
 **An independent review found** that a dead QEMU was still listed as `stopped` if libvirt needed over two seconds to notice it. The keeper now waits for that: `TestADomainWhoseQEMUDiesIsLostAlthoughLibvirtIsLate`.
 

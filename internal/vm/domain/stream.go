@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -52,6 +53,7 @@ func (s *Sending) Start(cookie []byte) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	time.Sleep(firstMeasure)
 	return streamIn(passed)
 }
 
