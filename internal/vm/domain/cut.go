@@ -1,6 +1,7 @@
 package domain
 
 import (
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -37,19 +38,13 @@ func (k *domainKeeper) cutStream(s *sending, n note) {
 	if hasSucceeded(inBackground(n.Disks.CheckUnchanged), diskCheckWait) {
 		return
 	}
-	var answer <-chan error
+	var asking sync.Mutex // or the questions would pile up at a libvirt that is late
 	for {
 		if status, _ := s.daemon.Status(n.handle()); status != libvirt.Running {
 			k.stopUntilDisksAreBack(n)
 			return
 		}
-		if answer == nil || hasEnded(answer) { // or the questions would pile up
-			var cancelled bool
-			if cancelled, answer = cancelBeforePause(s, n); cancelled {
-				return
-			}
-		}
-		if !wait.For(s.performing, redialInterval) {
+		if cancelBeforePause(s, n, &asking) || !wait.For(s.performing, redialInterval) {
 			return
 		}
 	}
@@ -62,12 +57,16 @@ func (k *domainKeeper) stopUntilDisksAreBack(n note) {
 	}
 }
 
-// cancelBeforePause reports whether it has, and returns any question that it has put to QEMU. QEMU's
-// sending thread stands still meanwhile, and libvirt gives its word only to a guest that it knows to be paused.
-func cancelBeforePause(s *sending, n note) (cancelled bool, answer <-chan error) {
+// cancelBeforePause reports whether it has. QEMU's sending thread stands still meanwhile, and libvirt gives
+// its word only to a guest that it knows to be paused.
+func cancelBeforePause(s *sending, n note, asking *sync.Mutex) (cancelled bool) {
 	n.QEMU.holdSender(func() {
+		if !asking.TryLock() {
+			return
+		}
 		// QEMU answers nothing if the thread has its main lock, and the cancel would then come too late.
-		answer = inBackground(func() error {
+		answer := inBackground(func() error {
+			defer asking.Unlock()
 			_, err := s.daemon.DomainMigrateGetMaxDowntime(n.handle(), 0)
 			return err
 		})
@@ -78,16 +77,13 @@ func cancelBeforePause(s *sending, n note) (cancelled bool, answer <-chan error)
 			cancelled = s.daemon.DomainAbortJob(n.handle()) == nil
 		}
 	})
-	return cancelled, answer
+	return cancelled
 }
 
-// inBackground returns a channel that takes the call's error, and is then closed.
+// inBackground returns a channel that takes the call's error.
 func inBackground(call func() error) <-chan error {
 	result := make(chan error, 1)
-	go func() {
-		defer close(result)
-		result <- call()
-	}()
+	go func() { result <- call() }()
 	return result
 }
 
@@ -96,15 +92,6 @@ func hasSucceeded(result <-chan error, limit time.Duration) bool {
 	case err := <-result:
 		return err == nil
 	case <-time.After(limit):
-		return false
-	}
-}
-
-func hasEnded(result <-chan error) bool {
-	select {
-	case <-result:
-		return true
-	default:
 		return false
 	}
 }
