@@ -1,6 +1,7 @@
 package domain
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -35,11 +36,15 @@ func (k *domainKeeper) cutStream(s *sending, n note) {
 	defer s.stream.Close()
 	defer shutDown(s.stream) // a QEMU that is stuck on it would not hear libvirt
 	k.askWhoStopped(s, n)
-	if hasSucceeded(inBackground(n.Disks.CheckUnchanged), diskCheckWait) {
-		return
+	var looking, asking sync.Mutex // or calls would pile up at storage or a libvirt that is late
+	check := func() error {
+		if !looking.TryLock() {
+			return errors.New("the storage has yet to answer")
+		}
+		defer looking.Unlock()
+		return n.Disks.CheckUnchanged()
 	}
-	var asking sync.Mutex // or the questions would pile up at a libvirt that is late
-	for {
+	for !hasSucceeded(inBackground(check), diskCheckWait) {
 		if status, _ := s.daemon.Status(n.handle()); status != libvirt.Running {
 			k.stopUntilDisksAreBack(n)
 			return

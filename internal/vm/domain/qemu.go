@@ -68,7 +68,7 @@ func (p process) holdSender(do func()) {
 		return
 	}
 	thread, _ := strconv.Atoi(filepath.Base(filepath.Dir(names[i]))) // the kernel named the directory
-	_ = <-inBackground(func() error { // fails only if the thread has ended
+	_ = <-inBackground(func() error {                                // fails only if the thread has ended
 		runtime.LockOSThread() // never unlocked, so that the tracer ends with this goroutine
 		if unix.PtraceSeize(thread) != nil || unix.PtraceInterrupt(thread) != nil {
 			return nil
