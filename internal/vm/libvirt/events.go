@@ -2,7 +2,9 @@ package libvirt
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/json"
+	"io"
 
 	virt "github.com/digitalocean/go-libvirt"
 )
@@ -49,4 +51,36 @@ func (c *Conn) IsStoppedByCommand(domain virt.Domain) (bool, error) {
 	var answer struct{ Return struct{ Status string } }
 	err = json.Unmarshal([]byte(text), &answer)
 	return answer.Return.Status == "paused", err
+}
+
+// These are from libvirt's protocol too.
+const (
+	qemuProgram        = 0x20008087
+	qemuEventProcedure = 6
+	maxPacket          = 32<<20 + 4
+)
+
+// Read adds an empty text to each of QEMU's events. The library drops one that has no details, as a stop has none.
+func (s *socket) Read(into []byte) (int, error) {
+	if len(s.unread) == 0 {
+		var length uint32
+		if err := binary.Read(s.UnixConn, binary.BigEndian, &length); err != nil {
+			return 0, err
+		}
+		if length < headerSize || length > maxPacket {
+			return 0, io.EOF
+		}
+		packet := make([]byte, length, length+4)
+		if _, err := io.ReadFull(s.UnixConn, packet[4:]); err != nil {
+			return 0, io.EOF
+		}
+		if binary.BigEndian.Uint32(packet[4:]) == qemuProgram && binary.BigEndian.Uint32(packet[3*4:]) == qemuEventProcedure {
+			packet = append(packet, 0, 0, 0, 0)
+		}
+		binary.BigEndian.PutUint32(packet, uint32(len(packet)))
+		s.unread = packet
+	}
+	n := copy(into, s.unread)
+	s.unread = s.unread[n:]
+	return n, nil
 }

@@ -98,12 +98,14 @@ func (c *Conn) associate(domain virt.Domain, file syscall.Conn) error {
 	return c.DomainFdAssociate(domain, anchorName, 0)
 }
 
-// A socket adds a file to the call that associates one with a domain. The library cannot.
+// A socket adds a file to the call that associates one with a domain, and mends QEMU's events. The library can do neither.
 type socket struct {
 	*net.UnixConn
 
 	associating sync.Mutex // held for the whole of that call
 	passed      int
+
+	unread []byte // of the packet that Read has taken
 }
 
 // These are from libvirt's protocol. A packet begins with seven words: its length, program, version, procedure, type, serial and status.
