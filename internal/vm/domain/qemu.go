@@ -68,10 +68,12 @@ func (p process) holdSender(do func()) {
 		return
 	}
 	thread, _ := strconv.Atoi(filepath.Base(filepath.Dir(names[i]))) // the kernel named the directory
-	_ = <-inBackground(func() error {                                // fails only if the thread has ended
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
 		runtime.LockOSThread() // never unlocked, so that the tracer ends with this goroutine
 		if unix.PtraceSeize(thread) != nil || unix.PtraceInterrupt(thread) != nil {
-			return nil
+			return
 		}
 		var status unix.WaitStatus
 		_, err := unix.Wait4(thread, &status, unix.WALL, nil)
@@ -81,8 +83,9 @@ func (p process) holdSender(do func()) {
 		if err == nil && status.Stopped() {
 			do()
 		}
-		return unix.PtraceDetach(thread)
-	})
+		_ = unix.PtraceDetach(thread) // fails only if the thread has ended
+	}()
+	<-done
 }
 
 // open returns a pidfd, or os.ErrProcessDone.
