@@ -16,7 +16,7 @@ No VM boots while another that may be running has its address or its block devic
 **Upgrades.** An agent of release 0.1 cannot replace a record that has a field which it does not know. So nothing is signed until every agent that answers is new. Unsigned settings have the serial 0,
 so the first signed change outranks them. A change that was made before the upgrade has no serial on either side, and there the record still wins: take a new backup after upgrading.
 
-**Cost.** About 170 bytes in each record, one more signature for each create or change, and one pass over the records for each boot.
+**Cost.** About 230 bytes in each record, one more signature for each create or change, and one pass over the records for each boot.
 
 **Tests.** `TestARestoredRecordDoesNotUndoARunningVMsPolicy`, `TestAHostPutsBackOnlyTheLatestSettingsThatAControllerHasSigned`, those in `cli/settings_test.go`,
 `TestNoVMBootsWithTheAddressOfOneThatRuns`, and the audit's story `store-restore-settings`.

@@ -16,7 +16,7 @@ No permit covered a policy or virtual IPs, and the store checked only the latter
 - A controller signs each VM's policy and virtual IPs, with a serial, as for [bug 12](bug-12-restored-settings.md). The store takes other settings from a host only with that signature, and only if
   they are later than the record's.
 - Each permit names the serial of the settings at its issue, and is good with no earlier ones. So a host can neither strip the signature nor go back past the VM's last boot or move.
-- A rotation of the authority signs the settings again, with the permit.
+- A rotation of the authority signs the settings again, with the permit. A permit also holds a digest of the settings, so the next move makes up for a void signature that an older backup has brought back.
 - The planner's loop ends whatever it is given.
 
 Once any record has been signed the controllers always sign, so a host cannot stop them by posing as one of release 0.1. The costs are those of bug 12.

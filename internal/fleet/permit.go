@@ -35,6 +35,9 @@ type Permit struct {
 	// SettingsSerial is that of the VM's settings at the time of issue. The permit is good with no earlier ones.
 	SettingsSerial int64 `json:"settings_serial,omitzero"`
 
+	// SettingsDigest vouches for those settings, even if the authority that signed them has been retired.
+	SettingsDigest string `json:"settings_digest,omitzero"`
+
 	Signature string `json:"signature,omitzero"`
 }
 

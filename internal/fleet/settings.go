@@ -1,6 +1,10 @@
 package fleet
 
-import "encoding/json"
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+)
 
 // Settings are the parts of a Spec that an operator can change while the VM runs.
 type Settings struct {
@@ -43,4 +47,13 @@ func (s Spec) SettingsText() []byte {
 		panic(err) // a NaN, which nothing that reads a share lets through
 	}
 	return text
+}
+
+// SettingsDigest stands for the settings and their signature. It is empty if they are not signed.
+func (s Spec) SettingsDigest() string {
+	if s.Signed.Serial == 0 {
+		return ""
+	}
+	digest := sha256.Sum256(append(s.SettingsText(), s.Signed.Value...))
+	return base64.RawStdEncoding.EncodeToString(digest[:18])
 }

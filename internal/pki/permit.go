@@ -25,7 +25,8 @@ func (a *Authority) PermitToRun(vm fleet.VM) fleet.Permit {
 func (a *Authority) PermitToMove(vm fleet.VM, move fleet.Move) fleet.Permit {
 	permit := fleet.Permit{
 		Serial:   max(time.Now().UnixMicro(), vm.Permit.Serial+1),
-		Sequence: vm.Sequence, Host: move.From, MoveID: move.ID, To: move.To, SettingsSerial: vm.Signed.Serial,
+		Sequence: vm.Sequence, Host: move.From, MoveID: move.ID, To: move.To,
+		SettingsSerial: vm.Signed.Serial, SettingsDigest: vm.SettingsDigest(),
 	}
 	if vm.Reclaimed {
 		permit.Incarnation = vm.Incarnation

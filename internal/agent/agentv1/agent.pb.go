@@ -3005,6 +3005,7 @@ type Permit struct {
 	Signature      string                 `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
 	Incarnation    string                 `protobuf:"bytes,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	SettingsSerial int64                  `protobuf:"varint,8,opt,name=settings_serial,json=settingsSerial,proto3" json:"settings_serial,omitempty"`
+	SettingsDigest string                 `protobuf:"bytes,9,opt,name=settings_digest,json=settingsDigest,proto3" json:"settings_digest,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3093,6 +3094,13 @@ func (x *Permit) GetSettingsSerial() int64 {
 		return x.SettingsSerial
 	}
 	return 0
+}
+
+func (x *Permit) GetSettingsDigest() string {
+	if x != nil {
+		return x.SettingsDigest
+	}
+	return ""
 }
 
 // A Grant is a control.Grant: all that the controller allows a move.
@@ -4041,7 +4049,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12.\n" +
 	"\x06permit\x18\b \x01(\v2\x16.ferry.agent.v1.PermitR\x06permit\x12+\n" +
-	"\x05grant\x18\t \x01(\v2\x15.ferry.agent.v1.GrantR\x05grantJ\x04\b\x04\x10\b\"\xdd\x01\n" +
+	"\x05grant\x18\t \x01(\v2\x15.ferry.agent.v1.GrantR\x05grantJ\x04\b\x04\x10\b\"\x86\x02\n" +
 	"\x06Permit\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x03R\x06serial\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x12\n" +
@@ -4050,7 +4058,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\tR\x02to\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\tR\tsignature\x12 \n" +
 	"\vincarnation\x18\a \x01(\tR\vincarnation\x12'\n" +
-	"\x0fsettings_serial\x18\b \x01(\x03R\x0esettingsSerial\"\xa8\x02\n" +
+	"\x0fsettings_serial\x18\b \x01(\x03R\x0esettingsSerial\x12'\n" +
+	"\x0fsettings_digest\x18\t \x01(\tR\x0esettingsDigest\"\xa8\x02\n" +
 	"\x05Grant\x12(\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x14.ferry.agent.v1.ModeR\x04mode\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x1f\n" +

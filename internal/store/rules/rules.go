@@ -176,6 +176,8 @@ func checkVM(self *pki.Identity, host string, vm versions[fleet.VM], incarnation
 	switch {
 	case old.Exists && vm.next.NIC == old.VM.NIC && vm.next.Settings() == old.VM.Settings():
 		return nil
+	case vm.next.Permit.SettingsDigest != "" && vm.next.Permit.SettingsDigest == vm.next.SettingsDigest():
+		return nil
 	case vm.next.Signed != fleet.SettingsSignature{}:
 		return self.VerifySettings(vm.next.Spec)
 	}

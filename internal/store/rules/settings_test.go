@@ -73,3 +73,17 @@ func TestAHostPutsBackOnlyTheLatestSettingsThatAControllerHasSigned(t *testing.T
 		}
 	}
 }
+
+// A backup from before a rotation has brought the signature back, and the VM has moved since.
+func TestANewPermitMakesUpForSettingsThatARetiredAuthoritySigned(t *testing.T) {
+	vm := fleet.VM{Spec: must.Get(pki.NewAuthority()).SignSettings(fleet.Spec{Name: "db", NIC: fleet.NIC{VNI: 1}}), Host: "a", Sequence: 1}
+	label := handover.Label{Sequence: 1, Incarnation: "then", Permit: authority.PermitToRun(vm)}
+	next := must.Get(handover.Claim(handover.Record{Incarnation: "now"}, vm.Spec, label, "a"))
+	if _, err := checkWrite(self, hostA, write("vm/db", nil, must.Get(json.Marshal(next)))); err != nil {
+		t.Error(err)
+	}
+	next.Policy.MaxSlowdown = 1
+	if _, err := checkWrite(self, hostA, write("vm/db", nil, must.Get(json.Marshal(next)))); err == nil {
+		t.Error("the store took another policy")
+	}
+}
