@@ -204,19 +204,21 @@ func TestOneStuckQueueDoesNotSilenceTheOthersBeforeAPause(t *testing.T) {
 	run := func() { r.run(r.Queues()[0], 100) }
 	r.Release()
 	r.Hold()
-	sent, rests := 100, 0
+	sent, rests, before := 100, 0, 0
 	r.send(0, sent)
 	ready := r.tryToDrain(500, run, func() {
-		before := len(r.received)
 		for deadline := time.Now().Add(testTimeout); len(r.received) == before; run() {
 			if time.Now().After(deadline) {
 				t.Fatal("the working queue gets no frame, although the hold's time is up")
 			}
 		}
 		rests++
+		run()
 		r.Hold()
-		r.send(sent, sent+flows)
-		sent += flows
+		before = len(r.received)
+		next := (100+rests)*flows + r.received[0]%flows // of a flow that has the working queue
+		r.send(next, next+1)
+		sent++
 	})
 	if !ready || rests == 0 {
 		t.Fatalf("after %d holds that were let go, ready is %v", rests, ready)
