@@ -2,21 +2,29 @@
 
 **State:** fixed in part.
 
-Independent reviews found five ways in which a route took longer than 500 ms. The old host redirects meanwhile, so no packet is lost by them.
+Independent reviews found five ways in which a route took longer than 500 ms, and testing the fixes showed a sixth. The old host redirects meanwhile, so no packet is lost by them.
 
 | How it showed | Cause | State |
 | --- | --- | --- |
 | A burst of 13 moves at a pace of 5 a second, with no fault. | A reflector that is asked as a sweep begins says up to 200 times too much. | Fixed. Turns go by the lowest pace of the last second, and of the last eight readings. |
 | Routes took 6.8 s while one reflector was cut off from most racks. | The controller took the quicker reflector's pace, and did not wait for the busy one's answer. | Fixed. It awaits all answers, keeps the last of a reflector that misses one, and passes over the slowest only if no other has fewer peers. |
 | With no controller, seven VMs resumed within 0.32 s. | Moves that were staged were all promised the same instant. | Fixed. They are counted too. |
-| Routes took up to 610 ms while a rack's way *to* the reflectors had a queue of 600 ms. | Nagle's algorithm holds each write until the last is acknowledged. With a still longer queue, no new session can open within 250 ms. | Open. Push a held write after about 150 ms, and lengthen the attempts to connect. Not attempted. |
-| On a very thin link, routes wait behind each other. | A turn is given at least every 2 s, however low the pace. | Open. Wait for the last route instead. Not attempted. |
+| Routes took up to 610 ms while a rack's way *to* the reflectors had a queue of 600 ms. | TCP holds each write until the last is acknowledged: by Nagle's algorithm, and after a timeout by its window too. With a still longer queue, no new session could open within 250 ms. | Fixed. Routes that a session has held for 100 to 200 ms are also sent in sealed datagrams, which need no answer. A knock spares a session that has missed nothing. One attempt to connect lasts 3 s, and timeouts allow for the round trip. The worst route took 118 ms behind that queue, and 153 ms behind one of 2 s. |
+| On a very thin link, routes waited behind each other. | A turn was given at least every 2 s, however low the pace, and at once while the pace was not known. Turns were spaced, but a pause can come long after its turn. A route also waited behind a probe. | Fixed. Below 3 moves a second, a turn waits until the last VM has resumed and its route has had its time. An unknown pace is awaited for 2 s. Peers skip a probe that a route is waiting behind. |
+| With a queue of 250 ms on *every* rack's way back, routes to 200 endpoints took up to 3.2 s. | The reflector's window opens on acknowledgements, and cannot tell a queue on the way back from one on its own link. | **Open,** and not attempted. Measure the delay of a write that enters an empty window, and widen the window by what the link carries in that time. A wrong measurement would flood a thin link, so that needs a quiet machine to test. |
+
+**What no fix can reach.** A route cannot arrive before it has crossed from its host to a reflector, nor before the reflectors' links have carried about 218 bytes to each endpoint. Promise 4 names both as exceptions.
 
 An independent review drained a rack with one reflector frozen, cut off or crashed, with both frozen, and with both killed every 3 s. Every drain finished.
 
 **Cost.** A drain speeds up a second later after a slow moment. While a reflector is frozen, each reading of the pace takes 500 ms, and so may the first turn. With no
 controller, a move also waits for the turns of the staged moves before it. The reflector's answer has a new field.
+On a very thin link a drain is slower by one pause for each VM, and goes no faster than its routes. If every reflector is frozen or cut off, a drain's first turn comes 2 s later. A knock has two more bytes, and
+endpoints of release 0.1 ignore those and the datagrams.
 
 **Tests.** In `reflector`: `TestAPaceThatIsReadAsASweepBeginsLetsNoBurstOfMovesGo`, `TestAReflectorWithFewEndpointsDoesNotSetThePace`, `TestRoutesKeepThePromiseOnAThinLink` and
 `TestRoutesKeepThePromiseWhileAReflectorHasFewEndpoints`. In `turns`: `TestMovesThatWereStagedTakeTheirTurnsAtThePaceWithoutAController`.
-`reflector.TestRoutesDoNotWaitForASlowWayBack` and `turns.TestMovesAreNoCloserThanAVeryLowPaceAllows` are expected to fail.
+For the way back: `TestRoutesDoNotWaitForASlowWayBack`, `TestASessionOpensOverASlowWayBack`, `session.TestOnlyTheSessionsPeerCanBypassIt` and `session.TestAKnockSparesASessionThatHasMissedNothing`.
+For a very thin link: `TestMovesAreNoCloserThanAVeryLowPaceAllows`, `TestAtAVeryLowPaceAHandoverWaitsForTheLastRoute`, `TestTurnsWaitOnlyAWhileForAPaceThatIsNotKnown`,
+`TestAVeryLowPaceDoesNotOutlastItsReflectors` and `TestARouteDoesNotWaitForTheRestOfAProbe`. To time them, play [very-thin-link](../scenarios/very-thin-link.yaml) and
+[thin-reflectors-killed](../scenarios/thin-reflectors-killed.yaml). `reflector.TestASweepDoesNotWaitWhileEveryWayBackIsSlow` is expected to fail.

@@ -74,7 +74,13 @@ func (p *pacer) measure(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, paceTimeout)
 	defer cancel()
 	pace := p.fabric.Pace(ctx)
-	p.with(func(now time.Time) { p.queue.SetPace(pace, now) })
+	p.with(func(now time.Time) {
+		if pace == 0 && ctx.Err() != nil {
+			p.queue.MissPace(now)
+		} else {
+			p.queue.SetPace(pace, now)
+		}
+	})
 	wait.Wake(p.changed)
 }
 

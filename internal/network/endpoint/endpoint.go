@@ -132,7 +132,7 @@ func (e *Endpoint) Run(ctx context.Context) {
 	for _, l := range e.links {
 		links.Go(func() { l.run(ctx) })
 	}
-	e.handleKnocks(ctx)
+	e.handleDatagrams(ctx)
 	<-ctx.Done()
 	links.Wait()
 }

@@ -21,6 +21,7 @@ type link struct {
 	*Endpoint
 	reflector netip.Addr
 	standby   bool
+	dialer    session.Redialer
 	session   atomic.Pointer[session.Session] // the latest
 	current   atomic.Bool                     // a session is up, and has caught up
 	dropped   atomic.Uint32                   // as this session has given it: see hearDropped
@@ -77,13 +78,13 @@ func (l *link) run(ctx context.Context) {
 	}
 }
 
-// handleKnocks ends each session that its reflector knocks for, so that the link
-// opens a new one.
-func (e *Endpoint) handleKnocks(ctx context.Context) {
-	err := session.HearKnocks(ctx, netip.AddrPortFrom(e.config.Addr, fleet.RoutePort), func(k session.Knock) {
+// handleDatagrams ends each session that its reflector knocks for, so that the link
+// opens a new one. It also learns the routes that have bypassed a session.
+func (e *Endpoint) handleDatagrams(ctx context.Context) {
+	err := session.HearDatagrams(ctx, netip.AddrPortFrom(e.config.Addr, fleet.RoutePort), func(from netip.Addr, datagram []byte) {
 		for _, l := range e.links {
 			if s := l.session.Load(); s != nil {
-				s.HandleKnock(k)
+				e.hearBypassed(s.HandleDatagram(from, datagram))
 			}
 		}
 	})
@@ -92,12 +93,27 @@ func (e *Endpoint) handleKnocks(ctx context.Context) {
 	}
 }
 
+// hearBypassed leaves any failure to the session, which brings the same messages later.
+func (e *Endpoint) hearBypassed(messages []byte) {
+	for m, size, _ := evpn.Next(messages); size > 0; m, size, _ = evpn.Next(messages) {
+		messages = messages[size:]
+		if m.Type != evpn.Update {
+			continue
+		}
+		if routes, _, err := evpn.DecodeUpdate(nil, m.Body); err == nil {
+			e.mu.Lock()
+			_ = e.learn(routes...)
+			e.mu.Unlock()
+		}
+	}
+}
+
 func (l *link) dial(ctx context.Context) (*session.Session, error) {
 	if l.config.Identity == nil {
-		return session.Dial(ctx, evpn.Speaker{ID: l.config.Addr, Hold: plainHold}, netip.AddrPortFrom(l.reflector, evpn.Port), nil)
+		return l.dialer.Dial(ctx, evpn.Speaker{ID: l.config.Addr, Hold: plainHold}, netip.AddrPortFrom(l.reflector, evpn.Port), nil)
 	}
 	local := evpn.Speaker{ID: l.config.Addr, Ferry: true, Standby: l.standby, Recompares: true}
-	return session.Dial(ctx, local, netip.AddrPortFrom(l.reflector, fleet.RoutePort), l.config.Identity.ClientTLS(pki.Reflector, ""))
+	return l.dialer.Dial(ctx, local, netip.AddrPortFrom(l.reflector, fleet.RoutePort), l.config.Identity.ClientTLS(pki.Reflector, ""))
 }
 
 // serve returns, with the reason, once the session has ended and is quiet.

@@ -86,7 +86,8 @@ func (r *Reflector) checkRegistered(s *session.Session) error {
 	return nil
 }
 
-// sendKnocks asks the peers that have been cut off to open new sessions, until ctx ends.
+// sendKnocks asks the peers that have been cut off to open new sessions, and sends routes past
+// the sessions that are held up, until ctx ends.
 func (r *Reflector) sendKnocks(ctx context.Context) error {
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(r.config.Addr, 0)))
 	if err != nil {
@@ -105,10 +106,44 @@ func (r *Reflector) sendKnocks(ctx context.Context) error {
 		}
 		for _, p := range r.allPeers() {
 			if p.Speaker.Ferry {
+				p.bypassIfHeldUp(conn)
 				p.KnockIfCut(conn, fleet.RoutePort)
 			}
 		}
 	}
+}
+
+// bypassIfHeldUp sends in datagrams the part of the log that has waited in the peer's session since the last call.
+func (p *peer) bypassIfHeldUp(via *net.UDPConn) {
+	sent := p.sent.Load()
+	if p.left == sent || p.Peer.Role != pki.Host || !p.caughtUp.Load() {
+		p.left = sent
+		return
+	}
+	heldUp, clear := p.IsHeldUp()
+	if heldUp {
+		messages, _ := p.r.log.Load().between(p.left, sent)
+		for updates := evpn.Cut(updatesIn(messages), maxBypass); len(updates) > 0; {
+			_, first, _ := evpn.Next(updates)
+			some := evpn.Cut(updates, max(bypassSize, first))
+			p.Bypass(via, fleet.RoutePort, some)
+			updates = updates[len(some):]
+		}
+	}
+	if heldUp || clear {
+		p.left = sent
+	}
+}
+
+// updatesIn leaves the probes out of a part of the log.
+func updatesIn(messages []byte) (updates []byte) {
+	for m, size, _ := evpn.Next(messages); size > 0; m, size, _ = evpn.Next(messages) {
+		if m.Type == evpn.Update {
+			updates = append(updates, messages[:size]...)
+		}
+		messages = messages[size:]
+	}
+	return updates
 }
 
 // announce tells every host that the reflector has started. It reads the hosts

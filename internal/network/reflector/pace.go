@@ -70,10 +70,10 @@ func (r *Reflector) probeIfIdle(ctx context.Context) {
 	r.mu.Lock()
 	if time.Since(lastUsed) > probeAfter && time.Since(r.probedAt) > probeAfter {
 		r.appendToLog(probe)
-		r.probed = r.log.Load().end()
+		r.probed.Store(r.log.Load().end())
 		r.probedAt = time.Now()
 	}
-	place := r.probed
+	place := r.probed.Load()
 	ctx, cancel := context.WithDeadline(ctx, r.probedAt.Add(maxProbeWait))
 	r.mu.Unlock()
 	defer cancel()
@@ -81,5 +81,12 @@ func (r *Reflector) probeIfIdle(ctx context.Context) {
 	for _, w := range r.workers {
 		for w.swept.Load() < place && wait.For(ctx, windowPoll) {
 		}
+	}
+}
+
+// skipProbe spares a peer the latest probe once a route waits behind that. The caller holds sending.
+func (p *peer) skipProbe() {
+	if end := p.r.probed.Load(); p.sent.Load()+uint64(len(probe)) == end && p.due() > end {
+		p.sent.Store(end)
 	}
 }

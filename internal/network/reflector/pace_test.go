@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 // An arrival is a write on a simulated link.
@@ -75,6 +76,32 @@ func TestAWindowDoesNotFloodALinkWhoseAcknowledgementsAreLate(t *testing.T) {
 	}
 	if sent > 3*maxHeadroom {
 		t.Errorf("%v was sent in a second in which nothing was acknowledged", sent)
+	}
+}
+
+// The link is fast. A route spends as long on its way to the reflector as the acknowledgements do.
+func TestASweepDoesNotWaitWhileEveryWayBackIsSlow(t *testing.T) {
+	bug := knownbug.Expect(t, 56, "a route takes")
+	defer bug.End()
+	const peers, wayBack = 4000, 250 * time.Millisecond
+	var w window
+	now := time.Unix(1e9, 0)
+	var took time.Duration
+	for range 3 { // so that the window has had time to learn
+		began := now
+		for range peers {
+			for !w.hasRoom(now) {
+				now = now.Add(windowPoll)
+			}
+			w.add(arrival{now.Add(wayBack), &now}, 212, now)
+		}
+		took = wayBack + now.Sub(began)
+		for w.hasTail(now) {
+			now = now.Add(windowPoll)
+		}
+	}
+	if took > promised {
+		bug.Errorf("a route takes %v to reach the last peer", took)
 	}
 }
 
@@ -189,5 +216,26 @@ func TestOnlyAWorkerThatKeepsSweepingRests(t *testing.T) {
 			}
 		}
 		now = now.Add(time.Second)
+	}
+}
+
+func TestARouteDoesNotWaitForTheRestOfAProbe(t *testing.T) {
+	r := newRig(t)
+	s := r.reflector(Config{})
+	r.host("a", s)
+	p := s.allPeers()[0]
+	p.sending.Lock() // as if the sweep had yet to reach it
+	defer p.sending.Unlock()
+	for s.probed.Load() == 0 {
+		s.probeIfIdle(t.Context())
+	}
+	flood(s, addrNamed("A"), 1, 1)
+	var sent []byte
+	p.sendLog(func(messages []byte) bool {
+		sent = append(sent, messages...)
+		return true
+	})
+	if routes := len(updatesIn(sent)); routes == 0 || len(sent) > routes {
+		t.Errorf("the peer was sent %d bytes, of which %d were routes", len(sent), routes)
 	}
 }

@@ -42,7 +42,8 @@ type peer struct {
 	confirmed  atomic.Uint64
 	audit      atomic.Pointer[peerAudit] // that it has yet to finish answering
 
-	recompared bool // the receiving goroutine's
+	recompared bool   // the receiving goroutine's
+	left       uint64 // the place up to which the log is known to have left this machine; sendKnocks's
 }
 
 // A sendFunc sends whole messages, or reports that it has not.
@@ -82,7 +83,8 @@ func (r *Reflector) join(p *peer) *sendWorker {
 		old.End(errReplaced)
 	}
 	r.peers[p.Addr] = p
-	p.sent.Store(r.log.Load().end())
+	p.left = r.log.Load().end()
+	p.sent.Store(p.left)
 	r.joined++
 	worker := r.workers[r.joined%len(r.workers)]
 	worker.add(p)
@@ -207,6 +209,7 @@ func (p *peer) due() uint64 {
 
 // sendLog reports whether send took all of the log that is due. The caller holds sending.
 func (p *peer) sendLog(send sendFunc) bool {
+	p.skipProbe()
 	log := p.r.log.Load()
 	updates, kept := log.between(p.sent.Load(), p.due())
 	if !kept {

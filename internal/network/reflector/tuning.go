@@ -31,6 +31,11 @@ const (
 	// reflector's memory that it pins by not reading.
 	maxWrite = 48 << 10
 
+	// A session that is held up is bypassed by datagrams of bypassSize, which fit any link, and by
+	// at most maxBypass at once, which is over a thousand moves a second.
+	bypassSize = 1200
+	maxBypass  = 16 << 10
+
 	// logSize is 30,000 moves, or 25 rack drains. A peer further behind than that
 	// compares its table again, and is sent only what differs.
 	logSize = 4 << 20

@@ -31,39 +31,59 @@ type Knock struct {
 // KnockIfCut knocks at the peer's port, if TCP has begun to back off.
 func (s *Session) KnockIfCut(via *net.UDPConn, port uint16) {
 	if s.wire.isBackingOff() {
-		theirs := uint16(s.wire.RemoteAddr().(*net.TCPAddr).Port)
-		sendKnock(via, netip.AddrPortFrom(s.Addr, port), theirs)
+		s.knock(via, port)
 	}
+}
+
+func (s *Session) knock(via *net.UDPConn, port uint16) {
+	tcp := s.wire.info()
+	theirs := uint16(s.wire.RemoteAddr().(*net.TCPAddr).Port)
+	sendKnock(via, netip.AddrPortFrom(s.Addr, port), theirs, s.bypass.tally(tcp.Bytes_sent-tcp.Bytes_retrans))
 }
 
 // Announce knocks to say that the accepting end has just started. If its machine
 // lost power, the peer still takes the old session for sound, and would not find
 // out until its next keepalive.
-func Announce(via *net.UDPConn, to netip.AddrPort) { sendKnock(via, to, 0) }
+func Announce(via *net.UDPConn, to netip.AddrPort) { sendKnock(via, to, 0, 0) }
 
 // sendKnock ignores failures, which are usual during a partition. Without the knock,
 // the session only recovers later.
-func sendKnock(via *net.UDPConn, to netip.AddrPort, sessionPort uint16) {
-	_, _ = via.WriteToUDPAddrPort(binary.BigEndian.AppendUint16(nil, sessionPort), to)
+func sendKnock(via *net.UDPConn, to netip.AddrPort, sessionPort, tally uint16) {
+	_, _ = via.WriteToUDPAddrPort(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(nil, sessionPort), tally), to)
 }
 
-// HearKnocks passes on the knocks at addr until ctx ends.
-func HearKnocks(ctx context.Context, addr netip.AddrPort, hear func(Knock)) error {
+// HearDatagrams passes on the datagrams at addr until ctx ends. Each is valid only during the call.
+func HearDatagrams(ctx context.Context, addr netip.AddrPort, hear func(from netip.Addr, datagram []byte)) error {
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(addr))
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	for port := make([]byte, 2); ; {
-		n, from, err := conn.ReadFromUDPAddrPort(port)
+	for buffer := make([]byte, evpn.MaxSize+bypassOverhead); ; {
+		n, from, err := conn.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return err
 		}
-		if n == len(port) {
-			hear(Knock{from.Addr().Unmap(), binary.BigEndian.Uint16(port)})
-		}
+		hear(from.Addr().Unmap(), buffer[:n])
 	}
+}
+
+// HandleDatagram obeys a knock, or returns the messages that have bypassed TCP.
+func (s *Session) HandleDatagram(from netip.Addr, datagram []byte) (messages []byte) {
+	if from != s.Addr || len(datagram) < 2 {
+		return nil
+	}
+	port, rest := binary.BigEndian.Uint16(datagram), datagram[2:]
+	if port == bypassPort {
+		return s.openBypass(rest)
+	}
+	// If nothing was missed, it is only the acknowledgements that are late, and a new session would be as slow.
+	missedNothing := port != 0 && len(rest) >= 2 && binary.BigEndian.Uint16(rest) == s.bypass.tally(s.wire.info().Bytes_received)
+	if !missedNothing {
+		s.HandleKnock(Knock{from, port})
+	}
+	return nil
 }
 
 // EndWhenCut makes a session with one of Ferry's reflectors end soon after its packets

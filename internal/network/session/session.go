@@ -39,6 +39,8 @@ type Session struct {
 	conn net.Conn // the wire, or TLS over it
 	hold time.Duration
 
+	bypass bypass
+
 	ctx context.Context
 	end context.CancelCauseFunc
 
@@ -49,18 +51,6 @@ type Session struct {
 
 	// Only the receiving goroutine uses these. unread is a part of buffer.
 	buffer, unread []byte
-}
-
-// Dial opens a session from local.ID, inside TLS unless secure is nil. It ends
-// with ctx at the latest.
-func Dial(ctx context.Context, local evpn.Speaker, to netip.AddrPort, secure *tls.Config) (*Session, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
-	dialer.SetMultipathTCP(false)
-	tcp, err := dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(local.ID, 0), to)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrUnreachable, err)
-	}
-	return Initiate(ctx, local, tcp, secure)
 }
 
 // Initiate is Dial on a connection that the caller has made, under a timeout of

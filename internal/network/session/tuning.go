@@ -14,6 +14,9 @@ const (
 	// ever more slowly, and a new attempt is not.
 	connectTimeout = 250 * time.Millisecond
 
+	// A Redialer keeps one attempt going for this long. With a longer round trip no session would last.
+	patientConnectTimeout = idleUnacknowledgedTimeout
+
 	// A host whose routes go unacknowledged for this long opens a new session. One that has
 	// sent only a keepalive waits longer, so that a queue does not make every host reconnect.
 	unacknowledgedTimeout     = 500 * time.Millisecond

@@ -119,7 +119,11 @@ func (s *Session) AwaitAcknowledgements() {
 	s.wire.awaitsAcks = s.wire.SetNoDelay(false) == nil
 }
 
+// setUserTimeout ends the connection once an acknowledgement is so much later than usual. Zero means never.
 func (w *wire) setUserTimeout(d time.Duration) {
+	if d > 0 {
+		d += 2 * time.Duration(w.info().Rtt) * time.Microsecond
+	}
 	w.raw.Control(func(fd uintptr) {
 		unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(d.Milliseconds()))
 	})

@@ -15,11 +15,22 @@ const (
 	paceRiseDelay    = time.Second
 	paceRiseReadings = 8
 
+	// While the pace is not known, turns wait so long for reflectors that are slow to answer.
+	firstPaceWait = 2 * time.Second
+
+	// Below this pace one route takes over 250ms, and one that waits behind it is late.
+	oneAtATimeBelow = 3
+
 	// Estimates go by the paces of the last paceMemory, in which a schedule is reviewed several times.
 	paceMemory = 20 * time.Second
 
-	// However slow the reflectors are, a VM may be handed over this often.
-	maxSpacing = 2 * time.Second
+	// However slow the reflectors say that they are, a VM may be handed over this often. A link
+	// that needs so long for one route cannot even carry the sessions' keepalives.
+	maxSpacing = 30 * time.Second
+
+	// While no reflector answers, a VM may be handed over this often. Their last pace may have
+	// been measured as they failed, and a drain must finish without them.
+	maxBlindSpacing = 2 * time.Second
 
 	// A turn in a spread group lasts at least minTurn, in which it has to reach the source. The
 	// next waits pauseMargin longer than the pause may last, unless it hears that the pause is over.

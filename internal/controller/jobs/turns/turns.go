@@ -21,9 +21,12 @@ type Queue struct {
 
 	pace       float64 // handovers a second; zero for no limit
 	measuredAt time.Time
+	unanswered bool          // by every reflector, at the last measurement
 	recent     []measurement // of the last paceMemory, oldest first
 	nextTurn   time.Time     // of a steady stream of handovers at that pace
 	decidedAt  time.Time
+
+	firstMiss, lastMiss time.Time // of the latest run of calls to MissPace
 }
 
 type measurement struct {
@@ -39,6 +42,7 @@ type Ticket struct {
 
 	turn      control.Window // the latest that it was given
 	paced     bool           // it has had a turn, and its route is counted against the pace
+	routeDue  time.Time      // by when it should have used its first turn; zero once it has
 	heldUntil time.Time      // its VM may be paused until then, for all that is known
 }
 
@@ -54,12 +58,16 @@ func (q *Queue) Join(vm fleet.Spec, inherited bool, now time.Time) *Ticket {
 
 // Leave takes out a move that has ended.
 func (q *Queue) Leave(t *Ticket) {
+	q.noteRoute(t, q.decidedAt) // it may have ended without reporting its resume
 	q.moves = without(q.moves, t)
 	q.waiting = without(q.waiting, t)
 }
 
 // Report takes in how far a move has come, and its VM's present policy.
 func (q *Queue) Report(t *Ticket, vm fleet.Spec, stage control.Stage, now time.Time) {
+	if stage >= control.Resumed {
+		q.noteRoute(t, now)
+	}
 	t.stage = stage
 	t.maxSilence = vm.Policy.MaxSilence
 	if group := spreadGroup(vm); group != t.group {
@@ -101,7 +109,8 @@ func (q *Queue) UsualPace() float64 {
 // SetPace takes in the reflectors' answer. If none has answered, which is zero, the last pace stands.
 func (q *Queue) SetPace(pace float64, now time.Time) {
 	q.measuredAt = now
-	if pace <= 0 {
+	if q.unanswered = pace <= 0; q.unanswered {
+		q.nextTurn = earlier(q.nextTurn, now.Add(maxBlindSpacing))
 		return
 	}
 	q.recent = slices.DeleteFunc(q.recent, func(m measurement) bool { return now.Sub(m.at) > paceMemory })
@@ -115,6 +124,18 @@ func (q *Queue) SetPace(pace float64, now time.Time) {
 		q.nextTurn = now.Add(time.Duration(float64(q.nextTurn.Sub(now)) * q.pace / pace))
 	}
 	q.pace = pace
+}
+
+// MissPace is SetPace for a question that no reflector has answered in time. They may be down, but on
+// a very thin link their answers queue too. So if the pace is not known, turns wait a while for one.
+func (q *Queue) MissPace(now time.Time) {
+	if now.Sub(q.lastMiss) > paceLifetime {
+		q.firstMiss = now
+	}
+	q.lastMiss = now
+	if now.Sub(q.measuredAt) <= paceLifetime || now.Sub(q.firstMiss) >= firstPaceWait {
+		q.SetPace(0, now)
+	}
 }
 
 // Decide gives out the turns that are due, and returns the moves whose sources must be told.
@@ -142,9 +163,13 @@ func (q *Queue) Decide(now time.Time) (given []*Ticket, again time.Time) {
 		if due := q.nextTurn.Add(-burst); due.After(now) {
 			return given, earlier(again, due)
 		}
+		if !t.paced && q.isOneAtATime() && q.routeIsComing(now) {
+			return given, again
+		}
 		if !t.paced {
 			q.nextTurn = later(q.nextTurn, now).Add(q.spacing())
 			t.paced = true
+			t.routeDue = now.Add(t.turnLength())
 		}
 		q.waiting = without(q.waiting, t)
 		t.giveTurn(now)
@@ -176,7 +201,27 @@ func (q *Queue) spacing() time.Duration {
 	if q.pace == 0 {
 		return 0
 	}
-	return min(time.Duration(float64(time.Second)/q.pace), maxSpacing)
+	most := maxSpacing
+	if q.unanswered {
+		most = maxBlindSpacing
+	}
+	return time.Duration(min(float64(time.Second)/q.pace, float64(most)))
+}
+
+// isOneAtATime reports whether the pace is so low that each handover waits for the route of the last.
+func (q *Queue) isOneAtATime() bool { return !q.unanswered && q.pace > 0 && q.pace < oneAtATimeBelow }
+
+// noteRoute takes in that a move's route has set out, which may be long after its turn.
+func (q *Queue) noteRoute(t *Ticket, now time.Time) {
+	if !t.routeDue.IsZero() && q.isOneAtATime() {
+		q.nextTurn = later(q.nextTurn, now.Add(q.spacing()))
+	}
+	t.routeDue = time.Time{}
+}
+
+// routeIsComing reports whether a move has had its turn, and is about to resume its VM.
+func (q *Queue) routeIsComing(now time.Time) bool {
+	return slices.ContainsFunc(q.moves, func(t *Ticket) bool { return now.Before(t.routeDue) })
 }
 
 // groupIsBusy reports whether another VM of the move's spread group may be paused.
