@@ -5,7 +5,6 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -21,9 +20,8 @@ func TestQEMUIsOutsideItsHostsNetwork(t *testing.T) {
 }
 
 func TestQEMUCannotGrowAFileWithoutBound(t *testing.T) {
-	bug := knownbug.Expect(t, 37, "any size")
-	defer bug.End()
-	if regexp.MustCompile(`Max file size\s+unlimited`).Match(must.Get(os.ReadFile(startQEMU(t) + "/limits"))) {
-		bug.Error("QEMU may grow its files to any size")
+	const aboutOneMiB = `Max file size\s+(10\d{5})\s+(10\d{5}) ` // which is the size of the image
+	if limits := must.Get(os.ReadFile(startQEMU(t) + "/limits")); !regexp.MustCompile(aboutOneMiB).Match(limits) {
+		t.Errorf("QEMU may grow its files past the size of its image:\n%s", limits)
 	}
 }

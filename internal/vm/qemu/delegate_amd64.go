@@ -28,7 +28,7 @@ import (
 
 // delegateCalls is for a QEMU that has mapped the guest's memory at base.
 func (t tracee) delegateCalls(to *disk.Disk, base uintptr, size fleet.Bytes) (calls delegatedCalls, err error) {
-	var filter []bpf.Instruction
+	filter := slices.Clone(refuseHiddenGrowth)
 	if to.ChecksUsers() {
 		filter = append(filter, selectFallocate...)
 	}
@@ -133,13 +133,11 @@ func (t tracee) addFilter(filter []bpf.Instruction) (listener int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	var regs unix.PtraceRegs
-	if err := unix.PtraceGetRegs(t.Pid, &regs); err != nil {
+	at, err := t.scratch()
+	if err != nil {
 		return 0, err
 	}
-	// A struct sock_fprog and then its instructions go on the unused part of the stack.
-	const room, headerSize = 512, 16
-	at := regs.Rsp - room
+	const headerSize = 16                                                                                // of a struct sock_fprog, which its instructions follow
 	header, _ := binary.Append(nil, binary.NativeEndian, []uint64{uint64(len(filter)), at + headerSize}) // both have a fixed size
 	program, _ := binary.Append(nil, binary.NativeEndian, instructions)
 	if _, err := unix.PtracePokeData(t.Pid, uintptr(at), slices.Concat(header, program)); err != nil {

@@ -97,10 +97,13 @@ func (d *driver) start(ram memory.Region) error {
 	}
 	traced, err := traceFromExec(d.Process)
 	if err == nil {
+		err = traced.limitFileSize(d.largestFile())
+	}
+	if err == nil {
 		ram.Faults, err = traced.takeFaults()
 	}
 	if err != nil {
-		return fmt.Errorf("open a userfaultfd inside QEMU: %w (the agent needs CAP_SYS_PTRACE)", err)
+		return fmt.Errorf("set up QEMU's process: %w (the agent needs CAP_SYS_PTRACE)", err)
 	}
 	if d.monitor, err = NewMonitor(monitor, d.handleEvent); err != nil {
 		return err
@@ -145,6 +148,15 @@ func (d *driver) start(ram memory.Region) error {
 		}
 	}
 	return d.AttachMemory(ram, m.Staged)
+}
+
+// largestFile has room for the image, for QEMU's errors, and for the dirty log that it shares with vhost-net.
+func (d *driver) largestFile() int64 {
+	largest := int64(fleet.MiB + d.machine.Spec.Memory/fleet.PageSize)
+	if d.disk != nil {
+		largest = max(largest, d.disk.LargestSize())
+	}
+	return largest
 }
 
 // spawn leaves QEMU traced and stopped at its first instruction.

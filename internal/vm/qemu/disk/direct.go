@@ -60,8 +60,14 @@ func (d *Disk) IsWritableImage(pid, fd int) bool {
 	return err == nil && theirs == ours
 }
 
-// Allocate calls fallocate on an image that is writable.
+// LargestSize is how long the image may become under this copy.
+func (d *Disk) LargestSize() int64 { return d.layers[0].size }
+
+// Allocate calls fallocate on an image that is writable, within its largest size.
 func (d *Disk) Allocate(mode uint32, offset, size int64) error {
+	if mode&unix.FALLOC_FL_PUNCH_HOLE == 0 && (offset < 0 || size > d.LargestSize()-offset) {
+		return unix.EFBIG
+	}
 	return unix.Fallocate(int(d.File(0).Fd()), mode, offset, size)
 }
 
