@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -85,6 +86,26 @@ func TestAStoppedVMsBackingFileIsNotGivenToAnotherVM(t *testing.T) {
 	l.ferry("vm", "start", "db")
 	l.ferry("vm", "delete", "db", "sibling")
 	l.ferry(blankGuest("writer", "shop", base)...)
+}
+
+// An overlay that only its own host has is, to every other host, one that is not there.
+func TestABackingFileIsNotGivenAwayWhileItsOverlaysHostIsSilent(t *testing.T) {
+	l := newLab(t, "fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}").up()
+	base := l.makeImage("base.qcow2")
+	overlay := l.makeImage("db.qcow2", "-b", "base.qcow2", "-F", "qcow2")
+	l.ferry(blankGuest("db", "bank", overlay)...)
+	l.ferry("vm", "stop", "--force", "db")
+	agent := l.kill("r0h0")
+	must.Do(t, os.Rename(overlay, overlay+".local"))
+	l.eventuallySays("host check r0h0 --wait 0", "does not answer")
+
+	create := blankGuest("writer", "shop", base)
+	create[slices.Index(create, "r0h0")] = "r1h0"
+	if r := l.try(create...); r.code != 3 || !strings.Contains(r.String(), "may be a backing file of the VM db") {
+		t.Fatal(r)
+	}
+	agent.start() // and finds that the overlay is gone
+	l.eventually("the disk is given out", func() bool { return l.try(create...).code == 0 })
 }
 
 // Two VMs of version 0.1.0 may share an image. Here a link does that.

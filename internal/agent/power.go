@@ -48,7 +48,11 @@ func (a *api) InspectDisk(ctx context.Context, req *connect.Request[agentv1.Insp
 	if err != nil {
 		return reply[agentv1.InspectDiskResponse](nil, err)
 	}
-	layers, err := disk.Inspect(a.guestDirs, record.VM.Guest.Disk)
+	inspect := disk.Inspect
+	if req.Msg.OnlyRead {
+		inspect = disk.ReadTraces
+	}
+	layers, err := inspect(a.guestDirs, record.VM.Guest.Disk)
 	if errors.As(err, new(disk.Busy)) {
 		err = connect.NewError(connect.CodeDeadlineExceeded, err) // which says nothing about the disk
 	}

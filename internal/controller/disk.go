@@ -97,7 +97,7 @@ func (c *Controller) checkDiskIsFree(ctx context.Context, vm fleet.VM) (image *a
 			others = append(others, ownerOf(other))
 		}
 	}
-	layers, err := c.inspectDisk(ctx, vm.Host, vm.Name)
+	layers, err := c.inspectDisk(ctx, vm.Host, &agentv1.InspectDiskRequest{Vm: vm.Name})
 	if len(layers) == 0 {
 		return nil, nil, err // an agent of version 0.1.0 leaves checkNobodyTookDisk
 	}
@@ -118,12 +118,12 @@ func (c *Controller) checkDiskIsFree(ctx context.Context, vm fleet.VM) (image *a
 }
 
 // inspectDisk returns the layers that a host finds at the path of a VM's disk, or none if its agent is of version 0.1.0.
-func (c *Controller) inspectDisk(ctx context.Context, host, vm string) ([]*agentv1.DiskLayer, error) {
+func (c *Controller) inspectDisk(ctx context.Context, host string, request *agentv1.InspectDiskRequest) ([]*agentv1.DiskLayer, error) {
 	agent, err := c.fleet.Agent(host)
 	if err != nil {
 		return nil, err
 	}
-	answer, err := agent.InspectDisk(ctx, connect.NewRequest(&agentv1.InspectDiskRequest{Vm: vm}))
+	answer, err := agent.InspectDisk(ctx, connect.NewRequest(request))
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		return nil, nil
 	}
@@ -182,5 +182,5 @@ func diskTaken(what, owner string) error {
 
 // bootWasRefused reports whether an error of start means that the VM will never boot under its record.
 func bootWasRefused(err error) bool {
-	return errors.Is(err, errDiskTaken) || errors.Is(err, errBackingFile) || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable
+	return errors.Is(err, errDiskTaken) || errors.Is(err, errBackingFile) || errors.Is(err, errUnreadOverlay) || connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable
 }

@@ -22,6 +22,8 @@ import (
 
 var errBackingFile = errors.New("a VM that wrote to it would ruin that VM's disk; give this one a copy, or an overlay made with qemu-img create -b")
 
+var errUnreadOverlay = errors.New("the disk may be a backing file")
+
 // backingFiles remembers what hosts have read. That cannot go out of date, since an ID covers its disk's backing files.
 type backingFiles struct {
 	mu sync.Mutex
@@ -80,27 +82,44 @@ func (c *Controller) checkBacksNoVM(ctx context.Context, vm fleet.VM, image *age
 	return calls.Wait()
 }
 
-// backingFilesOf returns the fingerprints of a disk's backing files, or none if neither this host nor its VM's has that disk.
+// backingFilesOf returns the fingerprints of a disk's backing files. It asks host, then the VM's own host, and
+// then a few of that one's neighbours, until one has the very disk. Only the VM's own host can say that the disk is gone.
 func (c *Controller) backingFilesOf(ctx context.Context, host string, overlay diskOwner) ([]string, error) {
 	fingerprints, known := c.backingFiles.recall(overlay.id)
 	if known {
 		return fingerprints, nil
 	}
-	layers, err := c.inspectDisk(ctx, host, overlay.name)
-	if err != nil && connect.CodeOf(err) != connect.CodeFailedPrecondition {
-		return nil, fmt.Errorf("read which backing files the VM %s has: %w", overlay.name, err)
+	own, registered := c.fleet.Host(overlay.host)
+	hosts := []string{host}
+	if own.Name != host && own.Report.Answered() {
+		hosts = append(hosts, own.Name)
 	}
-	if own, known := c.fleet.Host(overlay.host); len(layers) == 0 && own.Name != host && known && own.Report.Answered() {
-		layers, _ = c.inspectDisk(ctx, own.Name, overlay.name) // the overlay may be local, and its base shared
+	if registered && !own.Report.Answered() {
+		for _, neighbour := range c.fleet.Hosts(own.Rack) {
+			if neighbour.Name != host && neighbour.Report.Answered() && len(hosts) <= maxNeighboursAsked {
+				hosts = append(hosts, neighbour.Name)
+			}
+		}
 	}
-	if len(layers) == 0 {
-		return nil, nil
+	onRecord, _ := overlay.id.Parts()
+	unread := fmt.Errorf("its host %s does not answer, and no other that was asked has its disk; bring that host back, or delete the VM", overlay.host)
+	for _, asked := range hosts {
+		layers, err := c.inspectDisk(ctx, asked, &agentv1.InspectDiskRequest{Vm: overlay.name, OnlyRead: true})
+		var backing []string
+		for _, layer := range layers[min(1, len(layers)):] {
+			backing = append(backing, layer.Fingerprint)
+		}
+		if len(layers) > 0 && layers[0].Fingerprint == onRecord {
+			c.backingFiles.remember(overlay.id, backing)
+			return backing, nil
+		}
+		fingerprints = append(fingerprints, backing...) // of a file that may have replaced the disk, as a backup does
+		switch answered := err == nil || connect.CodeOf(err) == connect.CodeFailedPrecondition; {
+		case !answered:
+			unread = err
+		case asked == overlay.host || !registered:
+			return fingerprints, nil
+		}
 	}
-	for _, layer := range layers[1:] {
-		fingerprints = append(fingerprints, layer.Fingerprint)
-	}
-	if onRecord, _ := overlay.id.Parts(); layers[0].Fingerprint == onRecord {
-		c.backingFiles.remember(overlay.id, fingerprints)
-	}
-	return fingerprints, nil
+	return fingerprints, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%w of the VM %s: %w", errUnreadOverlay, overlay.name, unread))
 }

@@ -115,3 +115,6 @@ const (
 	shareHostListInterval = time.Second
 	hostListsGivenAtOnce  = 500
 )
+
+// maxNeighboursAsked is how many hosts of a silent host's rack are asked for a disk that only that rack may see. It is a guess.
+const maxNeighboursAsked = 3

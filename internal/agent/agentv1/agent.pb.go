@@ -588,8 +588,10 @@ func (x *IdentifyDiskResponse) GetId() string {
 }
 
 type InspectDiskRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	// The VM is not about to boot, so the disk is inspected even on storage from which no guest may.
+	OnlyRead      bool `protobuf:"varint,2,opt,name=only_read,json=onlyRead,proto3" json:"only_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -629,6 +631,13 @@ func (x *InspectDiskRequest) GetVm() string {
 		return x.Vm
 	}
 	return ""
+}
+
+func (x *InspectDiskRequest) GetOnlyRead() bool {
+	if x != nil {
+		return x.OnlyRead
+	}
+	return false
 }
 
 type InspectDiskResponse struct {
@@ -3831,9 +3840,10 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x13IdentifyDiskRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\"D\n" +
 	"\x14IdentifyDiskResponse\x12,\n" +
-	"\x02id\x18\x01 \x01(\tB\x1c\xbaH\x19r\x172\x15^[a-zA-Z0-9.-]{1,64}$R\x02id\"$\n" +
+	"\x02id\x18\x01 \x01(\tB\x1c\xbaH\x19r\x172\x15^[a-zA-Z0-9.-]{1,64}$R\x02id\"A\n" +
 	"\x12InspectDiskRequest\x12\x0e\n" +
-	"\x02vm\x18\x01 \x01(\tR\x02vm\"R\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x1b\n" +
+	"\tonly_read\x18\x02 \x01(\bR\bonlyRead\"R\n" +
 	"\x13InspectDiskResponse\x12;\n" +
 	"\x06layers\x18\x01 \x03(\v2\x19.ferry.agent.v1.DiskLayerB\b\xbaH\x05\x92\x01\x02\x10\bR\x06layers\"\xf7\x01\n" +
 	"\tDiskLayer\x12\x1c\n" +

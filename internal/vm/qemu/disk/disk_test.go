@@ -133,6 +133,15 @@ func TestABlockDeviceHasOneVMUnderAnyName(t *testing.T) {
 	if _, err := Open(dirs, otherThere, "", false); err == nil || !strings.Contains(err.Error(), "is in use") {
 		t.Errorf("a boot from another VM's backing device gave %v", err)
 	}
+
+	// An overlay from which no guest may boot, here for want of a place for that lock, still has its backing files.
+	noDirectory := guestfile.Dirs{overlay, other}
+	if _, err := Inspect(noDirectory, overlay); !errors.Is(err, errNoSharedDir) {
+		t.Errorf("inspecting the overlay for a boot gave %v", err)
+	}
+	if layers, err := ReadTraces(noDirectory, overlay); len(layers) != 2 {
+		t.Errorf("reading the overlay gave %v, %v", layers, err)
+	}
 }
 
 func TestADeviceHasTheSameNameOnEveryHost(t *testing.T) {

@@ -85,7 +85,14 @@ type Traces struct {
 
 // Inspect describes an image, and then each backing file in turn. It changes and locks nothing.
 // It refuses storage from which no guest may boot, so that a reboot learns of that before it stops its guest.
-func Inspect(dirs guestfile.Dirs, path string) ([]Traces, error) {
+func Inspect(dirs guestfile.Dirs, path string) ([]Traces, error) { return inspect(dirs, path, true) }
+
+// ReadTraces is Inspect for a disk that is not about to be used, and so need not be on storage that can fence a host.
+func ReadTraces(dirs guestfile.Dirs, path string) ([]Traces, error) {
+	return inspect(dirs, path, false)
+}
+
+func inspect(dirs guestfile.Dirs, path string, toBoot bool) ([]Traces, error) {
 	var all []Traces
 	err := runErrand(path, func() error {
 		c, err := openChain(dirs, path, "")
@@ -93,8 +100,10 @@ func Inspect(dirs guestfile.Dirs, path string) ([]Traces, error) {
 			return err
 		}
 		defer c.close()
-		if err := c.checkLockable(dirs); err != nil {
-			return err
+		if toBoot {
+			if err := c.checkLockable(dirs); err != nil {
+				return err
+			}
 		}
 		for n := range c.layers {
 			traces, err := (&chain{layers: c.layers[n:]}).traces()
