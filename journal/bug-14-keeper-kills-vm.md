@@ -13,6 +13,8 @@ resume had the source destroy its own copy, even if the keeper was alive.
 - It sets its own `oom_score_adj` to -1000, and a staged hypervisor's to 1000 until the resume. The memory of a staged copy that has died is freed, and not kept as a spare.
   The -1000 needs CAP_SYS_RESOURCE, and has not been tested with it.
 - A source whose release fails calls the pause off. One whose resume fails asks again, for as long as the copy exists. An agent does not forget a copy that it has failed to destroy.
+- No copy is staged into memory that the host lacks. An offer says how much memory the VM really uses. The destination needs that, and 256 MiB, within `MemAvailable`, less what its other staged copies
+  are still to take. It frees its spares first. Such a refusal comes as the move is staged, and a dry run does not show it. A source of 0.1.0 does not say, and is not refused.
 - A guest that is *at rest* outlives its keeper: its gate is open, it is not throttled or shutting down, no pause is being prepared, and QEMU uses its disk directly.
 
 **How a guest outlives its keeper.** The keeper leaves a *will*: one message with its label and all its descriptors, unread in a socket that the agent holds too (`vm/keeper/will.go`). So no file
@@ -39,4 +41,4 @@ earlier output, perhaps one frame, and the knowledge of which signal later ends 
 Keepers of 0.1.0 get none of this until their VMs move.
 
 **Tests.** In `internal/vm/keeper`: `TestNoStraySignalEndsAKeeper`, `TestTheOOMKillerTakesAStagedQEMUFirstAndNoKeeper`, and those of `will_test.go`, of which `TestAGuestOutlivesItsKeeperAtAnyTime` is expected to fail.
-`agent.TestAMoveOutlastsTheKeeperOfTheCopyThatRuns`. In `test`: `TestALinuxGuestOutlivesItsKeepersWhileItHasAnAgent`, `TestAGuestGoesOnWritingAfterItsKeepersDeath` and `TestAGuestThatWaitsForItsStorageOutlivesItsKeeper`.
+`localvm.TestNoCopyIsStagedIntoMemoryThatTheHostLacks` and its neighbours, and `agent.TestAMoveOutlastsTheKeeperOfTheCopyThatRuns`. In `test`: `TestALinuxGuestOutlivesItsKeepersWhileItHasAnAgent`, `TestAGuestGoesOnWritingAfterItsKeepersDeath` and `TestAGuestThatWaitsForItsStorageOutlivesItsKeeper`.

@@ -37,12 +37,12 @@ func TestTheCopyOfAStuckKeeperKeepsItsRoomUntilItIsAdopted(t *testing.T) {
 	if err := vms.Boot(t.Context(), vmName); !errors.Is(err, keeper.ErrNoAnswer) {
 		t.Errorf("booting the VM again gave %v", err)
 	}
-	if _, _, err := vms.Stage(t.Context(), testVM, handover.Label{}); !errors.Is(err, keeper.ErrNoAnswer) {
+	if _, _, err := vms.Stage(t.Context(), testVM, 0, handover.Label{}); !errors.Is(err, keeper.ErrNoAnswer) {
 		t.Errorf("staging a second copy gave %v", err)
 	}
 	large := testVM
 	large.Name, large.Memory = "large", r.a.self.Memory-testVM.Memory+fleet.PageSize
-	if _, _, err := vms.Stage(t.Context(), large, handover.Label{}); err == nil {
+	if _, _, err := vms.Stage(t.Context(), large, 0, handover.Label{}); err == nil {
 		t.Error("the copy's memory was given to another VM")
 	}
 	r.await("the ledger's record to be found", func() bool { return vms.Unadopted()[0].RecordedUnder == "first" })

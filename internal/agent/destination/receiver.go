@@ -44,7 +44,7 @@ type Config struct {
 
 // VMs is the copies on the host. See [localvm.Host].
 type VMs interface {
-	Stage(context.Context, fleet.Spec, handover.Label) (c *localvm.Copy, reused bool, err error)
+	Stage(ctx context.Context, spec fleet.Spec, inUse fleet.Bytes, label handover.Label) (c *localvm.Copy, reused bool, err error)
 	Start(c *localvm.Copy, finishMove func()) error
 
 	// Find fails if the host has a copy whose keeper has not yet answered this agent.
@@ -187,7 +187,7 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 
 	machine := handover.NewDestination(opened)
 	r.endEarlierMove(offer)
-	vm, reused, err := r.config.VMs.Stage(ctx, spec, machine.Label())
+	vm, reused, err := r.config.VMs.Stage(ctx, spec, offer.InUse, machine.Label())
 	if err != nil {
 		return nil, err
 	}

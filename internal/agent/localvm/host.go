@@ -192,8 +192,9 @@ func (h *Host) awaitOtherBoots(ctx context.Context, name string) (done func(), e
 }
 
 // Stage reserves room for a VM that is to move here, and launches a copy. That is empty,
-// unless it has reused a spare. The caller must then pass the copy to Start.
-func (h *Host) Stage(ctx context.Context, spec fleet.Spec, label handover.Label) (c *Copy, reused bool, err error) {
+// unless it has reused a spare. The caller must then pass the copy to Start. The VM really uses
+// inUse of its memory; zero means that its source has not said.
+func (h *Host) Stage(ctx context.Context, spec fleet.Spec, inUse fleet.Bytes, label handover.Label) (c *Copy, reused bool, err error) {
 	// The controller calls the move off if this takes long, and chooses another host.
 	if err := h.config.Routes.AwaitWhole(ctx); err != nil {
 		return nil, false, fmt.Errorf("%s cannot take %s: %w", h.config.Self.Name, spec.Name, err)
@@ -203,9 +204,17 @@ func (h *Host) Stage(ctx context.Context, spec fleet.Spec, label handover.Label)
 		return nil, false, err
 	}
 	var memory *os.File
+	var holds fleet.Bytes
 	if spare != nil {
 		memory = spare.memory.File
 		defer memory.Close()
+		holds, _ = spare.memory.Allocated() // or else all the memory must be free
+	}
+	waiting, cancel := context.WithTimeout(ctx, roomTimeout)
+	defer cancel()
+	if err := h.room.expect(waiting, spec.Name, holds, min(max(inUse, 0), spec.Memory)); err != nil {
+		h.room.vacate(spec)()
+		return nil, false, fmt.Errorf("%s has no room: %w", h.config.Self.Name, err)
 	}
 	c, err = h.launch(ctx, spec, fleet.Staged, Label{Label: label}, memory)
 	if err != nil {

@@ -13,7 +13,8 @@ import (
 
 // room is the host's memory, and the copies that take it.
 type room struct {
-	capacity fleet.Bytes
+	capacity  fleet.Bytes
+	available func() fleet.Bytes // see memory.go
 
 	mu           sync.Mutex
 	reservations map[string]*reservation // by VM
@@ -28,10 +29,12 @@ type room struct {
 type reservation struct {
 	spec fleet.Spec
 	copy *Copy // nil while it is being launched
+
+	expected fleet.Bytes // what a staged copy will really take
 }
 
 func newRoom(capacity fleet.Bytes) *room {
-	return &room{capacity: capacity, reservations: map[string]*reservation{}}
+	return &room{capacity: capacity, available: availableMemory, reservations: map[string]*reservation{}}
 }
 
 // reserve holds room for a new copy. It waits for copies that are on their way

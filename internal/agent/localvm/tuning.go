@@ -120,3 +120,6 @@ const leftoverInterval = time.Second
 
 // stoppedDomainRounds is how many of those pass between questions about a domain that is shut off. It is a guess.
 const stoppedDomainRounds = 60
+
+// keptFree is memory that no staged copy may count on. It is a guess at what a keeper and a QEMU take for themselves.
+const keptFree = 256 * fleet.MiB

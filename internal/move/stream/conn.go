@@ -45,6 +45,9 @@ type Hello struct {
 
 	// Bursts, in an Offer, is the VM's rhythm, so that its next move can go by it too.
 	Bursts precopy.Bursts `json:"bursts,omitzero"`
+
+	// InUse, in an Offer, is how much memory the destination will really need for the VM.
+	InUse fleet.Bytes `json:"in_use,omitzero"`
 }
 
 // An Acceptance is how a destination answers the definition of a domain, on the channel that then

@@ -1,0 +1,91 @@
+package localvm
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// The memory that a host offers is an operator's word. The host may have less, or other programs may
+// have taken some, and a copy that is filled all the same would have the kernel kill something. So a
+// staged copy also needs what its VM really uses to be free, besides what other staged copies are still to take.
+
+// availableMemory is what the kernel could give out without swapping. It is endless if the kernel does not say.
+func availableMemory() fleet.Bytes {
+	const endless = 1 << 62
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return endless
+	}
+	info, err := proc.Meminfo()
+	if err != nil || info.MemAvailableBytes == nil {
+		return endless
+	}
+	return fleet.Bytes(*info.MemAvailableBytes)
+}
+
+// expect notes that the copy for which room is reserved will grow from holds to inUse. It fails if the
+// host lacks the memory for that, once spares and the copies that are on their way out have freed theirs.
+func (r *room) expect(ctx context.Context, vm string, holds, inUse fleet.Bytes) error {
+	for {
+		r.mu.Lock()
+		temporary, lack := r.tryExpect(vm, holds, inUse)
+		changed := r.changed.Next()
+		r.mu.Unlock()
+		if lack == nil || !temporary {
+			return lack
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return lack
+		}
+	}
+}
+
+// tryExpect needs the lock.
+func (r *room) tryExpect(vm string, holds, inUse fleet.Bytes) (temporary bool, lack error) {
+	var promised fleet.Bytes
+	for _, other := range r.reservations {
+		promised += other.stillToCome()
+		temporary = temporary || other.copy != nil && other.copy.State().Gate == fleet.Released
+	}
+	free := max(r.available()-promised-keptFree, 0)
+	if inUse-holds <= free {
+		r.reservations[vm].expected = inUse
+		return false, nil
+	}
+	if r.freeing == 0 && len(r.spares) > 0 {
+		r.evict(r.spares[0])
+	}
+	return temporary || r.freeing > 0, fmt.Errorf("%s uses %v, and the host really has only %v to spare, whatever it offers; "+
+		"free some memory there, or lower its agent's --memory", vm, inUse, free)
+}
+
+// stillToCome is how much more memory a staged copy will take. Nothing shows how far a domain has come.
+func (held *reservation) stillToCome() fleet.Bytes {
+	var holds fleet.Bytes
+	switch c := held.copy; {
+	case c == nil:
+	case c.State().Gate != fleet.Staged:
+		return 0
+	case c.Keeper() != nil:
+		holds, _ = c.Keeper().Memory().Allocated() // a copy that has ended holds nothing
+	}
+	return max(held.expected-holds, 0)
+}
+
+// InUse is how much memory a destination will need for the VM, given a profile's NonZero or zero.
+func (c *Copy) InUse(nonZero fleet.Bytes) fleet.Bytes {
+	if c.Keeper() == nil {
+		return nonZero
+	}
+	allocated, err := c.Keeper().Memory().Allocated()
+	if err != nil || nonZero > 0 && nonZero < allocated { // pages of zeros stay holes there
+		return nonZero
+	}
+	return allocated
+}
