@@ -100,11 +100,14 @@ faults: [{when: {vm: db-0, phase: transferred}, do: freeze, target: source}]`,
 
 // checksInTheWay takes out those of Ferry's own checks that would stop a bug before the judge could see its harm.
 var checksInTheWay = map[string][]plant{
-	"a lost dirty page":                    {noCheckOfTracking},
-	"a page sent wrong and hashed as sent": {noCheckOfTracking},
+	"a lost dirty page":                    {noCheckOfTracking, noCheckInThePause},
+	"a page sent wrong and hashed as sent": {noCheckOfTracking, noCheckInThePause},
 }
 
-var noCheckOfTracking = plant{"agent/source/check.go", "c.sender.CheckTracking(c.ctx)", "error(nil)"}
+var (
+	noCheckOfTracking = plant{"agent/source/check.go", "c.sender.CheckTracking(c.ctx)", "error(nil)"}
+	noCheckInThePause = plant{"agent/source/precopy.go", "c.checkInPause()", "error(nil)"}
+)
 
 const (
 	plantedFleet = `

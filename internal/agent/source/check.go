@@ -2,12 +2,14 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/reread"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -30,6 +32,23 @@ func (c *copier) checkTracking() error {
 	}
 	return err
 }
+
+// checkInPause looks once more when the VM can write no more, if its policy has the time. A check that
+// runs out of that leaves the rest to the one after the commit.
+func (c *copier) checkInPause() error {
+	limit := precopy.TimeToCheckInPause(c.spec.Memory, c.forecast, c.planned)
+	if limit == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeoutCause(c.ctx, limit, errCheckRanLate)
+	defer cancel()
+	if err := c.sender.CheckPaused(ctx); !errors.Is(err, errCheckRanLate) {
+		return err
+	}
+	return nil
+}
+
+var errCheckRanLate = errors.New("the check of the paused VM's memory ran late")
 
 // A memoryCheck compares the whole memory of a released copy with the pages that
 // were sent. The digest before the commit cannot see a write that tracking

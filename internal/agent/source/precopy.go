@@ -371,7 +371,9 @@ func (c *copier) sendLastPages() (devices []byte, err error) {
 	var unsaved error
 	saving.Go(func() { devices, unsaved = c.vm.SaveDevices() })
 	began := time.Now()
-	err = c.sender.Last(c.ctx)
+	if err = c.sender.Last(c.ctx); err == nil {
+		err = c.checkInPause()
+	}
 	c.lastPagesTook = time.Since(began)
 	saving.Wait()
 	switch {

@@ -36,7 +36,7 @@ func TestScheduleKeepsTheBottleneckFull(t *testing.T) {
 		{"one giant starts before the crowd", newWorld(3, 4, 32*fleet.GiB, 20*fleet.Gbit), func(w *world) {
 			w.drain(w.run(quiet("small", 256*fleet.MiB), 60, "r0h0", "r0h1", "r0h2"))
 			w.drain(w.run(quiet("giant", 16*fleet.GiB), 1, "r0h3"))
-		}, "r0h3's link", 1.17}, // with two seconds to check its memory
+		}, "r0h3's link", 1.163}, // with two seconds to check its memory
 		{"cold pages fill the gaps around hot sets", newWorld(2, 4, 64*fleet.GiB, 15*fleet.Gbit), func(w *world) {
 			w.drain(w.run(kind{"big", 2 * fleet.GiB, 900 * fleet.MBps, 0.1, unthrottled}, 24, hostsOf("r0", 4)...))
 		}, "r0's uplink", 1.05},
@@ -62,7 +62,9 @@ func TestScheduleKeepsTheBottleneckFull(t *testing.T) {
 			for _, m := range w.moves {
 				path := n.pathOf(m)
 				path.add(m.Cost().Bytes())
-				bound = max(bound, path.busyFor(0))
+				alone := newNetwork(w.Fleet).pathOf(m)
+				alone.add(m.Cost().Bytes())
+				bound = max(bound, path.busyFor(0), alone.busyFor(0)+m.profile.RereadTime().Seconds())
 			}
 			ratio := v.Estimate.Seconds() / bound
 			t.Logf("%v: %.3f times the bound, %.3f times the wire bound", v.Estimate, ratio, v.Estimate.Seconds()/v.WireBound.Seconds())

@@ -208,6 +208,9 @@ func (s *simulation) enter(f *flow, stage Stage) {
 		r.bytes = min(f.cost.Hot, f.toSend(f.cost)) + max(decay, 0) + f.dirtiedByBursts(r.began, s.now)
 	case Paused:
 		r.wait = s.waitForTurn(f.Job) + settleTime + f.profile.CheckTime()
+		if !f.prepared && f.VM.Hypervisor != fleet.Libvirt {
+			r.wait += f.profile.RereadTime() // which comes earlier, and leaves the links to others just as this does
+		}
 	}
 }
 

@@ -57,6 +57,13 @@ func (s *Sender) CheckTracking(ctx context.Context) error {
 	if err := s.WaitAcked(0); err != nil {
 		return err
 	}
+	return s.checkTracking(ctx, false)
+}
+
+// CheckPaused is CheckTracking after the last pass, when it leaves no write unseen. The VM waits for it.
+func (s *Sender) CheckPaused(ctx context.Context) error { return s.checkTracking(ctx, true) }
+
+func (s *Sender) checkTracking(ctx context.Context, urgent bool) error {
 	allocated, err := s.region.AllocatedSpans()
 	if err != nil {
 		return err
@@ -65,7 +72,9 @@ func (s *Sender) CheckTracking(ctx context.Context) error {
 	for channel := range s.channels {
 		group.Go(func() error {
 			var bulk priority.Bulk
-			bulk.Begin()
+			if !urgent {
+				bulk.Begin()
+			}
 			defer bulk.End()
 			check := s.keys.Check.Hasher()
 			for stripe := range stripes(s.region.Pages(), channel, len(s.channels)) {

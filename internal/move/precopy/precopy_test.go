@@ -182,3 +182,24 @@ func TestAForecastFitsOnlyIfTheStopRuleWouldPause(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseChecksTheMemoryOnlyIfThePolicyHasTheTime(t *testing.T) {
+	const ms = time.Millisecond
+	tests := []struct {
+		story                string
+		memory               fleet.Bytes
+		pause, silence, most time.Duration
+		want                 time.Duration
+	}{
+		{"an ordinary VM", fleet.GiB, 5 * ms, 5 * ms, 50 * ms, 0},
+		{"the same with a generous policy", fleet.GiB, 5 * ms, 5 * ms, 10 * time.Second, time.Second},
+		{"a tiny one", 8 * fleet.MiB, 5 * ms, 5 * ms, 50 * ms, 5 * ms},
+		{"whose last pages need the time", 8 * fleet.MiB, 22 * ms, 22 * ms, 50 * ms, 0},
+		{"or whose warm-up does", 8 * fleet.MiB, 15 * ms, 48 * ms, 50 * ms, 0},
+	}
+	for _, test := range tests {
+		if got := TimeToCheckInPause(test.memory, Forecast{Pause: test.pause, Silence: test.silence}, fleet.Policy{MaxSilence: test.most}); got != test.want {
+			t.Errorf("%s: %v, want %v", test.story, got, test.want)
+		}
+	}
+}

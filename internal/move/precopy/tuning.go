@@ -21,6 +21,10 @@ const (
 	// Sixteen read 32 GiB in under a second (refreshing.md).
 	checkRatePerChannel = 2000 * fleet.MBps
 
+	// rereadRate is the same for all the threads together, and is not cautious, since a move is refused by it.
+	// It lies between those two measurements, for four threads and for sixteen.
+	rereadRate = 30_000 * fleet.MBps
+
 	// handoverCost is the part of a pause that does not depend on memory: stopping,
 	// the hosts' messages, resuming. Their medians add up to 3.3 ms (bottlenecks.md, 7).
 	handoverCost = 3 * time.Millisecond
@@ -68,6 +72,10 @@ const (
 	// pauseShare is the longest pause that a move may plan for. The rest is for
 	// finding out that a handover has failed, and undoing it.
 	pauseShare = 0.5
+
+	// pausedCheckShare is the most that a pause may spend on reading the whole memory. A check that is
+	// slower than expected then still seldom makes the pause late.
+	pausedCheckShare = 0.1
 
 	// overdueShare is when the two hosts stop counting on each other. The rest is for
 	// a message through the ledger, and a resume.
