@@ -10,7 +10,7 @@ No natural way to miss a write is known.
 **The fix.** A page that has changed and is not known to be dirty aborts the move, and marks the VM so that it is not moved again. The source reads its whole memory for such pages:
 
 1. after the cold pass, while the VM runs, unless a prepared copy has been compared already (`pages.Sender.CheckTracking`);
-2. in the pause, after the last pages, if that should take at most a tenth of `max_silence` at 2 GB/s and the forecast leaves that much room (`precopy.TimeToCheckInPause`). This leaves no write unseen. If it runs out of that time, the pause goes on;
+2. in the pause, after the last pages, if that should take at most a tenth of `max_silence` at 2 GB/s and the forecast leaves that much room (`precopy.TimeToCheckInPause`). This leaves no write unseen. If it runs out of that time, or the pause has used half of its own, the move goes on without it;
 3. after the commit, as before. If that check fails, the source tells the destination, which marks its copy. The source tries that for 5 s. The event `move.outcome` has a reason, and the detail `memory=damaged`.
 
 **Why no fix is possible for a larger VM.** A missed write leaves no trace but its bytes, and can be in any page. So whatever finds it must read every allocated page, after the last moment at which the page could be written, which is the pause.

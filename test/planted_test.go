@@ -106,7 +106,7 @@ var checksInTheWay = map[string][]plant{
 
 var (
 	noCheckOfTracking = plant{"agent/source/check.go", "c.sender.CheckTracking(c.ctx)", "error(nil)"}
-	noCheckInThePause = plant{"agent/source/precopy.go", "c.checkInPause()", "error(nil)"}
+	noCheckInThePause = plant{"agent/source/precopy.go", "c.checkInPause(c.stats.Pause.Stop + time.Since(began))", "error(nil)"}
 )
 
 const (

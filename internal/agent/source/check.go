@@ -35,9 +35,9 @@ func (c *copier) checkTracking() error {
 
 // checkInPause looks once more when the VM can write no more, if its policy has the time. A check that
 // runs out of that leaves the rest to the one after the commit.
-func (c *copier) checkInPause() error {
+func (c *copier) checkInPause(pausedFor time.Duration) error {
 	limit := precopy.TimeToCheckInPause(c.spec.Memory, c.forecast, c.planned)
-	if limit == 0 {
+	if limit = min(limit, precopy.Watchdog(c.planned)/2-pausedFor); limit <= 0 { // the handover needs the rest
 		return nil
 	}
 	ctx, cancel := context.WithTimeoutCause(c.ctx, limit, errCheckRanLate)

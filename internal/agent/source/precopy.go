@@ -372,7 +372,7 @@ func (c *copier) sendLastPages() (devices []byte, err error) {
 	saving.Go(func() { devices, unsaved = c.vm.SaveDevices() })
 	began := time.Now()
 	if err = c.sender.Last(c.ctx); err == nil {
-		err = c.checkInPause()
+		err = c.checkInPause(c.stats.Pause.Stop + time.Since(began))
 	}
 	c.lastPagesTook = time.Since(began)
 	saving.Wait()
