@@ -266,7 +266,7 @@ func (c *Copy) Close() error {
 	defer c.mu.Unlock()
 	c.overdue = false
 	ipc.CloseAll([]*os.File{c.Memory().File, c.Memory().Faults, c.tap})
-	return c.tie.close()
+	return c.tie.Close()
 }
 
 func (c *Copy) do(q request, files ...*os.File) error {

@@ -133,7 +133,7 @@ func awaitGreeting(ctx context.Context, keeper *os.Process, conn *ipc.Conn) (t t
 	t, g, shared, err = receiveGreeting(conn)
 	if !spare() {
 		if err == nil {
-			t.close()
+			t.Close()
 			ipc.CloseAll(shared)
 		}
 		err = context.Cause(ctx)

@@ -21,7 +21,7 @@ type tie struct {
 	will   *os.File // a locker; nil if the keeper is too old to have one
 }
 
-func (t tie) close() error {
+func (t tie) Close() error {
 	ipc.CloseAll([]*os.File{t.keeper, t.will})
 	return t.conn.Close()
 }
@@ -114,7 +114,7 @@ func (c *Copy) replaceKeeper() (err error) {
 	}
 	ipc.CloseAll(shared) // which the Copy has already
 	// The old will goes before any request can make it untrue.
-	c.tie.close()
+	c.tie.Close()
 	c.tieTo(next)
 	return nil
 }
