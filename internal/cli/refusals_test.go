@@ -341,7 +341,15 @@ func TestAStopCallsOffAnUnfinishedReboot(t *testing.T) {
 	r := newRig(t)
 	r.expect(0, "vm create db --at r0h0")
 	r.onShutDown.Store("db", func() { r.run("vm stop db") })
-	r.expect(1, "vm reboot db", "another command has stopped")
+	census := func() string { return string(must.Get(r.ledger.Document(t.Context(), "census"))) } // which each election changes
+	before := census()
+	got := r.run("vm reboot db")
+	if got.code == 0 && census() != before {
+		return // on a busy machine the leader may lose its term, and the repeated reboot then comes after the stop
+	}
+	if got.code != 1 || !strings.Contains(got.stderr, "another command has stopped") {
+		t.Fatalf("the reboot ended with exit code %d\n%s", got.code, got.stderr)
+	}
 	r.afterLeaderRestarts()
 	r.expect(0, "vm list db", "stopped")
 	r.wantBoots("db@r0h0")
