@@ -15,12 +15,13 @@
 1. While the ledger is not whole ([bug 4](bug-04-forgotten-vms.md)), a reclaimed record moves only once every host has reported or is fenced. `ferry move` refuses, and a drain waits and says why.
    One dead host would then stop every drain, so the controllers recall where each VM was when the store went away (`inventory/former.go`). A VM moves at once if they recall it on the host that has claimed it.
    One controller may have been cut off, so they exchange their last 64 changes through the census, and must all have the same digest. A claim that contradicts a controller's memory waits even if the ledger seems whole.
+   Within a second of a move, the leader also raises a count in the census and on its disk, so that a store whose disks have all gone back to before that move does not pass for restarted.
 2. A host claims no more than its permit allows. If its copy is higher, it has the record but does not yet use it (`handover.ErrDrifted`). The leader's repair of routes raises the record above the copy, and gives it a new permit once all hosts have reported.
 3. A boot from an unproven record raises the sequence by 64,000, and not 1,000. Its permit then outranks any backup that is up to 63,000 sequences, or some sixty restores, ahead.
 
 **Cost.** If the store has forgotten something, and a controller has also restarted or is gone, one dead host stops all moves until `ferry host down HOST --fenced`. A plain restart of the store stops none.
-After the store has begun again, each controller keeps about 100 bytes for each VM.
+After the store has begun again, each controller keeps about 100 bytes for each VM. While VMs move, it writes its disk once a second.
 
-**Tests.** `TestAVMThatMayRunOnAnUnheardHostIsNotMoved`, `TestAfterAWipeADeadHostHoldsUpOnlyTheVMsThatItMayRun`, `TestOneControllersMemoryLetsNoVMMoveAfterAWipe`, `TestADeadHostHoldsUpNoMoveIfTheStoreHasOnlyRestarted` and
+**Tests.** `TestAVMThatMayRunOnAnUnheardHostIsNotMoved`, `TestAfterAWipeADeadHostHoldsUpOnlyTheVMsThatItMayRun`, `TestAStoreThatHasForgottenOnlyAMoveIsFoundOut`, `TestOneControllersMemoryLetsNoVMMoveAfterAWipe`, `TestADeadHostHoldsUpNoMoveIfTheStoreHasOnlyRestarted` and
 `TestADrainWaitsForAHostThatMayRunItsVM`; `TestALiarThatUsesUpTheDriftLocksTheTrueHostOutAfterAnotherWipe` and `TestADriftedRecordRisesAboveItsCopy`; `TestACopyClaimsItsRecordFromANewerBackupThanItWasBootedFrom`.
 The exploration no longer steps around the second case.

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"bytes"
 	"net/netip"
 	"os"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -130,4 +132,42 @@ func TestAForgedListOfHostsIsDiscarded(t *testing.T) {
 	r.afterLeaderRestarts()
 	r.expect(0, "vm create db --at r0h0")
 	r.await("r0h0 has the true list", func() bool { return len(listAgent{rig: r, host: "r0h0"}.hostList().GetSignature()) > 0 })
+}
+
+// The store and the controller run on machines that are put back to one snapshot.
+func TestNoSecondCopyBootsAfterTheStoreAndTheControllersHaveGoneBackTogether(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r1h0")
+	r.stopController()
+	disk, census := must.Get(os.ReadFile(r.disk)), must.Get(r.ledger.Document(t.Context(), "census"))
+	r.afterLeaderRestarts()
+	r.expect(0, "vm create db --at r0h0")
+	r.afterPowerCut(func() {
+		_, _, err := r.ledger.Delete(t.Context(), must.Get(r.ledger.VM(t.Context(), "db")))
+		must.Do(t, err)
+		must.Do(t, r.ledger.PutDocument(t.Context(), "census", census))
+		must.Do(t, os.WriteFile(r.disk, disk, 0o600))
+		r.store.Restart()
+	})
+	r.expect(3, "vm create db", "r0h0 has not reported")
+}
+
+// All of the store's disks go back to before a move, so its source can claim the VM.
+func TestAStoreThatHasForgottenOnlyAMoveIsFoundOut(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h1")
+	before, census := r.record("web"), must.Get(r.ledger.Document(t.Context(), "census"))
+	r.editRecord("web", func(vm *fleet.VM) {
+		vm.Host, vm.Move = "r0h0", fleet.Move{ID: "m", From: "r0h1", To: "r0h0", State: fleet.Settled}
+	})
+	r.await("the controller's disk shows the move", func() bool { return bytes.Contains(must.Get(os.ReadFile(r.disk)), []byte(`"moves"`)) })
+	r.afterPowerCut(func() {
+		must.Do(t, r.ledger.PutDocument(t.Context(), "census", census))
+		r.store.Restart()
+		before.Incarnation, before.Reclaimed = must.Get(r.ledger.Incarnation(t.Context())), true
+		r.editRecord("web", func(vm *fleet.VM) { *vm = before })
+	})
+	r.expect(3, "move web --to r1h0 --dry-run --deadline 3s", "may be running on r0h0")
 }

@@ -131,6 +131,7 @@ func (c *Controller) lead(ctx context.Context) {
 	background.Go(func() { c.keepSavingVouched(ctx) })
 	background.Go(func() { c.keepCompletingCensus(ctx) })
 	background.Go(func() { c.keepSharingHostList(ctx) })
+	background.Go(func() { c.keepCountingMoves(ctx) })
 
 	eventLog, err := events.Open(ctx, c.ledger, c.self.Name)
 	if err != nil {

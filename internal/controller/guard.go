@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -79,7 +80,7 @@ func (c *Controller) giveOut(call context.Context, write func(context.Context) e
 	}
 	ctx := t.detach(call)
 	errWrite := write(ctx)
-	errCount := c.raiseCount(ctx) // which also brings the inventory up to date
+	_, errCount := c.census.Update(ctx, (*census.Census).NoteGivenOut) // which also brings the inventory up to date
 	if errors.Is(errWrite, ledger.ErrUnavailable) || errCount != nil {
 		t.resign()
 	} else if err := c.shareHostListNow(ctx); err != nil {

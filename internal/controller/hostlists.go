@@ -24,7 +24,7 @@ func (c *Controller) readHostLists(ctx context.Context) (census.Census, error) {
 		return current, err
 	}
 	if current.Edition.Number == 0 { // only the hosts can tell a first installation from the loss of every disk
-		c.askHostsNotYetAsked(ctx, hostsAskedAtOnce)
+		c.askHostsNotYetAsked(ctx)
 	}
 	for _, h := range c.hostsWithNewerLists(current) {
 		if !h.Report.HostList.Supersedes(current.Edition) {
@@ -46,14 +46,20 @@ func (c *Controller) readHostLists(ctx context.Context) (census.Census, error) {
 	return current, nil
 }
 
-func (c *Controller) askHostsNotYetAsked(ctx context.Context, most int) {
-	unasked := slices.DeleteFunc(c.fleet.Hosts(""), func(h inventory.Host) bool { return !h.HasAgent() || h.Down || !h.Report.Asked.IsZero() })
-	c.fleet.Ask(ctx, hostNames(unasked[:min(len(unasked), most)])...)
+// askHostsNotYetAsked is for what a new leader cannot leave to its polling.
+func (c *Controller) askHostsNotYetAsked(ctx context.Context) {
+	for ctx.Err() == nil {
+		unasked := slices.DeleteFunc(c.fleet.Hosts(""), func(h inventory.Host) bool { return !h.HasAgent() || h.Down || !h.Report.Asked.IsZero() })
+		if len(unasked) == 0 {
+			return
+		}
+		c.fleet.Ask(ctx, hostNames(unasked[:min(len(unasked), hostsAskedAtOnce)])...)
+	}
 }
 
 func (c *Controller) hostsWithNewerLists(current census.Census) []inventory.Host {
 	return slices.DeleteFunc(c.fleet.Hosts(""), func(h inventory.Host) bool {
-		return !h.Report.Answered() || !h.Report.HostList.Supersedes(current.Edition)
+		return h.Vouched || !h.Report.Answered() || !h.Report.HostList.Supersedes(current.Edition)
 	})
 }
 
@@ -119,8 +125,8 @@ func (c *Controller) giveHostLists(ctx context.Context, list census.List, hosts 
 	return calls.Wait()
 }
 
-// shareHostListNow gives a list that has changed to a few hosts in different racks, before anything
-// relies on the change. It waits only once for each edition, so that a host with a bad disk slows little.
+// shareHostListNow gives a new edition to a few hosts in different racks, before anything
+// relies on it. It waits only once for each edition.
 func (c *Controller) shareHostListNow(ctx context.Context) error {
 	list, lacking, err := c.publishHostList(ctx)
 	if shared := c.sharedHostList.Load(); err != nil || len(lacking) == 0 || shared != nil && *shared == list.Edition {
@@ -142,6 +148,7 @@ func (c *Controller) keepSharingHostList(ctx context.Context) {
 	for wait.For(ctx, shareHostListInterval) {
 		list, lacking, err := c.publishHostList(ctx)
 		if err == nil {
+			lacking = slices.DeleteFunc(lacking, func(h inventory.Host) bool { return list.HasHostsOf(h.Report.HostList) })
 			// In the order of polling, so that hosts which fail cannot starve the others.
 			slices.SortStableFunc(lacking, func(a, b inventory.Host) int { return b.Report.Asked.Compare(a.Report.Asked) })
 			err = c.giveHostLists(ctx, list, lacking[:min(len(lacking), hostListsGivenAtOnce)])

@@ -24,7 +24,7 @@ func (c *Controller) outbidForgottenRoutes(ctx context.Context, t *term, wanted 
 	if len(chosen) == 0 {
 		return nil
 	}
-	c.askHostsNotYetAsked(ctx, hostsAskedAtOnce)
+	c.askHostsNotYetAsked(ctx)
 	if !c.needsMending(t.mender, true) {
 		return nil
 	}

@@ -85,7 +85,7 @@ func (c *Controller) checkOldMachineIsGone(ctx context.Context, host inventory.H
 func (c *Controller) restoreAddresses(ctx context.Context) error {
 	c.addressing.Lock()
 	defer c.addressing.Unlock()
-	c.askHostsNotYetAsked(ctx, hostsAskedAtOnce) // one may have a list with the new address
+	c.askHostsNotYetAsked(ctx) // one may have a list with the new address
 	current, err := c.readHostLists(ctx)
 	for _, missing := range current.Missing {
 		if h, _ := c.fleet.Host(missing.Name); err == nil && h.FalseAddress && !h.Forgotten {

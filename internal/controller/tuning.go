@@ -66,6 +66,9 @@ const (
 	// completeCensusInterval is how often the leader looks whether every host has reported. It is a guess.
 	completeCensusInterval = time.Second
 
+	// countMovesInterval is how soon after a move the controllers' disks show it. It is a guess.
+	countMovesInterval = time.Second
+
 	// A command waits reportsTimeout for hosts that have yet to report, and looks every reportsInterval.
 	// Both are guesses. A few hosts need about a second.
 	reportsTimeout  = 5 * time.Second

@@ -41,6 +41,10 @@ func awaitReports(ctx context.Context, check func() (mayPass bool, err error)) e
 // findGapInLedger also says whether the gap may close without an operator.
 func (c *Controller) findGapInLedger(ctx context.Context, subject string) (mayPass bool, err error) {
 	current, err := c.completeCensus(ctx)
+	if err == nil && current.IsWhole() && !current.Searched { // any host may have a newer list
+		c.askHostsNotYetAsked(ctx)
+		current, err = c.completeCensus(ctx)
+	}
 	if err != nil {
 		return false, err
 	}

@@ -63,6 +63,18 @@ func (c *Controller) raiseCount(ctx context.Context) error {
 	return err
 }
 
+// keepCountingMoves makes the copies of the ledger from before a move recognisably old. It returns
+// when the term ends.
+func (c *Controller) keepCountingMoves(ctx context.Context) {
+	for counted := c.fleet.MoveChanges(); wait.For(ctx, countMovesInterval); {
+		if changes := c.fleet.MoveChanges(); changes != counted {
+			if _, err := c.census.Update(ctx, func(next *census.Census) { next.Moves++ }); err == nil {
+				counted = changes
+			}
+		}
+	}
+}
+
 // keepCompletingCensus notes when every host has reported, so that the death of one of them
 // afterwards stops nothing. It returns when the term ends.
 func (c *Controller) keepCompletingCensus(ctx context.Context) {

@@ -22,6 +22,11 @@ type Census struct {
 	Count       int64  `json:"count"`
 	CountFound  int64  `json:"count_found"` // when the incarnation began
 
+	// Moves rises soon after VMs have moved. A store that has the count and has lost only moves is found
+	// out by it. Unlike the count, a controller may have missed its last rise and still confirm.
+	Moves      int64 `json:"moves,omitzero"`
+	MovesFound int64 `json:"moves_found,omitzero"`
+
 	// Confirmed means that a controller remembers just the count that was found, and Short that one
 	// remembers a higher count. Short lasts, through later incarnations, until all hosts have reported.
 	Confirmed bool `json:"confirmed,omitzero"`
@@ -39,6 +44,7 @@ type Census struct {
 	// Edition is the last list of hosts that was given to the hosts, or taken in from one.
 	Edition       fleet.Edition `json:"edition,omitzero"`
 	EditionDigest string        `json:"edition_digest,omitzero"`
+	EditionSince  int64         `json:"edition_since,omitzero"` // the first number with that digest
 
 	// Controllers names all that have ever run, and so may have led.
 	Controllers []string `json:"controllers,omitempty"`
@@ -62,6 +68,8 @@ type memory struct {
 	Controllers []string      `json:"controllers,omitempty"`
 	Edition     fleet.Edition `json:"edition,omitzero"`
 
+	Moves int64 `json:"moves,omitzero"`
+
 	Networks []fleet.TenantNetwork `json:"networks,omitempty"`
 }
 
@@ -83,6 +91,15 @@ func (c *Census) NoteAllReported() {
 // Raise makes every earlier copy of the ledger recognisably old.
 func (c *Census) Raise() { c.Count++ }
 
+// NoteGivenOut is Raise for a new name, address or device. The hosts are to have a new edition too, in
+// case the controllers' disks go back together with the store's.
+func (c *Census) NoteGivenOut() {
+	c.Raise()
+	if c.Edition.Number > 0 {
+		c.Edition.Number++
+	}
+}
+
 // Overrule notes that an operator has removed a host, or given it a new address.
 func (c *Census) Overrule(host string) {
 	c.Missing = slices.DeleteFunc(c.Missing, func(h fleet.Host) bool { return h.Name == host })
@@ -96,6 +113,7 @@ func (c *Census) Overrule(host string) {
 func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 	*c = Census{
 		Incarnation: incarnation, Count: c.Count, CountFound: c.Count, Missing: c.Missing, Controllers: c.Controllers, Edition: c.Edition, EditionDigest: c.EditionDigest,
+		EditionSince: c.EditionSince, Moves: c.Moves, MovesFound: c.Moves,
 		Short: fromBackup || c.Count > 0 && !c.IsWhole(), Forgot: fromBackup,
 	}
 	if c.Count == 0 {
@@ -108,7 +126,7 @@ func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 // decides a host's address, so an older one adds only hosts of which nothing else is known.
 func (c *Census) add(m memory, isRecorded func(host string) bool) {
 	switch {
-	case m.Count > c.CountFound:
+	case m.Count > c.CountFound, m.Count == c.CountFound && m.Moves > c.MovesFound:
 		c.noteLoss(m.Count)
 	case m.Count == c.CountFound:
 		c.Confirmed = true

@@ -20,6 +20,13 @@ type List struct {
 	Edition fleet.Edition `json:"edition"`
 	Count   int64         `json:"count"`
 	Hosts   []fleet.Host  `json:"hosts"`
+
+	since int64 // the first edition that had these hosts
+}
+
+// HasHostsOf reports whether an edition, which is not a later one, has the same hosts as l.
+func (l List) HasHostsOf(e fleet.Edition) bool {
+	return e.Founded == l.Edition.Founded && e.Number >= l.since
 }
 
 // Digest changes with the hosts, and with the authority that is to sign them.
@@ -61,7 +68,7 @@ func (c *Census) Publish(digest string, now time.Time) {
 		c.Edition.Founded = now.UnixMicro()
 	}
 	c.Edition.Number++
-	c.EditionDigest = digest
+	c.EditionDigest, c.EditionSince = digest, c.Edition.Number
 }
 
 // Learn takes in a host's list, if that is one which both the store and the controllers have lost.

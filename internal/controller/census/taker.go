@@ -147,7 +147,7 @@ func (t *Taker) Learn(ctx context.Context, l List) (Census, error) {
 // Publish returns the list that the hosts are to keep. The ledger has its edition before any host does.
 func (t *Taker) Publish(ctx context.Context, authority *pki.Authority) (List, error) {
 	census, hosts, err := t.update(ctx, nil)
-	list := List{census.Edition, census.Count, hosts}
+	list := List{census.Edition, census.Count, hosts, census.EditionSince}
 	digest := list.Digest(authority)
 	if err != nil || digest == census.EditionDigest {
 		return list, err
@@ -160,7 +160,7 @@ func (t *Taker) Publish(ctx context.Context, authority *pki.Authority) (List, er
 	if err == nil && census.EditionDigest != digest {
 		return t.Publish(ctx, authority)
 	}
-	list.Edition = census.Edition
+	list.Edition, list.since = census.Edition, census.EditionSince
 	return list, err
 }
 
@@ -205,7 +205,7 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 	if err != nil {
 		return Census{}, nil, err
 	}
-	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, networks})
+	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.Moves, networks})
 	return census, hosts, nil
 }
 

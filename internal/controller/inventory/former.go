@@ -156,3 +156,10 @@ func (inv *Inventory) HasAllOfGroup(group string) (found bool) {
 	}
 	return found && inv.history.agreed
 }
+
+// MoveChanges counts how often a move has been seen to open or to end.
+func (inv *Inventory) MoveChanges() int {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.moveChanges
+}

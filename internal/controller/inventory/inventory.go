@@ -45,6 +45,7 @@ type Inventory struct {
 	tenants     map[uint32]*tenant     // by VNI
 	trueAddrs   map[string]netip.Addr  // by host: see ExpectHosts
 	hostList    fleet.Edition          // the last list of hosts that the census has taken in
+	moveChanges int                    // see MoveChanges
 	history     history
 	inherited   Vouched // from an earlier leader
 
@@ -138,6 +139,9 @@ func (inv *Inventory) apply(u ledger.Update) {
 		delete(inv.unbooted, name)
 	}
 	for _, vm := range u.VMs {
+		if !u.Reset && inv.vms[vm.Name].Move != vm.Move {
+			inv.moveChanges++
+		}
 		changed := time.Now()
 		if old, known := inv.vms[vm.Name]; known && onlySettingsDiffer(old, vm) {
 			changed = inv.hosts[vm.Host].vms[vm.Name]
