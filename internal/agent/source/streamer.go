@@ -84,7 +84,7 @@ func (s *streamer) negotiate(ctx context.Context) error {
 		return lostDestination(s.move.To, err)
 	}
 	if answer.Refusal != "" {
-		return refusal{fmt.Sprintf("%s cannot run %s: %s", s.move.To, s.spec.Name, answer.Refusal)}
+		return destinationError{refusal{fmt.Sprintf("%s cannot run %s: %s", s.move.To, s.spec.Name, answer.Refusal)}}
 	}
 	s.cookie = answer.Cookie
 	return nil
