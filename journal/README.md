@@ -209,6 +209,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 78: a source that is cut off hands its VM to a revoked host](bug-78-unheard-revocation.md) | Open. |
 | [Bug 79: a finished disk request waits for a stuck one](bug-79-an-answer-that-waits.md) | Open. |
 | [Bug 80: after a wipe, a sequence is given to two hosts](bug-80-a-sequence-given-twice.md) | Open. |
+| [Bug 81: a domain is sent again and again to a host that refuses it](bug-81-a-refused-domain.md) | Fixed. |
+| [Bug 82: `ferry vm start` exits 0 for a VM that is held in a pause](bug-82-start-in-a-pause.md) | Fixed. |
 
 ## Writing an entry
 

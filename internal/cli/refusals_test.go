@@ -153,6 +153,16 @@ func TestAStartDoesNotCallAVMRunningThatNoHostRuns(t *testing.T) {
 	r.expect(1, "vm create db --at r0h0", "no host says that it runs")
 }
 
+// The source's keeper has stopped before it has released the VM.
+func TestAStartDoesNotCallAVMRunningThatIsHeldInItsPause(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.editRecord("db", func(vm *fleet.VM) { vm.Move = fleet.Move{ID: "m", From: "r0h0", To: "r1h0", State: fleet.Open} })
+	r.hold("r0h0", "db", &agentv1.Copy{Vm: "db", Gate: string(fleet.Running), Paused: true})
+	r.expect(1, "vm start db", "no host says that it runs")
+}
+
 func TestACallIsStillRefusedIfItsFirstTryIsKnownToHaveChangedNothing(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

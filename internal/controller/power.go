@@ -270,7 +270,7 @@ func (c *Controller) checkMayStart(ctx context.Context, t *term, vm inventory.VM
 func (c *Controller) awaitRunningCopy(ctx context.Context, vm inventory.VM) (_ inventory.VM, err error) {
 	for until := time.Now().Add(reportsTimeout); err == nil; vm, err = c.currentVM(ctx, vm.Name) {
 		for _, name := range holders(vm.VM) {
-			if host, _ := c.fleet.Host(name); runs(host, vm.Name) {
+			if host, _ := c.fleet.Host(name); runs(host, vm.Name) && !host.Report.CopyOf(vm.Name).GetPaused() {
 				return vm, nil
 			}
 		}

@@ -1590,7 +1590,9 @@ type Copy struct {
 	// The guest is stopped until its storage takes a request that failed.
 	DiskError bool `protobuf:"varint,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// libvirt has the domain paused, and not for a move.
-	Suspended     bool `protobuf:"varint,21,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	Suspended bool `protobuf:"varint,21,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// A move has paused the copy. Its gate still says "running" until it is released.
+	Paused        bool `protobuf:"varint,22,opt,name=paused,proto3" json:"paused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1684,6 +1686,13 @@ func (x *Copy) GetDiskError() bool {
 func (x *Copy) GetSuspended() bool {
 	if x != nil {
 		return x.Suspended
+	}
+	return false
+}
+
+func (x *Copy) GetPaused() bool {
+	if x != nil {
+		return x.Paused
 	}
 	return false
 }
@@ -3932,7 +3941,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\tdevicesNs\x12-\n" +
 	"\n" +
 	"warm_up_ns\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\xf5\x02\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\x8d\x03\n" +
 	"\x04Copy\x128\n" +
 	"\x02vm\x18\x01 \x01(\tB(\xbaH%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\x02vm\x12)\n" +
 	"\x04gate\x18\x02 \x01(\tB\x15\xbaH\x12r\x102\x0e^[a-z-]{1,32}$R\x04gate\x12#\n" +
@@ -3944,7 +3953,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x02to\x18\a \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\x02to\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18\b \x01(\bR\tdiskError\x12\x1c\n" +
-	"\tsuspended\x18\x15 \x01(\bR\tsuspended\"a\n" +
+	"\tsuspended\x18\x15 \x01(\bR\tsuspended\x12\x16\n" +
+	"\x06paused\x18\x16 \x01(\bR\x06paused\"a\n" +
 	"\aEdition\x12+\n" +
 	"\afounded\x18\x01 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\afounded\x12)\n" +
 	"\x06number\x18\x02 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\x06number\"\x84\x01\n" +

@@ -81,7 +81,9 @@ func (c *Copy) resume(ctx context.Context, label Label) error {
 			return err
 		}
 	}
-	c.update(func(s *State) { s.Gate, s.Label, s.Claimed, s.InDoubt = fleet.Running, label, false, false })
+	c.update(func(s *State) {
+		s.Gate, s.Label, s.Claimed, s.InDoubt, s.Paused = fleet.Running, label, false, false, false
+	})
 	return nil
 }
 
@@ -99,7 +101,13 @@ func (c *Copy) Commit(next handover.Label) error {
 func (c *Copy) RehearseCommit() error { return c.Commit(c.State().Label.Label) }
 
 // CallOffPause resumes a copy that was paused and never released.
-func (c *Copy) CallOffPause() error { return c.gatekeeper().Resume(c.State().Label.bytes()) }
+func (c *Copy) CallOffPause() error {
+	if err := c.gatekeeper().Resume(c.State().Label.bytes()); err != nil {
+		return err
+	}
+	c.update(func(s *State) { s.Paused = false })
+	return nil
+}
 
 // Release lets go of a paused copy whose pages were sent with that digest. The
 // error is keeper.ErrNotPaused if the keeper's watchdog has resumed it first.

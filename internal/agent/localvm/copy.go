@@ -82,6 +82,7 @@ type State struct {
 
 	DiskFault string // why the guest is waiting for its storage, if it is
 	Suspended bool   // libvirt has the domain paused, and not for a move
+	Paused    bool   // a move has paused the copy, and is not known to have resumed it
 }
 
 // A Label is all that the next agent will know of a copy.
@@ -213,6 +214,9 @@ func (c *Copy) update(edit func(*State)) {
 
 // SetLeaving notes the move that is taking the VM away. The zero Move means none.
 func (c *Copy) SetLeaving(move fleet.Move) { c.update(func(s *State) { s.Leaving = move }) }
+
+// NotePause notes that a move has paused the copy.
+func (c *Copy) NotePause() { c.update(func(s *State) { s.Paused = true }) }
 
 // SetInDoubt notes whether only an operator can say where the VM is.
 func (c *Copy) SetInDoubt(inDoubt bool) { c.update(func(s *State) { s.InDoubt = inDoubt }) }

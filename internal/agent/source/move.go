@@ -308,7 +308,12 @@ func (m *Outbound) report(outcome trace.Outcome, reason error) {
 	})
 }
 
-func (m *Outbound) reached(e trace.Event) { m.vm.Reached(m.move, e) }
+func (m *Outbound) reached(e trace.Event) {
+	if e.Phase == trace.Paused {
+		m.vm.NotePause()
+	}
+	m.vm.Reached(m.move, e)
+}
 
 // Cancel aborts the move. A pause whose last pages have been sent is left to run its
 // course, and the move is aborted only if that pause is called off.
