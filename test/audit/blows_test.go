@@ -68,7 +68,10 @@ func (s *shift) inflict(b blow) func() {
 	switch {
 	case b.onStore():
 		undo = s.harmStore(b.kind)
-	case b.onOneProcess() && f.Destroys:
+	case b.onOneProcess() && strings.HasPrefix(b.kind, "kill"):
+		if b.kind == "kill-keeper" {
+			s.watchOrphan(f.VM, b.on)
+		}
 		signal(unix.SIGKILL, victim.pid)
 		undo = func() {}
 	case b.onOneProcess():
@@ -110,6 +113,11 @@ func (s *shift) harmNode(b blow) (undo func()) {
 		return n.start
 	case "freeze":
 		return freeze(n.pid)
+	case "kill-libvirtd":
+		n.killLibvirt()
+		return n.startLibvirt
+	case "freeze-libvirtd":
+		return freeze(n.libvirtd()...)
 	case "freeze-kill":
 		freeze(n.pid)
 		return together(n.kill, n.start)
@@ -185,6 +193,7 @@ func (s *shift) powerOff(n *node) (powerOn func(after string)) {
 			replace(n.disk(), n.backup())
 		}
 		heal()
+		n.startLibvirt()
 		n.start()
 	}
 }

@@ -158,3 +158,33 @@ func (m monitor) ask(command string, arguments map[string]any, result any) error
 		}
 	}
 }
+
+// takePulse notes each second in which a guest is behind with its answers, and how its QEMU has spent that
+// second. A QEMU that has run throughout has a guest that is too slow, and one that has waited a busy machine.
+func (s *shift) takePulse(v *tenantVM) {
+	last := map[string][2]float64{} // by thread
+	s.repeat(time.Second, func() {
+		var ran, waited float64
+		for _, p := range processes() {
+			if p.runs() != v.name {
+				continue
+			}
+			for _, file := range get(filepath.Glob(procPath(p.pid, "task/*/schedstat"))) {
+				var total [2]float64
+				if text, err := os.ReadFile(file); err == nil {
+					fmt.Sscan(string(text), &total[0], &total[1])
+					ran, waited, last[file] = ran+total[0]-last[file][0], waited+total[1]-last[file][1], total
+				}
+			}
+		}
+		s.client.mu.Lock()
+		counted := time.Since(s.client.heard[v.name])
+		s.client.mu.Unlock()
+		s.client.caller.mu.Lock()
+		echoed := time.Since(s.client.caller.answered[[2]string{v.name, streamsTo(v.name)[0]}])
+		s.client.caller.mu.Unlock()
+		if counted > time.Second && counted < time.Hour {
+			s.note("%s is %.1f s behind with its counter, and %.1f s with its echoes; its QEMU ran for %.2f s, and waited %.2f s for a core", v.name, counted.Seconds(), echoed.Seconds(), ran/1e9, waited/1e9)
+		}
+	})
+}

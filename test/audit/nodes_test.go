@@ -39,7 +39,7 @@ func processes() (all []process) {
 		space, _ := os.Readlink(procPath(pid, "ns/net"))
 		if args := strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00"); len(args) > 1 && space != "" {
 			p := process{pid, args, space}
-			if p.isQEMU() {
+			if p.isQEMU() && p.domain() == "" {
 				keeper := keeperOf(pid)
 				p.net, _ = os.Readlink(procPath(keeper, "ns/net"))
 			}
@@ -51,6 +51,16 @@ func processes() (all []process) {
 
 func (p process) isQEMU() bool { return filepath.Base(p.args[0]) == "qemu-system-x86_64" }
 
+// domain names the domain whose QEMU the process is, if it is one. Such a QEMU is in its host's namespace.
+func (p process) domain() string {
+	for _, arg := range p.args {
+		if name, ok := strings.CutPrefix(arg, "guest="); ok && p.isQEMU() {
+			return strings.Split(name, ",")[0]
+		}
+	}
+	return ""
+}
+
 // runs names the VM whose hypervisor the process is, if it is one.
 func (p process) runs() string {
 	switch {
@@ -59,12 +69,12 @@ func (p process) runs() string {
 	case p.isQEMU() && slices.Contains(p.args, "-kernel"): // without one, it only tries the host out
 		return p.args[slices.Index(p.args, "-name")+1]
 	}
-	return ""
+	return p.domain()
 }
 
 // keeps names the VM whose keeper the process is, if it is one.
 func (p process) keeps() string {
-	if p.args[0] == "ferry-keeper" {
+	if p.args[0] == "ferry-keeper" || p.args[0] == "ferry-domain-keeper" {
 		return p.args[1]
 	}
 	return ""
@@ -108,6 +118,8 @@ type node struct {
 	space netns.NsHandle
 	busy  sync.Mutex // held while a fault has its processes
 	older bool       // it is started from the binary of an earlier commit
+
+	anchor int // if it has libvirt, a process in the namespaces where that and the agent run
 }
 
 func (n *node) role() string { return n.args[1] }
@@ -139,6 +151,9 @@ func (n *node) start() {
 		binary += ".old"
 	}
 	cmd := exec.Command(binary, n.args[1:]...)
+	if n.anchor != 0 {
+		cmd = n.command(cmd.Args...)
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	inside(n.space, func() { must(cmd.Start()) })
 	n.pid = cmd.Process.Pid
@@ -171,7 +186,7 @@ func (n *node) kill() {
 // guests lists the node's keepers and hypervisors.
 func (n *node) guests() (pids []int) {
 	for _, p := range processes() {
-		if p.net == n.net && (strings.HasPrefix(p.args[0], "ferry-") || p.isQEMU()) {
+		if p.net == n.net && (strings.HasPrefix(p.args[0], "ferry-") || p.isQEMU() || p.args[0] == "libvirtd") {
 			pids = append(pids, p.pid)
 		}
 	}
@@ -192,6 +207,9 @@ func (n *node) forget() {
 		must(links.LinkDel(tunnel))
 	}
 	must(os.RemoveAll(*n.flag("run")))
+	for _, file := range get(filepath.Glob(filepath.Join(filepath.Dir(*n.flag("libvirt")), "*"))) {
+		must(os.RemoveAll(file))
+	}
 }
 
 func (n *node) disk() string   { return *n.flag("data") }

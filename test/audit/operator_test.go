@@ -236,3 +236,9 @@ func (a *audit) tend(said listed, since time.Time) (err error) {
 	}
 	return err
 }
+
+// ferryText runs a command, and returns all that it prints for a person.
+func ferryText(args ...string) (string, error) {
+	out, err := exec.Command(filepath.Join(home, "ferry"), args...).CombinedOutput()
+	return string(out), err
+}

@@ -136,6 +136,10 @@ func (s *shift) change(v *tenantVM) {
 
 // revive follows the runbook for a VM in any state, and never says --fenced.
 func (s *shift) revive(v *tenantVM, state string) {
+	if v.domain != nil {
+		s.reviveDomain(v, state)
+		return
+	}
 	switch state {
 	case "":
 		s.run(createNetwork...)

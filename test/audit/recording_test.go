@@ -49,6 +49,7 @@ func (s *shift) startRecording() {
 	for _, v := range s.vms {
 		if v.isGuest() {
 			s.repeat(300*time.Millisecond, func() { s.echoTCP(v) })
+			s.takePulse(v)
 		}
 	}
 }
@@ -271,10 +272,55 @@ func readRuns() map[string][]*record.Run {
 		}
 	}
 	for _, list := range runs {
-		slices.SortFunc(list, func(a, b *record.Run) int { return cmp.Compare(a.From, b.From) })
+		slices.SortFunc(list, byBeginning)
 	}
 	return runs
 }
+
+// An heir is a keeper that has taken over the hypervisor of one that was killed.
+type heir struct {
+	vm, host string
+	span     record.Span // from the kill until it was seen
+}
+
+// watchOrphan notes it if a hypervisor whose keeper is about to be killed gets another.
+func (s *shift) watchOrphan(vm string, host *node) {
+	orphan, killed := copyOn(host, vm, 0), now()
+	if orphan == nil {
+		return
+	}
+	go eventually(patience, func() bool {
+		keeper := keeperOf(orphan.pid)
+		taken := keeper != noProcess && keeper != orphan.keeper
+		if taken {
+			s.write(func(*record.Record) {
+				s.heirs = append(s.heirs, heir{vm, host.name, record.Span{From: killed, To: now()}})
+			})
+		}
+		return taken || !orphan.alive()
+	})
+}
+
+// join makes one run of the two that an heir and the keeper before it have written down.
+func (h heir) join(runs []*record.Run) []*record.Run {
+	for i := 1; i < len(runs); i++ {
+		last, next := runs[i-1], runs[i]
+		if last.Host != h.host || next.Host != h.host || last.Copy == next.Copy || next.From < h.span.From || next.From > h.span.To+1 {
+			continue
+		}
+		renamed := next.Copy
+		for _, r := range runs[i:] {
+			if r.Copy == renamed {
+				r.Copy = last.Copy
+			}
+		}
+		last.To, last.Paused = next.To, next.Paused
+		return slices.Delete(runs, i, i+1)
+	}
+	return runs
+}
+
+func byBeginning(a, b *record.Run) int { return cmp.Compare(a.From, b.From) }
 
 // noteJobs adds to the record what the history still has.
 func (s *shift) noteJobs() (listed []record.Job) {
@@ -305,6 +351,14 @@ func (s *shift) end() {
 		for _, q := range history {
 			r.Requests[name] = append(r.Requests[name], record.Request{Sent: record.At(q.sent), Answered: record.At(q.answered)})
 		}
+	}
+	for _, v := range s.vms {
+		if v.domain != nil {
+			r.Runs[v.name] = v.domain.runs(v.name)
+		}
+	}
+	for _, h := range s.heirs {
+		r.Runs[h.vm] = h.join(r.Runs[h.vm])
 	}
 	verdict := record.Judge(r)
 	for _, v := range s.vms {

@@ -51,6 +51,7 @@ type shift struct {
 	random   *rand.Rand
 	record   record.Record
 	findings []record.Finding
+	heirs    []heir
 	counts   map[string]int
 }
 
@@ -62,6 +63,7 @@ type tenantVM struct {
 	maxSilence record.Time
 	keep       bool       // no operator stops or deletes it at random
 	operator   sync.Mutex // held by whoever may stop or boot it
+	domain     *domain    // if libvirt owns it
 }
 
 const (
@@ -262,6 +264,9 @@ func beginShift(t *testing.T, plan story) *shift {
 	}
 	for i := range plan.standIns + plan.guests {
 		s.addVM(i)
+	}
+	if plan.domain {
+		s.addDomain()
 	}
 	s.startRecording()
 	for _, v := range s.vms {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -247,4 +248,84 @@ func deliverToAFickleWebhook(s *shift) {
 		return slices.Equal(got, want)
 	})
 	s.require("P71", delivered && forged == 0, "the webhook should have %v, and has %v, with %d bad signatures", want, got, forged)
+}
+
+// rehearseWithASilentHost sets dry runs against the real orders, while one end of the move has no agent.
+func rehearseWithASilentHost(s *shift) {
+	for _, silent := range []string{"r0h0", "r1h0"} {
+		restart := s.inflict(blow{kind: "kill", on: s.nodes[silent]})
+		sleep(10) // for the silence to be noticed, so that nothing changes between the two
+		order := []string{"move", "s0", "--to", "r1h0", "--deadline", "4s"}
+		dry, real := s.run(append(order, "--dry-run")...), s.run(order...)
+		s.require("P38", (dry.Exit == 3) == (real.Exit == 3), "%v said %q, and %v said %q", dry, dry.Job().Outcome, real, real.Job().Outcome)
+		restart()
+		s.comesToRest()
+	}
+}
+
+// askWithTwoClusters has a lab and a configured cluster, and names neither.
+func askWithTwoClusters(s *shift) {
+	other, config := filepath.Join(home, "other"), filepath.Join(home, "config", "ferry", "operator.yaml")
+	s.insist("init", other, "--store", "192.0.2.1", "--controllers", "192.0.2.1", "--reflectors", "192.0.2.1")
+	must(os.Mkdir(filepath.Join(home, "config"), 0o755))
+	replace(filepath.Dir(config), filepath.Join(other, "operator"))
+	cordon := func(chosen string) (string, error) {
+		cmd := exec.Command(filepath.Join(home, "ferry"), "cordon", "r0")
+		cmd.Env = append(os.Environ(), "FERRY_CONFIG="+chosen, "XDG_CONFIG_HOME="+filepath.Join(home, "config"))
+		out, err := cmd.CombinedOutput()
+		return string(out), err
+	}
+	out, err := cordon("")
+	s.require("P50", err != nil && strings.Contains(out, config) && !strings.Contains(s.insist("events").Out, "host.cordon"), "a command has guessed: %s", out)
+	out, err = cordon(os.Getenv("FERRY_CONFIG"))
+	s.require("P50", err == nil && strings.Contains(out, "cluster:"), "a command does not name its cluster: %s", out)
+}
+
+// interruptARebootAndKillTheLeader does both while the VM is shutting down (bug 10).
+func interruptARebootAndKillTheLeader(s *shift) {
+	s.insist("vm", "create", "tired", "--memory", "8MiB", "--at", "r0h0")
+	thaw := s.inflict(blow{kind: "freeze-hypervisor", on: s.nodes["r0h0"], vm: "tired"})
+	reboot := exec.Command(filepath.Join(home, "ferry"), "vm", "reboot", "tired", "--timeout=4s")
+	must(reboot.Start())
+	sleep(1.5)
+	reboot.Process.Kill()
+	reboot.Wait()
+	together(s.inflict(blow{kind: "kill", on: s.leader()}), thaw)()
+	sleep(8)
+	s.require("P51", eventually(30, func() bool { return s.listed("tired").State == "running" }), "a reboot has left %+v", s.listed("tired"))
+}
+
+// returnAfterAWipe asks for VMs whose homes the store has forgotten.
+func returnAfterAWipe(s *shift) {
+	s.insist("drain", "r0")
+	s.loseStore("store-wipe")
+	s.awaitEveryHost()
+	s.insist("audit")
+	s.insist("drain", "r0")
+	away := []*node{s.hostOf(s.vms[0]), s.hostOf(s.vms[1])}
+	s.insist("undrain", "r0", "--return")
+	for i, v := range s.vms {
+		s.require("P61", slices.Contains([]*node{away[i], s.hosts[i]}, s.hostOf(v)), "the return has taken %s to a host that is not its home", v.name)
+	}
+	s.comesToRest()
+}
+
+// startAVMThatIsHeldInItsPause stops the source's keeper in the pause (bug 82). The judge looks at each answer.
+func startAVMThatIsHeldInItsPause(s *shift) {
+	v := s.vms[0]
+	var thaw func()
+	struck := s.atNext(v.name, "transferred", func(p record.Phase) {
+		thaw = s.inflict(blow{kind: "freeze-keeper", on: s.nodes[p.From], vm: v.name})
+	})
+	s.insist("move", v.name, "--detach")
+	<-struck
+	sleep(1)
+	s.run("vm", "start", v.name)
+	s.create(v)
+	thaw()
+	s.comesToRest()
+
+	copying := s.atNext(v.name, "copying", func(record.Phase) { s.expect("P44", succeeds, "vm", "start", v.name) })
+	s.insist("move", v.name)
+	<-copying
 }

@@ -189,3 +189,40 @@ func freezeHostsAroundMoves(s *shift) {
 	}
 	each.Wait()
 }
+
+// killAGuestsKeeper requires what the brief does of a guest at rest, and P11 does not (bug 14).
+func killAGuestsKeeper(s *shift) {
+	v := s.vms[0]
+	sleep(3) // for the disk to leave the keeper's path
+	s.inflict(blow{kind: "kill-keeper", on: s.hostOf(v), vm: v.name})()
+	sleep(3)
+	s.require("B4", len(s.hostsWithCopies(v.name)) == 1 && s.answers(v), "%s has died with its keeper", v.name)
+	if s.comesToRest() {
+		s.moveEveryVM()
+	}
+}
+
+// stallAGuestsStorage stops the server of a guest's files, and then asks for a move.
+func stallAGuestsStorage(s *shift) {
+	v, files := s.vms[0], filepath.Join(home, "server")
+	s.insist("vm", "stop", v.name, "--force")
+	must(os.Mkdir(files, 0o755))
+	must(unix.Mount(guestFile(""), files, "", unix.MS_BIND, ""))
+	must(unix.Unmount(guestFile(""), unix.MNT_DETACH))
+	server := serve(files, filepath.Clean(guestFile("")))
+	s.insist("vm", "start", v.name, "--new-disk") // on another file system, it passes for a copy
+	s.require("P75", s.answers(v), "%s does not boot again", v.name)
+	s.insist("move", v.name)
+	sleep(3) // for the disk to leave the keeper's path
+	s.holdUp(func() {
+		thaw := freeze(server)
+		moved := s.expect("P79", fails, "move", v.name, "--deadline", "25s")
+		s.require("P79", strings.Contains(moved.Out+moved.Stderr, v.disk()), "%v does not name the disk: %.900s", moved, moved.Out)
+		since := time.Now()
+		s.require("P79", eventually(5, func() bool { return s.client.caller.heardSince(v.name, since) }), "stalled storage has stopped %s", v.name)
+		thaw()
+		s.require("P79", s.answers(v), "%s does not go on with its storage", v.name)
+		sleep(3) // for the requests that have waited
+	})
+	s.moveEveryVM()
+}

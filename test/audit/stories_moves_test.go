@@ -2,8 +2,12 @@ package audit
 
 import (
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/tallowmere/ferry/test/audit/record"
 )
@@ -96,7 +100,7 @@ func (s *shift) atEachPhase(harm string, ends []string, play func(b blow, end, p
 }
 
 // moveUnder lands a blow on one end of a move, undoes it after some seconds, and returns when the move has ended.
-func (s *shift) moveUnder(b blow, end, phase string, lasts float64) *record.Command {
+func (s *shift) moveUnder(b blow, end, phase string, lasts float64, flags ...string) *record.Command {
 	undone := make(chan struct{})
 	s.atNext(b.vm, phase, func(p record.Phase) {
 		b.on = s.nodes[map[string]string{"source": p.From, "destination": p.To}[end]]
@@ -104,7 +108,7 @@ func (s *shift) moveUnder(b blow, end, phase string, lasts float64) *record.Comm
 		sleep(0.05) // for a killed process to be gone
 		go func() { sleep(lasts); undo(); close(undone) }()
 	})
-	c := s.run("move", b.vm, "--deadline", "20s", "--id", s.newID(phase))
+	c := s.run(append([]string{"move", b.vm, "--deadline", "20s", "--id", s.newID(phase)}, flags...)...)
 	if s.onPhase.Swap(nil) == nil {
 		<-undone
 	}
@@ -196,4 +200,128 @@ func askForTheImpossible(s *shift) {
 	s.require("P101", sent > 0 && sent-1<<20 < 40e6/8*float64(capped.To-capped.From), "%v sent %.0f bytes", capped, sent)
 	history := s.insist("history", "capped").Out
 	s.require("P72", strings.Contains(history, "r1h0") && strings.Contains(history, "operator0"), "the history does not say who moved the VM, or where: %s", history)
+}
+
+// writeBehindTheTracking changes a byte of a source's memory by a path that the kernel does not track (bug 15).
+func writeBehindTheTracking(s *shift) {
+	const memory = 8 << 20
+	for _, phase := range []string{"copying", "paused"} {
+		name := s.newID("missed")
+		s.insist("vm", "create", name, "--memory", "8MiB", "--at", "r0h0", "--max-silence", "5s")
+		source, differs := copyOn(s.nodes["r0h0"], name, memory), make(chan bool, 1)
+		file := get(os.OpenFile(descriptorOf(source.keeper, "guest-memory"), os.O_RDWR, 0))
+		defer file.Close()
+		write := func() {
+			file.WriteAt([]byte(s.newID("write")), 4096+2048) // the copy may have gone by then
+		}
+		hook := func(p record.Phase) {
+			switch {
+			case p.VM == name && p.Name == phase && phase == "copying":
+				time.AfterFunc(700*time.Millisecond, write) // once the first pass has gone by that page
+			case p.VM == name && p.Name == phase:
+				write()
+			case p.VM == name && p.Name == "committed":
+				differs <- !slices.Equal(source.memory(), copyOn(s.nodes[p.To], name, memory).memory())
+			}
+		}
+		s.onPhase.Store(&hook)
+		moved := s.run("move", name, "--deadline", "20s", "--bandwidth", "20Mbit")
+		s.onPhase.Store(nil)
+		if missed := len(differs) > 0 && <-differs; missed {
+			s.broken("B2", "%v committed without a write that was made when %s", moved, phase)
+			s.require("P8", moved.Exit == 1, "%v does not report a missed write: %.600s", moved, moved.Out)
+		}
+		s.require("P11", s.listed(name).State == "running", "%+v has not outlived a missed write", s.listed(name))
+	}
+}
+
+// loseTheSourceAndKillTheNewCopy hides a handover from the controllers and the ledger, and kills the copy that has run (bug 73).
+func loseTheSourceAndKillTheNewCopy(s *shift) {
+	v := s.vms[0]
+	from, to := s.hostOf(v), s.nodes["r1h0"]
+	var heal func()
+	struck := s.atNext(v.name, "transferred", func(record.Phase) {
+		heal = together(s.inflict(blow{kind: "no-control", on: from}), s.inflict(blow{kind: "no-ledger", on: to}))
+		s.atNext(v.name, "resumed", func(record.Phase) { sleep(0.1); s.inflict(blow{kind: "kill-hypervisor", on: to, vm: v.name})() })
+	})
+	s.insist("vm", "policy", v.name, "--max-silence", "250ms")
+	moved := s.run("move", v.name, "--to", to.name, "--deadline", "12s", "--id", "hidden")
+	<-struck
+	ran := s.onPhase.Swap(nil) == nil
+	s.require("P39", !ran || moved.Exit == 1 && moved.Job().Outcome != "aborted", "%v says %q of a VM that runs nowhere", moved, moved.Job().Outcome)
+	heal()
+	s.comesToRest()
+}
+
+// needASparesRoom lets a move run out of time, and then fills its destination.
+func needASparesRoom(s *shift) {
+	const memory = 64 << 20
+	to := s.nodes["r1h0"]
+	*to.flag("memory") = "96MiB"
+	s.inflict(blow{kind: "kill", on: to})()
+	s.insist("vm", "create", "slow", "--memory", "64MiB", "--at", "r0h0", "--max-silence", "1s")
+	s.insist("audit")
+	s.atNext("slow", "copying", func(record.Phase) { s.run("cap", "tired", "--bandwidth", "10Mbit") })
+	s.expect("P12", []int{1}, "move", "slow", "--to", to.name, "--deadline", "8s", "--id", "tired")
+	hasSpare := func() bool { return descriptorOf(to.pid, "guest-memory") != "" && copyOn(to, "slow", memory) == nil }
+	if !eventually(10, hasSpare) {
+		s.t.Fatal("the move has left no spare")
+	}
+	s.expect("P102", succeeds, "vm", "create", "needy", "--memory", "64MiB", "--at", to.name)
+	s.insist("vm", "delete", "needy")
+	s.require("P102", eventually(10, func() bool { return !hasSpare() }), "the spare has not given way")
+	s.require("P102", len(readRuns()["slow"]) == 1, "a spare has run: %v", readRuns()["slow"])
+}
+
+// drainPastDeadDestinations cuts the power of the first two hosts that a drain chooses, and leaves it off.
+func drainPastDeadDestinations(s *shift) {
+	s.insist("move", "s1", "--to", "r0h0")
+	var mu sync.Mutex
+	dead := map[string]func(){}
+	hook := func(p record.Phase) {
+		mu.Lock()
+		defer mu.Unlock()
+		if p.Name == "copying" && len(dead) < 2 && dead[p.To] == nil {
+			dead[p.To] = s.inflict(blow{kind: "crash", on: s.nodes[p.To]})
+		}
+	}
+	s.onPhase.Store(&hook)
+	drain := s.run("drain", "r0h0", "--deadline", "60s")
+	s.onPhase.Store(nil)
+	s.require("P53", drain.Job().Outcome == "drained", "%v gave up with hosts to spare: %.900s", drain, drain.Out)
+	for _, powerOn := range dead {
+		powerOn()
+	}
+	s.comesToRest()
+}
+
+// drainPastItsDeadline times the answer of a drain that cannot finish, because something has stopped answering.
+func drainPastItsDeadline(s *shift) {
+	for _, kind := range []string{"freeze", "freeze-keeper", "no-control", "no-moves"} {
+		s.insist("move", "s0", "--to", "r0h0")
+		var heal func()
+		struck := s.atNext("s0", "copying", func(record.Phase) { heal = s.inflict(blow{kind: kind, on: s.nodes["r0h0"], vm: "s0"}) })
+		drain := s.run("drain", "r0h0", "--deadline", "6s")
+		if s.onPhase.Swap(nil) != nil {
+			s.t.Fatalf("%v began no move: %s", drain, drain.Out)
+		}
+		<-struck
+		late := drain.To - record.At(drain.Job().Due)
+		s.note("the answer came %.1f s after the deadline", late)
+		s.require("P49", late < 2, "%v answered %.1f s after its deadline, under a %s", drain, late, kind)
+		heal()
+		s.comesToRest()
+	}
+}
+
+// moveToAHostWithoutRoutes has a new client call a VM that was to go to a host which hears no reflector (bug 54).
+func moveToAHostWithoutRoutes(s *shift) {
+	v, to := s.vms[0], s.nodes["r1h0"]
+	heal := s.inflict(blow{kind: "no-routes", on: to})
+	sleep(5)
+	moved := s.run("move", v.name, "--to", to.name, "--deadline", "15s")
+	pinged := exec.Command(filepath.Join(home, "ferry"), "lab", "exec", "--tenant", shop, "--host", "r3h1", "--", "ping", "-c1", "-w5", v.ip.String()).Run()
+	s.require("P43", pinged == nil, "after %v, a new VM cannot reach %+v", moved, s.listed(v.name))
+	heal()
+	s.comesToRest()
 }

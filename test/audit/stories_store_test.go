@@ -1,8 +1,11 @@
 package audit
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/tallowmere/ferry/test/audit/record"
 )
@@ -143,4 +146,97 @@ func createAgainAfterAWipe(s *shift) {
 	s.expect("P66", fails, "host", "check", "r0", "--wait", "3s")
 	restart()
 	s.comesToRest()
+}
+
+// reuseAMACThatNeverMoved creates a stopped VM again as soon as a wiped store allows (bug 80). The judge looks at its sequence.
+func reuseAMACThatNeverMoved(s *shift) {
+	v := s.vms[0]
+	s.insist("vm", "stop", v.name)
+	s.loseStore("store-wipe")
+	s.insist(createNetwork...)
+	s.insist(slices.Concat([]string{"vm", "create", v.name, "--at", "r2h1"}, v.flags)...)
+	s.require("P25", s.answers(v), "%+v is deaf: the client's host has %+v", s.listed(v.name), s.routesAt(s.nodes[clientHost])[v.name])
+}
+
+// createAgainWithNoWitness also has the controllers lose their disks, and the other hosts reboot (bug 4).
+func createAgainWithNoWitness(s *shift) {
+	v := s.vms[0]
+	host := s.hostOf(v)
+	restart := s.inflict(blow{kind: "kill", on: host})
+	var powerOn []func()
+	for _, n := range slices.Concat(s.controllers, s.reflectors) {
+		powerOn = append(powerOn, s.inflict(blow{kind: "wipe", on: n}))
+	}
+	for _, n := range s.agents {
+		if n != host && n.name != clientHost {
+			powerOn = append(powerOn, s.inflict(blow{kind: "crash", on: n}))
+		}
+	}
+	client := s.inflict(blow{kind: "kill", on: s.nodes[clientHost]}) // its routes would tell of the VM
+	together(s.inflict(blow{kind: "store-wipe", on: s.stores[0]}), together(powerOn...))()
+	s.insist("host", "list")
+	sleep(10)
+	s.run(createNetwork...)
+	created := s.create(v)
+	alone := s.require("P2", len(s.hostsWithCopies(v.name)) == 1, "after %v, %s has copies on %v", created, v.name, s.hostsWithCopies(v.name))
+	if together(restart, client)(); alone {
+		s.comesToRest()
+	}
+}
+
+// restartTheStoreOften counts how often it is founded after each restart of all its members. Every other
+// time they stand still for seconds, again and again, as on a starved machine. They must then only lose nothing.
+func restartTheStoreOften(s *shift) {
+	foundings := func() (n int) {
+		for _, member := range s.stores {
+			n += strings.Count(string(get(os.ReadFile(filepath.Join(home, "lab", "logs", member.name+".log")))), "founded a new incarnation")
+		}
+		return n
+	}
+	for round := range 2 * *rounds {
+		before, starved, host := foundings(), round%2 == 1, s.hosts[1+round%5].name
+		s.claim(record.Cordoned, host, "", s.insist("cordon", host))
+		s.inflict(blow{kind: "store-lose-one", on: s.stores[0]})()
+		if starved {
+			s.starve(s.stores, 25)
+		}
+		s.require("P64", eventually(patience, s.storeIsHealthy), "the store does not serve after a restart")
+		s.insist("host", "list")
+		sleep(4)
+		s.t.Logf("the store was founded %d times (starved: %v)", foundings()-before, starved)
+		s.require("P64", starved || foundings() <= before+1, "the store was founded %d times after one restart", foundings()-before)
+	}
+	s.comesToRest()
+}
+
+// shrinkTheStore follows install.md, from three members to one. That one has lost its disk (bug 76).
+func shrinkTheStore(s *shift) {
+	s.claim(record.Stopped, "s0", "", s.insist("vm", "stop", "s0"))
+	stays := s.stores[0]
+	restarts := []func(){s.inflict(blow{kind: "wipe", on: stays}), s.inflict(blow{kind: "kill", on: s.stores[1]}), s.inflict(blow{kind: "kill", on: s.stores[2]})}
+	for _, n := range slices.Concat(s.controllers, s.reflectors, s.agents) {
+		restarts = append(restarts, s.inflict(blow{kind: "kill", on: n}))
+		*n.flag("store") = stays.addr().String()
+	}
+	*stays.flag("store") = stays.addr().String()
+	together(restarts...)()
+	if sleep(5); s.run("host", "list").Exit == 0 { // it may also wait for an operator
+		s.require("P63", s.listed("s0").State == "stopped", "the store serves without the records of the members that are leaving")
+	}
+	s.write(func(r *record.Record) { r.Faults[0].Forgets = true }) // which has been said once
+}
+
+// starve lets each of some daemons run only for moments, for so many seconds.
+func (s *shift) starve(nodes []*node, seconds record.Time) {
+	var each sync.WaitGroup
+	for _, n := range nodes {
+		each.Go(func() {
+			for until := now() + seconds; now() < until; sleep(s.between(0.02, 0.3)) {
+				thaw := freeze(n.pid)
+				sleep(pick(s, 0.1, 0.3, 0.6, 2, 4) * s.between(0.5, 1))
+				thaw()
+			}
+		})
+	}
+	each.Wait()
 }

@@ -14,6 +14,7 @@ var chosen = flag.String("stories", "", "play the stories whose names match this
 type story struct {
 	play             func(*shift)
 	standIns, guests int
+	domain           bool     // it has one of libvirt's too, named db
 	faults           severity // that its rounds draw
 	older            bool     // the fleet begins with the binary of an earlier commit
 
@@ -67,6 +68,36 @@ var stories = map[string]story{
 	"guests-stalled":            {play: stallQEMUAsItsMoveBegins, guests: 1},
 	"guests-frozen-host":        {play: freezeHostsAroundMoves, guests: 2},
 	"guests-copies-killed":      {play: killCopiesAtEachPhase, guests: 1},
+
+	"domains-life":       {play: liveADomainsLife, standIns: 1, domain: true},
+	"domains-killed":     {play: strikeADomainsMoves("kill", "kill-libvirtd", "kill-domain-keeper"), standIns: 1, domain: true},
+	"domains-frozen":     {play: strikeADomainsMoves("freeze", "freeze-libvirtd", "freeze-keeper", "cut", "no-ledger"), standIns: 1, domain: true},
+	"domains-power-cuts": {play: strikeADomainsMoves("crash"), standIns: 1, domain: true},
+	"domains-resumed":    {play: resumeADomainsDestination, standIns: 1, domain: true},
+	"domains-suspended":  {play: suspendADomainInItsMove, standIns: 1, domain: true},
+	"domains-resized":    {play: resizeADomainsDisk, standIns: 1, domain: true},
+
+	"moves-write-missed":        {play: writeBehindTheTracking},
+	"moves-source-unheard":      {play: loseTheSourceAndKillTheNewCopy, standIns: 1},
+	"moves-spare":               {play: needASparesRoom},
+	"drains-retry":              {play: drainPastDeadDestinations, standIns: 2},
+	"drains-deadline":           {play: drainPastItsDeadline, standIns: 2},
+	"answers-paused":            {play: startAVMThatIsHeldInItsPause, standIns: 1},
+	"answers-dry-run":           {play: rehearseWithASilentHost, standIns: 1},
+	"answers-two-clusters":      {play: askWithTwoClusters},
+	"answers-reboot-orphaned":   {play: interruptARebootAndKillTheLeader},
+	"answers-return-after-wipe": {play: returnAfterAWipe, standIns: 2},
+	"routes-deaf-destination":   {play: moveToAHostWithoutRoutes, standIns: 1},
+	"store-restarts":            {play: restartTheStoreOften, standIns: 1},
+	"store-shrinks":             {play: shrinkTheStore, standIns: 1},
+	"store-wipe-first-sequence": {play: reuseAMACThatNeverMoved, standIns: 1},
+	"store-wipe-no-witness":     {play: createAgainWithNoWitness, standIns: 1},
+	"security-former-host":      {play: lieAfterALoss, standIns: 1},
+	"security-unheard":          {play: revokeUnheard},
+	"security-loud-host":        {play: shoutAsAHost, standIns: 1},
+	"security-expiry":           {play: letCertificatesAge, standIns: 1},
+	"guests-keeper-killed":      {play: killAGuestsKeeper, guests: 1},
+	"guests-storage-stalls":     {play: stallAGuestsStorage, guests: 1},
 }
 
 func TestStories(t *testing.T) {

@@ -70,7 +70,7 @@ func (j *judge) checkState(c *Command, listed ListedVM) {
 			j.broken("P43", c.To, "%v lists %s as running on %s, where it had not run for %d s", c, vm, listed.Host, reportLasts)
 		}
 	case "stopped", "lost":
-		if r := j.ranThroughout(vm, "", c.From-0.1, c.To+0.1); r != nil {
+		if r := j.ranThroughout(vm, "", c.From-0.1, c.To+0.1); r != nil && j.asked(vm, since, c.To, "virsh start") == nil { // Ferry has yet to hear of that
 			j.broken("P43", c.To, "%v lists %s as %s on %s, and it ran on %s from %v to %v", c, vm, listed.State, listed.Host, r.Host, r.From, r.To)
 		}
 	}

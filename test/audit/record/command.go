@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// A Command is one run of `ferry`, with --json.
+// A Command is one run of `ferry`, with --json. One that begins with "virsh" is a time in which libvirt was asked.
 type Command struct {
 	Span
 	ID          int // its place in the record
@@ -25,7 +25,7 @@ func (c *Command) String() string {
 func (c *Command) Verb() string { return strings.Join(c.Args[:c.verbWords()], " ") }
 
 func (c *Command) verbWords() int {
-	if slices.Contains([]string{"vm", "host", "network", "store", "authority"}, c.Args[0]) {
+	if slices.Contains([]string{"vm", "host", "network", "store", "authority", "virsh"}, c.Args[0]) {
 		return 2
 	}
 	return 1

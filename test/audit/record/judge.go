@@ -95,7 +95,7 @@ func (j *judge) explainRuns(v VM) {
 			continue
 		}
 		pause := j.pauseBetween(v.Name, last, r)
-		boots := j.asked(v.Name, r.From, r.From, "vm create", "vm start", "vm reboot", "recover")
+		boots := j.asked(v.Name, r.From, r.From, "vm create", "vm start", "vm reboot", "recover", "virsh start")
 		ends := j.asked(v.Name, last.To-15, r.From, "vm stop", "vm delete", "vm reboot")
 		undisturbed := ends == nil && !j.killed(v.Name, "", last.To-0.1, r.From)
 		switch {

@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -45,7 +46,7 @@ func (j *judge) checkTraffic(v VM) {
 	slices.Sort(replies)
 	for i := 1; i < len(replies); i++ {
 		if gap, limit := (Span{replies[i-1], replies[i]}), v.MaxSilence+silenceSlack; gap.To-gap.From > limit && unexcused(gap, excuses) > limit {
-			j.slow("P29", gap.From, "%s was silent until %v, %.2f s of it with no excuse. Faults: %v", v.Name, gap.To, unexcused(gap, excuses), j.faultsOn("", gap.From-0.5, gap.To))
+			j.slow("P29", gap.From, "%s was silent until %v, %.2f s of it with no excuse. Meanwhile %s. Faults: %v", v.Name, gap.To, unexcused(gap, excuses), j.clientIn(v.Name, gap), j.faultsOn("", gap.From-0.5, gap.To))
 		}
 	}
 	for _, h := range j.Hangups {
@@ -54,6 +55,23 @@ func (j *judge) checkTraffic(v VM) {
 			j.broken("P80", h.To, "the connection to %s broke: %s", v.Name, h.Reason)
 		}
 	}
+}
+
+// clientIn says what the client did in the middle of a VM's silence, which shows whether it stood still itself.
+func (j *judge) clientIn(vm string, gap Span) string {
+	const margin = 0.1
+	var sent, heard int
+	for name, requests := range j.Requests {
+		for _, r := range requests {
+			if name == vm && gap.overlaps(r.Sent+margin, r.Sent-margin) {
+				sent++
+			}
+			if gap.overlaps(r.Answered+margin, r.Answered-margin) {
+				heard++
+			}
+		}
+	}
+	return fmt.Sprintf("the client sent it %d requests, and heard %d replies from others", sent, heard)
 }
 
 // unexcused is how much of a span lies outside the excuses, which are sorted.

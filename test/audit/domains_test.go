@@ -1,0 +1,246 @@
+package audit
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/test/audit/record"
+)
+
+// This file gives two hosts a libvirt each, and one domain. QEMU's migration can corrupt a Linux that it
+// emulates, so the guest is one boot sector. It answers no packets: the audit hears it by its disk.
+
+// counter is that sector. At each tick of the clock it adds one to a count in its memory, and writes that to its disk.
+var counter = []byte{
+	0x31, 0xc0, 0x8e, 0xd8, 0x8e, 0xc0, 0xfb, // xor ax,ax; mov ds,ax; mov es,ax; sti
+	0x66, 0xff, 0x06, 0x00, 0x80, // inc dword [0x8000]
+	0xb8, 0x01, 0x03, 0xbb, 0x00, 0x80, 0xb9, 0x02, 0x00, 0xba, 0x80, 0x00, 0xcd, 0x13, // write 0x8000 to sector 2
+	0xf4, 0xeb, 0xea, // hlt; and again
+}
+
+// libvirtScript takes the host's name, its own disk, a UUID and Ferry's hook.
+const libvirtScript = `
+hostname $1
+mount -t sysfs sysfs /sys
+mkdir -p $2/etc $2/lib $2/log $2/cache $2/lab /run/ferry-lab/libvirt/$1
+mount --bind $2/etc /etc/libvirt
+for dir in lib log cache; do mount --bind $2/$dir /var/$dir; done
+mount --bind /run/ferry-lab $2/lab
+mount -t tmpfs tmpfs /run
+mkdir /run/ferry-lab /run/libvirt; mount --bind $2/lab /run/ferry-lab; mount --bind $2/lab/libvirt/$1 /run/libvirt
+{ cat /etc/passwd; echo libvirt-qemu:x:64055:64055::/:/bin/false; } >/run/passwd
+{ cat /etc/group; echo libvirt-qemu:x:64055:; } >/run/group
+printf '127.0.0.1 localhost\n192.0.2.1 %s\n' $1 >/run/hosts
+for file in passwd group hosts; do mount --bind /run/$file /etc/$file; done
+printf 'auth_unix_rw = "none"\nhost_uuid = "%s"\n' $3 >/etc/libvirt/libvirtd.conf
+printf '%s\n' 'security_driver = "none"' 'remember_owner = 0' 'cgroup_controllers = []' 'namespaces = []' 'stdio_handler = "file"' \
+	'swtpm_user = "root"' 'swtpm_group = "root"' 'user = "root"' 'group = "root"' 'dynamic_ownership = 0' >/etc/libvirt/qemu.conf
+printf %s "$4" | install -D /dev/stdin ` + libvirt.HookPath + `
+ip link add tenant up type bridge
+echo
+exec sleep infinity`
+
+// domainXML takes the name, the MAC and the disk. That is shareable, so that no lock of QEMU's hides a second copy.
+const domainXML = `<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'><name>%s</name><memory unit='MiB'>32</memory>
+<os><type arch='x86_64' machine='pc'>hvm</type></os><features><acpi/></features>
+<devices><controller type='usb' model='none'/><memballoon model='none'/>
+<interface type='bridge'><mac address='%s'/><source bridge='tenant'/><model type='virtio'/><rom enabled='no'/></interface>
+<disk type='file'><driver type='raw'/><source file='%s'/><target dev='vda' bus='virtio'/><shareable/></disk></devices>
+<qemu:commandline><qemu:arg value='-trace'/><qemu:arg value='runstate_set'/></qemu:commandline></domain>`
+
+// A domain is what the audit knows of a VM that libvirt owns.
+type domain struct {
+	hosts      []*node
+	mayGoBack  atomic.Bool // an operator has asked to boot or recover it since its count last fell
+	seenLately sync.Map    // when each of its QEMUs was last alive, by process id
+}
+
+// serve mounts a directory's files at another, as a file server would, and returns the server's process.
+func serve(files, at string) (pid int) {
+	must(os.MkdirAll(files, 0o755))
+	must(os.MkdirAll(at, 0o755))
+	server := exec.Command("bindfs", "-f", "-o", "subtype=glusterfs,attr_timeout=0,entry_timeout=0", files, at) // libvirt goes by that name
+	must(server.Start())
+	if !eventually(patience, func() bool { return strings.Contains(string(get(os.ReadFile("/proc/mounts"))), at+" fuse") }) {
+		panic("bindfs has not mounted " + at)
+	}
+	return server.Process.Pid
+}
+
+func (n *node) libvirtDisk() string { return filepath.Join(home, "libvirt-"+n.name) }
+
+// installLibvirt gives a host namespaces for its files and its name, and restarts its agent there.
+func (n *node) installLibvirt() {
+	id := make([]byte, 16)
+	rand.Read(id)
+	anchor := exec.Command("unshare", "--mount", "--uts", "sh", "-euc", libvirtScript, "sh", n.name, n.libvirtDisk(), fmt.Sprintf("%x", id), libvirt.MarkersIn(n.disk()).Hook())
+	log := n.log()
+	defer log.Close()
+	anchor.Stderr = log
+	ready := get(anchor.StdoutPipe())
+	inside(n.space, func() { must(anchor.Start()) })
+	get(ready.Read(make([]byte, 1)))
+	n.kill()
+	n.anchor, n.args = anchor.Process.Pid, append(n.args, "--move-emulated-domains", "--domains-may-use", "qemu:commandline")
+	n.startLibvirt()
+	n.start()
+}
+
+// command runs in the namespaces of a host that has libvirt.
+func (n *node) command(args ...string) *exec.Cmd {
+	return exec.Command("nsenter", append([]string{"--target", fmt.Sprint(n.anchor), "--net", "--mount", "--uts"}, args...)...)
+}
+
+func (n *node) virsh(args ...string) (string, error) {
+	out, err := n.command(append([]string{"timeout", "45", "virsh"}, args...)...).CombinedOutput()
+	return strings.TrimSpace(string(out)), err
+}
+
+func (n *node) libvirtd() (pids []int) {
+	for _, p := range processes() {
+		if p.net == n.net && p.args[0] == "libvirtd" {
+			pids = append(pids, p.pid)
+		}
+	}
+	return pids
+}
+
+// startLibvirt does nothing on a host that has none.
+func (n *node) startLibvirt() {
+	if n.anchor == 0 {
+		return
+	}
+	log := n.log()
+	defer log.Close()
+	daemon := n.command("libvirtd", "--config", "/etc/libvirt/libvirtd.conf")
+	daemon.Stderr = log
+	must(daemon.Start())
+	go daemon.Wait()
+	eventually(patience, func() bool { _, err := n.virsh("domcapabilities"); return err == nil })
+}
+
+func (n *node) killLibvirt() {
+	for ; len(n.libvirtd()) > 0; sleep(0.01) {
+		signal(unix.SIGKILL, n.libvirtd()...)
+	}
+}
+
+// addDomain starts a domain on r0h0, and has Ferry adopt it.
+func (s *shift) addDomain() {
+	v := &tenantVM{memory: 32 << 20, maxSilence: 3, keep: true, domain: &domain{hosts: []*node{s.nodes["r0h0"], s.nodes["r1h0"]}}}
+	v.vm = &vm{name: "db", mac: "52:54:00:00:00:60", client: s.client}
+	files, shared, first := filepath.Join(home, "server"), filepath.Join(home, "shared"), v.domain.hosts[0]
+	serve(files, shared)
+	disk := make([]byte, 1<<20)
+	copy(disk, counter)
+	disk[510], disk[511] = 0x55, 0xaa
+	must(os.WriteFile(filepath.Join(files, "db.raw"), disk, 0o644))
+	must(os.WriteFile(filepath.Join(home, "db.xml"), fmt.Appendf(nil, domainXML, v.name, v.mac, filepath.Join(shared, "db.raw")), 0o644))
+	for _, n := range v.domain.hosts {
+		n.installLibvirt()
+	}
+	for _, args := range [][]string{{"define", filepath.Join(home, "db.xml")}, {"autostart", v.name}, {"start", v.name}} {
+		if out, err := first.virsh(args...); err != nil {
+			s.t.Fatalf("virsh %v: %s", args, out)
+		}
+	}
+	s.followCount(v, get(os.Open(filepath.Join(files, "db.raw"))))
+	s.adopt(v, first)
+	s.write(func(r *record.Record) {
+		s.vms = append(s.vms, v)
+		r.VMs = append(r.VMs, record.VM{Name: v.name, Guest: true, MaxSilence: v.maxSilence})
+	})
+}
+
+func (s *shift) adopt(v *tenantVM, at *node) {
+	s.insist("vm", "adopt", v.name, "--at", at.name, "--join", "tenant="+shop, "--ip", v.mac+"=10.1.100.60", "--max-silence", fmt.Sprintf("%.0fs", v.maxSilence))
+}
+
+// followCount takes each new count on the disk for an answer, and requires that none is lower than the last.
+func (s *shift) followCount(v *tenantVM, disk *os.File) {
+	var last uint32
+	s.repeat(40*time.Millisecond, func() {
+		for _, p := range processes() {
+			if p.runs() == v.name {
+				v.domain.seenLately.Store(fmt.Sprint(p.pid), now()-0.05)
+			}
+		}
+		asked, sector := time.Now(), make([]byte, 4)
+		get(disk.ReadAt(sector, 512))
+		count := binary.LittleEndian.Uint32(sector)
+		if count == last {
+			return
+		}
+		s.require("P10", count > last || v.domain.mayGoBack.Swap(false), "the count on the disk of %s has gone from %d to %d", v.name, last, count)
+		s.client.mu.Lock()
+		defer s.client.mu.Unlock()
+		last, s.client.heard[v.name] = count, asked.Add(-50*time.Millisecond)
+	})
+}
+
+// startByHand records that libvirt may boot a domain while f runs.
+func (s *shift) startByHand(v *tenantVM, f func()) {
+	c := &record.Command{Span: record.Span{From: now(), To: record.Never}, Args: []string{"virsh", "start", v.name}}
+	s.write(func(r *record.Record) { c.ID, r.Commands = len(r.Commands), append(r.Commands, c) })
+	v.domain.mayGoBack.Store(true)
+	f()
+	s.write(func(*record.Record) { c.To = now() })
+}
+
+// reviveDomain follows libvirt.md.
+func (s *shift) reviveDomain(v *tenantVM, state string) {
+	switch host := s.nodes[s.listed(v.name).Host]; {
+	case state == "in-doubt":
+		v.domain.mayGoBack.Store(true)
+		if s.run("recover", v.name, "--resume").Exit != 0 {
+			s.run("recover", v.name, "--boot")
+		}
+	case host != nil && (state == "lost" || state == "stopped"):
+		s.startByHand(v, func() {
+			out, _ := host.virsh("start", v.name)
+			s.note("virsh start on %s: %q", host.name, out)
+		})
+	}
+}
+
+var stateChange = regexp.MustCompile(`(?m)^(\d+)@([0-9.]+):runstate_set .* new_state \d+ \((.*)\)$`)
+
+// runs reads what each QEMU has logged of its state. A run that has no end there lasted until its QEMU was last seen.
+func (d *domain) runs(name string) []*record.Run {
+	var runs []*record.Run
+	for _, host := range d.hosts {
+		log, _ := os.ReadFile(filepath.Join(host.libvirtDisk(), "log/libvirt/qemu", name+".log"))
+		for life := range strings.SplitSeq(string(log), "starting up libvirt") { // of one QEMU
+			var open *record.Run
+			var pid string
+			for _, change := range stateChange.FindAllStringSubmatch(life, -1) {
+				pid = cmp.Or(pid, change[1]) // the first is of its main thread
+				if at := record.Time(get(strconv.ParseFloat(change[2], 64))); open != nil {
+					open.To, open.Paused, open = at, change[3] != "shutdown", nil
+				} else if change[3] == "running" {
+					open = &record.Run{Span: record.Span{From: at, To: at}, Host: host.name, Copy: pid}
+					runs = append(runs, open)
+				}
+			}
+			if seen, ok := d.seenLately.Load(pid); ok && open != nil {
+				open.To = max(open.To, seen.(record.Time))
+			}
+		}
+	}
+	return slices.SortedFunc(slices.Values(runs), byBeginning)
+}

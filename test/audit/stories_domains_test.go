@@ -1,0 +1,141 @@
+package audit
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/test/audit/record"
+)
+
+// ends returns the host that runs the shift's domain, and the other that has libvirt.
+func (s *shift) ends() (v *tenantVM, here, there *node) {
+	v = s.vmNamed("db")
+	if here, there = v.domain.hosts[0], v.domain.hosts[1]; s.hostOf(v) == there {
+		return v, there, here
+	}
+	return v, here, there
+}
+
+// hasOneDefinition requires that only the domain's host knows it, and will start it after a reboot.
+func (s *shift) hasOneDefinition(after string) {
+	v, here, there := s.ends()
+	var info, left string
+	held := eventually(patience, func() bool {
+		info, _ = here.virsh("dominfo", v.name)
+		left, _ = there.virsh("list", "--all", "--name")
+		return strings.Contains(info, "enable") && strings.Contains(info, "Persistent:     yes") && !slices.Contains(strings.Fields(left), v.name)
+	})
+	s.require("P113", held, "after %s, %s has %q, and %s says:\n%s", after, there.name, left, here.name, info)
+}
+
+// strikeADomainsMoves lands one of some blows on each end at each phase. The judge looks for a second copy.
+func strikeADomainsMoves(kinds ...string) func(*shift) {
+	return func(s *shift) {
+		for _, phase := range phases[:len(phases)-1] {
+			for _, end := range []string{"source", "destination"} {
+				v, _, there := s.ends()
+				b := blow{kind: pick(s, kinds...), vm: v.name}
+				play := func() {
+					s.moveUnder(b, end, phase, pick(s, 0.1, 1, 4), "--to", there.name)
+					if !s.comesToRest() {
+						s.t.FailNow()
+					}
+				}
+				if b.kind == "crash" {
+					s.startByHand(v, play) // by its autostart flag
+				} else {
+					play()
+				}
+				s.count("checks of P108")
+				s.hasOneDefinition("a " + b.kind + " at the " + end + ", when " + phase)
+			}
+		}
+	}
+}
+
+// liveADomainsLife drains its host, brings it home, and releases it.
+func liveADomainsLife(s *shift) {
+	v, here, there := s.ends()
+	definition, _ := here.virsh("dumpxml", "--inactive", v.name)
+	for _, verb := range []string{"stop", "delete", "reboot"} {
+		s.expect("P113", refused, "vm", verb, v.name)
+	}
+	s.insist("drain", here.name, "--id", "away")
+	s.hasOneDefinition("a drain")
+	report, _ := ferryText("attach", "away")
+	s.require("P109", strings.Contains(report, "does not verify"), "the report does not say that the memory is not verified: %s", report)
+	s.insist("undrain", here.name, "--return")
+	s.hasOneDefinition("a return")
+	s.require("P110", s.hostOf(v) == here && s.answers(v), "%s has not come home", v.name)
+
+	s.insist("vm", "release", v.name)
+	released, _ := here.virsh("dumpxml", "--inactive", v.name)
+	s.require("P113", released == definition && s.answers(v), "the definition was\n%s\nand is\n%s", definition, released)
+	s.expect("P114", []int{1, 3, 4}, "drain", here.name, "--exclude", there.name)
+	s.expect("P114", fails, "host", "check", here.name, "--wait", "2s")
+	stopped := s.inflict(blow{kind: "kill-libvirtd", on: here})
+	s.inflict(blow{kind: "kill", on: here})()
+	sleep(5)
+	s.expect("P114", fails, "host", "check", here.name, "--wait", "5s")
+	stopped()
+	s.insist("undrain", here.name)
+	s.adopt(v, here)
+	s.comesToRest()
+}
+
+// resumeADomainsDestination has a tool resume the copy that has arrived, before its source has let it go (bug 77).
+func resumeADomainsDestination(s *shift) {
+	v, _, there := s.ends()
+	s.insist("vm", "policy", v.name, "--max-silence", "2s")
+	var resuming sync.WaitGroup
+	s.atNext(v.name, "transferred", func(record.Phase) {
+		resuming.Go(func() {
+			out, _ := there.virsh("resume", v.name)
+			s.note("virsh resume on %s: %q", there.name, out)
+		})
+		sleep(4) // until the pause has been called off
+	})
+	s.run("move", v.name, "--to", there.name, "--deadline", "30s")
+	resuming.Wait()
+	s.comesToRest()
+}
+
+// suspendADomainInItsMove requires that a suspension which libvirt has confirmed lasts (bug 26).
+func suspendADomainInItsMove(s *shift) {
+	v, here, there := s.ends()
+	var err error
+	tried := s.atNext(v.name, "copying", func(record.Phase) { _, err = here.virsh("suspend", v.name) })
+	s.run("move", v.name, "--to", there.name, "--deadline", "15s")
+	<-tried
+	since := time.Now()
+	s.require("B3", err != nil || !eventually(3, func() bool { return v.answers(since) == nil }), "%s was suspended, and its move has resumed it", v.name)
+	for _, n := range v.domain.hosts {
+		n.virsh("resume", v.name)
+	}
+	s.comesToRest()
+}
+
+// resizeADomainsDisk does so once libvirtd is back, after it and the keeper have died in the pause (bug 71).
+func resizeADomainsDisk(s *shift) {
+	v, here, there := s.ends()
+	var restartAgent, heal func()
+	struck := s.atNext(v.name, "transferred", func(record.Phase) {
+		heal, restartAgent = s.inflict(blow{kind: "part", on: here, peer: there}), s.inflict(blow{kind: "kill", on: here})
+		s.inflict(blow{kind: "kill-domain-keeper", on: here, vm: v.name})()
+		s.inflict(blow{kind: "kill-libvirtd", on: here})()
+	})
+	s.insist("move", v.name, "--to", there.name, "--deadline", "30s", "--detach")
+	<-struck
+	var resizing sync.WaitGroup
+	resizing.Go(func() {
+		out, _ := here.virsh("blockresize", v.name, "vda", "2M")
+		s.note("virsh blockresize on %s: %q", here.name, out)
+	})
+	sleep(2)
+	together(restartAgent, heal, resizing.Wait)()
+	if s.require("P110", eventually(30, func() bool { return s.listed(v.name).State == "running" }), "%+v has not outlived its move", s.listed(v.name)) {
+		s.comesToRest()
+	}
+}
