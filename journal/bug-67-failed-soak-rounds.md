@@ -1,6 +1,6 @@
 # Bug 67: five rounds of the last soak failed
 
-**State:** fixed for seed 28000. The other four are not explained.
+**State:** fixed for seed 28000. Starved emulators fit the other four, which is not proved.
 
 **How it showed.** Five of the 166 rounds of [the release's soak](release-checks.md) failed, and the results put all five down to the judge. An independent review replayed three of them.
 
@@ -10,6 +10,9 @@ so the judge saw a refused step during which VMs moved.
 **The fix.** Each order is a step of its own in the record. The judge holds the last to its answer, and all of them together to the step's window and deadline. The report still has one line for each step of the file.
 
 **Seeds 18003, 25003, 26003 and 28007.** In each, a guest answered 1 to 3 s late under a `max_silence` of 500 ms, before any fault. That soak gave each lab four cores, and [the lab's guide](../docs/lab.md) asks for six.
+No six quiet cores were to be had, so they were replayed on four of a busy machine. 26003 passed. 18003 and 28007 failed, each with an emulated guest that lost requests outside any move too, and 25003 was not played to its end.
+In 18003 and 25003 we read the kernel's counts: each guest's busiest thread spent about nine tenths of its time waiting for a core. That shows that starvation gives this look, and not that it was the cause in the release's soak.
+What is left to try is `ferry lab soak --replay SEED` on six quiet cores. If one fails, play its `scenario.yaml` with `--judge timely`, which says how long the machine kept the guest waiting.
 
 **Cost.** A step in the record has a new field.
 

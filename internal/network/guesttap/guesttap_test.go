@@ -250,6 +250,25 @@ func TestAGuestThatIsAlwaysBehindIsNotTakenForDeaf(t *testing.T) {
 	}
 }
 
+// The guest has more frames waiting than it could take within any one hold.
+func TestAGuestThatIsFarBehindCatchesUpBehindAHold(t *testing.T) {
+	r := newRig(t, 1, 1)
+	r.Release()
+	if r.CatchUp(0) {
+		t.Fatal("a guest with no frames is behind")
+	}
+	const count = 2 * queueFrames
+	r.send(0, count)
+	r.runUntil("the guest has caught up", func() bool { return !r.CatchUp(0) })
+	if got := len(r.received); got < queueFrames-1 || got > queueFrames+replayBurst {
+		t.Errorf("the guest took %d frames, and its TAP holds %d", got, queueFrames)
+	}
+	r.runUntil("the guest has taken its frames", func() bool { return r.Drain(0) })
+	r.stop()
+	r.Release()
+	r.wantOnceAndInOrder(count)
+}
+
 func TestAGuestsWaitCountsOnlyIfItThenAnswersPromptly(t *testing.T) {
 	r := newRig(t, 1, 1)
 	r.Release()

@@ -83,6 +83,20 @@ func (t *TAP) TryDrain(limit time.Duration, deadline time.Time) bool {
 	return false
 }
 
+// CatchUp holds the frames of a guest that is behind on every queue, and reports within about that time
+// whether it still is. Such a hold delays nothing: the new frames would wait for the earlier ones anyway.
+func (t *TAP) CatchUp(limit time.Duration) (behind bool) {
+	every := queueSet(1)<<len(t.queues) - 1
+	for began := time.Now(); t.waitingQueues() == every; {
+		t.Hold()
+		if time.Since(began) >= limit {
+			return t.deafQueues() == 0
+		}
+		time.Sleep(limit / 4)
+	}
+	return false
+}
+
 // LetGo ends a hold, if there is one, that no pause has followed.
 func (t *TAP) LetGo() {
 	if t.drain.began.IsZero() {

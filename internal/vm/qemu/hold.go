@@ -13,7 +13,7 @@ import (
 // request winds back: unless the pause begins within half of max_silence, everything is let go.
 // Until the disk is ready, package disk does that by itself.
 
-// A hold is that wait, from when the disk is ready.
+// A hold is that wait, from when frames are held.
 type hold struct {
 	began, ends time.Time // zero unless frames are held
 	ready       bool
@@ -40,6 +40,11 @@ func (d *driver) PreparePause(maxSilence time.Duration) (ready bool, err error) 
 		time.Sleep(min(rest, disk.PollTime)) // callers ask again at once
 		return false, nil
 	}
+	if d.guestCatchesUp() {
+		h.began = time.Now()
+		h.ends = h.began.Add(patienceFor(maxSilence))
+		return false, nil
+	}
 	if ready, err := d.prepareDisk(maxSilence); !ready {
 		return false, err
 	}
@@ -49,6 +54,14 @@ func (d *driver) PreparePause(maxSilence time.Duration) (ready bool, err error) 
 	h.ends = h.began.Add(patienceFor(maxSilence))
 	h.ready = d.network.tap.TryDrain(drainPollTime, h.ends)
 	return h.ready, nil
+}
+
+// guestCatchesUp is for a guest that is too far behind with its frames for any one hold, as the last has
+// shown. Its frames are held first, and the clock starts only when a queue has run empty.
+func (d *driver) guestCatchesUp() bool {
+	h := &d.hold
+	lastOneFailed := !h.restEnds.IsZero() && (!h.began.IsZero() || time.Since(h.restEnds) < disk.StallLimit)
+	return lastOneFailed && (d.disk == nil || !d.disk.Holding()) && d.network.tap.CatchUp(drainPollTime)
 }
 
 // Held goes by the disk until the frames are held too.
