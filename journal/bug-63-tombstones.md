@@ -21,7 +21,8 @@ Once the ledger has 100,000 tombstones, the leader drops about nine in ten, in t
 2. It waits until every reflector has those tombstones, and then every host. No table has a route that they end any more, so it marks them as dropped, and deletes them.
 
 Each reflector then forgets them, and tells its peers. A host forgets them, in its kernel too, only once all its reflectors have told it, since a session that
-had stalled could still be carrying an old route. For the same reason a reflector takes no route below the floor from another, unless the ledger has its VM.
+had stalled could still be carrying an old route. For the same reason a reflector takes no route below the floor from another, unless the ledger has its VM,
+and a host takes none for an unknown VM from a datagram (`TestALateDatagramBringsBackNoForgottenRoute`).
 
 Dropping tombstones by age was considered, and would let a host that is cut off for longer keep an old route. Giving new VMs the MACs of deleted ones would bound them too, but
 a restore could then bring back a VM whose MAC is in use.

@@ -92,6 +92,7 @@ type Endpoint struct {
 	own       map[location.Key]location.Route // what this host advertises
 
 	filledUnder string
+	forgotten   uint32 // the highest sequence of a tombstone that the table has forgotten
 }
 
 // New makes an endpoint whose table starts as what installer already has.

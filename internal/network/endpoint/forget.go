@@ -34,8 +34,16 @@ func (l *link) hearDropped(body []byte) error {
 func (e *Endpoint) forget(tombstone location.Route) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	e.forgotten = max(e.forgotten, tombstone.Sequence)
 	if lasting, ok := e.installer.(LastingInstaller); e.table.Forget(tombstone) && ok {
 		return lasting.Forget(tombstone.Key)
 	}
 	return nil
+}
+
+// mayBeForgotten reports whether a forgotten tombstone may have ended a route. Such a route must
+// come in its session's order, since a datagram can be held up for any time. The caller holds mu.
+func (e *Endpoint) mayBeForgotten(r location.Route) bool {
+	_, held := e.table.Get(r.Key)
+	return !held && r.Sequence <= e.forgotten
 }

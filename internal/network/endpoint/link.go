@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -102,7 +103,7 @@ func (e *Endpoint) hearBypassed(messages []byte) {
 		}
 		if routes, _, err := evpn.DecodeUpdate(nil, m.Body); err == nil {
 			e.mu.Lock()
-			_ = e.learn(routes...)
+			_ = e.learn(slices.DeleteFunc(routes, e.mayBeForgotten)...)
 			e.mu.Unlock()
 		}
 	}
