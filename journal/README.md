@@ -211,6 +211,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 80: after a wipe, a sequence is given to two hosts](bug-80-a-sequence-given-twice.md) | Open. |
 | [Bug 81: a domain is sent again and again to a host that refuses it](bug-81-a-refused-domain.md) | Fixed. |
 | [Bug 82: `ferry vm start` exits 0 for a VM that is held in a pause](bug-82-start-in-a-pause.md) | Fixed. |
+| [Bug 83: a move waits until its deadline for a kernel on stalled storage](bug-83-stalled-boot-files.md) | Fixed. |
 
 ## Writing an entry
 

@@ -67,16 +67,16 @@ func Check(spec fleet.Spec) error {
 }
 
 func checkHost(g fleet.Guest, dirs guestfile.Dirs) error {
+	if g.Disk != "" {
+		if err := disk.Check(dirs, g.Disk, g.DiskID); err != nil {
+			return err
+		}
+	}
 	for _, path := range []string{g.Kernel, g.Initrd} {
 		if path == "" {
 			continue
 		}
-		if err := checkBootFile(dirs, path); err != nil {
-			return err
-		}
-	}
-	if g.Disk != "" {
-		if err := disk.Check(dirs, g.Disk, g.DiskID); err != nil {
+		if err := disk.AwaitStorage(path, func() error { return checkBootFile(dirs, path) }); err != nil {
 			return err
 		}
 	}

@@ -33,6 +33,9 @@ func runErrand(path string, work func() error) error {
 	return e.err
 }
 
+// AwaitStorage is for work on a guest's other files, whose storage can stall as its disk's can. It gives up with Busy.
+func AwaitStorage(path string, work func() error) error { return runErrand(path, work) }
+
 // await reports whether the errand ends within limit.
 func (e *errand) await(limit time.Duration) bool {
 	timeout := time.NewTimer(limit)
