@@ -154,17 +154,22 @@ func (s *shift) addDomain() {
 	for _, n := range v.domain.hosts {
 		n.installLibvirt()
 	}
-	for _, args := range [][]string{{"define", filepath.Join(home, "db.xml")}, {"autostart", v.name}, {"start", v.name}} {
-		if out, err := first.virsh(args...); err != nil {
-			s.t.Fatalf("virsh %v: %s", args, out)
-		}
-	}
+	s.defineDomain(v, first)
 	s.followCount(v, get(os.Open(filepath.Join(files, "db.raw"))))
 	s.adopt(v, first)
 	s.write(func(r *record.Record) {
 		s.vms = append(s.vms, v)
 		r.VMs = append(r.VMs, record.VM{Name: v.name, Guest: true, MaxSilence: v.maxSilence})
 	})
+}
+
+// defineDomain also starts it.
+func (s *shift) defineDomain(v *tenantVM, at *node) {
+	for _, args := range [][]string{{"define", filepath.Join(home, "db.xml")}, {"autostart", v.name}, {"start", v.name}} {
+		if out, err := at.virsh(args...); err != nil {
+			s.t.Fatalf("virsh %v: %s", args, out)
+		}
+	}
 }
 
 func (s *shift) adopt(v *tenantVM, at *node) {
@@ -208,7 +213,7 @@ func (s *shift) reviveDomain(v *tenantVM, state string) {
 	case state == "in-doubt":
 		v.domain.mayGoBack.Store(true)
 		if s.run("recover", v.name, "--resume").Exit != 0 {
-			s.run("recover", v.name, "--boot")
+			s.replaceDomain(v, host)
 		}
 	case host != nil && (state == "lost" || state == "stopped"):
 		s.startByHand(v, func() {
@@ -216,6 +221,17 @@ func (s *shift) reviveDomain(v *tenantVM, state string) {
 			s.note("virsh start on %s: %q", host.name, out)
 		})
 	}
+}
+
+// replaceDomain gives up the paused memory of a domain in doubt, as the refusal of `ferry recover` advises.
+func (s *shift) replaceDomain(v *tenantVM, at *node) {
+	s.insist("vm", "delete", v.name)
+	eventually(patience, func() bool { return s.hostsWithCopies(v.name) == nil })
+	for _, n := range v.domain.hosts {
+		n.virsh("undefine", v.name)
+	}
+	s.startByHand(v, func() { s.defineDomain(v, at) })
+	s.adopt(v, at)
 }
 
 var stateChange = regexp.MustCompile(`(?m)^(\d+)@([0-9.]+):runstate_set .* new_state \d+ \((.*)\)$`)
