@@ -27,6 +27,13 @@ and a host takes none for an unknown VM from a datagram (`TestALateDatagramBring
 Dropping tombstones by age was considered, and would let a host that is cut off for longer keep an old route. Giving new VMs the MACs of deleted ones would bound them too, but
 a restore could then bring back a VM whose MAC is in use.
 
+An independent review found two ways in which the floor took a living VM for a deleted one, so that a stopped VM was forgotten, and a running one had no record:
+
+- The VM was created after a wipe, at the first sequence, and a backup with a floor was then restored. The floor now has the serial of the latest permit that it stands for,
+  and a host may put back a VM with a later one (`TestTheFloorLocksOutNoVMThatIsNewerThanItself`).
+- The floor rose after a wipe while a fenced host had yet to put back its stopped VMs. It now waits for every host that is declared down, as the second step
+  does, and the leader logs whatever holds it up (`TestTheFloorRisesOnlyWhileTheLedgerHasEveryVM`).
+
 ## What it cost
 
 - One more read for each create, and one more condition in the write that adds or deletes a VM.

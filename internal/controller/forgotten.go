@@ -66,6 +66,11 @@ func (c *Controller) CheckMayPrune(ctx context.Context) error {
 	if _, err := c.addressesInUse(ctx); err != nil {
 		return err
 	}
+	for _, h := range c.fleet.Hosts("") {
+		if h.Down && h.HasAgent() { // even a fenced one, whose stopped VMs the store may have forgotten
+			return fmt.Errorf("%s is declared down; bring it back, or remove it with `ferry host remove`", h.Name)
+		}
+	}
 	_, err := c.auditRecords(ctx)
 	return err
 }

@@ -15,6 +15,10 @@ type Floor struct {
 	// The store refuses any other VM, so one that was deleted before cannot come back.
 	Sequence uint32 `json:"sequence"`
 
+	// PermitSerial is at least that of every permit of those deleted VMs. A host may put back a VM with a
+	// later one at any sequence: it was created in a ledger that lacked this floor, before a backup was restored.
+	PermitSerial int64 `json:"permit_serial"`
+
 	// Dropped is an earlier Sequence. Every table has had all the tombstones up to it, and may forget them.
 	Dropped uint32 `json:"dropped"`
 }

@@ -27,6 +27,8 @@ type Tombstone struct {
 	Name string `json:"name"`
 	fleet.NIC
 	Sequence uint32 `json:"sequence"` // one above the VM's last
+
+	PermitSerial int64 `json:"permit_serial,omitzero"` // of the VM's last permit, if that is known
 }
 
 // ErrExists is in the error of a Create that found a name taken.
@@ -141,7 +143,7 @@ func (c *Client) Delete(ctx context.Context, old Entry) (now Entry, deleted bool
 		changes := []*ledgerv1.Change{change(found.Records[0], nil), {Old: found.Records[1]}}
 		for i, record := range found.Records[2:] {
 			earlier, _ := decode[Tombstone]("", record.Value) // a damaged one is replaced
-			changes = append(changes, change(record, encode(Tombstone{vm.Name, nics[i], max(next, earlier.Sequence)})))
+			changes = append(changes, change(record, encode(Tombstone{vm.Name, nics[i], max(next, earlier.Sequence), vm.Permit.Serial})))
 		}
 		found, err = c.write(ctx, hedgeOrdinary, old.Incarnation, changes...)
 	}

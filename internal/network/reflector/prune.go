@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -54,10 +55,13 @@ func (p Pruner) step(ctx context.Context, keep int) error {
 	if floor.Dropped < floor.Sequence {
 		next.Dropped = floor.Sequence
 	} else if above := between(tombstones, floor.Sequence, highestFloor); len(above) > keep {
-		next.Sequence = floorFor(above)
+		next.Sequence, next.PermitSerial = floorFor(above), max(floor.PermitSerial, serialFor(above))
 	}
-	if next == floor || p.Check(ctx) != nil {
+	if next == floor {
 		return nil
+	}
+	if err := p.Check(ctx); err != nil {
+		return err
 	}
 	dropped := between(tombstones, floor.Dropped, next.Dropped)
 	if err := p.awaitInstalled(ctx, dropped); err != nil {
@@ -82,6 +86,15 @@ func floorFor(tombstones []ledger.Tombstone) uint32 {
 	}
 	slices.Sort(sequences)
 	return sequences[len(sequences)*9/10]
+}
+
+// serialFor allows for tombstones that name no permit, and for permits from a controller whose clock is fast.
+func serialFor(tombstones []ledger.Tombstone) int64 {
+	serial := time.Now().UnixMicro()
+	for _, t := range tombstones {
+		serial = max(serial, t.PermitSerial)
+	}
+	return serial
 }
 
 // awaitInstalled returns once no table has a route that the tombstones end. The reflectors come

@@ -8,7 +8,9 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/storetest"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -150,4 +152,38 @@ func TestAHostKeepsATombstoneUntilAllItsReflectorsHaveDroppedIt(t *testing.T) {
 
 	p.servers[1] = p.reflector(Config{Addr: p.servers[1].addr})
 	p.awaitTablesOf(2)
+}
+
+// The store is wiped, a VM is created at the first sequence, and a backup with a floor is then restored.
+func TestTheFloorLocksOutNoVMThatIsNewerThanItself(t *testing.T) {
+	p := newPruning(t)
+	permitted := func(vm fleet.VM) fleet.VM {
+		vm.Permit = p.store.Authority.PermitToRun(vm)
+		return vm
+	}
+	putBack := func(vm fleet.VM) error {
+		absent := must.Get(p.ledger.VM(t.Context(), vm.Name))
+		label := handover.Label{Sequence: vm.Sequence, Incarnation: "another", Permit: vm.Permit}
+		_, _, err := p.store.Client(pki.Host, "a").Swap(t.Context(), absent, must.Get(handover.Claim(handover.Record(absent), vm.Spec, label, "a")))
+		return err
+	}
+	deleted := p.write(permitted(p.newVM("a")))
+	p.delete(deleted)
+	p.prune()
+	if err := putBack(deleted); !ledger.Denied(err) {
+		t.Errorf("a host puts back a deleted VM: %v", err)
+	}
+	if err := putBack(permitted(p.newVM("a"))); err != nil {
+		t.Errorf("a host cannot put back a VM that was never deleted: %v", err)
+	}
+
+	// A controller's clock may have been fast.
+	early := p.newVM("a")
+	early.Sequence, early.Permit.Serial = 9, time.Now().Add(time.Hour).UnixMicro()
+	early = p.write(permitted(early))
+	p.delete(early)
+	p.prune()
+	if err := putBack(early); !ledger.Denied(err) {
+		t.Errorf("a host puts back a deleted VM whose permit is from the future: %v", err)
+	}
 }

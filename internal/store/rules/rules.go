@@ -42,12 +42,13 @@ type newRoute struct {
 	sequence uint32
 	refusal  connect.Code
 
-	absent bool // the VM has no record, so it must be above the floor too
+	absent       bool  // the VM has no record, so it must be above the floor too
+	permitSerial int64 // unless a host shows a permit that is newer than the floor
 }
 
-func routesOf(vm versions[fleet.VM], sequence uint32, refusal connect.Code) (routes []newRoute) {
+func routesOf(vm versions[fleet.VM], sequence uint32, permitSerial int64, refusal connect.Code) (routes []newRoute) {
 	for _, nic := range vm.next.Identities() {
-		routes = append(routes, newRoute{vm.next.Name, nic, sequence, refusal, vm.old == nil})
+		routes = append(routes, newRoute{vm.next.Name, nic, sequence, refusal, vm.old == nil, permitSerial})
 	}
 	return routes
 }
@@ -78,9 +79,9 @@ func checkWrite(self *pki.Identity, caller pki.Peer, req *ledgerv1.WriteRequest)
 		switch old, next := e.vm.old, e.vm.next; {
 		case next == nil:
 		case caller.Role == pki.Host && (old == nil || old.Permit != next.Permit) && !opensMove(*next, req.Incarnation):
-			added = append(added, routesOf(e.vm, next.Permit.Sequence, connect.CodePermissionDenied)...)
+			added = append(added, routesOf(e.vm, next.Permit.Sequence, next.Permit.Serial, connect.CodePermissionDenied)...)
 		case old == nil:
-			added = append(added, routesOf(e.vm, next.Sequence, connect.CodeFailedPrecondition)...)
+			added = append(added, routesOf(e.vm, next.Sequence, 0, connect.CodeFailedPrecondition)...)
 		}
 	}
 	return added, nil
@@ -294,7 +295,7 @@ func aboveTombstones(ctx context.Context, r Records, added []newRoute) (guards [
 	_ = json.Unmarshal(found.Records[len(added)].Value, &floor) // there may be none
 	guards = []*ledgerv1.Change{{Old: found.Records[len(added)]}}
 	for i, record := range found.Records[:len(added)] {
-		if route := added[i]; route.absent && floor.Sequence > 0 && route.sequence <= floor.Sequence {
+		if route := added[i]; route.absent && floor.Sequence > 0 && route.sequence <= floor.Sequence && route.permitSerial <= floor.PermitSerial {
 			return nil, connect.NewError(route.refusal, fmt.Errorf("%s is at sequence %d, but every VM up to %d that has no record was deleted",
 				route.vm, route.sequence, floor.Sequence))
 		}
