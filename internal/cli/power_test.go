@@ -30,6 +30,9 @@ func (a listAgent) ShutDown(ctx context.Context, req *connect.Request[agentv1.Sh
 }
 
 func (a listAgent) ConfirmAbsent(_ context.Context, req *connect.Request[agentv1.ConfirmAbsentRequest]) (*connect.Response[agentv1.ConfirmAbsentResponse], error) {
+	if first, set := a.rig.onConfirmAbsent.LoadAndDelete(req.Msg.Vm); set {
+		first.(func())()
+	}
 	_, err := a.held()
 	if a.holds(req.Msg.Vm) {
 		err = connect.NewWireError(connect.CodeFailedPrecondition, errors.New("the VM runs here"))

@@ -365,6 +365,54 @@ func TestAStopCallsOffAnUnfinishedReboot(t *testing.T) {
 	r.wantBoots("db@r0h0")
 }
 
+func (r *rig) storedReboot(vm string) []byte {
+	return must.Get(r.ledger.Document(r.Context(), "rebooting/"+vm))
+}
+
+// The stop comes when the reboot has looked for the last time whether it was called off.
+func TestAStopThatIsTooLateToCallOffARebootStopsTheNewCopy(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	ctx, interrupt := context.WithCancel(t.Context())
+	stop := make(chan result, 1)
+	r.onConfirmAbsent.Store("db", func() {
+		interrupt() // so that no election has the reboot repeated
+		go func() { stop <- r.run("vm stop db") }()
+		r.await("the reboot is called off", func() bool { return len(r.storedReboot("db")) == 0 })
+	})
+	_, _ = r.api(pki.Operator).StopVMs(ctx, &ferryv1.StopVMsRequest{Names: []string{"db"}, ToStartAgain: true})
+	r.await("the reboot is about to boot db", func() bool { return ctx.Err() != nil })
+	if got := <-stop; got.code != 0 {
+		t.Fatalf("the stop ended with exit code %d\n%s", got.code, got.stderr)
+	}
+	if eventually(time.Second, func() bool { return listAgent{rig: r, host: "r0h0"}.holds("db") }) {
+		t.Error("db runs, and the stop has succeeded")
+	}
+}
+
+func TestARebootFromABackupBootsNoVMThatHasBeenStoppedSince(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r1h0")
+	backup := make(chan []byte, 1)
+	r.onShutDown.Store("db", func() { backup <- r.storedReboot("db") })
+	r.expect(0, "vm reboot db")
+	r.expect(0, "vm stop db")
+	stopped := r.record("db")
+	r.afterPowerCut(func() {
+		r.store.Wipe()
+		_, _, err := r.ledger.Swap(t.Context(), must.Get(r.ledger.VM(t.Context(), "db")), stopped) // as its host would
+		must.Do(t, errors.Join(err, r.ledger.PutDocument(t.Context(), "rebooting/db", <-backup)))
+		r.register(rigHost("r0h0", 1))
+		r.setDead("r0h0", false)
+	})
+	r.await("the reboot has been dealt with", func() bool { return len(r.storedReboot("db")) == 0 })
+	if (listAgent{rig: r, host: "r1h0"}).holds("db") {
+		t.Error("the restore has booted db")
+	}
+}
+
 func TestARepeatedRebootKnowsItsOwnBootButNotAnEarlierOne(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -79,7 +79,7 @@ type term struct {
 	events *events.Log
 	mender *routeMender
 
-	reboots  sync.Map // by VM: a channel that is closed when its reboot has ended
+	reboots  sync.Map // by VM: the *rebootTurn that is under way
 	consoles sync.Map // has each consoleSession that this term has recorded
 }
 

@@ -51,10 +51,7 @@ func (c *Controller) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (
 		if req.ToStartAgain {
 			return c.rebootVM(ctx, t, name, grace, req.Sequences[name])
 		}
-		if err := c.stopVM(ctx, name, grace); err != nil {
-			return err
-		}
-		return c.callOffReboot(ctx, t, name)
+		return c.stopDespiteReboot(ctx, t, name, grace)
 	})
 	if err == nil {
 		err = checkNoneHasGone(req.Sequences, vms)

@@ -37,7 +37,7 @@ func (c *Controller) rebootVM(ctx context.Context, t *term, name string, grace t
 	}
 
 	ctx = t.detach(ctx)
-	r := storedReboot{VM: name, MAC: vm.MAC, Sequence: vm.Sequence, Grace: grace, MayStay: ferryv1.Runs(vm.State), Stopped: vm.Stopped}
+	r := storedReboot{VM: name, MAC: vm.MAC, Sequence: vm.Sequence, Grace: grace, MayStay: ferryv1.Runs(vm.State), Incarnation: c.fleet.Incarnation(), Stopped: vm.Stopped}
 	if err = c.saveReboot(ctx, r); err == nil && vm.Stopped {
 		err = c.startAgain(ctx, t, r, isRepeated(ctx))
 	} else if err == nil {
@@ -48,10 +48,15 @@ func (c *Controller) rebootVM(ctx context.Context, t *term, name string, grace t
 
 // resumeReboot finishes a reboot that an earlier leader has stored.
 func (c *Controller) resumeReboot(ctx context.Context, t *term, r storedReboot) error {
-	current, errCensus := c.census.Update(ctx, nil)
-	r.MayStay = r.MayStay && errCensus == nil && !current.Forgot // its host may have been called safe since the backup
+	current, err := c.census.Update(ctx, nil)
+	if err != nil {
+		t.resign()
+		return err
+	}
 	vm, err := c.currentVM(ctx, r.VM)
 	switch {
+	case current.Forgot && r.Incarnation != current.Incarnation:
+		err = errRebootFromBackup
 	case err == nil && vm.MAC != r.MAC:
 		err = errRebootCalledOff
 	case connect.CodeOf(err) == connect.CodeNotFound:
@@ -69,7 +74,10 @@ func (c *Controller) resumeReboot(ctx context.Context, t *term, r storedReboot) 
 	return cmp.Or(c.endReboot(ctx, t, r, err == nil), err)
 }
 
-var errOldCopyRuns = errors.New("the VM has not shut down")
+var (
+	errOldCopyRuns      = errors.New("the VM has not shut down")
+	errRebootFromBackup = errors.New("the reboot is from a backup, and the VM may have been stopped or deleted since; if it should run, use `ferry vm start`")
+)
 
 func (c *Controller) stopAndStart(ctx context.Context, t *term, r storedReboot, vm inventory.VM) error {
 	errStop := c.stopChecked(ctx, vm, r.Grace)
@@ -144,10 +152,12 @@ func (c *Controller) startAgain(ctx context.Context, t *term, r storedReboot, pe
 			r.Stopped = err == nil
 		}
 		if err == nil {
-			err = c.noteStopped(ctx, r)
-		}
-		if err == nil {
-			err = c.startVM(ctx, t, r.VM, startOptions{mayStay: r.MayStay})
+			err = t.rebootOf(r.VM).betweenBoots(ctx, func() error {
+				if err := c.noteStopped(ctx, r); err != nil {
+					return err
+				}
+				return c.startVM(ctx, t, r.VM, startOptions{mayStay: r.MayStay})
+			})
 		}
 		isFinal := err == nil || errors.Is(err, errOldCopyRuns) || errors.Is(err, errRebootCalledOff) || connect.CodeOf(err) == connect.CodeNotFound
 		if isFinal || !persist || time.Now().After(until) || !wait.For(ctx, startAgainInterval) {

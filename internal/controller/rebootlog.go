@@ -1,12 +1,15 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -26,6 +29,8 @@ type storedReboot struct {
 	Sequence uint32        `json:"sequence"` // of the copy that is to end
 	Grace    time.Duration `json:"grace"`
 	MayStay  bool          `json:"may_stay,omitzero"` // see stay
+
+	Incarnation string `json:"incarnation"` // of the store, when the reboot began
 
 	// Stopped is stored before the boot. A copy that runs afterwards is therefore a new one.
 	Stopped bool `json:"stopped,omitzero"`
@@ -64,12 +69,26 @@ func (c *Controller) endReboot(ctx context.Context, t *term, r storedReboot, suc
 	return err
 }
 
-// callOffReboot keeps a VM stopped that a reboot has yet to start.
-func (c *Controller) callOffReboot(ctx context.Context, t *term, name string) error {
-	if _, underWay := t.reboots.Load(name); !underWay {
-		return nil
+// stopDespiteReboot stops a VM, and calls off any reboot of it. That may have got as far as its boot,
+// so the VM is then stopped again.
+func (c *Controller) stopDespiteReboot(ctx context.Context, t *term, name string, grace time.Duration) error {
+	earlier := t.rebootOf(name)
+	err := c.stopVM(ctx, name, grace)
+	turn := cmp.Or(t.rebootOf(name), earlier)
+	if err != nil || turn == nil {
+		return err
 	}
-	return c.ledger.PutDocument(ctx, rebootingPrefix+name, nil)
+	if err := c.ledger.PutDocument(ctx, rebootingPrefix+name, nil); err != nil {
+		return err
+	}
+	if err := turn.betweenBoots(ctx, func() error { return nil }); err != nil {
+		return err
+	}
+	err = c.stopVM(ctx, name, grace)
+	if isRefusal(err) {
+		return errorf(connect.CodeAborted, "the reboot of %s has been called off, but may have booted it: %s", name, messageOf(err))
+	}
+	return err
 }
 
 // forgetReboots is for a VM that has been deleted.
@@ -84,22 +103,46 @@ func (c *Controller) wasRebootedSince(ctx context.Context, vm fleet.VM, sequence
 	return json.Unmarshal(document, &last) == nil && last.MAC == vm.MAC && last.Sequence >= sequence, err
 }
 
+// A rebootTurn is one reboot that is under way.
+type rebootTurn struct {
+	ended   chan struct{}
+	booting chan struct{} // holds a token from the last look at the stored reboot until the boot has ended
+}
+
+// betweenBoots calls do once no try at the reboot's boot is under way, and lets none begin meanwhile.
+func (turn *rebootTurn) betweenBoots(ctx context.Context, do func() error) error {
+	select {
+	case turn.booting <- struct{}{}:
+		defer func() { <-turn.booting }()
+		return do()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// rebootOf returns nil unless the VM is being rebooted.
+func (t *term) rebootOf(name string) *rebootTurn {
+	found, _ := t.reboots.Load(name)
+	turn, _ := found.(*rebootTurn)
+	return turn
+}
+
 // takeRebootTurn lets one reboot of a VM go on at a time. Until done is called, the VM's host is
 // not called safe to power off.
 func (c *Controller) takeRebootTurn(ctx context.Context, t *term, name string) (done func(), err error) {
-	ended := make(chan struct{})
+	turn := &rebootTurn{ended: make(chan struct{}), booting: make(chan struct{}, 1)}
 	for {
-		other, busy := t.reboots.LoadOrStore(name, ended)
+		other, busy := t.reboots.LoadOrStore(name, turn)
 		if !busy {
 			rebooted := c.fleet.Rebooting(name)
 			return func() {
 				rebooted()
 				t.reboots.Delete(name)
-				close(ended)
+				close(turn.ended)
 			}, nil
 		}
 		select {
-		case <-other.(chan struct{}):
+		case <-other.(*rebootTurn).ended:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
