@@ -48,6 +48,22 @@ func TestSettingsAreSignedFromWhenNoAgentIsTooOldForThat(t *testing.T) {
 	}
 }
 
+// Signing never ends once it has begun, and an old agent can neither move nor stop a VM with signed settings.
+func TestASilentAgentIsNotTakenForAnUpgradedOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	host := rigHost("r0h0", 9)
+	host.Name = oldHost
+	r.register(host)
+	r.expect(0, "vm create db --at "+oldHost)
+	r.setDead(oldHost, true)
+	r.afterLeaderRestarts()
+	r.expect(0, "vm policy db --max-silence 1s")
+	if r.record("db").Signed.Serial != 0 {
+		t.Error("while its agent was silent, db has got settings which that cannot read")
+	}
+}
+
 func TestARestoredRecordsSettingsAreNotChangedBeforeItsHostHasReported(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -27,9 +27,9 @@ func (inv *Inventory) maySignSettings() (may bool, unasked []string) {
 	for name, h := range inv.hosts { // any order
 		switch hasAnswered := h.report.Addr.IsValid(); {
 		case !h.HasAgent() || h.Down || h.report.ReadsSignedSettings:
-		case hasAnswered:
+		case hasAnswered, h.report.Silent(): // it is old, or it may be
 			return false, nil
-		case !h.report.Silent():
+		default:
 			unasked = append(unasked, name)
 		}
 	}
