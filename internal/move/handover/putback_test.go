@@ -18,11 +18,17 @@ func TestAStoppedVMIsPutBackUnlessTheStoreKnowsBetter(t *testing.T) {
 	}
 	onC := fleet.VM{Spec: spec, Host: "C", Sequence: 4, Incarnation: "then", Permit: fleet.Permit{Serial: 3, Sequence: 4, Host: "C"}}
 
+	otherPolicy := settled(moving) // which, like all that release 0.1 has set, is not signed
+	otherPolicy.Policy.MaxSilence = 1
+	stoppedWithIt := kept.VM
+	stoppedWithIt.Policy = otherPolicy.Policy
+
 	for name, test := range map[string]struct{ found, want fleet.VM }{
 		"no record":               {fleet.VM{}, kept.VM},
 		"before the move":         {onA, kept.VM},
 		"in the move":             {moving, kept.VM},
 		"before the stop":         {settled(moving), kept.VM},
+		"with another policy":     {otherPolicy, stoppedWithIt},
 		"after the stop":          {kept.VM, kept.VM},
 		"started elsewhere since": {onC, onC},
 	} {

@@ -37,7 +37,7 @@ func PutBack(r, kept Record, host string) (next fleet.VM, needed bool) {
 		return r.VM, false
 	}
 	next = r.VM
-	next.Spec = spec
+	next.Spec = next.WithNewerSettings(spec)
 	if !next.Stopped {
 		next = putBack(next, host, next.Incarnation, sequence)
 		next.DiskGeneration = max(next.DiskGeneration, kept.VM.DiskGeneration)
