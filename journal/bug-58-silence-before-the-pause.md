@@ -14,10 +14,13 @@ a switch of the disk's path silenced a guest for up to 825 ms, under a policy of
 - The keeper tells the agent how long the hold has lasted. The pause's watchdog, and the time at which the handover is overdue, are their usual shares of what is left (`precopy.AfterHold`).
 - A pause that comes after its hold was let go is refused, where it used to hold again for seconds. It counts as one of the move's five late pauses. The agent begins no pass that the hold would not outlast.
 - Short holds alone failed: an emulated guest that had a quarter of a core never took its backlog in one, and most of its moves were aborted. So after a hold has been let go, a guest that is behind on every queue has only
-  its frames held, until a queue runs empty. That delays nothing, since new frames would wait for the earlier ones anyway, so the clock starts only then. A guest that stays far behind on some queues, and not on others, cannot be moved.
+  its frames held, until a queue runs empty. That delays nothing, since new frames would wait for the earlier ones anyway, so the clock starts only then. A guest that stays far behind on some queues, and not on others, cannot be moved until it has caught up or its `max_silence` is raised, since the hold would silence the others.
 - A deaf queue is found across many short holds (`guesttap/deaf.go`). A TAP counts frames only for all its queues together. So the same queues must be left waiting, with no frame taken in the second half of any hold,
   for 3 s in all. A guest that is only slow starts that count again. The working queues are still drained to their markers.
 - A rehearsal counts those reads. A qcow2 image's header and tables are read at once, and wait only for writes, so that a hold needs one round trip to the storage.
+
+An independent review found three faults in the catching up, which are mended. If the guest caught up at once and its disk was not ready, its frames were held with no clock, and for good if the move then aborted.
+A guest that took a frame now and then could catch up until the move's deadline; it now has the same 30 s. And a marker that waited wound the clock back.
 
 **What is a forecast, and not a limit.** Nothing can cut short a switch, since QEMU's main loop is stopped, nor a guest's warm-up, which follows the commit. Ferry refuses either if it is expected not to fit.
 A switch is expected to take as long as its rehearsal, and a warm-up as long as the upper quartile of its kind's. The hold is not part of that forecast, so a long hold leaves a slow warm-up less room.
@@ -26,6 +29,7 @@ A switch is expected to take as long as its rehearsal, and a warm-up as long as 
 **Cost.** A move aborts if its guest cannot once, within half of `max_silence`, finish its disk requests (tried for 10 s) and take its frames (30 s). A pause after a long hold has as little as a quarter of `max_silence`.
 A guest with one stuck queue is paused after about 6 s, and not 3. On slow storage, a disk with backing files stays on the served path more often. A keeper's request and its reply each have a new field. Older keepers hold as before.
 
-**Tests.** `TestOneStuckQueueDoesNotSilenceTheOthersBeforeAPause`, `TestAGuestThatIsAlwaysBehindIsNotTakenForDeaf`, `TestAGuestThatIsFarBehindCatchesUpBehindAHold`, `TestAHoldEndsWithinHalfOfMaxSilenceHoweverOftenItIsRenewed`, `TestAHoldThatIsReadyIsLetGoUnlessItIsKept`,
+**Tests.** `TestOneStuckQueueDoesNotSilenceTheOthersBeforeAPause`, `TestAGuestThatIsAlwaysBehindIsNotTakenForDeaf`, `TestAGuestThatIsFarBehindCatchesUpBehindAHold`, `TestCatchingUpBeginsNoHoldThatItDoesNotReport`,
+`TestAQEMUGuestCannotCatchUpForEver`, `TestAQEMUGuestsMarkerDoesNotWindBackItsHold`, `TestAHoldEndsWithinHalfOfMaxSilenceHoweverOftenItIsRenewed`, `TestAHoldThatIsReadyIsLetGoUnlessItIsKept`,
 `TestAHoldIsChargedToItsPauseAndOneThatHasLapsedIsTriedAgain`, `TestWaitingForAPauseDoesNotStopTheGuestsOtherRequests`, `TestAHoldThatWaitsForAStuckRequestLetsTheOthersGo`, `TestHoldsThatNeverGetReadyAreGivenUp`,
 `TestAGuestOnSlowAndSteadyStorageCanBePaused` and `TestASwitchOnSteadyStorageKeepsThePolicy`.

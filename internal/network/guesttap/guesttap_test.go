@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -267,6 +268,28 @@ func TestAGuestThatIsFarBehindCatchesUpBehindAHold(t *testing.T) {
 	r.stop()
 	r.Release()
 	r.wantOnceAndInOrder(count)
+}
+
+// Its caller times only a hold that it has been told of, and would never let another go.
+func TestCatchingUpBeginsNoHoldThatItDoesNotReport(t *testing.T) {
+	r := newRig(t, 1, 1)
+	r.Release()
+	for r.state.flow.Load()&holding != 0 {
+		time.Sleep(time.Millisecond)
+	}
+	r.send(0, 1)
+	var guest sync.WaitGroup
+	guest.Go(func() {
+		for r.state.flow.Load()&holding == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		r.run(r.Queues()[0], 1)
+	})
+	if !r.CatchUp(testTimeout / 1000) {
+		t.Error("the guest has caught up, and nobody knows that its frames are held")
+	}
+	r.Hold()
+	guest.Wait()
 }
 
 func TestAGuestsWaitCountsOnlyIfItThenAnswersPromptly(t *testing.T) {

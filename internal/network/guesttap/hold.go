@@ -83,18 +83,19 @@ func (t *TAP) TryDrain(limit time.Duration, deadline time.Time) bool {
 	return false
 }
 
-// CatchUp holds the frames of a guest that is behind on every queue, and reports within about that time
-// whether it still is. Such a hold delays nothing: the new frames would wait for the earlier ones anyway.
-func (t *TAP) CatchUp(limit time.Duration) (behind bool) {
+// CatchUp holds the frames of a guest that is behind on every queue, and waits for about that time while
+// it still is. Such a hold delays nothing: the new frames would wait for the earlier ones anyway. It
+// reports false, and begins no hold, for any other guest. A marker does not make a guest behind.
+func (t *TAP) CatchUp(limit time.Duration) (wasBehind bool) {
 	every := queueSet(1)<<len(t.queues) - 1
-	for began := time.Now(); t.waitingQueues() == every; {
-		t.Hold()
-		if time.Since(began) >= limit {
-			return t.deafQueues() == 0
-		}
+	if t.drain.marked || t.waitingQueues() != every || t.deafQueues() != 0 {
+		return false
+	}
+	t.Hold()
+	for began := time.Now(); time.Since(began) < limit && t.waitingQueues() == every; {
 		time.Sleep(limit / 4)
 	}
-	return false
+	return true
 }
 
 // LetGo ends a hold, if there is one, that no pause has followed.

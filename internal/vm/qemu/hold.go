@@ -30,13 +30,15 @@ func (d *driver) PreparePause(maxSilence time.Duration) (ready bool, err error) 
 	if !d.prepareMigration(maxSilence) {
 		return false, nil
 	}
+	if h.began.IsZero() && time.Since(h.restEnds) > disk.StallLimit {
+		*h = hold{} // any that were let go were another move's
+	}
+	if h.restEnds.Sub(h.firstFailure) > longestHolding {
+		*h = hold{}
+		return false, fmt.Errorf("for %v, the guest has not once taken the frames that wait for it within %v, which is half of its max_silence; "+
+			"the guest was not paused; try again when the guest or its host is less busy, or raise max_silence", longestHolding, patienceFor(maxSilence))
+	}
 	if rest := time.Until(h.restEnds); rest > 0 {
-		if h.restEnds.Sub(h.firstFailure) > longestHolding {
-			h.firstFailure = time.Time{}
-			h.restEnds = time.Time{}
-			return false, fmt.Errorf("for %v, the guest has not once taken the frames that wait for it within %v, which is half of its max_silence; "+
-				"the guest was not paused; try again when the guest or its host is less busy, or raise max_silence", longestHolding, patienceFor(maxSilence))
-		}
 		time.Sleep(min(rest, disk.PollTime)) // callers ask again at once
 		return false, nil
 	}
@@ -57,11 +59,10 @@ func (d *driver) PreparePause(maxSilence time.Duration) (ready bool, err error) 
 }
 
 // guestCatchesUp is for a guest that is too far behind with its frames for any one hold, as the last has
-// shown. Its frames are held first, and the clock starts only when a queue has run empty.
+// shown. Its frames are held first, and the clock starts only when a queue has run empty, or it is time to give up.
 func (d *driver) guestCatchesUp() bool {
-	h := &d.hold
-	lastOneFailed := !h.restEnds.IsZero() && (!h.began.IsZero() || time.Since(h.restEnds) < disk.StallLimit)
-	return lastOneFailed && (d.disk == nil || !d.disk.Holding()) && d.network.tap.CatchUp(drainPollTime)
+	failedLately := time.Since(d.hold.firstFailure) < longestHolding
+	return failedLately && (d.disk == nil || !d.disk.Holding()) && d.network.tap.CatchUp(drainPollTime)
 }
 
 // Held goes by the disk until the frames are held too.
@@ -95,7 +96,7 @@ func (d *driver) tendHold() time.Duration {
 	if d.disk != nil {
 		d.disk.Release()
 	}
-	if h.began.Sub(h.restEnds) > disk.StallLimit { // the last one was another move's
+	if h.firstFailure.IsZero() {
 		h.firstFailure = now
 	}
 	*h = hold{firstFailure: h.firstFailure, restEnds: now.Add(min(h.ends.Sub(h.began), longestRest))}
