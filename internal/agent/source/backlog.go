@@ -16,32 +16,41 @@ import (
 
 // A backlog decides when the copy gives way. It does no I/O and reads no clock.
 type backlog struct {
-	behind  time.Duration // for which every look has found frames waiting
-	ignored time.Duration // of such looks, before the copy gives way again
+	behind    time.Duration // for which every look has found frames waiting
+	ignored   time.Duration // of such looks, before the copy gives way again
+	givingWay bool
+	owed      time.Duration // that the copy has given, and not yet made up
 }
 
-// look takes one more look, and reports whether the copy is to give way. It counts looks and not time,
-// since what stalls the agent shows nothing about the VM. A VM that stays behind even so is deaf or
-// overloaded, and the copy goes on: it is not the cause, and a move may be the cure.
-func (b *backlog) look(framesWait bool) (giveWay bool) {
-	if !framesWait {
+// look comes that long after the last, and reports whether the copy is to give way. A backlog is counted in
+// looks, since what stalls the agent shows nothing about the VM. A VM that takes too much of the copy's time
+// is deaf, overloaded or hostile, and the copy goes on: it is not the cause, and a move may be the cure.
+func (b *backlog) look(since time.Duration, framesWait bool) (giveWay bool) {
+	if b.givingWay {
+		b.owed += since
+	} else {
+		b.owed = max(b.owed-since*givenPerCopied, 0)
+	}
+	if b.owed >= longestGivingWay {
+		b.owed, b.ignored = 0, ignoreOverload
+	}
+	if framesWait {
+		b.behind += backlogLookInterval
+		b.ignored = max(b.ignored-backlogLookInterval, 0)
+	} else {
 		b.behind = 0
-		return false
 	}
-	b.behind += backlogLookInterval
-	b.ignored = max(b.ignored-backlogLookInterval, 0)
-	if b.ignored == 0 && b.behind == maxBehind+longestGivingWay {
-		b.ignored = ignoreOverload
-	}
-	return b.ignored == 0 && b.behind >= maxBehind && b.behind < maxBehind+longestGivingWay
+	b.givingWay = b.ignored == 0 && b.behind >= maxBehind
+	return b.givingWay
 }
 
 // watchBacklog lasts until the move is given up. It rests while the move copies nothing.
 func (s *supervisor) watchBacklog(framesWait func() bool) {
 	copying := func(p Progress) bool { return p.Grant.Rate > 0 && p.Stage < control.Paused }
-	for b := new(backlog); s.ctx.Err() == nil; {
+	for b, looked := new(backlog), time.Now(); s.ctx.Err() == nil; {
 		now, _ := s.progress.read()
-		giveWay := b.look(copying(now) && framesWait())
+		giveWay := b.look(time.Since(looked), copying(now) && framesWait())
+		looked = time.Now()
 		if s.givingWay.Swap(giveWay) != giveWay {
 			s.applyGrant()
 		}
@@ -57,6 +66,9 @@ func (s *supervisor) watchBacklog(framesWait func() bool) {
 		}
 	}
 }
+
+// vmIsBehind is false near a pause. The frames that wait are then those that Ferry holds, and a slow pass would outlast the hold.
+func (c *copier) vmIsBehind(port *os.File) bool { return !c.nearPause.Load() && framesWaitIn(port) }
 
 // framesWaitIn reports whether a VM's port has a frame. A port that has been closed has none.
 func framesWaitIn(port *os.File) (waiting bool) {

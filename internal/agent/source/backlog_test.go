@@ -18,7 +18,7 @@ func TestAVMThatItsCopySlowsLosesNoFrameAndIsStillCopied(t *testing.T) {
 	waiting, longest, copied := 0, 0, 0
 	for range 10_000 {
 		answered := unhindered
-		if !b.look(waiting > 0) {
+		if !b.look(backlogLookInterval, waiting > 0) {
 			answered = hindered
 			copied++
 		}
@@ -34,7 +34,7 @@ func TestACopyDoesNotWaitForEverForADeafVM(t *testing.T) {
 	var b backlog
 	gaveWay := 0
 	for range 10_000 {
-		if b.look(true) {
+		if b.look(backlogLookInterval, true) {
 			gaveWay++
 		}
 	}
@@ -54,13 +54,50 @@ func TestACopyGoesOnUnlessGivingWayHelps(t *testing.T) {
 		var b backlog
 		gaveWay := 0
 		for look := range 100_000 {
-			if b.look(framesWait(look)) {
+			if b.look(backlogLookInterval, framesWait(look)) {
 				gaveWay++
 			}
 		}
 		if gaveWay > 15_000 || name == "throttled" && gaveWay > 2_000 {
 			t.Errorf("the copy of the %s VM lost %d of 100,000 turns", name, gaveWay)
 		}
+	}
+}
+
+// The VM catches up just often enough, whatever that takes. The agent's looks may come late.
+func TestAVMCannotMakeItsCopyCrawl(t *testing.T) {
+	const window = time.Second // of the controller, which allows a quarter of the share
+	for _, every := range []time.Duration{backlogLookInterval, 5 * backlogLookInterval} {
+		for period := 60; period < 2000; period += 10 {
+			var b backlog
+			var copied, spell time.Duration
+			const looks = 30_000
+			for look := range looks {
+				if spell += every; !b.look(every, look%period > 0) {
+					copied, spell = copied+every, 0
+				}
+				if spell > window/2+every {
+					t.Fatalf("a VM that catches up every %d looks has stopped its copy for %v", period, spell)
+				}
+			}
+			if copied < looks*every*3/10 {
+				t.Fatalf("a VM that catches up every %d looks leaves its copy %v of %v", period, copied, looks*every)
+			}
+		}
+	}
+}
+
+func TestACopyDoesNotGiveWayToTheFramesThatAreHeldForItsPause(t *testing.T) {
+	port, wire, err := os.Pipe()
+	must.Do(t, err)
+	defer port.Close()
+	defer wire.Close()
+	must.Get(wire.Write([]byte{1}))
+	c := &copier{ctx: t.Context(), vm: new(busyVM)}
+	before := c.vmIsBehind(port)
+	must.Do(t, c.preparePause(time.Hour))
+	if during := c.vmIsBehind(port); !before || during {
+		t.Errorf("the VM is behind: %v before its hold, and %v during it", before, during)
 	}
 }
 

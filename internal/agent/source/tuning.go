@@ -46,8 +46,11 @@ const (
 	backlogLookInterval = time.Millisecond
 	idleLookInterval    = 10 * time.Millisecond
 
-	// If the VM has not caught up after longestGivingWay, the next ignoreOverload of its backlog is ignored.
-	longestGivingWay = time.Second
+	// A copy gives way for up to givenPerCopied times as long as it copies, and for longestGivingWay beyond that.
+	// The next ignoreOverload of its VM's backlog is then ignored. The controller would take a second at
+	// under a quarter of the copy's share for a slow path, and begin the move again.
+	givenPerCopied   = 2
+	longestGivingWay = 500 * time.Millisecond
 	ignoreOverload   = 10 * time.Second
 
 	// diskWaitPerPass is how long a pause may wait for the VM's disk before the VM's
