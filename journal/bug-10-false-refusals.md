@@ -24,6 +24,12 @@ its host safe. A repeated call goes by those documents alone. Earlier attempts w
 - A reboot of a group exited 0 although a wipe had lost three of its VMs while they were shut down ([bug 16](bug-16-wiped-stopped-vms.md)). It now fails, and names them.
 - An order whose answer was lost, and whose job a wipe then removed, could be `refused` although VMs had moved. It now counts as accepted, and is submitted again like any lost job.
 
+A second review found two more, and mended them.
+
+- A stop that came just before a reboot's boot succeeded, and the VM ran. The stop now waits for that boot, and stops the new copy (`TestAStopThatIsTooLateToCallOffARebootStopsTheNewCopy`).
+- A backup that held an unfinished reboot booted its VM whenever it was restored, although the VM had been stopped or deleted since. Such a reboot is now dropped, with a warning in the log
+  (`TestARebootFromABackupBootsNoVMThatHasBeenStoppedSince`). If its caller has gone too, the VM may stay stopped.
+
 **Cost.** Some true refusals exit 1, when the call was repeated. A host that was cordoned during a reboot may keep that VM. If the start fails for 30 s, the VM stays stopped, and the command exits 1.
 A reboot makes three more writes, and leaves one small document until its VM is deleted. If a wipe or a restore loses that between two tries, the VM is rebooted twice.
 

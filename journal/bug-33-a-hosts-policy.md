@@ -1,6 +1,6 @@
 # Bug 33: a host can choose a VM's policy
 
-**State.** Fixed.
+**State.** Fixed, except for the VMs that release 0.1 has booted.
 
 ## How it showed
 
@@ -25,8 +25,13 @@ Once any record has been signed the controllers always sign, so a host cannot st
 
 If the store has lost a change, the VM's host is its only witness. One that withholds it cannot be told from one that was cut off when the change was made.
 
-Release 0.1 signed no settings, and nobody can take back the permits that it gave out. Under such a permit the store refuses only a policy that no operator could have set, and any change
+## What is still open
+
+Release 0.1 signed no settings. Under one of its permits the store refuses only a policy that no operator could have set, and any change
 to a record that it has not forgotten. The VM gets a better permit at its next boot, or at its first move after a change of settings.
+
+An independent review found that a fix is possible. Once every agent is new, the leader could sign each VM's settings and give it a new permit. A rotation of the authority would then void the old ones.
+That has not been tried. `TestAHostCannotChangeAForgottenPolicyOfAVMFromBeforeTheUpgrade` shows the bug, and is expected to fail.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Bug 47: a corrected clock shifts a window
 
-**State:** fixed.
+**State:** fixed in part.
 
 **How it showed.** In the simulation, a drain had 15 s. The leader changed, the clocks were put back by a minute, and a source was allowed to pause a VM
 at 60.8 s. The rule `window` hid this, because it added every step of a clock to every deadline.
@@ -15,8 +15,9 @@ No controller has a clock that spans a time when none leads, or the age of a bac
 each agent the ledger's time at every poll, and the agent keeps it by the host's uptime, in a file that outlasts the agent. A new leader asks nine hosts at a time before it resumes any job,
 and takes the time on which at least two, and most of those that answer, agree (`controller/inventory/clock.go`). No one host can shift a deadline.
 
-**The limit.** If no two hosts answer a new leader within half a second, nothing that it can trust has measured the gap. It could only refuse to lead, and then nobody could declare those hosts down.
-It goes by the last heartbeat and its own clock.
+**Still open.** If no two hosts answer a new leader within half a second, it goes by the last heartbeat and its own clock. It never asks again, and its polls overwrite the hosts' time.
+An independent review found that a fix is possible, since a move needs two hosts anyway: the leader could hold back running jobs, and tell no host the time, until two have answered.
+Asking again is not enough, because jobs that were resumed or ordered meanwhile have used the wrong clock. `TestALeaderTakesTheTimeFromHostsThatAnswerLate` shows the bug, and is expected to fail.
 
 **Cost.** A change of leader takes one more call, or half a second if most hosts do not answer. After a step, the history shows that leader's earlier jobs by the corrected clock.
 

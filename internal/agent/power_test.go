@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
@@ -134,6 +135,21 @@ func TestAHostPutsBackAStoppedVMThatTheStoreHasLost(t *testing.T) {
 	must.Do(t, r.a.mover().vms.RecordStops(t.Context()))
 	if !r.ledger.read().VM.Stopped {
 		t.Error("after the wipe the stopped VM is gone")
+	}
+}
+
+func TestAHostPutsBackAVMThatHadDiedBeforeTheStoreLostIt(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 16, `the lost VM is gone`)
+	defer bug.End()
+	r := newRig(t)
+	r.a.killAgent()
+	r.a.killVMs()
+	r.ledger.edit(func() { r.ledger.entry = ledger.Entry{Incarnation: "second"} })
+	r.a.startAgent()
+	must.Do(t, r.a.mover().vms.RecordStops(t.Context()))
+	if !r.ledger.read().Exists {
+		bug.Error("after the wipe the lost VM is gone")
 	}
 }
 

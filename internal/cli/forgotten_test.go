@@ -10,7 +10,9 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -196,5 +198,42 @@ func TestANetworkWithNoVMOutlastsAWipeUnlessItWasDeleted(t *testing.T) {
 	r.afterPowerCut(r.store.Wipe)
 	if listed := r.expect(0, "network list", "10.1.0.0/24"); strings.Contains(listed, "gone") {
 		t.Errorf("a wipe has brought back a network that was deleted:\n%s", listed)
+	}
+}
+
+// comesBack deletes a stopped VM while its host is away. The store begins again, and the host then puts back what it has kept.
+func comesBack(t *testing.T, beginAgain func(*rig)) bool {
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.expect(0, "vm stop db")
+	kept := handover.Record(must.Get(r.ledger.VM(t.Context(), "db")))
+	r.setDead("r0h0", true)
+	r.expect(0, "host down r0h0")
+	r.expect(0, "vm delete db")
+	r.afterPowerCut(func() { beginAgain(r) })
+
+	host := r.store.Client(pki.Host, "r0h0")
+	found := must.Get(host.VM(t.Context(), "db"))
+	if next, needed := handover.PutBack(handover.Record(found), kept, "r0h0"); needed {
+		if _, _, err := host.Swap(t.Context(), found, next); !ledger.Denied(err) {
+			must.Do(t, err)
+		}
+	}
+	return must.Get(r.ledger.VM(t.Context(), "db")).Exists
+}
+
+func TestAVMThatWasDeletedWhileItsHostWasAwayStaysDeletedThroughARestart(t *testing.T) {
+	t.Parallel()
+	if comesBack(t, func(r *rig) { r.store.Restart() }) {
+		t.Error("the deleted VM has come back")
+	}
+}
+
+func TestAVMThatWasDeletedWhileItsHostWasAwayStaysDeletedThroughAWipe(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 16, `has come back`)
+	defer bug.End()
+	if comesBack(t, func(r *rig) { r.store.Wipe() }) {
+		bug.Error("the deleted VM has come back")
 	}
 }

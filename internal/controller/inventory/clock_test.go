@@ -2,8 +2,10 @@ package inventory
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/storetest"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -50,6 +53,46 @@ func TestAClockThatIsPutBackWhileNobodyLeadsDelaysNoDeadline(t *testing.T) {
 		}
 		if late := time.Hour - ledger.Ahead(term); late.Abs() > time.Minute || (time.Hour-told).Abs() > time.Minute {
 			t.Errorf("every deadline is put off by %v, and the hosts are told a time that is %v ahead", late, told)
+		}
+		stop()
+	})
+}
+
+// A lateWitness answers only while it is there.
+type lateWitness struct {
+	witness
+	there *atomic.Bool
+}
+
+func (w lateWitness) Status(ctx context.Context, req *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
+	if !w.there.Load() {
+		return nil, errors.New("no route to host")
+	}
+	return w.witness.Status(ctx, req)
+}
+
+func TestALeaderTakesTheTimeFromHostsThatAnswerLate(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 47, `every deadline is put off`)
+	defer bug.End()
+	store := storetest.Start(t).Client(pki.Controller, "c0")
+	var there atomic.Bool
+	inv := New(store, func(fleet.Host) agentv1.AgentServiceClient { return lateWitness{witness{ahead: time.Hour}, &there} })
+	names := []string{"h0", "h1", "h2"}
+	for i, name := range names {
+		must.Do(t, store.RegisterHost(t.Context(), fleet.Host{Name: name, Rack: "r0", Addr: netip.AddrFrom4([4]byte{10, 0, 0, byte(i + 1)})}))
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	go inv.Run(ctx)
+	must.Do(t, inv.Sync(ctx))
+	store.Lead(ctx, ledger.Leader{Name: "c0"}, func(term context.Context) {
+		there.Store(false)
+		inv.TakeOverClock(term)
+		there.Store(true)
+		inv.Ask(term, names...)
+		if late := time.Hour - ledger.Ahead(term); late.Abs() > time.Minute {
+			bug.Errorf("every host has answered, and every deadline is put off by %v", late)
 		}
 		stop()
 	})
