@@ -13,7 +13,10 @@ domain back, ahead of every command. This needs no process of Ferry's. A copy th
 The first fix is kept for hosts that still have an older hook: when libvirtd goes, the keeper connects to QEMU's monitor ahead of the next, and has the disks made active (`vm/domain/monitor.go`).
 An independent review found that this alone fails if the keeper dies too, and libvirtd is back first.
 
+It found two more gaps. Nothing noticed a missing link, or an older hook that an upgrade had kept: the doctor and the dry run now refuse both. And each of libvirt's modular daemons calls the hook
+when it starts, which changed the file of a job that `virtqemud` still had open: only libvirtd and `virtqemud` now do.
+
 **The cost.** The hook edits a file of libvirt's, whose form libvirt keeps for its own upgrades. A keeper that is frozen when libvirtd restarts keeps it from that one domain.
 
 **Tests.** `TestACommandLosesNoGuestAfterLibvirtHasRestartedInThePause`, `TestACommandLosesNoGuestAfterLibvirtAndTheKeeperHaveDiedInThePause`, `TestACommandLosesNoGuestIfLibvirtIsBackBeforeTheKeeper`
-and `TestACommandLosesNoGuestThatWasSentAndNeverSealed`.
+and `TestACommandLosesNoGuestThatWasSentAndNeverSealed`. The later gaps have `TestTheDryRunAndTheDoctorInsistOnTheHook` and `TestAnotherDaemonOfLibvirtsLeavesAnOpenJobAlone`.

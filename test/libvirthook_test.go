@@ -40,7 +40,28 @@ func TestTheDryRunAndTheDoctorInsistOnTheHook(t *testing.T) {
 
 		h.sh("kill -HUP $(cat /run/libvirtd.pid)")
 		l.eventually("the doctor is content", func() bool { return strings.HasPrefix(doctor(), "ok") })
+
+		l.ferry("move", "db", "--to", there.name, "--dry-run")
+		h.sh("rm %s", libvirt.DaemonHookPath)
+		there.awaitRefusal("only a part of Ferry's hook", libvirt.DaemonHookPath)
+		if said := doctor(); !strings.HasPrefix(said, "FAIL") || !strings.Contains(said, libvirt.DaemonHookPath) {
+			t.Errorf("on %s, which lacks the link, the doctor says %q", h.name, said)
+		}
+		h.sh("ln -sf ../qemu.d/ferry %s", libvirt.DaemonHookPath)
 	}
+	l.ferry("move", "db", "--to", there.name)
+}
+
+// libvirt's modular daemons start on demand, and each calls the same hook.
+func TestAnotherDaemonOfLibvirtsLeavesAnOpenJobAlone(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""), "--max-silence", "1m")
+	l.at(trace.Committed, func() {
+		here.sh("ln -s /bin/sh /run/virtnetworkd; /run/virtnetworkd -c '%s - start - start; :'", libvirt.DaemonHookPath)
+		if phase := here.sh("grep -o 'phase=[^ ]*' /run/libvirt/qemu/db.xml"); !strings.Contains(phase, string(libvirt.Performed)) {
+			t.Errorf("the hook has changed the job of a daemon that runs: %s", phase)
+		}
+	})
 	l.ferry("move", "db", "--to", there.name)
 }
 

@@ -50,7 +50,7 @@ for file in passwd group hosts; do mount --bind /run/$file /etc/$file; done
 printf 'auth_unix_rw = "none"\nhost_uuid = "%s"\n' $3 >/etc/libvirt/libvirtd.conf
 printf '%s\n' 'security_driver = "none"' 'remember_owner = 0' 'cgroup_controllers = []' 'namespaces = []' 'stdio_handler = "file"' \
 	'swtpm_user = "root"' 'swtpm_group = "root"' 'user = "root"' 'group = "root"' 'dynamic_ownership = 0' >/etc/libvirt/qemu.conf
-printf %s "$4" | install -D /dev/stdin ` + libvirt.HookPath + `
+printf %s "$4" | ` + libvirt.InstallHook + `
 ip link add tenant up type bridge
 echo
 exec sleep infinity`

@@ -65,7 +65,7 @@ for file in passwd group hosts; do mount --bind /run/$file /etc/$file; done
 printf 'auth_unix_rw = "none"\nhost_uuid = "%s"\n' $4 >/etc/libvirt/libvirtd.conf
 printf '%s\n' 'user = "root"' 'group = "root"' 'security_driver = "none"' 'dynamic_ownership = 0' 'remember_owner = 0' \
 	'cgroup_controllers = []' 'namespaces = []' 'stdio_handler = "file"' >/etc/libvirt/qemu.conf
-[ -z "$6" ] || printf %s "$6" | install -D /dev/stdin ` + libvirt.HookPath + `
+[ -z "$6" ] || printf %s "$6" | ` + libvirt.InstallHook + `
 
 ip link show $5 >/dev/null 2>&1 || ip link add $5 up type bridge
 exec libvirtd`

@@ -24,6 +24,9 @@ const (
 	DaemonHookPath = "/etc/libvirt/hooks/daemon.d/ferry"
 )
 
+// InstallHook is a shell's command that installs its input as the hook, as the package would. It is for labs.
+const InstallHook = "{ install -D /dev/stdin " + HookPath + " && mkdir -p /etc/libvirt/hooks/daemon.d && ln -sf ../qemu.d/ferry " + DaemonHookPath + "; }"
+
 //go:embed hook.sh
 var hook string
 
@@ -118,7 +121,10 @@ func (m Markers) Admitting(id string, start func() error) error {
 const probe = `<domain type='qemu'><name>ferry-probe-%s</name><uuid>%[1]s</uuid><memory unit='MiB'>16</memory><os><type>hvm</type></os>
 <devices><disk type='file'><source file='/proc/ferry-probe'/><target dev='vda' bus='virtio'/></disk></devices></domain>`
 
-// CheckHook fails unless the daemon obeys these markers. It asks the daemon to start a domain that has one.
+// hookIsWhole is what the hook says to that domain if the daemon has it under both names. An older hook does not.
+const hookIsWhole = "This hook is also the daemon's."
+
+// CheckHook fails unless the daemon obeys these markers, and will call the hook when it starts. It asks the daemon to start a domain that has one.
 func (c *Conn) CheckHook(m Markers) error {
 	_, err := hookWorks.get(c.daemon, string(m), func() (struct{}, error) { return struct{}{}, c.probeHook(m) })
 	return err
@@ -138,7 +144,11 @@ func (c *Conn) probeHook(m Markers) error {
 	_, err := c.DomainCreateXML(fmt.Sprintf(probe, id), virt.DomainStartPaused|virt.DomainStartAutodestroy)
 	switch {
 	case err != nil && strings.Contains(err.Error(), m.path(id)):
-		return nil
+		if strings.Contains(err.Error(), hookIsWhole) {
+			return nil
+		}
+		return fmt.Errorf("libvirt has only a part of Ferry's hook, so a restart of libvirtd in a move could lose a guest; "+
+			"check that %s is that of this release, and run `ln -sf ../qemu.d/ferry %s`", HookPath, DaemonHookPath)
 	case err != nil && !errors.As(err, new(virt.Error)):
 		return fmt.Errorf("%w: %w", ErrNoAnswer, err)
 	}

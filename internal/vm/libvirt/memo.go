@@ -18,12 +18,13 @@ type memo[T any] struct {
 
 // get calls ask unless that has answered the same question. It remembers no error.
 func (m *memo[T]) get(d Daemon, question string, ask func() (T, error)) (T, error) {
-	var started, hook unix.Stat_t
+	var started, hook, linked unix.Stat_t
 	if unix.Stat(filepath.Join(d.pidFiles(), "driver.pid"), &started) != nil {
 		return ask()
 	}
-	_ = unix.Stat(HookPath, &hook) // that it is missing is a state like any other
-	of := fmt.Sprint(d, question, started.Ino, started.Mtim, hook.Ino, hook.Ctim)
+	_ = unix.Stat(HookPath, &hook)         // that it is missing is a state like any other
+	_ = unix.Stat(DaemonHookPath, &linked) // likewise
+	of := fmt.Sprint(d, question, started.Ino, started.Mtim, hook.Ino, hook.Ctim, linked.Ino, linked.Ctim)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.of != of {
