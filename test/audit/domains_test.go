@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 	"github.com/tallowmere/ferry/test/audit/record"
 )
@@ -51,6 +52,7 @@ printf 'auth_unix_rw = "none"\nhost_uuid = "%s"\n' $3 >/etc/libvirt/libvirtd.con
 printf '%s\n' 'security_driver = "none"' 'remember_owner = 0' 'cgroup_controllers = []' 'namespaces = []' 'stdio_handler = "file"' \
 	'swtpm_user = "root"' 'swtpm_group = "root"' 'user = "root"' 'group = "root"' 'dynamic_ownership = 0' >/etc/libvirt/qemu.conf
 printf %s "$4" | ` + libvirt.InstallHook + `
+` + libvirtd.TrackSmallGuests + `
 ip link add tenant up type bridge
 echo
 exec sleep infinity`

@@ -70,6 +70,23 @@ printf '%s\n' 'user = "root"' 'group = "root"' 'security_driver = "none"' 'dynam
 ip link show $5 >/dev/null 2>&1 || ip link add $5 up type bridge
 exec libvirtd`
 
+// TrackSmallGuests is a shell's commands for tests, in a mount namespace with a /run of its own. They give each
+// domain of 32 MiB 8 KiB more, which libvirt would round off. QEMU 7.2 misses an emulated guest's writes in a migration only if its
+// memory is a multiple of 256 KiB: for any other size it goes page by page, and resets the guest's TLB as it should.
+const TrackSmallGuests = `
+mkdir /run/usr; mount --bind /usr /run/usr
+install /dev/stdin /run/qemu <<'END'
+#!/bin/bash
+for arg; do
+	[ "$last $arg" = "-m 32" ] && arg=32776k
+	last=${arg/#size=32768k/size=32776k}
+	args+=("${last/\"size\":33554432/\"size\":33562624}")
+done
+exec -a "$0" /run/usr/bin/qemu-system-x86_64 "${args[@]}"
+END
+mount --bind /run/qemu /usr/bin/qemu-system-x86_64
+`
+
 // Start returns once the daemon can run guests. The hook may be empty. start must start a command in the host's network namespace.
 func (d Daemon) Start(ctx context.Context, hook string, start func(*exec.Cmd) error) error {
 	if err := os.MkdirAll(d.dir(), 0o755); err != nil {
