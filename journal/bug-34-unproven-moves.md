@@ -1,6 +1,6 @@
 # Bug 34: a former host can have an unproven record moved
 
-**State:** fixed.
+**State:** fixed in part.
 
 **How it showed.** By reading, and in the exploration.
 
@@ -19,9 +19,19 @@
 2. A host claims no more than its permit allows. If its copy is higher, it has the record but does not yet use it (`handover.ErrDrifted`). The leader's repair of routes raises the record above the copy, and gives it a new permit once all hosts have reported.
 3. A boot from an unproven record raises the sequence by 64,000, and not 1,000. Its permit then outranks any backup that is up to 63,000 sequences, or some sixty restores, ahead.
 
-**Cost.** If the store has forgotten something, and a controller has also restarted or is gone, one dead host stops all moves until `ferry host down HOST --fenced`. A plain restart of the store stops none.
+**An independent review found** that two cases stay open.
+
+1. The store and every controller restart from disks that are older than a move, and no VM has been created since. That looks like a plain restart, so the lying source's claim can be moved while the destination is silent.
+   The count follows a move, so the store's disks alone will do if the controllers stop within that second. The fix left to try is to tell the heralds of [bug 4](bug-04-forgotten-vms.md) before each move is permitted,
+   and to hold back any VM that the ledger shows in a move with a silent host.
+2. After a restore, a VM is moved under a clock that is behind a newer backup's permit, and that backup is then restored. The VM runs on, but its host cannot claim the record. A boot meets this only if the backup is over 63,000 sequences ahead.
+   The fix left to try is to keep the highest serial with the controllers and the heralds, and to issue none below it.
+
+**Cost.** If the store has forgotten something, and a controller has also restarted or is gone, one dead host stops all moves until `ferry host down HOST --fenced`. A plain restart of the store stops none,
+unless every controller loses its disk at the same time.
 After the store has begun again, each controller keeps about 100 bytes for each VM. While VMs move, it writes its disk once a second.
 
 **Tests.** `TestAVMThatMayRunOnAnUnheardHostIsNotMoved`, `TestAfterAWipeADeadHostHoldsUpOnlyTheVMsThatItMayRun`, `TestAStoreThatHasForgottenOnlyAMoveIsFoundOut`, `TestOneControllersMemoryLetsNoVMMoveAfterAWipe`, `TestADeadHostHoldsUpNoMoveIfTheStoreHasOnlyRestarted` and
 `TestADrainWaitsForAHostThatMayRunItsVM`; `TestALiarThatUsesUpTheDriftLocksTheTrueHostOutAfterAnotherWipe` and `TestADriftedRecordRisesAboveItsCopy`; `TestACopyClaimsItsRecordFromANewerBackupThanItWasBootedFrom`.
 The exploration no longer steps around the second case.
+For what is open, `TestAMoveIsNotForgottenIfTheControllersGoBackWithTheStore` and `TestASlowClocksPermitOutranksAnyNewerBackup`.

@@ -2,12 +2,17 @@ package cli
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -134,6 +139,24 @@ func TestAForgedListOfHostsIsDiscarded(t *testing.T) {
 	r.await("r0h0 has the true list", func() bool { return len(listAgent{rig: r, host: "r0h0"}.hostList().GetSignature()) > 0 })
 }
 
+// Each call to such a host takes a second.
+func TestAHostThatWithholdsItsListIsNotAskedForItAtEachCreate(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create first --at r1h0")
+	began := time.Now()
+	r.await("r0h0 is asked for its list", func() bool {
+		r.hostLists.Store("r0h0", &agentv1.HostList{Edition: &agentv1.Edition{Founded: 1, Number: 99}})
+		return r.listsWithheld.Load() > 0
+	})
+	for i := range 10 {
+		r.expect(0, fmt.Sprintf("vm create web%d --memory 16MiB --at r1h0", i))
+	}
+	if asked, took := r.listsWithheld.Load(), time.Since(began); int(asked) > 5+int(took/time.Second) {
+		t.Errorf("r0h0 was asked %d times in %v", asked, took)
+	}
+}
+
 // The store and the controller run on machines that are put back to one snapshot.
 func TestNoSecondCopyBootsAfterTheStoreAndTheControllersHaveGoneBackTogether(t *testing.T) {
 	t.Parallel()
@@ -153,16 +176,24 @@ func TestNoSecondCopyBootsAfterTheStoreAndTheControllersHaveGoneBackTogether(t *
 	r.expect(3, "vm create db", "r0h0 has not reported")
 }
 
+// moveToR0h0 returns once the controller's disk shows a move. A leader counts only the moves of
+// its own term, which can end on a busy machine, so the VM may move more than once.
+func (r *rig) moveToR0h0(name string) {
+	r.await("the controller's disk shows the move", func() bool {
+		r.editRecord(name, func(vm *fleet.VM) {
+			vm.Host, vm.Move = "r0h0", fleet.Move{ID: vm.Move.ID + "m", From: "r0h1", To: "r0h0", State: fleet.Settled}
+		})
+		return eventually(3*time.Second, func() bool { return bytes.Contains(must.Get(os.ReadFile(r.disk)), []byte(`"moves"`)) })
+	})
+}
+
 // All of the store's disks go back to before a move, so its source can claim the VM.
 func TestAStoreThatHasForgottenOnlyAMoveIsFoundOut(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.expect(0, "vm create web --at r0h1")
 	before, census := r.record("web"), must.Get(r.ledger.Document(t.Context(), "census"))
-	r.editRecord("web", func(vm *fleet.VM) {
-		vm.Host, vm.Move = "r0h0", fleet.Move{ID: "m", From: "r0h1", To: "r0h0", State: fleet.Settled}
-	})
-	r.await("the controller's disk shows the move", func() bool { return bytes.Contains(must.Get(os.ReadFile(r.disk)), []byte(`"moves"`)) })
+	r.moveToR0h0("web")
 	r.afterPowerCut(func() {
 		must.Do(t, r.ledger.PutDocument(t.Context(), "census", census))
 		r.store.Restart()
@@ -170,4 +201,79 @@ func TestAStoreThatHasForgottenOnlyAMoveIsFoundOut(t *testing.T) {
 		r.editRecord("web", func(vm *fleet.VM) { *vm = before })
 	})
 	r.expect(3, "move web --to r1h0 --dry-run --deadline 3s", "may be running on r0h0")
+}
+
+// Every host that has heard of db is silent, and no host has a route to it.
+func TestNoSecondCopyBootsIfOnlySilentHostsKnowThatTheStoreHasGoneBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	hosts := []string{"r0h0", "r0h1", "r1h0"}
+	for i := range 15 {
+		hosts = append(hosts, fmt.Sprint("r2h", i))
+		r.register(rigHost(hosts[len(hosts)-1], byte(10+i)))
+	}
+	edition := func(host string) fleet.Edition { return listAgent{rig: r, host: host}.hostList().GetEdition().Fleet() }
+	r.expect(0, "vm create web --at r1h0")
+	r.await("every host has a list", func() bool {
+		return !slices.ContainsFunc(hosts, func(host string) bool { return edition(host).Number == 0 })
+	})
+	r.stopController()
+	disk, census := must.Get(os.ReadFile(r.disk)), must.Get(r.ledger.Document(t.Context(), "census"))
+	var then struct{ Edition fleet.Edition }
+	must.Do(t, json.Unmarshal(census, &then))
+	r.afterLeaderRestarts()
+	r.expect(0, "vm create db --at r0h0")
+	r.afterPowerCut(func() {
+		_, _, err := r.ledger.Delete(t.Context(), must.Get(r.ledger.VM(t.Context(), "db")))
+		must.Do(t, err)
+		must.Do(t, r.ledger.PutDocument(t.Context(), "census", census))
+		must.Do(t, os.WriteFile(r.disk, disk, 0o600))
+		r.store.Restart()
+		for _, host := range hosts {
+			r.setDead(host, edition(host).Supersedes(then.Edition))
+		}
+	})
+	r.expect(3, "vm create db", "--fenced")
+	r.wantBoots("web@r1h0 db@r0h0")
+}
+
+// An older controller writes the census without the fields that it does not know.
+func TestAnOlderStandbyDoesNotMakeTheStoreLookForgetful(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.afterPowerCut(r.store.Restart)
+	r.expect(0, "vm create web --at r1h0")
+	must.Do(t, r.ledger.UpdateDocument(t.Context(), "census", func(old []byte) ([]byte, error) {
+		var fields map[string]json.RawMessage
+		must.Do(t, json.Unmarshal(old, &fields))
+		for _, unknown := range []string{"edition", "edition_digest", "edition_since", "controllers"} {
+			delete(fields, unknown)
+		}
+		return json.Marshal(fields)
+	}))
+	r.expect(0, "vm create db --at r1h0")
+}
+
+// The controller's disk goes back too, to before the move. Its source lies, and its destination is silent.
+func TestAMoveIsNotForgottenIfTheControllersGoBackWithTheStore(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 34, `the liar's claim can be moved`)
+	defer bug.End()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h1")
+	r.stopController()
+	before, disk, census := r.record("web"), must.Get(os.ReadFile(r.disk)), must.Get(r.ledger.Document(t.Context(), "census"))
+	r.afterLeaderRestarts()
+	r.moveToR0h0("web")
+	r.afterPowerCut(func() {
+		must.Do(t, r.ledger.PutDocument(t.Context(), "census", census))
+		must.Do(t, os.WriteFile(r.disk, disk, 0o600))
+		r.hostLists.Clear() // a starved leader may have begun an edition late, which would give the loss away
+		r.store.Restart()
+		before.Incarnation, before.Reclaimed = must.Get(r.ledger.Incarnation(t.Context())), true
+		r.editRecord("web", func(vm *fleet.VM) { *vm = before })
+	})
+	if eventually(time.Minute, func() bool { return r.run("move web --to r1h0 --dry-run").code == 0 }) {
+		bug.Error("the liar's claim can be moved")
+	}
 }

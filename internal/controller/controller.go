@@ -63,7 +63,8 @@ type Controller struct {
 
 	backingFiles backingFiles
 
-	sharedHostList atomic.Pointer[fleet.Edition] // see shareHostListNow
+	sharedHostList   atomic.Pointer[fleet.Edition] // see shareHostListNow
+	stalledHostLists sync.Map                      // has the hosts that have failed to show their lists
 
 	checks atomic.Int32 // how many calls are waiting for a place to be safe to power off
 

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -27,23 +29,43 @@ func (c *Controller) readHostLists(ctx context.Context) (census.Census, error) {
 		c.askHostsNotYetAsked(ctx)
 	}
 	for _, h := range c.hostsWithNewerLists(current) {
-		if !h.Report.HostList.Supersedes(current.Edition) {
-			continue // another host has shown that list
-		}
-		shown, err := c.fetchHostList(ctx, h.Name)
-		if err != nil {
-			slog.Debug("a host has yet to show its list of hosts", "host", h.Name, "error", err)
-			continue
-		}
-		list, err := census.OpenList(shown, c.authority)
-		if err != nil || !list.Edition.Supersedes(current.Edition) {
-			slog.Warn("a host's list of hosts is not the one that it reported, and is discarded", "host", h.Name, "error", err)
-			c.giveHostList(ctx, h.Name, nil)
-		} else if current, err = c.census.Learn(ctx, list); err != nil {
-			return current, err
+		if _, stalled := c.stalledHostLists.Load(h.Name); !stalled {
+			if current, err = c.readHostList(ctx, h, current); err != nil {
+				return current, err
+			}
 		}
 	}
 	return current, nil
+}
+
+// readHostList leaves a host that fails to retryHostLists, so that it cannot hold up every command.
+func (c *Controller) readHostList(ctx context.Context, h inventory.Host, current census.Census) (census.Census, error) {
+	if !h.Report.HostList.Supersedes(current.Edition) {
+		return current, nil // another host has shown that list
+	}
+	shown, err := c.fetchHostList(ctx, h.Name)
+	if err != nil {
+		slog.Debug("a host has yet to show its list of hosts", "host", h.Name, "error", err)
+		c.stalledHostLists.Store(h.Name, nil)
+		return current, nil
+	}
+	c.stalledHostLists.Delete(h.Name)
+	list, err := census.OpenList(shown, c.authority)
+	if err != nil || !list.Edition.Supersedes(current.Edition) {
+		slog.Warn("a host's list of hosts is not the one that it reported, and is discarded", "host", h.Name, "error", err)
+		c.giveHostList(ctx, h.Name, nil)
+		return current, nil
+	}
+	return c.census.Learn(ctx, list)
+}
+
+func (c *Controller) retryHostLists(ctx context.Context, current census.Census) (err error) {
+	for _, h := range c.hostsWithNewerLists(current) {
+		if current, err = c.readHostList(ctx, h, current); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // askHostsNotYetAsked is for what a new leader cannot leave to its polling.
@@ -116,6 +138,7 @@ func (c *Controller) giveHostLists(ctx context.Context, list census.List, hosts 
 		return err
 	}
 	var calls errgroup.Group
+	calls.SetLimit(hostListsGivenAtOnce)
 	for _, h := range hosts {
 		calls.Go(func() error {
 			c.giveHostList(ctx, h.Name, signed)
@@ -125,18 +148,62 @@ func (c *Controller) giveHostLists(ctx context.Context, list census.List, hosts 
 	return calls.Wait()
 }
 
-// shareHostListNow gives a new edition to a few hosts in different racks, before anything
-// relies on it. It waits only once for each edition.
+// heralds are the few hosts that hear of each creation. They depend only on the list of hosts, so
+// a leader whose disk has gone back with the store's asks the ones that were told.
+func heralds(hosts []inventory.Host) (few []inventory.Host) {
+	hosts = slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.HasAgent() })
+	for i, n := 0, min(len(hosts), maxHeralds); i < n; i++ {
+		few = append(few, hosts[i*len(hosts)/n]) // they are in order of rack
+	}
+	return few
+}
+
+// unheardHeralds names the heralds that do not answer, if they are so many that all who know of a
+// forgotten VM may be among them. In a small fleet every host is a herald, and one answer is as good as any.
+func (c *Controller) unheardHeralds() []string {
+	hosts := slices.DeleteFunc(c.fleet.Hosts(""), func(h inventory.Host) bool { return !h.HasAgent() })
+	if len(hosts) <= maxHeralds {
+		return nil
+	}
+	unheard := slices.DeleteFunc(heralds(hosts), func(h inventory.Host) bool { return h.Report.Answered() })
+	if len(unheard) <= maxHeralds/2 {
+		return nil
+	}
+	return hostNames(unheard)
+}
+
+// shareHostListNow gives a new edition to more than half of the heralds, or else to every host that
+// answers, before anything relies on it. It waits only once for each edition.
 func (c *Controller) shareHostListNow(ctx context.Context) error {
+	unasked := slices.DeleteFunc(heralds(c.fleet.Hosts("")), func(h inventory.Host) bool { return h.Down || !h.Report.Asked.IsZero() })
+	c.fleet.Ask(ctx, hostNames(unasked)...)
 	list, lacking, err := c.publishHostList(ctx)
-	if shared := c.sharedHostList.Load(); err != nil || len(lacking) == 0 || shared != nil && *shared == list.Edition {
+	shared := cmp.Or(c.sharedHostList.Load(), new(fleet.Edition))
+	if err != nil || len(lacking) == 0 || *shared == list.Edition {
 		return err
 	}
-	var few []inventory.Host
-	for i, n := 0, min(len(lacking), hostListsGivenFirst); i < n; i++ {
-		few = append(few, lacking[i*len(lacking)/n]) // they are in order of rack
+	few := heralds(c.fleet.Hosts(""))
+	names := hostNames(few)
+	var first, rest []inventory.Host
+	for _, h := range lacking {
+		// A host that lacks the present hosts may be one of an earlier list's heralds.
+		if slices.Contains(names, h.Name) || !list.HasHostsOf(*shared) && !list.HasHostsOf(h.Report.HostList) {
+			first = append(first, h)
+		} else {
+			rest = append(rest, h)
+		}
 	}
-	if err := c.giveHostLists(ctx, list, few); err != nil || ctx.Err() != nil {
+	if err := c.giveHostLists(ctx, list, first); err != nil {
+		return err
+	}
+	told := slices.DeleteFunc(few, func(h inventory.Host) bool {
+		h, _ = c.fleet.Host(h.Name)
+		return !h.Report.Answered() || h.Report.KeepsHostList && list.Edition.Supersedes(h.Report.HostList)
+	})
+	if len(told) <= maxHeralds/2 {
+		err = c.giveHostLists(ctx, list, rest)
+	}
+	if err != nil || ctx.Err() != nil {
 		return err
 	}
 	c.sharedHostList.Store(&list.Edition)

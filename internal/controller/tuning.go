@@ -111,8 +111,8 @@ const (
 const (
 	hostListTimeout = time.Second
 
-	// hostListsGivenFirst is how many hosts get a new list before a VM is created or a host readdressed.
-	hostListsGivenFirst = 16
+	// maxHeralds is how many hosts hear of each creation. Controllers must agree on it.
+	maxHeralds = 16
 
 	// The others get it at the pace at which they are polled.
 	shareHostListInterval = time.Second

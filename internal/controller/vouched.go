@@ -80,6 +80,9 @@ func (c *Controller) keepCountingMoves(ctx context.Context) {
 func (c *Controller) keepCompletingCensus(ctx context.Context) {
 	for wait.For(ctx, completeCensusInterval) {
 		current, err := c.completeCensus(ctx)
+		if err == nil {
+			err = c.retryHostLists(ctx, current)
+		}
 		if len(current.Missing) > 0 {
 			err = c.restoreAddresses(ctx)
 		}

@@ -62,11 +62,14 @@ type Census struct {
 
 // A memory is what one controller last knew.
 type memory struct {
-	Incarnation string        `json:"incarnation"`
-	Count       int64         `json:"count"`
-	Hosts       []fleet.Host  `json:"hosts"`
-	Controllers []string      `json:"controllers,omitempty"`
-	Edition     fleet.Edition `json:"edition,omitzero"`
+	Incarnation string       `json:"incarnation"`
+	Count       int64        `json:"count"`
+	Hosts       []fleet.Host `json:"hosts"`
+	Controllers []string     `json:"controllers,omitempty"`
+
+	Edition       fleet.Edition `json:"edition,omitzero"`
+	EditionDigest string        `json:"edition_digest,omitzero"`
+	EditionSince  int64         `json:"edition_since,omitzero"`
 
 	Moves int64 `json:"moves,omitzero"`
 
@@ -137,6 +140,15 @@ func (c *Census) add(m memory, isRecorded func(host string) bool) {
 	c.Remembered = max(c.Remembered, m.Count)
 	c.expect(m.Hosts, newest, isRecorded)
 	c.noteEdition(m.Edition)
+}
+
+// putBackDropped takes in a memory from this incarnation. During an upgrade, an older controller writes
+// the document without the fields that it does not know, and the hosts' lists would then look like news.
+func (c *Census) putBackDropped(m memory) {
+	if m.Edition.Supersedes(c.Edition) {
+		c.Edition, c.EditionDigest, c.EditionSince = m.Edition, m.EditionDigest, m.EditionSince
+	}
+	c.Moves = max(c.Moves, m.Moves)
 }
 
 // noteLoss is for a store that has come back with less than it had at that count.

@@ -205,7 +205,7 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 	if err != nil {
 		return Census{}, nil, err
 	}
-	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.Moves, networks})
+	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.EditionDigest, census.EditionSince, census.Moves, networks})
 	return census, hosts, nil
 }
 
@@ -222,6 +222,8 @@ func (t *Taker) catchUp(ctx context.Context, census *Census, incarnation string)
 			return err
 		}
 		census.add(t.memory, t.isRecorded)
+	} else {
+		census.putBackDropped(t.memory)
 	}
 	t.strikeOutRecorded(census)
 	census.Controllers = slices.Compact(slices.Sorted(slices.Values(slices.Concat(census.Controllers, t.memory.Controllers, []string{t.self}))))
