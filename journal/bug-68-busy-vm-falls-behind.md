@@ -12,7 +12,7 @@ A profile of that thread during a copy at 0.5 Gb/s was the same as before it, bu
 **The fix** does not depend on what the copy takes from the VM.
 
 - The source's agent watches the VM's port. Once frames have been waiting for 50 ms, the copy drops to a fiftieth of its path until the port is empty (`agent/source/backlog.go`). It gives way for at most twice as long as it copies, and 0.5 s more.
-  A VM that needs more is deaf or overloaded without the copy, which then ignores the next 10 s of backlog. A QEMU guest's frames reach its port when it is 1,024 behind on a queue.
+  A VM that needs more is deaf or overloaded without the copy, which then ignores the next 10 s of backlog. A QEMU guest's frames reach its port when it is 1,024 behind on a queue. For a libvirt domain the agent watches the TAPs that are on a tenant's network.
 - A keeper puts off the next stall once frames have been waiting for 10 ms, until the guest has taken them all.
 - The judge holds each request of each client to `max_silence`, and reports the longest wait.
 
@@ -20,6 +20,6 @@ An independent review found three faults in the first fix, which are mended. A V
 and blamed the destination. And the frames that Ferry itself holds before a pause passed for a backlog, so that a slowed pass could outlast the hold.
 
 **What it cost.** The copy of a VM that it slows takes up to three times as long, and no forecast allows for that. A VM that can converge only by falling behind its traffic is no longer moved. Nor is a guest throttled that has stopped taking its frames.
-Keepers of 0.1.0 throttle as before. The copy of a libvirt domain does not give way.
+Keepers of 0.1.0 throttle as before.
 
-**Tests.** `backlog_test.go` in `internal/agent/source` and in `internal/vm/keeper`, and `TestAVMThatFallsBehindInItsMoveBreaksItsMaxSilence` in `internal/lab/judge`.
+**Tests.** `TestADomainsCopyGivesWayToItsFrames`, `backlog_test.go` in `internal/agent/source` and in `internal/vm/keeper`, and `TestAVMThatFallsBehindInItsMoveBreaksItsMaxSilence` in `internal/lab/judge`.

@@ -2,12 +2,15 @@ package source
 
 import (
 	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/domain/tap"
 )
 
 // A copy competes with its VM for cores, for page tables and for the host's link. Whichever of them
@@ -47,12 +50,14 @@ func (b *backlog) look(since time.Duration, framesWait bool) (giveWay bool) {
 // watchBacklog lasts until the move is given up. It rests while the move copies nothing.
 func (s *supervisor) watchBacklog(framesWait func() bool) {
 	copying := func(p Progress) bool { return p.Grant.Rate > 0 && p.Stage < control.Paused }
+	tell := sync.OnceFunc(func() { s.log.Info("the VM is behind with its frames, so its copy gives way") })
 	for b, looked := new(backlog), time.Now(); s.ctx.Err() == nil; {
 		now, _ := s.progress.read()
 		giveWay := b.look(time.Since(looked), copying(now) && framesWait())
 		looked = time.Now()
 		if s.givingWay.Swap(giveWay) != giveWay {
 			s.applyGrant()
+			tell()
 		}
 		switch {
 		case b.behind > 0:
@@ -64,6 +69,20 @@ func (s *supervisor) watchBacklog(framesWait func() bool) {
 		default:
 			time.Sleep(idleLookInterval)
 		}
+	}
+}
+
+// watchBacklog sees only the interfaces that are on a tenant's network.
+func (s *streamer) watchBacklog() {
+	backlogs, err := s.vm.Domain().BorrowTAPs()
+	if err != nil {
+		s.log.Warn("the copy cannot see whether its domain falls behind", "error", err)
+	}
+	for _, backlog := range backlogs {
+		defer backlog.Close()
+	}
+	if len(backlogs) > 0 {
+		s.supervisor.watchBacklog(func() bool { return slices.ContainsFunc(backlogs, (*tap.Backlog).FramesWait) })
 	}
 }
 

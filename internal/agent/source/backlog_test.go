@@ -1,6 +1,7 @@
 package source
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"testing"
@@ -116,7 +117,7 @@ func TestACopyGivesWayUntilThePortIsEmpty(t *testing.T) {
 	defer wire.Close()
 	const path = 1000 * fleet.MBps
 	sender := limitedSender{rates: make(chan fleet.Rate, 4)}
-	s := &supervisor{ctx: t.Context(), sender: sender, progress: &progress{now: Progress{Grant: control.Grant{Mode: control.Finish, Rate: path, Path: path}}}}
+	s := &supervisor{ctx: t.Context(), sender: sender, log: slog.New(slog.DiscardHandler), progress: &progress{now: Progress{Grant: control.Grant{Mode: control.Finish, Rate: path, Path: path}}}}
 	go s.watchBacklog(func() bool { return framesWaitIn(port) })
 	want := func(rate fleet.Rate) {
 		t.Helper()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ type supervisor struct {
 	link     *stream.Link
 	conns    []*stream.Conn
 	progress *progress
+	log      *slog.Logger
 
 	applying sync.Mutex // so that an older grant cannot overtake a newer one
 
@@ -41,7 +43,7 @@ type supervisor struct {
 
 // supervise returns a supervisor that is at work until the move is given up.
 func (m *Outbound) supervise(sender pacedSender, conns []*stream.Conn) *supervisor {
-	s := &supervisor{ctx: m.copying, giveUp: m.giveUp, policy: m.spec.Policy, started: m.started, sender: sender, link: m.peer.link, conns: conns, progress: &m.progress}
+	s := &supervisor{ctx: m.copying, giveUp: m.giveUp, policy: m.spec.Policy, started: m.started, sender: sender, link: m.peer.link, conns: conns, progress: &m.progress, log: m.log}
 	go s.run(m.vm.Gone())
 	return s
 }
