@@ -1,6 +1,6 @@
 # Bug 58: silence before the pause is charged to no budget
 
-**State:** fixed.
+**State:** fixed in part. The hold is not in the forecast of a pause and its warm-up.
 
 **How it showed.** With one write stuck, the keeper held all of a guest's other disk requests for 9.9 s, as it waited to pause it. On steady storage with backing files,
 a switch of the disk's path silenced a guest for up to 825 ms, under a policy of 400 ms. With one stuck queue, a guest got no frame on its others for 3 s.
@@ -23,8 +23,12 @@ An independent review found three faults in the catching up, which are mended. I
 A guest that took a frame now and then could catch up until the move's deadline; it now has the same 30 s. And a marker that waited wound the clock back.
 
 **What is a forecast, and not a limit.** Nothing can cut short a switch, since QEMU's main loop is stopped, nor a guest's warm-up, which follows the commit. Ferry refuses either if it is expected not to fit.
-A switch is expected to take as long as its rehearsal, and a warm-up as long as the upper quartile of its kind's. The hold is not part of that forecast, so a long hold leaves a slow warm-up less room.
-[The promises](../docs/promises.md) name both.
+A switch is expected to take as long as its rehearsal, and a warm-up as long as the upper quartile of its kind's.
+[The promises](../docs/promises.md) name both as exceptions.
+
+**Open.** The hold is charged to the pause's watchdog, but not to the warm-up. So a move that was admitted with 40 ms of 50 can be silent for 60. The fix left to try is to call off a pause whose hold and forecast together
+exceed `max_silence`, and to forecast the hold so that the dry run shows it. It has not been tried: it refuses moves by milliseconds, and needs a quiet machine to show that drains still finish.
+`TestAHoldLeavesRoomForTheWarmUp` is expected to fail.
 
 **Cost.** A move aborts if its guest cannot once, within half of `max_silence`, finish its disk requests (tried for 10 s) and take its frames (30 s). A pause after a long hold has as little as a quarter of `max_silence`.
 A guest with one stuck queue is paused after about 6 s, and not 3. On slow storage, a disk with backing files stays on the served path more often. A keeper's request and its reply each have a new field. Older keepers hold as before.

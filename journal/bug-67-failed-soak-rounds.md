@@ -1,6 +1,6 @@
 # Bug 67: five rounds of the last soak failed
 
-**State:** fixed for seed 28000. Starved emulators fit the other four, which is not proved.
+**State:** fixed in part. Seed 28000 is fixed. The other four show a fault of the judge, which is open, and why their guests were late is not proved.
 
 **How it showed.** Five of the 166 rounds of [the release's soak](release-checks.md) failed, and the results put all five down to the judge. An independent review replayed three of them.
 
@@ -14,6 +14,9 @@ No six quiet cores were to be had, so they were replayed on four of a busy machi
 In 18003 and 25003 we read the kernel's counts: each guest's busiest thread spent about nine tenths of its time waiting for a core. That shows that starvation gives this look, and not that it was the cause in the release's soak.
 What is left to try is `ferry lab soak --replay SEED` on six quiet cores. If one fails, play its `scenario.yaml` with `--judge timely`, which says how long the machine kept the guest waiting.
 
+**Open.** Those four failed because a fault took the replies to requests that had been sent seconds before it. The judge excuses a request by when it was sent, so it blamed Ferry. The fix left to try is to
+go by the last request that the VM had answered when the fault struck. That makes the judge more lenient, so it needs a check of its own. The soak's default is now one lab for six cores, and not for four.
+
 **Cost.** A step in the record has a new field.
 
-**Tests.** `TestAnOrderThatIsGivenAgainIsItsOwnStep` in `internal/lab/steps`, and `TestARefusalIsNotBlamedForTheMovesOfALostOrder` in `internal/lab/judge`.
+**Tests.** `TestAnOrderThatIsGivenAgainIsItsOwnStep` in `internal/lab/steps`, and `TestARefusalIsNotBlamedForTheMovesOfALostOrder` in `internal/lab/judge`. There, `TestAFaultExcusesTheRepliesThatItTookFromAVMThatWasBehind` is expected to fail.

@@ -26,7 +26,7 @@ func labSoakCommand() *cobra.Command {
 	flags.Uint64Var(&config.Seed, "seed", 0, "the seed of the first round; each later round takes the next number (default: a new one)")
 	flags.IntVar(&config.Moves, "moves", 5000, "go on until so many moves have been tried")
 	flags.IntVar(&config.Faults, "faults", 500, "and so many faults have struck")
-	flags.IntVar(&config.Labs, "labs", 0, "how many rounds to play at once (default: one for every four cores)")
+	flags.IntVar(&config.Labs, "labs", 0, "how many rounds to play at once (default: one for every six cores)")
 	replay := flags.Uint64("replay", 0, "play only the round with this `seed`")
 	asJSON := flags.Bool("json", false, "print the result as JSON, and no progress")
 	cmd.MarkFlagsMutuallyExclusive("seed", "replay")
@@ -37,7 +37,7 @@ func labSoakCommand() *cobra.Command {
 		} else if !flags.Changed("seed") {
 			config.Seed = newSeed()
 		}
-		config.Labs, config.Progress = max(cmp.Or(config.Labs, runtime.NumCPU()/4), 1), cmd.ErrOrStderr()
+		config.Labs, config.Progress = max(cmp.Or(config.Labs, runtime.NumCPU()/6), 1), cmd.ErrOrStderr()
 		if *asJSON {
 			config.Progress = io.Discard
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -73,6 +74,22 @@ func TestAHoldIsChargedToItsPauseAndOneThatHasLapsedIsTriedAgain(t *testing.T) {
 	}
 	if _, err := c.pause(); !errors.Is(err, errPauseRanLate) || vm.watchdog != 15*time.Millisecond {
 		t.Errorf("the pause had %v, and gave %v", vm.watchdog, err)
+	}
+}
+
+// The move was admitted because its pause and its guest's warm-up fit, but they do not after this hold.
+func TestAHoldLeavesRoomForTheWarmUp(t *testing.T) {
+	bug := knownbug.Expect(t, 58, "was paused")
+	defer bug.End()
+	const ms = time.Millisecond
+	vm := &heldVM{held: 20 * ms, answer: keeper.ErrHoldLapsed}
+	c := &copier{
+		ctx: t.Context(), planned: fleet.Policy{MaxSilence: 50 * ms}, forecast: precopy.Forecast{Pause: 10 * ms, Silence: 40 * ms},
+		progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(time.Hour)}}},
+		vm:       vm, sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report),
+	}
+	if _, _ = c.pause(); vm.watchdog > 0 {
+		bug.Errorf("the VM was paused for an expected silence of %v, and its max_silence is %v", vm.held+c.forecast.Silence, c.planned.MaxSilence)
 	}
 }
 
