@@ -23,6 +23,9 @@ A list that keeps no former member is refused while those run, since they would 
 
 A setting by which the operator names the former members was considered. It would have lost the records whenever it was forgotten.
 
+An independent review found that the members which had left could still begin a second store, if they restarted before they were disabled, and the one member that stayed
+came back with its old list. A member that waits now also notes the list of any store that it sees serving.
+
 ## What it cost
 
 A list that was mistyped counts as a former list. If the store must begin again before that member has caught up, it waits for the mistyped address, or for `ferry store begin`.
@@ -32,4 +35,5 @@ Reports have a new field, which older members ignore. A member of an older relea
 
 - `TestAnEmptiedMemberWithAListOfItsOwnLosesNoConfirmedWrite`. It used to end when the member served alone; it now also starts the former members, and requires the record.
 - `roster.TestAFounderConsultsEveryFormerMember` has the other lists.
+- `TestAMachineThatIsRewoundAcrossAChangeOfMembersMakesNoSecondStore`.
 - `enroll.TestANewMemberOfTheStoreKnowsWhoHoldsTheRecords`.

@@ -73,6 +73,10 @@ func (m *member) hear(others []roster.Report) {
 	epoch, sameList := roster.Heard(m.self, others), true
 	for _, r := range others {
 		sameList = sameList && slices.Equal(r.Members, m.members)
+		// That store may later be out of sight, if the member that it shares with this list loses its own.
+		if known := sorted(slices.Concat(m.self.KnownMembers, r.Members)); r.Serving() && !slices.Equal(known, m.self.KnownMembers) {
+			m.noteMembers(known)
+		}
 	}
 	if epoch > m.self.LastEpoch {
 		if err := m.disk.WriteMemo(replica.Memo{LastEpoch: epoch}); err != nil {

@@ -112,12 +112,14 @@ func startCluster(t testing.TB, size int) *cluster {
 
 func (c *cluster) path(what string, i int) string { return filepath.Join(c.dir, fmt.Sprint(what, i)) }
 
-func (c *cluster) start(i int) {
+func (c *cluster) start(i int) { c.startWith(i, c.addrs) }
+
+func (c *cluster) startWith(i int, list []netip.Addr) {
 	log := must.Get(os.OpenFile(c.path("log", i), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
 	defer log.Close()
 	c.processes[i] = &exec.Cmd{
 		Path: must.Get(os.Executable()),
-		Args: []string{"member", "--addr", c.addrs[i].String(), "--store", daemon.Addrs(c.addrs).String(),
+		Args: []string{"member", "--addr", c.addrs[i].String(), "--store", daemon.Addrs(list).String(),
 			"--data", c.path("data", i), "--certs", c.path("certs", i)},
 		Stderr:      log,
 		Env:         append(os.Environ(), c.env...),

@@ -326,7 +326,7 @@ func (m *member) keep() error {
 // noteMembers sets the report's KnownMembers, for later processes too. A member that cannot
 // write them goes on, since its disk names the former members as well.
 func (m *member) noteMembers(known []netip.Addr) {
-	m.update(func() { m.self.KnownMembers = known })
+	defer m.update(func() { m.self.KnownMembers = known })
 	if slices.Equal(known, m.Identity.RecallMembers(m.Certs)) {
 		return
 	}
