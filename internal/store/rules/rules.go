@@ -115,8 +115,17 @@ func parseEdit(change *ledgerv1.Change) (e edit, err error) {
 	} else if key == ledgerv1.RevokedKey && len(e.value) > ledgerv1.MaxRevokedBytes ||
 		strings.HasPrefix(key, ledgerv1.RevokedPrefix) && len(e.value) > ledgerv1.MaxRevocationBytes {
 		err = errors.New("the record would leave no room for a revocation to replace it")
+	} else if holder, ok := strings.CutPrefix(key, ledgerv1.RevokedPrefix); ok && change.Value != nil &&
+		generationIn(e.value, holder) < generationIn(change.Old.Value, holder) {
+		err = errors.New("a revocation cannot be taken back") // as a thief would, before the members have read his own
 	}
 	return e, err
+}
+
+func generationIn(record []byte, holder string) int {
+	var revoked pki.Revocations
+	_ = json.Unmarshal(record, &revoked) // a damaged record revokes nobody
+	return max(revoked[holder], 0)
 }
 
 func parseVersions[T any](change *ledgerv1.Change, name string, nameOf func(*T) string) (v versions[T], err error) {

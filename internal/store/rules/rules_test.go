@@ -138,6 +138,9 @@ func TestWhoMayWriteTheRest(t *testing.T) {
 		{"nor a tombstone", pki.Host, "tombstone/1/x", "", "{}", denied},
 		{"a viewer changes nothing", pki.Viewer, "host/a", "", `{"name":"a"}`, denied},
 		{"nor does a reflector", pki.Reflector, "vm/db", "", `{"name":"db","host":"a"}`, denied},
+		{"a thief cannot delete his revocation before it is heard", pki.Operator, "revoked/operator a", `{"operator a":7}`, "", invalid},
+		{"nor lower it", pki.Operator, "revoked/operator a", `{"operator a":7}`, `{"operator a":1,"operator b":9}`, invalid},
+		{"nor keep it out by damaging its record", pki.Controller, "revoked/operator a", "junk", `{"operator a":7}`, 0},
 		{"a controller may", pki.Controller, "vm/db", "", `{"name":"db"}`, 0},
 		{"but not with garbage", pki.Controller, "vm/db", "", `{"name":`, invalid},
 	}
