@@ -49,4 +49,4 @@ An independent review found two ways in which the floor took a living VM for a d
 - `TestATombstoneStaysUntilEveryHostHasHadIt`, `TestATombstoneStaysUntilEveryReflectorHasHadIt` and `TestAHostKeepsATombstoneUntilAllItsReflectorsHaveDroppedIt`.
 - `TestATableThatForgetsAgreesWithAMap`, `TestAForgottenTombstoneIsNotInherited` and `TestANewVMBeginsAboveTheTombstonesThatHaveBeenDropped`.
 
-No lab has reached 100,000 tombstones, so the pruner has run only in these tests.
+No lab has reached 100,000 tombstones. The review ran the pruner in one with a limit of three, across a wipe and a restore, and every audit passed.

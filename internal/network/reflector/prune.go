@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/location"
@@ -34,7 +36,8 @@ type Pruner struct {
 // Run returns when ctx ends.
 func (p Pruner) Run(ctx context.Context) {
 	for wait.For(ctx, pruneEvery) {
-		if err := p.step(ctx, maxTombstones); err != nil && ctx.Err() == nil {
+		// A controller that does not lead is Unavailable.
+		if err := p.step(ctx, maxTombstones); err != nil && ctx.Err() == nil && connect.CodeOf(err) != connect.CodeUnavailable {
 			slog.Warn("cannot drop old tombstones yet", "error", err)
 		}
 	}
