@@ -16,6 +16,8 @@ Checking a daemon's key at its address was considered. The old key can register 
 
 A thief who has the old key, and also reads a pass during the rotation, can get new certificates of that role under any name. That is why each role has its own.
 
+**An independent review** looked for a way round by a forged issuer, by an intermediate authority and by a token written into the store, and found none.
+
 **The cost.** The first step of [the guide](../docs/rotation.md) copies one or two more files. A daemon of an older release shows no pass, so finish an upgrade before a rotation begins,
 and a rotation before an upgrade.
 

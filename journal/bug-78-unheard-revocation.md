@@ -13,6 +13,9 @@ waits unthrottled, up to the move's deadline. QEMU chooses the moment of a domai
 
 The memory that was copied before the source heard of the revocation cannot be taken back, and a pause that had begun runs its course.
 
+**An independent review** crashed, froze, wiped and rewound the store in mid-copy, and cut sources off from it and from its leader for good. Every move finished, at the latest
+within seconds of the store's return. A domain that QEMU pauses during such an outage resumes, and its move ends.
+
 **The cost.** A move that is under way no longer finishes during an outage of the store of more than about 2.5 s. It could not have settled before the store's return in any case.
 Each source makes two routine reads a second for each move, which share a call if they come together; a prepared move makes none. A controller of an older release does not write the record that the source
 reads, so its revocations arrive only as they did before.
