@@ -24,18 +24,28 @@ Lists had no bound, and history was dropped only by its age. etcd's quota goes b
   It keeps a minute or two of history, so it goes on by itself that long after records have been deleted.
 - Each revocation also has a small record of its own. The list of them all is bounded, and is left alone once it is full.
 
+An independent review found more:
+
+- A thief who had filled that list could delete the record of his own revocation before the members read it. The store now lets nobody lower such a record.
+- A viewer could send the controller 2,048 requests of 16 MiB at once, or have as many lists of the fleet made. A viewer now has 512 KiB a request, and 32 such calls at once.
+- An operator's call with 900,000 names kept the leader busy for minutes. No list may now have more than 131,072 entries, and no change more than 4,096 virtual IPs.
+
+It also made 27,000 random calls of the API, as a viewer and as an operator. None made the controller panic, or kept the next leader from serving.
+
 ## What it cost
 
 Under heavy writes the store keeps minutes of history and not an hour, so a mirror that has been away for that long lists the ledger again.
 
 A revocation in a store whose reserve is full too has no event, only a line in the controller's log. A member of an older release does not read the new records, and needs none unless the list is full.
 
-The public API's other lists are bounded only by the size of a request, and have not been fuzzed. An operator can still fill the store, as he can delete all that it holds.
+An operator can still fill the store or keep the leader busy, as he can delete all that it holds.
 
 ## Tests
 
 `TestAViewersDryRunHoldsUpNoOtherCall`, `TestAViewerCannotFillAMembersMemory` and `TestOneHostCannotFillTheStore`. The last used to extrapolate a rate over two hours, which
 says nothing of a store that drops history by size. It now lowers the step, writes over twenty steps of history, and measures the database.
 `TestAFullDatabaseRecoversByItself` now also requires the deletions, and an ordinary write after them. `TestAThiefCannotStopHisRevocationByPaddingTheRecords` has the padding.
+`rules.TestWhoMayWriteTheRest`, `TestTheAPIRefusesARequestThatNoFleetNeeds` and `TestAViewerHasFewAnswersMadeAtOnce` have the review's cases.
+`TestNoRequestStopsTheController -api-calls 150` makes the random calls.
 
 An independent review took out the trimming of history and the bound on a viewer's reads, and saw their tests fail.

@@ -180,7 +180,12 @@ func (c *Controller) Ready() error {
 // Handler serves the API, and the web page that reads it.
 func (c *Controller) Handler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(ferryv1.NewFerryServiceHandler(c, boundary.Requests(maxRequestBytes), connect.WithInterceptors(connect.UnaryInterceptorFunc(c.guard), connect.UnaryInterceptorFunc(c.recordEvent), connect.UnaryInterceptorFunc(c.confirmRoutes))))
+	mux.Handle("/"+ferryv1.FerryServiceName+"/", boundViewers(func(maxBytes int) http.Handler {
+		_, handler := ferryv1.NewFerryServiceHandler(c, boundary.Requests(maxBytes), connect.WithInterceptors(
+			connect.UnaryInterceptorFunc(boundLists), connect.UnaryInterceptorFunc(c.guard),
+			connect.UnaryInterceptorFunc(c.recordEvent), connect.UnaryInterceptorFunc(c.confirmRoutes)))
+		return handler
+	}))
 	mux.Handle("GET /{$}", page.Handler())
 	// A browser shows its certificate whichever site has made it call.
 	return daemon.Only(apiQuota.Limit(http.NewCrossOriginProtection().Handler(mux)), pki.Viewer, pki.Operator)

@@ -9,8 +9,19 @@ import (
 // apiQuota bounds each operator and viewer. It is a guess, and allows a watch on each VM of a rack.
 var apiQuota = boundary.Quota{AtOnce: 2048, PerSecond: 1000, Burst: 5000}
 
-// maxRequestBytes holds the creation of tens of thousands of VMs in one call.
-const maxRequestBytes = 16 << 20
+// viewerQuota bounds a viewer's calls that may list or plan for the whole fleet. It is a guess at what a few web pages ask.
+var viewerQuota = boundary.Quota{AtOnce: 32, PerSecond: 1000, Burst: 5000}
+
+const (
+	// maxRequestBytes holds the creation of tens of thousands of VMs in one call.
+	maxRequestBytes = 16 << 20
+
+	// maxViewerRequestBytes holds the longest names of 8,000 hosts.
+	maxViewerRequestBytes = 512 << 10
+
+	// maxListLength is more than the VMs of the largest fleet that has been tried.
+	maxListLength = 1 << 17
+)
 
 // Tuning: no answer depends on these, only how soon it comes.
 const (

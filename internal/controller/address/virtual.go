@@ -12,8 +12,14 @@ import (
 // A Change adds to a VM's virtual IPs, and takes from them.
 type Change struct{ allow, revoke []netip.Addr }
 
+// maxChanged is a guess at the virtual IPs of a large group. A change takes time by its square.
+const maxChanged = 4096
+
 // ParseChange reads the addresses that are to be allowed, and those to be revoked.
 func ParseChange(allow, revoke []string) (Change, error) {
+	if n := len(allow) + len(revoke); n > maxChanged {
+		return Change{}, fmt.Errorf("one call may name at most %d virtual IPs, not %d", maxChanged, n)
+	}
 	allowed, errAllow := fleet.ParseAddrs(allow)
 	revoked, errRevoke := fleet.ParseAddrs(revoke)
 	change := Change{allowed.All(), revoked.All()}

@@ -13,8 +13,12 @@ import (
 // HostsOf returns the hosts of the places, each once. The empty place is the
 // whole fleet.
 func (inv *Inventory) HostsOf(places ...string) (hosts []Host, err error) {
-	seen := map[string]bool{}
+	seen, asked := map[string]bool{}, map[string]bool{}
 	for _, place := range places {
+		if asked[place] {
+			continue
+		}
+		asked[place] = true
 		there := inv.Hosts(place)
 		if len(there) == 0 && place != "" {
 			return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no host or rack is named %q; see `ferry host list`", place))
