@@ -15,6 +15,8 @@ resume had the source destroy its own copy, even if the keeper was alive.
 - A source whose release fails calls the pause off. One whose resume fails asks again, for as long as the copy exists. An agent does not forget a copy that it has failed to destroy.
 - No copy is staged into memory that the host lacks. An offer says how much memory the VM really uses. The destination needs that, and 256 MiB, within `MemAvailable`, less what its other staged copies
   are still to take. It frees its spares first. Such a refusal comes as the move is staged, and a dry run does not show it. A source of 0.1.0 does not say, and is not refused.
+  An independent review found that this refused libvirt's domains wrongly. Their reserved huge pages were asked of `MemAvailable`, which has none, and what had arrived of a staged domain was counted twice.
+  Both hosts now go by the ordinary memory of the domain's QEMU. That has not been tested on real huge pages.
 - A guest that is *at rest* outlives its keeper: its gate is open, it is not throttled or shutting down, no pause is being prepared, and QEMU uses its disk directly.
 
 **How a guest outlives its keeper.** The keeper leaves a *will*: one message with its label and all its descriptors, unread in a socket that the agent holds too (`vm/keeper/will.go`). So no file

@@ -60,6 +60,7 @@ type holder interface {
 	Destroy() error
 	Gone() <-chan struct{}
 	CauseOfDeath() string
+	OrdinaryMemory() fleet.Bytes
 	Close() error
 }
 

@@ -119,3 +119,5 @@ func (e external) removeNote() error {
 func (e external) Gone() <-chan struct{} { return e.gone }
 func (e external) Close() error          { return nil }
 func (e external) CauseOfDeath() string  { return "interface " + e.spec.Interface + " was removed" }
+
+func (e external) OrdinaryMemory() fleet.Bytes { return 0 }

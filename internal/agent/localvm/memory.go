@@ -65,27 +65,23 @@ func (r *room) tryExpect(vm string, holds, inUse fleet.Bytes) (temporary bool, l
 		"free some memory there, or lower its agent's --memory", vm, inUse, free)
 }
 
-// stillToCome is how much more memory a staged copy will take. Nothing shows how far a domain has come.
+// stillToCome is how much more memory a staged copy will take.
 func (held *reservation) stillToCome() fleet.Bytes {
-	var holds fleet.Bytes
 	switch c := held.copy; {
 	case c == nil:
+		return held.expected
 	case c.State().Gate != fleet.Staged:
 		return 0
-	case c.Keeper() != nil:
-		holds, _ = c.Keeper().Memory().Allocated() // a copy that has ended holds nothing
+	default:
+		return max(held.expected-c.holder.OrdinaryMemory(), 0)
 	}
-	return max(held.expected-holds, 0)
 }
 
-// InUse is how much memory a destination will need for the VM, given a profile's NonZero or zero.
+// InUse is how much of a destination's available memory the VM will need, given a profile's NonZero or zero.
 func (c *Copy) InUse(nonZero fleet.Bytes) fleet.Bytes {
-	if c.Keeper() == nil {
-		return nonZero
+	holds := c.holder.OrdinaryMemory()
+	if nonZero > 0 { // pages of zeros stay holes there
+		return min(holds, nonZero)
 	}
-	allocated, err := c.Keeper().Memory().Allocated()
-	if err != nil || nonZero > 0 && nonZero < allocated { // pages of zeros stay holes there
-		return nonZero
-	}
-	return allocated
+	return holds
 }

@@ -53,3 +53,37 @@ func TestAHostThatOffersMoreThanItHasRefusesAMove(t *testing.T) {
 		t.Errorf("staging gave %v, and keeps %v", err, h.room.used)
 	}
 }
+
+// A domainHolder has taken so much memory, besides any reserved huge pages.
+type domainHolder struct {
+	holder
+	ordinary fleet.Bytes
+}
+
+func (d domainHolder) OrdinaryMemory() fleet.Bytes { return d.ordinary }
+
+// A host for such domains has set nearly all its memory aside for them, and the kernel calls none of that available.
+func TestADomainOnHugePagesNeedsLittleOtherMemory(t *testing.T) {
+	const ofQEMU = 80 * fleet.MiB
+	c := &Copy{holder: domainHolder{ordinary: ofQEMU}}
+	if needs := c.InUse(64 * fleet.GiB); needs != ofQEMU {
+		t.Errorf("it is said to need %v", needs)
+	}
+}
+
+func TestWhatHasArrivedOfADomainIsNotCountedTwice(t *testing.T) {
+	r := newRoom(fleet.GiB << 10)
+	available := 100*fleet.GiB + keptFree
+	r.available = func() fleet.Bytes { return available }
+	stage := func(vm string, inUse fleet.Bytes) error {
+		must.Get(r.reserve(t.Context(), fleet.Spec{Name: vm, Memory: inUse}, "source"))
+		return r.expect(t.Context(), vm, 0, inUse)
+	}
+	must.Do(t, stage("first", 40*fleet.GiB))
+	available -= 30 * fleet.GiB
+	r.occupy(&Copy{spec: fleet.Spec{Name: "first"}, holder: domainHolder{ordinary: 30 * fleet.GiB}, state: State{Gate: fleet.Staged}})
+	must.Do(t, stage("second", 60*fleet.GiB))
+	if stage("third", fleet.GiB) == nil {
+		t.Error("memory that the first two will take was given away")
+	}
+}

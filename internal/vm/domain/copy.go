@@ -460,6 +460,12 @@ func (c *Copy) Close() error {
 	return nil
 }
 
+// OrdinaryMemory is how much of the host's memory the copy's QEMU has taken so far, or zero if that is not known.
+func (c *Copy) OrdinaryMemory() fleet.Bytes {
+	n, _ := c.files.read() // which is gone once the copy has ended
+	return n.QEMU.ordinaryMemory()
+}
+
 // MeasureDirtying asks QEMU how the guest writes.
 func (c *Copy) MeasureDirtying(ctx context.Context) (libvirt.Dirtying, error) {
 	ctx, hangUp := context.WithTimeout(ctx, libvirt.CallTimeout)

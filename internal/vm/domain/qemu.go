@@ -44,6 +44,16 @@ func (p process) isStopped() bool {
 	return err == nil && stat.State == "T"
 }
 
+// ordinaryMemory leaves out reserved huge pages and cached files, which take nothing from what the kernel calls available.
+func (p process) ordinaryMemory() fleet.Bytes {
+	found, err := procfs.NewProc(p.Pid)
+	if err != nil {
+		return 0
+	}
+	status, _ := found.NewStatus() // which is zero after an error
+	return fleet.Bytes(status.RssAnon + status.RssShmem + status.VmSwap)
+}
+
 // isToldToEnd reports whether a SIGTERM waits for a stopped process.
 func (p process) isToldToEnd() bool {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.Pid)) // it may have ended

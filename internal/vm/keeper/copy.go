@@ -75,6 +75,12 @@ func (c *Copy) Spec() fleet.Spec { return c.spec }
 // UnloadDevices.
 func (c *Copy) Memory() memory.Region { return *c.memory.Load() }
 
+// OrdinaryMemory is how much of the host's memory the guest has taken so far, or zero after Close.
+func (c *Copy) OrdinaryMemory() fleet.Bytes {
+	allocated, _ := c.Memory().Allocated()
+	return allocated
+}
+
 // TAP is the Copy's own descriptor of the VM's TAP. It is valid until Close.
 func (c *Copy) TAP() *os.File { return c.tap }
 
