@@ -24,6 +24,8 @@ An independent review found four gaps, and each is mended.
 - Of two VMs that were created at once through links, the second could take the first's new ID for that of a twin, and keep the image too. The controller now reads the records before the host reads the marks.
 - `ferry vm reboot` stopped a guest, and only then met these refusals, as on NFS 3. It now asks first, and leaves the guest running.
 
+A later review read the mend for a silent host, saw its test fail without it, and found nothing more.
+
 **Cost.** A leader has each stopped VM's qcow2 image read once, when a new disk next goes on record, and refuses that disk while the storage of such an image does not answer, or only a silent host could have it. Each boot with a disk takes one more call to its agent. Two VMs of 0.1.0 that share an image no longer boot, until one is deleted. A guest on NFS 3 can still move, but no longer boots.
 No guest moves to a host with `recover_lost_locks`. An agent of 0.1.0 cannot inspect, so there a new disk is compared only by its fingerprint and its path.
 The refusal of `recover_lost_locks` has been seen on real NFS. The others were tested against mount options, and not against a server.

@@ -29,11 +29,14 @@ is ever closed and no lock lapses. If the keeper dies, the agent starts another 
 
 The new keeper asks QEMU for its state, since the old one may have heard an event and not acted on it. It has QEMU repeat the system calls that the old one had taken and not answered.
 
+An independent review killed keepers about 2,000 times: under disk writes, at random steps of a pause, and in a lab's moves with agents frozen. No guest ran twice, lost a write, or ran after it was said to be gone.
+It found that no test failed without the first rule, or if a served or throttled guest had a will, or if an agent kept a replaced keeper's. Each now has one.
+
 **What is left, and why the attempt stopped there.**
 
 - *While the keeper serves the disk,* which is from the start of a move until a second after its end, and the first second after a boot. QEMU waits for ever for an NBD request that a dead keeper had read. Hanging up
   instead fails the request, but QEMU must flush a qcow2 image through that same socket before it can change to another. Left to try: give QEMU an address that it can dial again, and a `reconnect-delay`.
-- *In a pause, or under a throttle.* The will would have to follow each step of the gate and of QEMU's migration, inside the pause. Left to try, after the disk.
+- *In a pause, under a throttle, or in a shutdown.* The will would have to follow each step of the gate and of QEMU's migration, inside the pause. Left to try, after the disk.
 - *While no agent holds the will,* as during an agent's restart, or before a new agent has reached a stuck keeper. QEMU cannot hold it: a guest that broke out could read it, and take the port and the userfaultfd.
   Left to try: systemd's store of descriptors, or a second small process for each VM.
 

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -99,28 +98,23 @@ func keeperOf(vm *keeper.Copy) (pid int) {
 	return pid
 }
 
-// killKeeperSlowly lets QEMU run between the closing of its keeper's files and its own death,
-// which comes when the keeper's main thread has ended.
+// killKeeperSlowly lets QEMU run between the closing of its keeper's other files and that of its
+// lifeline, which is its only pipe.
 func killKeeperSlowly(t *testing.T, vm *keeper.Copy) {
-	var allowed, one unix.CPUSet
-	must.Do(t, unix.SchedGetaffinity(0, &allowed))
-	for cpu := 0; one.Count() == 0; cpu++ {
-		if allowed.IsSet(cpu) {
-			one.Set(cpu)
+	for _, link := range must.Get(filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", vm.Memory().Pid))) {
+		if target, _ := os.Readlink(link); strings.HasPrefix(target, "pipe:") {
+			lifeline := must.Get(os.OpenFile(link, os.O_WRONLY, 0))
+			defer lifeline.Close()
 		}
 	}
-	pid := keeperOf(vm)
-	for _, process := range []int{pid, vm.Memory().Pid} {
-		for _, thread := range must.Get(os.ReadDir(fmt.Sprintf("/proc/%d/task", process))) {
-			_ = unix.SchedSetaffinity(must.Get(strconv.Atoi(thread.Name())), &one) // the thread may have ended
-		}
-	}
-	must.Do(t, unix.SchedSetAttr(pid, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0))
-	must.Do(t, unix.Kill(pid, unix.SIGKILL))
+	must.Do(t, unix.Kill(keeperOf(vm), unix.SIGKILL))
+	<-vm.Gone()
+	time.Sleep(time.Second)
 }
 
-// disturb keeps a guest from being at rest, so that it dies with its keeper.
-func disturb(t *testing.T, vm *keeper.Copy) { must.Do(t, vm.Throttle(0.001, time.Hour)) }
+// disturb keeps a guest from being at rest, so that it dies with its keeper. These guests ignore their power button.
+// A throttle would not do: it begins by stopping QEMU, which could then do no harm.
+func disturb(t *testing.T, vm *keeper.Copy) { must.Do(t, vm.ShutDown(time.Hour)) }
 
 // QEMU is waiting for its keeper to read a block, of which the guest is writing a part.
 func TestAKeepersDeathDoesNotRuinTheRestOfABlock(t *testing.T) {

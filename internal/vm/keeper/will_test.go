@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
@@ -202,4 +203,71 @@ func TestAGuestOutlivesItsKeeperAtAnyTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A pausedDriver only calls a function as it pauses.
+type pausedDriver struct {
+	hypervisor.Driver
+	pausing func()
+}
+
+func (d pausedDriver) Pause() error { d.pausing(); return nil }
+
+// If the keeper died as its hypervisor paused, a successor would take the guest for running.
+func TestAKeeperTakesItsWillBackBeforeItBeginsAPause(t *testing.T) {
+	locker := must.Get(ipc.NewLocker())
+	defer locker.Close()
+	must.Do(t, locker.Put(will{}, nil))
+	agent, theirs, err := ipc.Pair()
+	must.Do(t, err)
+	defer agent.Close()
+	defer theirs.Close()
+
+	k := &keeper{agent: ipc.New(theirs), gate: gate{state: fleet.Running}, testament: testament{locker: locker, made: true}}
+	k.driver = pausedDriver{pausing: func() {
+		if must.Get(ipc.LockerIsFull(locker.File())) {
+			t.Error("the keeper still has its will")
+		}
+	}}
+	must.Do(t, agent.Send(request{Op: opPause, For: time.Hour}))
+	if k.handleRequest(); k.gate.state != fleet.Paused {
+		t.Errorf("the gate is %s", k.gate.state)
+	}
+}
+
+// A keeper that died with a disk request unanswered, or in a stall, would leave its guest stuck under a successor.
+func TestAQEMUThatNeedsItsKeeperHasNoWill(t *testing.T) {
+	t.Parallel()
+	for when, disturb := range map[string]func(*rig){
+		"its disk is served": func(r *rig) { must.Do(r, r.PrepareTracking(r.Context(), time.Hour)) },
+		"it is throttled":    func(r *rig) { must.Do(r, r.Throttle(0.001, time.Hour)) },
+	} {
+		t.Run(when, func(t *testing.T) {
+			t.Parallel()
+			r := start(t, counting(t), false)
+			r.wantCounting()
+			r.awaitRest()
+			disturb(r)
+			r.wantCounting()
+			must.Get(r.DiskStatus()) // by which time the keeper has thought of its will
+			if must.Get(r.currentTie().hasWill()) {
+				t.Error("the keeper has a will")
+			}
+		})
+	}
+}
+
+// The first keeper's will holds the lifeline too.
+func TestAReleasedCopyDiesWithASuccessor(t *testing.T) {
+	r := start(t, small, false)
+	r.awaitRest()
+	first := r.currentTie()
+	r.endKeeper(unix.SIGKILL)
+	must.Do(t, errors.Join(r.Pause(time.Hour), r.Release(nil)))
+	if _, err := first.hasWill(); err == nil {
+		t.Error("the agent still holds the first keeper's will")
+	}
+	r.endKeeper(unix.SIGKILL)
+	r.wantGone()
+	r.eventually("the hypervisor has ended", func() bool { return !strings.Contains(r.status(), "VmSize") })
 }
