@@ -22,12 +22,13 @@ The remembered hosts are in the inventory, so the checks of boots, drains and "s
 **What cannot be fixed.** If the store, the controllers and every host that answers have all lost their disks and their routes, then every machine that Ferry can ask is in the state of a first
 installation, and must act as in one. Likewise if they have all gone back to one moment, or have heard nothing since: they are then in the state of a plain restart, after which a dead host must not stop all creation. A host that returns later with its list still names the others.
 
-**An independent review found** three faults, which are mended.
+**An independent review found** four faults, which are mended.
 
 1. The 16 hosts could all be silent, and a second copy booted. The heralds now follow from the list of hosts alone. More than half of them must take each edition, and at least half must answer before
    the first creation of an incarnation, so one that answers has heard. Otherwise that creation waits for every host.
 2. During an upgrade, an older controller rewrote the census without its edition. The hosts' lists then showed a loss that had not happened, and a dead host stopped all creates and moves. Each controller now puts the edition back.
 3. A host that reported a newer list and never showed it added two seconds to every create. Only the leader's background work now asks it again.
+4. A leader could die between a record and its word to the heralds, and the next one booted that VM untold. A term now begins an edition before its first boot, which can delay that by a few seconds.
 
 **Cost.** After a wipe or a restore, one silent host stops all creation until `ferry host down HOST --fenced`. Each create costs one more write to the store and one to the controller's disk, which is given up after 2 s.
 Each controller reads the store a few more times a second. When a host joins, leaves or changes, every host is sent the list and writes it to its disk, and each create is written to 16 hosts' disks, for which it waits up to 2 s. One command counts once, however many VMs it creates.

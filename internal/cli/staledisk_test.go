@@ -203,6 +203,31 @@ func TestAStoreThatHasForgottenOnlyAMoveIsFoundOut(t *testing.T) {
 	r.expect(3, "move web --to r1h0 --dry-run --deadline 3s", "may be running on r0h0")
 }
 
+// A leader has died just after it wrote the record of db, which the next one boots.
+func TestTheHostsHearOfAVMWhoseCreationWasInterrupted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h0")
+	r.stopController()
+	disk, census := must.Get(os.ReadFile(r.disk)), must.Get(r.ledger.Document(t.Context(), "census"))
+	db := r.record("web")
+	db.Name, db.IP = "db", db.IP.Next()
+	db.MAC[5]++
+	must.Do(t, r.ledger.Create(t.Context(), db))
+	r.afterLeaderRestarts()
+	r.await("db runs", func() bool {
+		return r.run("vm start db --at r0h0").code == 0 && listAgent{rig: r, host: "r0h0"}.holds("db")
+	})
+	r.afterPowerCut(func() {
+		_, _, err := r.ledger.Delete(t.Context(), must.Get(r.ledger.VM(t.Context(), "db")))
+		must.Do(t, err)
+		must.Do(t, r.ledger.PutDocument(t.Context(), "census", census))
+		must.Do(t, os.WriteFile(r.disk, disk, 0o600))
+		r.store.Restart()
+	})
+	r.expect(3, "vm create db", "r0h0 has not reported")
+}
+
 // Every host that has heard of db is silent, and no host has a route to it.
 func TestNoSecondCopyBootsIfOnlySilentHostsKnowThatTheStoreHasGoneBack(t *testing.T) {
 	t.Parallel()

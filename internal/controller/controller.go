@@ -80,6 +80,9 @@ type term struct {
 	events *events.Log
 	mender *routeMender
 
+	heralded        atomic.Bool // this term has begun an edition of the list of hosts
+	heraldInherited sync.Once
+
 	reboots  sync.Map // by VM: the *rebootTurn that is under way
 	consoles sync.Map // has each consoleSession that this term has recorded
 }

@@ -289,6 +289,9 @@ func (c *Controller) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 		return vm, nil // the reflectors announce it from its record
 	}
 	c.fleet.SetBooted(vm.Name, false)
+	if vm.Hypervisor != fleet.External {
+		c.heraldInheritedVMs(vm.Name)
+	}
 	vm, err := c.identifyDisk(ctx, vm)
 	if err != nil {
 		return vm, err

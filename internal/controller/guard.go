@@ -79,6 +79,7 @@ func (c *Controller) giveOut(call context.Context, write func(context.Context) e
 		return err
 	}
 	ctx := t.detach(call)
+	t.heralded.Store(true)
 	errWrite := write(ctx)
 	_, errCount := c.census.Update(ctx, (*census.Census).NoteGivenOut) // which also brings the inventory up to date
 	if errors.Is(errWrite, ledger.ErrUnavailable) || errCount != nil {

@@ -210,6 +210,26 @@ func (c *Controller) shareHostListNow(ctx context.Context) error {
 	return nil
 }
 
+// heraldInheritedVMs comes before a term's first boot. The last leader may have written the VM's record,
+// and died before it told the heralds. A new edition would hide a lost one, so the hosts are heard first.
+func (c *Controller) heraldInheritedVMs(vm string) {
+	t, err := c.leading()
+	if err != nil {
+		return
+	}
+	t.heraldInherited.Do(func() {
+		if t.heralded.Load() {
+			return
+		}
+		if _, err = c.findGapInLedger(t.ctx, "the name "+vm); err == nil {
+			err = c.giveOut(t.ctx, func(context.Context) error { return nil })
+		}
+		if err != nil {
+			slog.Debug("cannot begin an edition of the list of hosts", "error", err)
+		}
+	})
+}
+
 // keepSharingHostList returns when the term ends.
 func (c *Controller) keepSharingHostList(ctx context.Context) {
 	for wait.For(ctx, shareHostListInterval) {
