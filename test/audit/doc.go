@@ -14,7 +14,7 @@
 //
 // TestStories has a lab for each story. There several operators may work at once, and package
 // record sets every answer against the promises afterwards. The stories replay known bugs, try the
-// promises about the store, security and guests, or play rounds of random orders and faults. Only
+// promises about the store, security, guests and libvirt's domains, or play rounds of random orders and faults. Only
 // the steady ones run by default. `make audit` runs the whole audit, and this runs some stories:
 //
 //	go test ./test/audit -v -run TestStories -args -stories '^store-' -seed 7
@@ -22,5 +22,6 @@
 // A story that fails keeps its directory, with timeline.txt, commands.jsonl and the daemons' logs.
 // Set each finding against `sort timeline.txt`. A seed fixes the random draws, but not the order
 // in which the operators and faults take them. If a guest is silent, its console, its rings,
-// QEMU's status and its keeper's descriptors are kept there too.
+// QEMU's status and its keeper's descriptors are kept there too. An emulated guest needs most of a
+// core for the audit's requests, so the timeline also says when one is behind, and what its QEMU got.
 package audit

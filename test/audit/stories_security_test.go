@@ -17,9 +17,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
+	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/test/audit/record"
@@ -184,6 +186,8 @@ func rotateTheAuthority(s *shift) {
 	onEach(s.controllers, "authority", "switch", next)
 	s.insist("renew")
 	s.joinFails("P105", "after the switch", oldToken)
+	s.expect("P127", fails, "renew", forgotten) // whoever has the old key can make such a certificate (bug 72)
+	s.expect("P127", fails, "token", "--role", "operator", "--name", "thief", forgotten)
 	onEach(slices.Concat(s.stores, s.reflectors, s.agents), "authority", "trust", next+"/ca.pem") // a daemon that starts renews at once
 	reach("renewed")
 	s.count("checks of P104")
@@ -285,4 +289,34 @@ func tryTenantsNetworks(s *shift) {
 	s.expect("P95", succeeds, "drain", clientHost)
 	s.expect("P95", succeeds, "host", "check", clientHost, "--wait", "30s")
 	s.require("P95", s.answers(v), "the drain of its host has cut the client off")
+}
+
+// pingThroughARouter calls a VM from an address outside its subnet while it moves, and listens for what is not the router's.
+func pingThroughARouter(s *shift) {
+	const mac, outside = "02:00:00:00:00:02", "192.0.2.9"
+	v, host := s.vms[0], s.nodes["r3h1"]
+	holder := exec.CommandContext(s.t.Context(), "sleep", "infinity")
+	holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET}
+	must(holder.Start())
+	router := &node{space: get(netns.GetFromPid(holder.Process.Pid))}
+	on := func(n *node, script string) (out []byte, err error) {
+		inside(n.space, func() { out, err = exec.Command("sh", "-ec", script).CombinedOutput() })
+		return out, err
+	}
+	get(on(host, fmt.Sprintf("ip link add shop type veth peer inside address %s netns %d", mac, holder.Process.Pid)))
+	get(on(router, "ip address add 10.1.0.1/16 dev inside; ip address add "+outside+"/32 dev lo; ip link set lo up; ip link set inside up"))
+	s.insist("vm", "create", "router", "--tenant", shop, "--router", "--interface", "shop", "--mac", mac, "--at", host.name)
+	ping := func(count int) ([]byte, error) {
+		return on(router, fmt.Sprintf("ping -q -i 0.02 -W 3 -c %d -I %s %s", count, outside, v.ip))
+	}
+	s.require("P94", eventually(patience, func() bool { _, err := ping(1); return err == nil }), "%s cannot be reached through a router", v.name)
+
+	heard := overhear(router)
+	var moving sync.WaitGroup
+	moving.Go(func() { s.moveEveryVM(); s.moveEveryVM() })
+	out, _ := ping(300)
+	moving.Wait()
+	s.require("P94", bytes.Contains(out, []byte("300 received, 0%")), "moves have lost pings from a router: %s", out)
+	wire := heard()
+	s.require("P94", len(wire) > 0 && !bytes.Contains(wire, []byte{'F', 'Q', 2}), "the router has heard another's requests")
 }

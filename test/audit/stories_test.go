@@ -83,6 +83,7 @@ var stories = map[string]story{
 	"drains-retry":              {play: drainPastDeadDestinations, standIns: 2},
 	"drains-deadline":           {play: drainPastItsDeadline, standIns: 2},
 	"answers-paused":            {play: startAVMThatIsHeldInItsPause, standIns: 1},
+	"tenants-router":            {play: pingThroughARouter, standIns: 1},
 	"answers-dry-run":           {play: rehearseWithASilentHost, standIns: 1},
 	"answers-two-clusters":      {play: askWithTwoClusters},
 	"answers-reboot-orphaned":   {play: interruptARebootAndKillTheLeader},
