@@ -23,7 +23,7 @@ A disk image that had been rolled back still passed for the VM's own.
   is not noticed. Nor can a device, or a file system without extended attributes, be marked.
 
 **An independent review found** that a host could not put a stop back over a restored record whose unsigned settings differed from its own, and then dropped its copy. That is mended.
-By reading, it found no way to a second copy or to an invented VM: a record that is put back needs a controller's permit, and no VM boots from it until every host has reported.
+It found no way to a second copy, on real processes too, nor by reading to an invented VM: a record that is put back needs a controller's permit, and no VM boots from it until every host has reported.
 
 **Still open.** The review also found two parts for which a fix is possible, and has not been tried. Each has a test that is expected to fail.
 

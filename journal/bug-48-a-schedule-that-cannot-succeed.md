@@ -21,3 +21,5 @@ An estimate stays a forecast. Nothing can tell the first drain of a fleet that i
 Those in `jobs/estimate_test.go` cover earlier jobs. The first of them asked for a refusal while it was expected to fail; it now asks for the mark, and that an ample deadline has none.
 
 An independent review tried windows just shorter and longer than a `max_silence`, with and without `--partial`. Only VMs that no source would have paused were refused.
+
+A second review read the rule of earlier jobs, and found that the mark refuses nothing. After only one earlier job, that one's fault can put a schedule at risk, until a second has run.
