@@ -212,6 +212,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 81: a domain is sent again and again to a host that refuses it](bug-81-a-refused-domain.md) | Fixed. |
 | [Bug 82: `ferry vm start` exits 0 for a VM that is held in a pause](bug-82-start-in-a-pause.md) | Fixed. |
 | [Bug 83: a move waits until its deadline for a kernel on stalled storage](bug-83-stalled-boot-files.md) | Fixed. |
+| [Bug 84: a late order keeps its turn, and moves its deadline](bug-84-late-orders.md) | Fixed. |
 
 ## Writing an entry
 

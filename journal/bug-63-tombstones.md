@@ -23,6 +23,7 @@ Once the ledger has 100,000 tombstones, the leader drops about nine in ten, in t
 Each reflector then forgets them, and tells its peers. A host forgets them, in its kernel too, only once all its reflectors have told it, since a session that
 had stalled could still be carrying an old route. For the same reason a reflector takes no route below the floor from another, unless the ledger has its VM,
 and a host takes none for an unknown VM from a datagram (`TestALateDatagramBringsBackNoForgottenRoute`).
+An independent review found that the controller's call `Learn` could be held up as long. An agent now refuses one that is a minute old (`agent.TestAnAgentKnowsHowLongARequestWasHeldUp`).
 
 Dropping tombstones by age was considered, and would let a host that is cut off for longer keep an old route. Giving new VMs the MACs of deleted ones would bound them too, but
 a restore could then bring back a VM whose MAC is in use.

@@ -22,10 +22,8 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/rehearsal"
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -157,11 +155,11 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	node.Check(storeDialer.Check)
 
 	mux := http.NewServeMux()
-	mux.Handle(agentv1.NewAgentServiceHandler(&api{
+	mux.Handle(handlerOf(&api{
 		self: self.Name, vms: mover.vms, sender: mover.sender, receiver: mover.receiver, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, domains: domains,
 		ledgerTime:   newTimeKeeper(filepath.Join(config.Run, "ledger-time")),
 		registration: registration, hostList: openHostList(filepath.Join(node.Data, "host-list"), node.Log), kernel: kernel, routes: routes, metrics: metrics, log: node.Log,
-	}, connect.WithCompressMinBytes(compressFrom)))
+	}))
 	return node.Serve(ctx, fleet.AgentPort, relay.Serve(node.Store, daemon.Only(storeDialer.NoteCallers(mux), pki.Controller)))
 }
 

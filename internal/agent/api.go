@@ -46,6 +46,12 @@ type api struct {
 	log          *slog.Logger
 }
 
+// handlerOf starts the API's clock, by which it tells how long a request has been held up.
+func handlerOf(a *api) (path string, handler http.Handler) {
+	a.clock = agentv1.NewClock()
+	return agentv1.NewAgentServiceHandler(a, a.clock.StampAnswers(), connect.WithCompressMinBytes(compressFrom))
+}
+
 // reply gives an error the code that tells the controller whether to ask again.
 func reply[T any](msg *T, err error) (*connect.Response[T], error) {
 	switch {
@@ -188,6 +194,9 @@ func (a *api) NextHops(_ context.Context, req *connect.Request[agentv1.NextHopsR
 
 // Learn takes one route at a time, because a VM's pause may be waiting for the table.
 func (a *api) Learn(_ context.Context, req *connect.Request[agentv1.LearnRequest]) (*connect.Response[agentv1.LearnResponse], error) {
+	if age := time.Since(a.clock.SentAfter(req.Header(), time.Now())); age > maxRoutesAge {
+		return reply(&agentv1.LearnResponse{}, fmt.Errorf("the routes were sent %v ago, and their VMs may be gone", age.Round(time.Second)))
+	}
 	for _, known := range req.Msg.Routes {
 		route, err := known.Location()
 		if err == nil {

@@ -47,3 +47,7 @@ const maxReasonBytes = 4096
 // ledgerTimeSlack is how far a leader's word for the time may be from the host's before the host
 // takes it. Less is put down to a slow call. It is a guess.
 const ledgerTimeSlack = 250 * time.Millisecond
+
+// maxRoutesAge is how long the controller's routes may have been on their way. It must be well under
+// the ten minutes for which a tombstone stays at least, or a deleted VM's route could return.
+const maxRoutesAge = time.Minute
