@@ -17,15 +17,23 @@ An independent review found two gaps.
 
 - **A host without routes could not send its VMs away,** so its drain waited for ever. That could follow an upgrade. It now can.
 - **A host that is cut off lacked the routes of VMs that had been created since,** and a VM that was moved there could not answer them. Refusing such a host would stop every drain while
-  the reflectors are down, and routes from the move's source would let one host draw another's traffic. So the controller sends every destination the ledger's routes for the VM's tenant
-  before the move begins, since a cut goes unnoticed for some seconds. While a host says that it has no session, the controller also sends it its tenants' routes whenever they change.
+  the reflectors are down, and routes from the move's source would let one host draw another's traffic. So the controller gives every destination the ledger's routes to the tenant's newest VMs,
+  since a cut goes unnoticed for some seconds. While a host says that it has no session, the controller also sends it its tenants' routes whenever they change.
   After 10 s without a session, plans and boots still choose such a host only for want of a better one.
 
+A further review found three gaps in that, and a cost.
+
+- **The routes were sent only as a move began,** which for a prepared move can be hours before its pause. They now come before each grant, and so before the turn.
+- **A destination that the controller could not reach either took the VM all the same.** If its tenant has a VM that the host may lack, that attempt is now called off, and the VM goes elsewhere.
+- **A cut-off host refused a new holder's claim to a virtual IP.** The call now brings those rights too. They hold until a reflector's next list, and never against a newer one.
+- **Every move sent its whole tenant,** which is 4 GB for a rack of a tenant of 100,000 VMs. It now sends only the VMs that have appeared since 15 s before the host last had a session, which are usually none.
+
 **Cost.** A move to a host that has just rebooted waits for the table: up to about 5 s if a reflector is frozen. After an upgrade from 0.1.0, a host takes no VM until it has heard from a reflector once.
-Each move costs one more call, of about 30 bytes for each VM of its tenant, and begins 1 s later if its destination does not answer.
+A move whose tenant has just grown costs one more call, and needs its destination to answer the controller.
 
 **Tests.** `TestAVMIsNotMovedToAHostWithoutRoutes`, `TestADrainWithoutReflectorsUsesTheHostsWhoseRoutesAreWhole`, `forwarder.TestANewAgentKnowsWhetherTheRoutesAreWhole`, a story of the judge's,
 `TestAHostWhoseRoutesAreNotKnownToBeWholeCanSendItsVMsAway`, `TestADrainAvoidsAHostThatIsCutOffFromTheReflectors`, `TestAVMIsNotMovedToAHostThatLacksItsClientsRoute`
-and `TestAHostThatHasJustBeenCutOffIsGivenItsNewVMsRoutes`.
+and `TestAHostThatHasJustBeenCutOffIsGivenItsNewVMsRoutes`. In `jobs`: `TestADestinationIsGivenJustTheVMsThatItMayLack` and `TestAVMGoesToAHostThatTheControllerCannotReachOnlyIfItsTenantHasNotGrown`.
+For the rights: `endpoint.TestTheControllersRightsHoldOnlyUntilAReflectorKnowsBetter` and `forwarder.TestANewHolderCanBeAddedBesideTheReflectorsRights`.
 
 A second review took the fixes out, and saw three of these lab tests fail: the first, and the two about a drain or a move with a cut-off host.

@@ -206,7 +206,7 @@ func (a *api) Learn(_ context.Context, req *connect.Request[agentv1.LearnRequest
 			return reply(&agentv1.LearnResponse{}, err)
 		}
 	}
-	return reply(&agentv1.LearnResponse{}, nil)
+	return reply(&agentv1.LearnResponse{}, a.routes.LearnRights(req.Msg.RightList()))
 }
 
 func (a *api) Sequences(_ context.Context, req *connect.Request[agentv1.SequencesRequest]) (*connect.Response[agentv1.SequencesResponse], error) {

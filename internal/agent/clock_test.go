@@ -48,7 +48,7 @@ func TestAnAgentKnowsHowLongARequestWasHeldUp(t *testing.T) {
 		controller := agentv1.NewAgentServiceClient(path, "http://agent", agentv1.StampRequests())
 		teaches := func(mac byte) bool {
 			route := location.At(fleet.NIC{VNI: 7, MAC: fleet.MAC{2, mac}}, addr, 1)
-			_, _ = controller.Learn(t.Context(), connect.NewRequest(agentv1.LearnRequestOf([]location.Route{route})))
+			_, _ = controller.Learn(t.Context(), connect.NewRequest(agentv1.LearnRequestOf([]location.Route{route}, location.RightList{})))
 			_, held := agent.routes.Highest(route.Key)
 			return held
 		}

@@ -117,7 +117,7 @@ type AgentServiceClient interface {
 	ShowHostList(context.Context, *connect.Request[ShowHostListRequest]) (*connect.Response[ShowHostListResponse], error)
 	// NextHops lists the addresses of the hosts that this one's routes lead to.
 	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
-	// Learn installs routes that the ledger states, unless the host has newer ones.
+	// Learn installs routes and rights that the ledger states, unless the host has newer ones.
 	Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error)
 	// Sequences gives the highest sequence that this host has heard for some MACs.
 	Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error)
@@ -449,7 +449,7 @@ type AgentServiceHandler interface {
 	ShowHostList(context.Context, *connect.Request[ShowHostListRequest]) (*connect.Response[ShowHostListResponse], error)
 	// NextHops lists the addresses of the hosts that this one's routes lead to.
 	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
-	// Learn installs routes that the ledger states, unless the host has newer ones.
+	// Learn installs routes and rights that the ledger states, unless the host has newer ones.
 	Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error)
 	// Sequences gives the highest sequence that this host has heard for some MACs.
 	Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error)

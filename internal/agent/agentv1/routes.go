@@ -8,9 +8,12 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 )
 
-// LearnRequestOf converts routes to their message.
-func LearnRequestOf(routes []location.Route) *LearnRequest {
-	request := &LearnRequest{}
+// LearnRequestOf converts routes and rights to their message.
+func LearnRequestOf(routes []location.Route, rights location.RightList) *LearnRequest {
+	request := &LearnRequest{Incarnation: rights.Incarnation, Revision: rights.Revision}
+	for _, r := range rights.Rights {
+		request.Rights = append(request.Rights, &KnownRight{Vni: r.VNI, Mac: r.MAC[:], Addr: r.Addr.AsSlice()})
+	}
 	for _, r := range routes {
 		request.Routes = append(request.Routes, &KnownRoute{Vni: r.VNI, Mac: r.MAC[:], Ip: r.IP.AsSlice(), Ip6: r.IP6.AsSlice(), Host: r.Host.AsSlice(), Sequence: r.Sequence})
 	}
@@ -27,4 +30,15 @@ func (r *KnownRoute) Location() (location.Route, error) {
 	route.IP, _ = netip.AddrFromSlice(r.Ip) // either may be absent
 	route.IP6, _ = netip.AddrFromSlice(r.Ip6)
 	return route, nil
+}
+
+// RightList converts the rights back. It leaves out any that lacks a MAC or an address.
+func (req *LearnRequest) RightList() location.RightList {
+	list := location.RightList{Incarnation: req.Incarnation, Revision: req.Revision}
+	for _, r := range req.Rights {
+		if addr, valid := netip.AddrFromSlice(r.Addr); valid && len(r.Mac) == len(fleet.MAC{}) {
+			list.Rights = append(list.Rights, location.Right{Key: location.Key{VNI: r.Vni, MAC: fleet.MAC(r.Mac)}, Addr: addr})
+		}
+	}
+	return list
 }

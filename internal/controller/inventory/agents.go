@@ -36,8 +36,9 @@ type Report struct {
 	LacksRoutes        time.Time // since when it has said so, or zero
 	RoutesSince        string    // the incarnation under which its table was first filled
 	RoutesToOldAddress bool
-	CutOff             bool // from the reflectors
-	NoSession          bool // with any of them, however briefly
+	CutOff             bool      // from the reflectors
+	NoSession          bool      // with any of them, however briefly
+	HadSession         time.Time // when it was last asked, and had one
 
 	ReadsSignedSettings bool
 	KeepsHostList       bool
@@ -185,6 +186,9 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		h.report.RoutesToOldAddress = status.RoutesToOldAddress
 		h.report.CutOff = status.CutOff
 		h.report.NoSession = status.NoSession
+		if h.report.HadSession = asked; status.NoSession {
+			h.report.HadSession = before.HadSession
+		}
 		h.report.ReadsSignedSettings = status.ReadsSignedSettings
 		h.report.KeepsHostList = status.HostList != nil
 		h.report.HostList = status.HostList.Fleet()

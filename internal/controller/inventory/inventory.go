@@ -33,6 +33,7 @@ type Inventory struct {
 
 	mu          sync.RWMutex
 	incarnation string
+	revision    int64
 	vms         map[string]fleet.VM
 	underWay    map[string]bool // VMs whose move is open
 	ahead       map[string]bool // by id: the moves that only copy ahead of a drain
@@ -117,6 +118,7 @@ func (inv *Inventory) apply(u ledger.Update) {
 	if u.Reset {
 		inv.reset(u.Incarnation)
 	}
+	inv.revision = u.Revision
 	for _, record := range u.Hosts {
 		h := inv.host(record.Name)
 		if h.Addr != record.Addr {
@@ -146,8 +148,10 @@ func (inv *Inventory) apply(u ledger.Update) {
 		if old, known := inv.vms[vm.Name]; known && onlySettingsDiffer(old, vm) {
 			changed = inv.hosts[vm.Host].vms[vm.Name]
 		}
+		appeared := inv.appearedAt(vm)
 		inv.remove(vm.Name)
 		inv.add(vm, changed)
+		inv.joinTenants(vm, appeared)
 		inv.sawSignedSettings = inv.sawSignedSettings || vm.Signed.Serial > 0
 	}
 }
@@ -209,7 +213,6 @@ func (inv *Inventory) add(vm fleet.VM, changed time.Time) {
 	h.heldVMs = h.heldVMs || vm.Memory > 0
 	h.count(vm, 1)
 	inv.countSpread(vm, 1)
-	inv.joinTenants(vm)
 }
 
 func (inv *Inventory) remove(name string) {

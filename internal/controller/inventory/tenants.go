@@ -10,17 +10,33 @@ import (
 
 // A tenant is the VMs that have a NIC with one VNI.
 type tenant struct {
-	vms     map[string]bool
-	changed time.Time // when one of their records last did
+	vms     map[string]time.Time // see appearedAt
+	newest  time.Time            // the latest of those
+	changed time.Time            // when one of their records last did
 }
 
-func (inv *Inventory) joinTenants(vm fleet.VM) {
+// appearedAt says since when a host that has no news of a VM cannot talk to it, given its next record.
+// A move does not count, since the old host redirects.
+func (inv *Inventory) appearedAt(next fleet.VM) time.Time {
+	old := inv.vms[next.Name]
+	booted := next.Host != old.Host && next.Move.ID == ""
+	if t := inv.tenants[old.VNI]; t != nil && !booted && old.Virtual == next.Virtual && slices.Equal(old.NICs(), next.NICs()) {
+		return t.vms[old.Name]
+	}
+	return time.Now()
+}
+
+func (inv *Inventory) joinTenants(vm fleet.VM, appeared time.Time) {
 	for seen := range vm.PerNIC() {
 		if inv.tenants[seen.VNI] == nil {
-			inv.tenants[seen.VNI] = &tenant{vms: map[string]bool{}}
+			inv.tenants[seen.VNI] = &tenant{vms: map[string]time.Time{}}
 		}
-		inv.tenants[seen.VNI].vms[vm.Name] = true
-		inv.tenants[seen.VNI].changed = time.Now()
+		t := inv.tenants[seen.VNI]
+		t.vms[vm.Name] = appeared
+		t.changed = time.Now()
+		if appeared.After(t.newest) {
+			t.newest = appeared
+		}
 	}
 }
 
@@ -34,16 +50,20 @@ func (inv *Inventory) leaveTenants(vm fleet.VM) {
 	}
 }
 
-// RoutesOf returns the routes that the ledger gives those tenants' VMs, in no order. As a reflector
-// does, it leaves out a VM that may have moved in a write that the store has lost.
-func (inv *Inventory) RoutesOf(vnis []uint32) (routes []location.Route) {
+// RoutesOf returns the routes and the rights of those tenants' VMs that have appeared since a time. As a
+// reflector does, it leaves out a VM that may have moved in a write that the store has lost.
+func (inv *Inventory) RoutesOf(vnis []uint32, since time.Time) (routes []location.Route, rights location.RightList) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
+	rights = location.RightList{Incarnation: inv.incarnation, Revision: inv.revision}
 	for _, vni := range vnis {
-		if inv.tenants[vni] == nil {
+		if inv.tenants[vni] == nil || inv.tenants[vni].newest.Before(since) {
 			continue
 		}
-		for name := range inv.tenants[vni].vms { // any order
+		for name, appeared := range inv.tenants[vni].vms { // any order
+			if appeared.Before(since) {
+				continue
+			}
 			vm := inv.vms[name]
 			h := inv.hosts[vm.Host]
 			if inv.stale[name] && vm.Hypervisor != fleet.External || !h.Addr.Is4() || inv.hasFalseAddress(h) {
@@ -54,9 +74,11 @@ func (inv *Inventory) RoutesOf(vnis []uint32) (routes []location.Route) {
 					routes = append(routes, location.At(seen.NIC, h.Addr, vm.Sequence))
 				}
 			}
+			rights.Rights = append(rights.Rights, location.RightsOf(vm.Spec)...)
 		}
 	}
-	return routes
+	rights.Rights = location.SortRights(rights.Rights)
+	return routes, rights
 }
 
 // RouteNeeds says whose routes a host needs.

@@ -90,6 +90,9 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 func (r *Runner) follow(t *job.Task, a *attempt.Attempt, first *start) {
 	ctx, stop := context.WithCancel(r.term)
 	f := &follower{runner: r, task: t, attempt: a, vm: t.VM.Name, instruct: make(chan struct{}, 1), stop: stop}
+	if f.arrival.To = a.To; first == nil {
+		f.arrival.Fed = time.Now() // by the last leader
+	}
 	f.ticket = r.pacer.join(t.VM, first == nil, f.instruct)
 	r.followers[a] = f
 	r.fleet.SetCopyingAhead(a.ID, t.Parent.Ahead)

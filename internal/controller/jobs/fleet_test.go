@@ -49,11 +49,14 @@ type stage struct {
 	agents    map[string]*http.Client
 	events    *events.Log
 	depose    func()
+	sent      int64 // what each move says that it has sent
 
 	mu       sync.Mutex
 	dead     map[string]bool
-	rebooted string            // a host that has lost its routes
-	copies   map[string]string // each VM's host
+	learned  map[string][]fleet.MAC // by host: the routes that the controller has given it
+	deaf     string                 // a host that only the controller cannot reach
+	rebooted string                 // a host that has lost its routes
+	copies   map[string]string      // each VM's host
 	moves    map[string]*act
 	gate     chan struct{}                             // moves finish only while it is closed
 	fate     func(vm, to string) (abort *trace.Report) // nil lets a move commit
@@ -89,7 +92,7 @@ func onStage(t *testing.T, vms map[string]string, test func(*testing.T, *stage))
 }
 
 func newStage(t *testing.T, vms map[string]string) *stage {
-	s := &stage{t: t, store: newMemoryStore(), dead: map[string]bool{}, copies: vms, moves: map[string]*act{}, gate: make(chan struct{})}
+	s := &stage{t: t, store: newMemoryStore(), dead: map[string]bool{}, learned: map[string][]fleet.MAC{}, copies: vms, moves: map[string]*act{}, gate: make(chan struct{})}
 	close(s.gate)
 	var err error
 	s.authority, err = pki.NewAuthority()
@@ -105,7 +108,8 @@ func newStage(t *testing.T, vms map[string]string) *stage {
 	for _, name := range hostNames {
 		_, agent := agentv1.NewAgentServiceHandler(actor{stage: s, host: name})
 		dial := s.serve(pki.Host, name, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if s.isDead(name) {
+			var deaf bool
+			if s.with(func() { deaf = s.deaf == name }); deaf || s.isDead(name) {
 				panic(http.ErrAbortHandler)
 			}
 			agent.ServeHTTP(w, r)
@@ -336,6 +340,13 @@ func (a actor) NextHops(context.Context, *connect.Request[agentv1.NextHopsReques
 	return connect.NewResponse(hops), nil
 }
 
+func (a actor) Learn(_ context.Context, req *connect.Request[agentv1.LearnRequest]) (*connect.Response[agentv1.LearnResponse], error) {
+	for _, route := range req.Msg.Routes {
+		a.with(func() { a.learned[a.host] = append(a.learned[a.host], fleet.MAC(route.Mac)) })
+	}
+	return connect.NewResponse(&agentv1.LearnResponse{}), nil
+}
+
 func (a actor) Profile(_ context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
 	profiles := map[string]*agentv1.Profile{}
 	for _, vm := range req.Msg.Vms {
@@ -366,7 +377,7 @@ func (a actor) Send(ctx context.Context, req *connect.Request[agentv1.SendReques
 	if req.Msg.Grant.GetMode() == agentv1.Mode_MODE_FINISH {
 		move.grant()
 	}
-	for !a.isDead(a.host) && out.Send(&agentv1.Progress{Stage: agentv1.Stage_STAGE_STAGED}) == nil {
+	for !a.isDead(a.host) && out.Send(&agentv1.Progress{Stage: agentv1.Stage_STAGE_STAGED, Sent: a.sent}) == nil {
 		select {
 		case <-move.ended:
 			report, _ := json.Marshal(move.report)

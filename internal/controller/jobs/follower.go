@@ -53,6 +53,8 @@ type follower struct {
 	task    *job.Task
 	attempt *attempt.Attempt
 
+	arrival routefeed.Arrival // sendInstructions's
+
 	instruct chan struct{}      // wakes sendInstructions
 	stop     context.CancelFunc // ends both goroutines
 }
@@ -65,9 +67,6 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 	// A move that was found open may have had its outcome. It gets another notice only if it goes on.
 	if (first != nil || f.runner.events.Owes(notice)) && f.runner.events.Announce(ctx, notice) != nil {
 		return
-	}
-	if first != nil {
-		routefeed.Prepare(ctx, f.runner.fleet, notice.Record.Spec, f.attempt.To)
 	}
 	for {
 		heard := false
@@ -179,6 +178,7 @@ func (f *follower) sendInstructions(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		f.feedDestination(ctx)
 		var (
 			grant        control.Grant
 			notice       events.Announcement
@@ -203,6 +203,23 @@ func (f *follower) sendInstructions(ctx context.Context) {
 		case f.send(ctx, grant, cancelReason) != nil && wait.For(ctx, tick):
 			wait.Wake(f.instruct)
 		}
+	}
+}
+
+// feedDestination comes before each grant, so that a VM is paused only for a host that knows its tenant.
+// If the host cannot be told, the VM goes elsewhere.
+func (f *follower) feedDestination(ctx context.Context) {
+	var vm fleet.Spec
+	var mayPause bool
+	f.runner.with(func(*job.State, time.Time) {
+		vm = f.task.VM
+		mayPause = !f.task.Parent.Ahead && !f.attempt.HasReport() && f.attempt.Progress.Stage < control.Paused && f.attempt.CancelReason() == ""
+	})
+	if !mayPause {
+		return
+	}
+	if err := f.arrival.Feed(ctx, f.runner.fleet, vm); err != nil {
+		f.runner.update(func(*job.State, time.Time) { f.attempt.Cancel(err.Error()) })
 	}
 }
 

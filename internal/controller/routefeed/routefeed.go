@@ -8,6 +8,7 @@ package routefeed
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -22,16 +23,35 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// Prepare gives the destination of a move the routes that its VM needs. Every destination gets them,
-// because it takes a host seconds to find that it is cut off. If this call fails, Run makes up for it.
-func Prepare(ctx context.Context, inv *inventory.Inventory, vm fleet.Spec, to string) {
+// An Arrival is one move's destination, which must know the VM's tenant by the time that the VM runs there.
+type Arrival struct {
+	To  string
+	Fed time.Time // it has been given the VMs that had appeared by then
+}
+
+// Feed gives the destination the VMs that have appeared since it was last known to be up to date, which are
+// usually none. Any destination may lack those, because it takes a host seconds to find that it is cut off.
+//
+// It fails only if the agent is silent. Run makes up for a call that fails otherwise.
+func (a *Arrival) Feed(ctx context.Context, inv *inventory.Inventory, vm fleet.Spec) error {
 	var tenants []uint32
 	for _, nic := range vm.NICs() {
 		tenants = append(tenants, nic.VNI)
 	}
-	if len(tenants) > 0 {
-		give(ctx, inv, to, tenants)
+	host, _ := inv.Host(a.To)
+	since, now := a.Fed, time.Now()
+	if upToDate := host.Report.HadSession.Add(-unnoticedCut); upToDate.After(since) {
+		since = upToDate
 	}
+	if give(ctx, inv, a.To, tenants, since) {
+		a.Fed = now
+		return nil
+	}
+	inv.Ask(ctx, a.To)
+	if host, _ = inv.Host(a.To); host.Report.Silent() {
+		return fmt.Errorf("%s does not answer, and may not know the newest VMs of tenant %s", a.To, vm.Tenant)
+	}
+	return nil
 }
 
 // Run keeps the hosts that have no session supplied, until ctx ends.
@@ -58,7 +78,7 @@ func Run(ctx context.Context, inv *inventory.Inventory) {
 		given := make([]bool, len(due))
 		var calls sync.WaitGroup
 		for i, name := range due {
-			calls.Go(func() { given[i] = give(ctx, inv, name, hosts[name].Tenants) })
+			calls.Go(func() { given[i] = give(ctx, inv, name, hosts[name].Tenants, time.Time{}) })
 		}
 		calls.Wait()
 		for i, name := range due {
@@ -70,12 +90,16 @@ func Run(ctx context.Context, inv *inventory.Inventory) {
 }
 
 // give reports whether there is no need to call again. An agent of release 0.1 takes no routes.
-func give(ctx context.Context, inv *inventory.Inventory, host string, tenants []uint32) bool {
+func give(ctx context.Context, inv *inventory.Inventory, host string, tenants []uint32, since time.Time) bool {
+	routes, rights := inv.RoutesOf(tenants, since)
+	if len(routes) == 0 {
+		return true
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	agent, err := inv.Agent(host)
 	if err == nil {
-		_, err = agent.Learn(ctx, connect.NewRequest(agentv1.LearnRequestOf(inv.RoutesOf(tenants))))
+		_, err = agent.Learn(ctx, connect.NewRequest(agentv1.LearnRequestOf(routes, rights)))
 	}
 	if err != nil {
 		slog.Debug("cannot give a host its tenants' routes", "host", host, "error", err)

@@ -9,6 +9,9 @@ const (
 	roundInterval = 250 * time.Millisecond
 	hostsPerRound = 32
 
-	// callTimeout is how long a destination that does not answer holds up the start of its move.
+	// callTimeout is how long a destination that does not answer holds up a grant for its move.
 	callTimeout = time.Second
+
+	// unnoticedCut is how far behind a host that has a session can be: a session's hold time, and some to spare.
+	unnoticedCut = 15 * time.Second
 )

@@ -13,6 +13,9 @@ import (
 type ClaimFilter interface {
 	// SetRights replaces all rights, those that an earlier process has set too.
 	SetRights([]location.Right) error
+
+	// AddRights puts some VMs' rights into effect beside those, until the next SetRights.
+	AddRights([]location.Right) error
 }
 
 // grantedRights keeps a filter in step with the newest list that any reflector has sent. Lists of
@@ -46,6 +49,24 @@ func (g *grantedRights) take(reflector netip.Addr, list location.RightList) erro
 	err := g.filter.SetRights(rights)
 	g.inEffect, g.isSet = rights, err == nil
 	return err
+}
+
+// LearnRights puts some of the ledger's rights into effect until a reflector's next list. It passes over them
+// if a reflector's list may be newer, since that may have revoked them.
+func (e *Endpoint) LearnRights(some location.RightList) error {
+	g := e.granted
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, list := range g.latest {
+		if list.Incarnation != some.Incarnation || list.Revision >= some.Revision {
+			return nil
+		}
+	}
+	if g.filter == nil || len(some.Rights) == 0 {
+		return nil
+	}
+	g.isSet = false
+	return g.filter.AddRights(some.Rights)
 }
 
 // hearRights follows the reflector's list of rights.

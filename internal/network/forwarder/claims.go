@@ -19,7 +19,7 @@ func (f *Forwarder) SetRights(rights []location.Right) error {
 			wanted[kernelRight{Bits: bits, Ip: ip, Kind: kernelRightKindTHIRD_PARTY}] = true
 			continue
 		}
-		wanted[kernelRight{Bits: bits, Vni: r.VNI, Ip: ip, Mac: kernelMac{Bytes: r.MAC}, Kind: kernelRightKindHOLDER}] = true
+		wanted[holderOf(r)] = true
 		wanted[kernelRight{Bits: bits, Vni: r.VNI, Ip: ip, Kind: kernelRightKindVIRTUAL}] = true
 	}
 	var revoked []kernelRight
@@ -42,4 +42,18 @@ func (f *Forwarder) SetRights(rights []location.Right) error {
 		return fmt.Errorf("list the holders of virtual IPs and the third parties: %w", err)
 	}
 	return nil
+}
+
+// AddRights lets those VMs claim their addresses. It forbids nothing, since an address may have other holders.
+func (f *Forwarder) AddRights(rights []location.Right) error {
+	for _, r := range rights {
+		if err := f.kernel.Rights.Put(holderOf(r), uint8(1)); err != nil {
+			return fmt.Errorf("list a holder of %s: %w", r.Addr, err)
+		}
+	}
+	return nil
+}
+
+func holderOf(r location.Right) kernelRight {
+	return kernelRight{Bits: allBits[kernelRight](), Vni: r.VNI, Ip: kernelIp6{Bytes: r.Addr.As16()}, Mac: kernelMac{Bytes: r.MAC}, Kind: kernelRightKindHOLDER}
 }

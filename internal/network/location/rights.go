@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // A Right says that a VM may claim an address that its route does not have. With the zero Key, it
@@ -12,6 +14,23 @@ import (
 type Right struct {
 	Key
 	Addr netip.Addr
+}
+
+// defaultRouter is the address by which guests know their network's IPv6 gateway.
+var defaultRouter = netip.MustParseAddr("fe80::1")
+
+// RightsOf returns what the VM's own host lets it claim, besides the addresses in its routes.
+func RightsOf(vm fleet.Spec) (rights []Right) {
+	for seen := range vm.PerNIC() {
+		addrs := seen.Virtual.All()
+		if gateway := seen.Network.Gateway6; gateway.IsValid() && (gateway == seen.IP6 || slices.Contains(addrs, gateway)) {
+			addrs = append(addrs, defaultRouter)
+		}
+		for _, addr := range addrs {
+			rights = append(rights, Right{Key: KeyOf(seen.NIC), Addr: addr})
+		}
+	}
+	return rights
 }
 
 // IsThirdParty reports whether the right is a host's.

@@ -1,10 +1,8 @@
 package reflector
 
 import (
-	"net/netip"
 	"slices"
 
-	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
@@ -13,9 +11,6 @@ import (
 
 // noRights is the list with which every session begins.
 var noRights = new(location.RightList)
-
-// defaultRouter is the address by which guests know their network's IPv6 gateway.
-var defaultRouter = netip.MustParseAddr("fe80::1")
 
 // A rightLister works out the list of rights that endpoints are sent. It keeps those that a store
 // which has begun again lacks, since their VMs and third parties go on as they were.
@@ -57,26 +52,12 @@ func (l *rightLister) update(u ledger.Update) (changed bool) {
 		set(recordName{host: host.Name}, rights)
 	}
 	for _, vm := range u.VMs {
-		set(recordName{vm: vm.Name}, rightsOf(vm.Spec))
+		set(recordName{vm: vm.Name}, location.RightsOf(vm.Spec))
 	}
 	if changed {
 		l.incarnation, l.revision, l.listed = u.Incarnation, u.Revision, nil
 	}
 	return changed
-}
-
-// rightsOf returns what the VM's own host lets it claim, besides the addresses in its routes.
-func rightsOf(vm fleet.Spec) (rights []location.Right) {
-	for seen := range vm.PerNIC() {
-		addrs := seen.Virtual.All()
-		if gateway := seen.Network.Gateway6; gateway.IsValid() && (gateway == seen.IP6 || slices.Contains(addrs, gateway)) {
-			addrs = append(addrs, defaultRouter)
-		}
-		for _, addr := range addrs {
-			rights = append(rights, location.Right{Key: location.KeyOf(seen.NIC), Addr: addr})
-		}
-	}
-	return rights
 }
 
 // list returns the same list until there has been a change.

@@ -23,6 +23,8 @@ func (f *claimFilter) SetRights(rights []location.Right) error {
 	return nil
 }
 
+func (*claimFilter) AddRights([]location.Right) error { return nil }
+
 func TestEndpointsFollowWhoMayHoldEachVirtualIP(t *testing.T) {
 	r := newRig(t)
 	servers := []server{r.reflector(Config{}), r.reflector(Config{})}
@@ -46,7 +48,7 @@ func TestEndpointsFollowWhoMayHoldEachVirtualIP(t *testing.T) {
 	for range 4 { // more than one message holds
 		vm := r.newVM("a")
 		vm.Virtual = fleet.AddrsOf(addrs...)
-		vms, want = append(vms, r.write(vm)), append(want, rightsOf(vm.Spec)...)
+		vms, want = append(vms, r.write(vm)), append(want, location.RightsOf(vm.Spec)...)
 	}
 	await()
 	r.delete(vms[0])
@@ -60,7 +62,7 @@ func TestAWipeTakesNoRightAway(t *testing.T) {
 	lister := newRightLister()
 	lister.update(ledger.Update{Reset: true, Incarnation: "first", VMs: []fleet.VM{router}, Hosts: []fleet.Host{{Name: "frr", Addr: frr, ThirdParty: true}, {Name: "a"}}})
 	lister.update(ledger.Update{Reset: true, Incarnation: "second"})
-	if got, want := lister.list().Rights, []location.Right{{Addr: frr}, {Key: location.KeyOf(router.NIC), Addr: defaultRouter}}; !slices.Equal(got, want) {
+	if got, want := lister.list().Rights, []location.Right{{Addr: frr}, {Key: location.KeyOf(router.NIC), Addr: netip.MustParseAddr("fe80::1")}}; !slices.Equal(got, want) {
 		t.Errorf("the rights are %v, want %v", got, want)
 	}
 }
