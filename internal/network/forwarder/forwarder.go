@@ -23,6 +23,7 @@ package forwarder
 //go:generate sh -c "sha256sum forward.c *.h forward_bpfel.go forward_bpfel.o >forward.sha256"
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -59,6 +60,8 @@ type Forwarder struct {
 	routing      sync.Mutex // makes a route and its address change together
 	lastAdmitted netip.Addr // the host of the last route installed; routing guards it
 
+	displaced map[tenantAddr][]fleet.MAC // see bind; routing guards it
+
 	listing sync.Mutex             // makes a port wait while its tenant's members are being listed
 	tenants map[uint32]*memberList // by VNI; routing guards it
 
@@ -73,7 +76,7 @@ type Forwarder struct {
 // Open starts forwarding for the host with that address, or takes over from an
 // earlier agent without losing a frame.
 func Open(addr netip.Addr) (*Forwarder, error) {
-	f := &Forwarder{self: addr}
+	f := &Forwarder{self: addr, displaced: map[tenantAddr][]fleet.MAC{}}
 	if err := f.open(); err != nil {
 		f.Close()
 		return nil, fmt.Errorf("start forwarding at %s: %w (the agent needs root, and a kernel with VXLAN, cls_bpf and nf_tables)", addr, err)
@@ -104,7 +107,7 @@ func (f *Forwarder) open() (err error) {
 	if err := f.adoptMemberLists(); err != nil {
 		return fmt.Errorf("take over the lists of tenants' VMs: %w", err)
 	}
-	if err := attach(f.links, f.tunnel, f.kernel.FromTunnel); err != nil {
+	if err := cmp.Or(attach(f.links, f.tunnel, f.kernel.FromTunnel), f.adoptDisplaced()); err != nil {
 		return err
 	}
 	return f.forgetVanishedPorts()

@@ -42,6 +42,7 @@ func TestAnAddressThatHasLostItsRouteIsFound(t *testing.T) {
 		t.Error("a sound route is said to lack its address")
 	}
 	announce(location.At(forgotten, b.addr, 1), a)
+	clear(a.displaced) // as an agent of release 0.1 knows of none
 	announce(location.Tombstone(forgotten, 2), a)
 	if unanswered() != 1 {
 		t.Error("the address went with another route, and that is not seen")

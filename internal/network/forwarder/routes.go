@@ -124,7 +124,7 @@ func (f *Forwarder) install(route location.Route) error {
 		return err
 	}
 	if old.IP.IsValid() && (route.Deleted() || route.IP != old.IP) {
-		if err := unbind(f.kernel.Addresses, addressOf(old), old.MAC); err != nil {
+		if err := f.unbind(f.kernel.Addresses, addressOf(old), old.Key, old.IP); err != nil {
 			return err
 		}
 	}
@@ -145,7 +145,7 @@ func (f *Forwarder) install(route location.Route) error {
 	value := kernelRoute{Host: hostNumber(route.Host), Sequence: route.Sequence}
 	if route.IP.Is4() {
 		value.Ip = route.IP.As4()
-		if err := f.kernel.Addresses.Put(addressOf(route), kernelMac{Bytes: route.MAC}); err != nil {
+		if err := f.bind(f.kernel.Addresses, addressOf(route), route.Key, route.IP); err != nil {
 			return err
 		}
 	}
@@ -158,20 +158,6 @@ func (f *Forwarder) install(route location.Route) error {
 		return err
 	}
 	return f.addMember(route.Key)
-}
-
-// unbind stops answering for an address with mac. The address may already have
-// passed to another VM, whose route overtook this one's end.
-func unbind(addresses *ebpf.Map, address any, mac fleet.MAC) error {
-	var owner kernelMac
-	err := addresses.Lookup(address, &owner)
-	if err == nil && owner.Bytes == mac {
-		return remove(addresses, address)
-	}
-	if errors.Is(err, ebpf.ErrKeyNotExist) {
-		return nil
-	}
-	return err
 }
 
 func keyOf(key location.Key) kernelKey {

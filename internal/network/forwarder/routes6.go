@@ -43,7 +43,7 @@ func (t *Table) addIP6s(routes []location.Route) (err error) {
 
 // bind6 answers solicitations with route's MAC.
 func (f *Forwarder) bind6(route location.Route) error {
-	if err := f.kernel.Addresses6.Put(address6Of(route), kernelMac{Bytes: route.MAC}); err != nil {
+	if err := f.bind(f.kernel.Addresses6, address6Of(route), route.Key, route.IP6); err != nil {
 		return err
 	}
 	return f.routes6.Put(key6Of(route.Key), kernelIp6{Bytes: route.IP6.As16()})
@@ -51,7 +51,7 @@ func (f *Forwarder) bind6(route location.Route) error {
 
 // unbind6 undoes bind6.
 func (f *Forwarder) unbind6(route location.Route) error {
-	if err := unbind(f.kernel.Addresses6, address6Of(route), route.MAC); err != nil {
+	if err := f.unbind(f.kernel.Addresses6, address6Of(route), route.Key, route.IP6); err != nil {
 		return err
 	}
 	return remove(f.routes6, key6Of(route.Key))
