@@ -44,6 +44,10 @@ type Ticket struct {
 	paced     bool           // it has had a turn, and its route is counted against the pace
 	routeDue  time.Time      // by when it should have used its first turn; zero once it has
 	heldUntil time.Time      // its VM may be paused until then, for all that is known
+
+	// At a very low pace: when it may pause without a controller, and how far apart such promises then were.
+	promised    time.Time
+	promisedGap time.Duration
 }
 
 // Join adds a move. One that another leader began may still have a turn from that leader.
@@ -187,14 +191,39 @@ func (q *Queue) TurnOf(t *Ticket, now time.Time) control.Window {
 	if t.group != "" || now.Before(t.turn.Closes) {
 		return t.turn
 	}
+	if q.isOneAtATime() && t.mayFinishUnattended() {
+		return control.Window{Opens: q.promise(t, now), Closes: now.Add(endless)}
+	}
 	ahead := 0
 	for _, other := range q.moves[:max(slices.Index(q.moves, t), 0)] {
-		// A move that last said that it was staged may have been let go since.
-		if other.stage != control.Prepared && other.stage >= control.Staged && other.stage < control.Paused {
+		if other.mayFinishUnattended() {
 			ahead++
 		}
 	}
 	return control.Window{Opens: now.Add(unattendedWait + time.Duration(ahead)*q.spacing()), Closes: now.Add(endless)}
+}
+
+// promise keeps the moves' promises apart, although their grants are sent at different times.
+// One that is about to fall due goes behind all others.
+func (q *Queue) promise(t *Ticket, now time.Time) time.Time {
+	// One that was made at a much lower pace would hold up the drain for no reason.
+	stands := func(t *Ticket) bool { return t.promisedGap <= 2*q.spacing() }
+	first := now.Add(unattendedWait)
+	if stands(t) && !t.promised.Before(first) {
+		return t.promised
+	}
+	t.promised, t.promisedGap = first, q.spacing()
+	for _, other := range q.moves {
+		if other != t && !other.paced && stands(other) {
+			t.promised = later(t.promised, other.promised.Add(q.spacing()))
+		}
+	}
+	return t.promised
+}
+
+// mayFinishUnattended includes a move that last said that it was staged, which may have been let go since.
+func (t *Ticket) mayFinishUnattended() bool {
+	return t.stage != control.Prepared && t.stage >= control.Staged && t.stage < control.Paused
 }
 
 func (q *Queue) spacing() time.Duration {
