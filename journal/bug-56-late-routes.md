@@ -13,7 +13,14 @@ Independent reviews found five ways in which a route took longer than 500 ms, an
 | On a very thin link, routes waited behind each other. | A turn was given at least every 2 s, however low the pace, and at once while the pace was not known. Turns were spaced, but a pause can come long after its turn. A route also waited behind a probe. | Fixed. Below 3 moves a second, a turn waits until the last VM has resumed and its route has had its time. An unknown pace is awaited for 2 s. Peers skip a probe that a route is waiting behind. |
 | With a queue of 250 ms on *every* rack's way back, routes to 200 endpoints took up to 3.2 s. | The reflector's window opens on acknowledgements, and cannot tell a queue on the way back from one on its own link. | **Open,** and not attempted. Measure the delay of a write that enters an empty window, and widen the window by what the link carries in that time. A wrong measurement would flood a thin link, so that needs a quiet machine to test. |
 
-**What no fix can reach.** A route cannot arrive before it has crossed from its host to a reflector, nor before the reflectors' links have carried about 218 bytes to each endpoint. Promise 4 names both as exceptions.
+Those datagrams, and the controller's routes (bug 54), can overtake a session. An independent review found that a deleted VM's late route then took its successor's IP address, and its tombstone left nobody answering for that.
+The forwarder now gives the address back (`TestALateRouteOfADeletedVMDoesNotTakeItsSuccessorsAddresses`). That costs one more lookup for each new address, and one more reading of the routes as an agent starts.
+
+**Also open.** A route cannot arrive before it has crossed from its host to a reflector, nor before the reflectors' links have carried about 218 bytes to each endpoint. Promise 4 briefly named both as exceptions.
+An independent review found no proof that they cannot be fixed, since both come from the design: the source could tell the reflectors too, and hosts could pass on a route that a permit proves. Neither has been attempted.
+
+That review also found that, with no controller, turns on a very thin link could coincide. Each was promised relative to its own grant, and those are sent up to a second apart. Below 3 moves a second, each promise now
+keeps its distance from the others (`TestPromisedTurnsAreApartOnAVeryThinLink`).
 
 An independent review drained a rack with one reflector frozen, cut off or crashed, with both frozen, and with both killed every 3 s. Every drain finished.
 
@@ -27,4 +34,5 @@ endpoints of release 0.1 ignore those and the datagrams.
 For the way back: `TestRoutesDoNotWaitForASlowWayBack`, `TestASessionOpensOverASlowWayBack`, `session.TestOnlyTheSessionsPeerCanBypassIt` and `session.TestAKnockSparesASessionThatHasMissedNothing`.
 For a very thin link: `TestMovesAreNoCloserThanAVeryLowPaceAllows`, `TestAtAVeryLowPaceAHandoverWaitsForTheLastRoute`, `TestTurnsWaitOnlyAWhileForAPaceThatIsNotKnown`,
 `TestAVeryLowPaceDoesNotOutlastItsReflectors` and `TestARouteDoesNotWaitForTheRestOfAProbe`. To time them, play [very-thin-link](../scenarios/very-thin-link.yaml) and
-[thin-reflectors-killed](../scenarios/thin-reflectors-killed.yaml). `reflector.TestASweepDoesNotWaitWhileEveryWayBackIsSlow` is expected to fail.
+[thin-reflectors-killed](../scenarios/thin-reflectors-killed.yaml). In `reflector`, `TestASweepDoesNotWaitWhileEveryWayBackIsSlow`, `TestARouteDoesNotWaitForAReflectorsThinLink` and
+`TestARouteDoesNotWaitForItsHostsWayToTheReflectors` are expected to fail.

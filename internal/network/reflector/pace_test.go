@@ -105,6 +105,26 @@ func TestASweepDoesNotWaitWhileEveryWayBackIsSlow(t *testing.T) {
 	}
 }
 
+// Only the reflectors tell endpoints of a route, so it can be no quicker than their links.
+func TestARouteDoesNotWaitForAReflectorsThinLink(t *testing.T) {
+	bug := knownbug.Expect(t, 56, "a route takes")
+	defer bug.End()
+	const peers, link, bytes = 4000, 2 * fleet.Mbit, writeOverhead + updateSize
+	var w window
+	start := time.Unix(1e9, 0)
+	now, linkFree := start, start
+	for range peers {
+		for !w.hasRoom(now) {
+			now = now.Add(windowPoll)
+		}
+		linkFree = now.Add(max(linkFree.Sub(now), 0) + link.Time(bytes))
+		w.add(arrival{linkFree, &now}, bytes, now)
+	}
+	if took := linkFree.Sub(start); took > promised {
+		bug.Errorf("a route takes %v to reach the last peer", took)
+	}
+}
+
 // The last writes of each sweep are found to have arrived only when the next sweep looks.
 func TestTheTimeBetweenSweepsIsNotTakenForASlowLink(t *testing.T) {
 	const peers = 10
