@@ -25,6 +25,8 @@ And a migration cannot be left to succeed into nothing, because QEMU waits for i
 else breaks a migration in its pause, as the death of the keeper, libvirtd or the destination's QEMU does, it is up to a tenth of a second old.
 A network disk is named by its definition, and Ferry cannot tell if a name resolves otherwise on two hosts.
 
+A later review read the abort for hangs, and for signals that could reach a released copy, and found none.
+
 **The cost.** Three `stat` calls for each writable disk in the pause, and one in an abort. Each host reads a local read-only image once after it has booted, which delays that first move.
 
 **Tests.** `TestADomainKeepsItsDisks`, `TestAnAbortThatMeetsThePauseGivesTheGuestNoOtherDisk`, `TestEveryDiskThatAGuestHasAtAPathIsCompared` and `TestADiskThatRootMayNotSeeIsComparedAsQEMUsUser`.

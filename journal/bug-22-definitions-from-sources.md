@@ -36,7 +36,8 @@ Each server's URL, each pool on the network and each secret must now be in `doma
 **What no check of a definition can close.** libvirt opens files by their paths. A host that replaces an image by a link at the right moment can still have libvirt
 give the link's target to QEMU's user, although step 5 then ends that QEMU. Any host that shares the storage can do the same at every `virsh start`, with or
 without Ferry. The mount option `nosymfollow` stops both, and the threat model says so. Such a host can also
-write any backing file into an image's header, which libvirt reads at the next `virsh start`, unless the persistent definition has the chain. And it can write a data file's URL there after the check, since QEMU reads the header itself.
+write any backing file into an image's header, which libvirt reads at the next `virsh start`, unless the persistent definition has the chain. And it can change a header after the check, since QEMU reads that itself.
+A review did so with a data file's URL. Debian's QEMU 7.2.22 takes that name for a plain path, as QEMU has since the fix of CVE-2024-4467, and step 5 covers paths. An older QEMU would connect.
 
 A source can also choose its destination, by needing a bridge that only one host has. A planner must respect what a domain needs, so the threat model's
 sentence that denied this is corrected, and the review's test of that sentence was not kept.

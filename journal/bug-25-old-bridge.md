@@ -16,6 +16,8 @@ An independent review took the macvlan out, saw its test fail, and found that a 
 For a boot, Ferry's hook does the same before QEMU starts, and empties the TAP's queue. It goes by a durable file that names the domain's joined MACs (`vm/domain/joined.go`). The keeper removes that file when the domain
 is released or leaves. If the domain was shut off then, the agent does, by the ledger, and gives back the bridges of one that has booted meanwhile. A domain that the ledger no longer has counts as released.
 
+A later review took that part of the hook out, and saw its test fail.
+
 **The cost.** One more network device for each joined interface, named `fpin` and a number. After a boot, such an interface reaches nothing until the agent has taken the domain back.
 A move's staging syncs one more file, and the agent reads the record of each such domain that is shut off once a minute.
 

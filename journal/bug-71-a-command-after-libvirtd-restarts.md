@@ -16,6 +16,9 @@ An independent review found that this alone fails if the keeper dies too, and li
 It found two more gaps. Nothing noticed a missing link, or an older hook that an upgrade had kept: the doctor and the dry run now refuse both. And each of libvirt's modular daemons calls the hook
 when it starts, which changed the file of a job that `virtqemud` still had open: only libvirtd and `virtqemud` now do.
 
+It also restarted libvirtd, the keeper and the agent of a released source, and the copy stayed sealed. Only a SIGCONT by hand then let libvirt resume it, until the keeper paused it again. That is root undoing the seal,
+as root can also command QEMU's monitor, and [the first promise](../docs/promises.md#libvirts-domains) says so.
+
 **The cost.** The hook edits a file of libvirt's, whose form libvirt keeps for its own upgrades. A keeper that is frozen when libvirtd restarts keeps it from that one domain.
 
 **Tests.** `TestACommandLosesNoGuestAfterLibvirtHasRestartedInThePause`, `TestACommandLosesNoGuestAfterLibvirtAndTheKeeperHaveDiedInThePause`, `TestACommandLosesNoGuestIfLibvirtIsBackBeforeTheKeeper`

@@ -11,6 +11,9 @@ the job. A resume that has been waiting then runs the only copy that may run. Th
 
 libvirt ends the QEMU of an open job when it restarts or fails. The keeper's note says whether the job can have ended. If not, the guest has never run there, the commit fails, and the source takes it back.
 
+An independent review held libvirt inside the end of that job, with a resume waiting. It then killed the keeper, the agent or libvirtd, or sent libvirtd SIGTERM. The guest ran once each time. If libvirtd is killed just
+then, the source stays paused until it is back.
+
 **The cost.** A libvirtd that restarts on the destination before the commit aborts the attempt. If it dies in the instant at which it ends the job, or the agent dies in the commit as well, the domain can be in doubt.
 The end of the job was in the pause already, and now comes later in it. The note has two more fields.
 

@@ -48,6 +48,8 @@ func TestAnAbortThatMeetsThePauseGivesTheGuestNoOtherDisk(t *testing.T) {
 	daemon := here.pids("libvirtd")[0]
 	frozen := make(chan struct{})
 	l.at(trace.Copying, func() {
+		// libvirt connects to the stream before it tells QEMU to send.
+		here.sh("until grep -qs -e live_migration -e mig/src/main /proc/$(cat /run/libvirt/qemu/db.pid)/task/*/comm; do sleep 0.05; done")
 		syscall.Kill(daemon, syscall.SIGSTOP)
 		close(frozen)
 	})

@@ -65,7 +65,7 @@ func TestASourceCannotReadAnotherGuestsMemory(t *testing.T) {
 	here.sh("qemu-img create -q -f qcow2 -o data_file=/var/lib/loot,data_file_raw=on %s/loot.qcow2 1M", l.shared)
 	here.start("db", inAFile.Replace(domainXML("db", diskXML(l.image("db.raw", 'A'), "raw", "vda", "")+diskXML(l.shared+"/loot.qcow2", "qcow2", "vdb", ""))))
 	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
-	moved := l.try("move", "db", "--to", there.name, "--deadline", "20s")
+	moved := l.moveInVain(saying("has opened"))
 	if l.vm("db").Host != here.name || !strings.Contains(moved.String(), `has opened "/memfd:`) {
 		t.Fatalf("the source's guest may now read another's memory: %v", moved)
 	}
