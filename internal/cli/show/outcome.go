@@ -182,6 +182,8 @@ func throttling(w io.Writer, moves []*ferryv1.Task) {
 			stalled = max(stalled, a.Throttle)
 		}
 		switch allowed := m.Policy.GetMaxSlowdown(); {
+		case stalled > 0 && allowed == 0 && m.Policy.GetMaxSilence().AsDuration() == 0: // the policy was lost with an earlier leader
+			fmt.Fprintf(w, "  %s was stalled for up to %s of its time\n", m.Vm, share(stalled))
 		case stalled > allowed:
 			fmt.Fprintf(w, "  %s was stalled for up to %s of its time, and its max_slowdown is %g; it kept its policy only if it caught up between stalls\n", m.Vm, share(stalled), allowed)
 		case stalled > 0:
