@@ -13,7 +13,8 @@ The judge waives a late route, a long silence or a missed deadline only if the w
 
 The sum errs far towards the machine, so that the check cannot fail by chance. On four cores of a machine with a load of 120, a small idle lab's threads waited about a second in each second, and those of a lab of 500 endpoints over 20 s.
 **So the check is only as strict as the machine is quiet.** On a busy one it catches a hang, and not 20 ms too many. `--judge all`, on a quiet machine, is still the measure.
-Tests whose subject is safety, and the soak, still judge only that.
+Tests whose subject is safety, and the soak, still judge only that. So does `TestRoutesGetThroughAVeryThinLink`: one route fills its link for almost 500 ms, which is the edge of the promise's exception.
+[Bug 56's tests](README.md#bugs) hold such a link to its pace. Since their fix, one run at a load of 200 had 3 late moves of 24.
 
 **The loosened checks.** Somebody who wrote none of them has gone through them.
 

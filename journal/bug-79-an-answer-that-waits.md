@@ -17,3 +17,4 @@ We did not make a read through the flusher's connection, as first proposed. It w
 QEMU 7.2 accepts them in the tests. So does the source of a QEMU that has the mend, which we have read and not run. A QEMU that refused them would fail the test below. Older keepers send no such parts.
 
 **Tests.** `TestAnAnsweredRequestDoesNotWaitForAStuckOne` has the storage finish a write while a later read is stuck. `TestASlowRequestIsNudgedAndStillGetsItsOwnAnswer` checks what the keeper sends.
+An independent review found no fault, and added `TestAGuestsDataSurviveANewKeeperAndItsNudges`, in which a guest checks its data on slow storage, after its keeper has been replaced.
