@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -64,7 +63,6 @@ type copier struct {
 	restoreWeight func() // nil unless the agent has given up its weight for this move
 
 	trackingChecked bool
-	nearPause       atomic.Bool // a pause is being prepared or made
 
 	expectedPauseAt time.Time     // when expectPause last acted
 	lastPagesTook   time.Duration // in the latest pause
@@ -97,8 +95,6 @@ func (m *Outbound) newCopier(conns []*stream.Conn) (_ transfer, err error) {
 	}
 	c.sender.Compress(m.host.Compression)
 	c.supervisor = m.supervise(c.sender, conns)
-	port := m.vm.Keeper().TAP()
-	go c.supervisor.watchBacklog(func() bool { return c.vmIsBehind(port) })
 	return c, nil
 }
 
@@ -198,7 +194,6 @@ func (c *copier) restAfterLatePause() { wait.For(c.ctx, c.rule.CalledOff()) }
 
 // converge makes passes until the stop rule says that it is time to pause.
 func (c *copier) converge() error {
-	c.nearPause.Store(false)
 	c.supervisor.tune(stream.Hot)
 	for {
 		if err := c.awaitLeaveToFinish(); err != nil {
@@ -293,7 +288,6 @@ func (c *copier) expectPause() {
 // preparePause returns once the VM can be paused without waiting for its disk, and that disk
 // works on the destination. The VM runs meanwhile, so a wait that is long beside the last pass needs another pass.
 func (c *copier) preparePause(took time.Duration) error {
-	c.nearPause.Store(true)
 	for passEnded := time.Now(); ; {
 		ready, err := c.disk.passedJustNow(c.ctx)
 		if ready {

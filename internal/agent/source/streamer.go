@@ -108,7 +108,6 @@ func (s *streamer) copyColdPages() (err error) {
 	if s.qemu, err = s.sending.Start(s.cookie); err != nil {
 		return err
 	}
-	go s.watchBacklog()
 	s.reached(trace.Event{Phase: trace.Copying})
 	go func() {
 		if err := s.sender.Run(s.copying, s.qemu); err != nil {

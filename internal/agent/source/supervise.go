@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,17 +32,15 @@ type supervisor struct {
 	link     *stream.Link
 	conns    []*stream.Conn
 	progress *progress
-	log      *slog.Logger
 
 	applying sync.Mutex // so that an older grant cannot overtake a newer one
 
 	inHotPass atomic.Bool
-	givingWay atomic.Bool // to a VM that is behind with its frames
 }
 
 // supervise returns a supervisor that is at work until the move is given up.
 func (m *Outbound) supervise(sender pacedSender, conns []*stream.Conn) *supervisor {
-	s := &supervisor{ctx: m.copying, giveUp: m.giveUp, policy: m.spec.Policy, started: m.started, sender: sender, link: m.peer.link, conns: conns, progress: &m.progress, log: m.log}
+	s := &supervisor{ctx: m.copying, giveUp: m.giveUp, policy: m.spec.Policy, started: m.started, sender: sender, link: m.peer.link, conns: conns, progress: &m.progress}
 	go s.run(m.vm.Gone())
 	return s
 }
@@ -64,10 +61,6 @@ func (s *supervisor) applyGrant() {
 		least = leastRateAhead
 	}
 	rate := max(now.Grant.Rate, least)
-	if s.givingWay.Load() {
-		s.sender.Limit(min(rate, now.Grant.Path*leastShareOfPath))
-		return
-	}
 	s.sender.Limit(rate)
 	for _, conn := range s.conns {
 		conn.SetShare(rate / fleet.Rate(len(s.conns)))

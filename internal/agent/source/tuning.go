@@ -40,19 +40,6 @@ const (
 	// this share of its path, which shows that its connections work.
 	leastShareOfPath = 1.0 / 50
 
-	// A copy gives way once every look for maxBehind has found frames waiting for its VM. Fewer looks would
-	// often do so by chance, if the VM is throttled. All of these are guesses.
-	maxBehind           = 50 * time.Millisecond
-	backlogLookInterval = time.Millisecond
-	idleLookInterval    = 10 * time.Millisecond
-
-	// A copy gives way for up to givenPerCopied times as long as it copies, and for longestGivingWay beyond that.
-	// The next ignoreOverload of its VM's backlog is then ignored. The controller would take a second at
-	// under a quarter of the copy's share for a slow path, and begin the move again.
-	givenPerCopied   = 2
-	longestGivingWay = 500 * time.Millisecond
-	ignoreOverload   = 10 * time.Second
-
 	// diskWaitPerPass is how long a pause may wait for the VM's disk before the VM's
 	// new writes call for another pass, as a share of the last pass.
 	diskWaitPerPass = 1.0 / 4

@@ -341,22 +341,6 @@ func (c *Copy) TAPs() []tap.TAP {
 	return c.first.TAPs
 }
 
-// BorrowTAPs takes a share in QEMU's queues of those devices. The caller closes them, even after an error.
-func (c *Copy) BorrowTAPs() (backlogs []*tap.Backlog, err error) {
-	n, err := c.files.read()
-	if err != nil {
-		return nil, err
-	}
-	for _, device := range n.TAPs {
-		backlog, err := device.Borrow(n.QEMU.Pid)
-		if err != nil {
-			return backlogs, err
-		}
-		backlogs = append(backlogs, backlog)
-	}
-	return backlogs, nil
-}
-
 // State fails if the keeper is stuck, or the gate is open and the guest has not run.
 func (c *Copy) State() (gate fleet.Gate, label []byte, err error) {
 	r, err := c.call(request{Op: opState}, replyTimeout)

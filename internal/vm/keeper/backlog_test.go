@@ -1,10 +1,15 @@
 package keeper
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
+	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 )
 
@@ -57,5 +62,20 @@ func TestAThrottleKeepsABusyVMWithinReachOfItsTraffic(t *testing.T) {
 		if behind := mostWaiting / rate; behind > 2*maxBehind.Seconds() || stalled.Seconds() < leastStalled {
 			t.Errorf("at %v requests a second, the VM was up to %.3fs behind, and was stalled for %v", rate, behind, stalled)
 		}
+	}
+}
+
+// The VM is held still until its port is full, as a copy can do to one that has little time to spare.
+func TestAMoveWaitsForAVMThatIsLosingFrames(t *testing.T) {
+	bug := knownbug.Expect(t, 68, "ready for its pause")
+	defer bug.End()
+	r := start(t, small, false)
+	must.Do(t, unix.Kill(r.Memory().Pid, unix.SIGSTOP))
+	defer unix.Kill(r.Memory().Pid, unix.SIGCONT)
+	r.eventually("the VM has stopped", func() bool { return strings.Contains(r.status(), "State:\tT") })
+	for unix.Send(r.wire, make([]byte, 60), unix.MSG_DONTWAIT) == nil {
+	}
+	if must.Get(r.PreparePause(time.Second)) {
+		bug.Error("the VM's port is full, and it is called ready for its pause, which loses every frame that comes meanwhile")
 	}
 }

@@ -84,18 +84,6 @@ func (t TAP) Watch(pid int) (*Backlog, error) {
 	return b, nil
 }
 
-// FramesWait reports whether any queue has a frame. It takes none.
-func (b *Backlog) FramesWait() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	fds := make([]unix.PollFd, len(b.queues))
-	for i, queue := range b.queues {
-		fds[i] = unix.PollFd{Fd: int32(queue), Events: unix.POLLIN}
-	}
-	_, _ = unix.Poll(fds, 0) // after a signal, the next look will do
-	return slices.ContainsFunc(fds, func(fd unix.PollFd) bool { return fd.Revents&unix.POLLIN != 0 })
-}
-
 // HandOver writes the waiting frames back into the TAP, in order, for the forwarder to send after
 // the guest. The guest must have stopped, and the TAP must have been fed decoys since.
 func (b *Backlog) HandOver() error {
