@@ -13,6 +13,8 @@ What a host has vouched for counts only at the address where it said so.
 A controller that was down during a change of address has the former one in its list. So the hosts keep a signed list too, and `ferry host readdress` gives them a new edition before it
 returns. That overrules the controller's. A second machine cannot forge one, and an earlier edition is ignored.
 
+An independent review looked for ways to replay, forge or withhold a list, and found none that changes an address.
+
 **Cost.** A new address takes an order. Two machines that have the same address as well as the same certificate cannot be told apart.
 
 **Tests.** `TestASecondMachineWithAHostsCertificateCannotTakeItsPlace`, `TestASecondMachineCannotTakeAHostsPlaceInAWipedStore` and `TestWhatAHostMaySayOfItself`.

@@ -10,6 +10,8 @@ refused: "the store was restored during its move ... pass --fenced". P15 says th
 **The fix.** The controller can tell (`checkHasNotMovedOn`). It vouches to the source once the destination answers, every host has reported in the new incarnation or is fenced, none but the source
 has a copy, and the record is unchanged. Otherwise it names the host that it waits for. The source still asks the VM's disk.
 
+An independent review looked for a copy that a stale report or a staged move could hide, and found none.
+
 **The cost.** None. The agents' protocol is unchanged.
 
 **The tests:** `TestStories/store-restart-in-doubt` in `test/audit`, and `TestAVMInDoubtIsRecoveredAfterARestartOnceEveryHostHasReported`.

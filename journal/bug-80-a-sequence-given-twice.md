@@ -11,6 +11,8 @@ The repair of [bug 41](bug-41-stale-routes.md) runs after the boot, and has noth
 **The fix.** Until that repair has finished, a creation with a chosen MAC asks up to eight hosts, whose tables are older than the store, for that MAC's sequence, and starts above it (`controller/pastroutes.go`).
 That needs no reflector. One host's word counts only as far as it does in an audit.
 
+An independent review read the fix, and saw its test fail without it.
+
 **The cost.** Such a creation can wait 2 s for a frozen host, and is refused if none of those hosts answers. The agents' API has a new call, `Sequences`.
 
 **The test:** `TestAVMThatIsCreatedAgainAfterAWipeGetsANewSequence`.
