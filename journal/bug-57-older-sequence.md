@@ -16,3 +16,5 @@ restarted learns from the kernel's table whether it had redirected. The copy may
 
 **Tests.** In `handover`: `TestASequenceThatASourceHasRedirectedByIsNotUsedAgain`, `TestASourceNeverResumesBelowARouteThatItHasInstalled` and `TestAFreshBootIsAboveASourceThatHasSkippedASequence`.
 The exploration now follows redirects too. `agent.TestASourceThatRestartsOutbidsTheRouteThatItHadRedirectedBy` has real agents and keepers.
+
+An independent review read the other ways to an abort, restarts of the source, and an older store or controller beside it, and found nothing.
