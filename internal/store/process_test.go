@@ -138,7 +138,7 @@ func (c *cluster) kill(i int) {
 		process.Process.Kill()
 		process.Wait()
 		if process.ProcessState.Exited() {
-			c.Errorf("member %d ended by itself", i)
+			c.Errorf("member %d ended by itself:\n%s", i, c.lastWords("log", i, 40))
 		}
 		c.processes[i] = nil
 	}
