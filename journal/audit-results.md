@@ -23,6 +23,9 @@ All of it ran on six cores, with three labs at once unless stated. A lab has 8 a
 | 0023fad | 5102 | 48 stories: all but the rounds, and those of guests, of domains, of lasting cuts, and of killed or frozen copies | All passed. |
 | 4420ed5 | 5102 | `rounds-upgrade` with two rounds, `domains-suspended`, `domains-killed` and `guests-keeper-killed`, beside those | The first two passed. |
 
+On ff29c48, which has most of the mends that followed, the rounds of hosts, restarts, losses and the upgrade were played with seed 5103, on twelve cores of a busy machine: 186 moves, 572 faults and 453,233 requests.
+All four failed, on the two points at the end of the next table, and on nothing else.
+
 The stories of the first row had 553 moves, 629 faults, 5,851 commands and 1,053,194 requests. They compared 511 memories byte for byte, and looked for 202,098 confirmed writes on disks.
 
 ## Each failure
@@ -37,6 +40,8 @@ The stories of the first row had 553 moves, 629 faults, 5,851 commands and 1,053
 | `rounds-losses` and `rounds-restarts`, third row | P29, of up to 0.9 s | The audit's client stood still: it sent at most 7 requests in each silence, where over 90 were due. |
 | `guests-keeper-killed`, last row | P28 | The guest had half a core, and was falling behind before its keeper was killed. It outlived that. |
 | `domains-killed`, last row | P27, twice: agents that no fault had struck did not answer `ferry audit` | Probably the machine's, whose load was about 600 then, but not shown to be. |
+| The four stories on ff29c48 | P29, 20 times, of up to 1.2 s | All fell within the same 25 s, in all four labs. The audit's client sent at most 9 requests in each, so it stood still too. |
+| `rounds-restarts` on ff29c48 | P4: a VM booted, "and nobody had asked" | An operator had asked for its reboot, and the audit had interrupted that command. A new leader finished the reboot 32 s later, as the fix of bug 10 intends. The audit does not yet allow for that, and was not changed. |
 
 ## What had not been explained
 

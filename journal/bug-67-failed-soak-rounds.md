@@ -10,9 +10,9 @@ so the judge saw a refused step during which VMs moved.
 **The fix.** Each order is a step of its own in the record. The judge holds the last to its answer, and all of them together to the step's window and deadline. The report still has one line for each step of the file.
 
 **Seeds 18003, 25003, 26003 and 28007.** In each, a guest answered 1 to 3 s late under a `max_silence` of 500 ms, before any fault. That soak gave each lab four cores, and [the lab's guide](../docs/lab.md) asks for six.
-No six quiet cores were to be had, so they were replayed on four of a busy machine. 26003 passed. 18003 and 28007 failed, each with an emulated guest that lost requests outside any move too, and 25003 was not played to its end.
+They were first replayed on four cores of a busy machine. 26003 passed. 18003 and 28007 failed, each with an emulated guest that lost requests outside any move too, and 25003 was not played to its end.
 In 18003 and 25003 we read the kernel's counts: each guest's busiest thread spent about nine tenths of its time waiting for a core. That shows that starvation gives this look, and not that it was the cause in the release's soak.
-What is left to try is `ferry lab soak --replay SEED` on six quiet cores. If one fails, play its `scenario.yaml` with `--judge timely`, which says how long the machine kept the guest waiting.
+On six cores of their own, all four then passed, once each, with 646 moves under 84 faults. That was on the code of the second round of fixes, so it does not tell the cores from the fixes.
 
 **Open.** Those four failed because a fault took the replies to requests that had been sent seconds before it. The judge excuses a request by when it was sent, so it blamed Ferry. The fix left to try is to
 go by the last request that the VM had answered when the fault struck. That makes the judge more lenient, so it needs a check of its own. The soak's default is now one lab for six cores, and not for four.
