@@ -132,19 +132,19 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 1: one empty or old store disk of three loses confirmed writes](bug-01-one-lost-disk.md) | Fixed. |
 | [Bug 2: a source deletes its copy although the other has never run](bug-02-source-deleted-too-soon.md) | Fixed. |
 | [Bug 3: a move crashes its source's QEMU](bug-03-half-done-handshake.md) | Fixed. |
-| [Bug 4: after a wipe, `vm create` boots a second copy](bug-04-forgotten-vms.md) | Fixed in part. |
+| [Bug 4: after a wipe, `vm create` boots a second copy](bug-04-forgotten-vms.md) | Fixed. |
 | [Bug 5: an agent that misses its keepers vouches for their absence](bug-05-keepers-missed.md) | Fixed. |
-| [Bug 6: a second machine with a host's certificate takes its place](bug-06-second-machine.md) | Fixed in part. |
+| [Bug 6: a second machine with a host's certificate takes its place](bug-06-second-machine.md) | Fixed. |
 | [Bug 7: `recover --resume` overwrites flushed writes, and starts a second writer](bug-07-resume-on-a-used-disk.md) | Fixed. |
 | [Bug 8: a failed `start --new-disk` forgets the VM's disk](bug-08-failed-new-disk.md) | Fixed. |
 | [Bug 9: a second VM can write a stopped VM's image](bug-09-one-vm-for-an-image.md) | Fixed. |
-| [Bug 10: `vm reboot` leaves VMs shut down, and says that nothing changed](bug-10-false-refusals.md) | Fixed in part. |
+| [Bug 10: `vm reboot` leaves VMs shut down, and says that nothing changed](bug-10-false-refusals.md) | Fixed. |
 | [Bug 11: a source lets go for a copy that cannot run](bug-11-destination-cannot-run.md) | Fixed. |
-| [Bug 12: a restore rolls back running VMs' settings](bug-12-restored-settings.md) | Fixed in part. |
+| [Bug 12: a restore rolls back running VMs' settings](bug-12-restored-settings.md) | Fixed. |
 | [Bug 13: a late duplicate of a write undoes a later one](bug-13-late-duplicate.md) | Fixed. |
 | [Bug 14: a keeper's death kills its VM](bug-14-keeper-kills-vm.md) | Fixed in part. |
 | [Bug 15: a move commits a write that tracking has missed](bug-15-missed-write-committed.md) | Fixed in part. |
-| [Bug 16: a wipe loses stopped VMs](bug-16-wiped-stopped-vms.md) | Open. |
+| [Bug 16: a wipe loses stopped VMs](bug-16-wiped-stopped-vms.md) | Fixed in part. |
 | [Bug 17: `recover --resume` runs a domain beside one that libvirt has booted](bug-17-autostart-before-settling.md) | Fixed. |
 | [Bug 18: a `virsh` command in mid-copy runs on the sealed source](bug-18-commands-in-a-move.md) | Fixed. |
 | [Bug 19: a domain is committed onto another backing file or a replaced image](bug-19-a-domains-disks.md) | Fixed. |
@@ -153,7 +153,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 22: a source gets root on its destination](bug-22-definitions-from-sources.md) | Fixed. |
 | [Bug 23: a move deletes checkpoints, gives a disk to root, or overwrites the destination's definition](bug-23-what-a-move-destroyed.md) | Fixed. |
 | [Bug 24: any local user can reach an arriving QEMU](bug-24-arriving-qemu.md) | Fixed. |
-| [Bug 25: a tenant's domain hears its old bridge](bug-25-old-bridge.md) | Fixed in part. |
+| [Bug 25: a tenant's domain hears its old bridge](bug-25-old-bridge.md) | Fixed. |
 | [Bug 26: a domain's state is wrong, and a suspend in mid-copy is undone](bug-26-states-of-domains.md) | Fixed in part. |
 | [Bug 27: a deaf domain holds much memory, and a domain's pause can be long or lose frames](bug-27-queues-and-pauses-of-domains.md) | Fixed in part. |
 | [Bug 28: a token outlasts a revocation and a rotation](bug-28-lasting-tokens.md) | Fixed. |
@@ -162,10 +162,10 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 31: a VM is handed to a revoked host](bug-31-move-to-revoked-host.md) | Fixed. |
 | [Bug 32: revocations are forgotten with the store](bug-32-forgotten-revocations.md) | Fixed. |
 | [Bug 33: a host can choose a VM's policy](bug-33-a-hosts-policy.md) | Fixed in part. |
-| [Bug 34: a former host can have an unproven record moved](bug-34-unproven-moves.md) | Open. |
-| [Bug 35: a viewer or a host can exhaust the control plane](bug-35-exhausting-the-control-plane.md) | Fixed in part. |
+| [Bug 34: a former host can have an unproven record moved](bug-34-unproven-moves.md) | Fixed in part. |
+| [Bug 35: a viewer or a host can exhaust the control plane](bug-35-exhausting-the-control-plane.md) | Fixed. |
 | [Bug 36: a removed host stays admitted wherever an agent was down](bug-36-removed-host.md) | Fixed. |
-| [Bug 37: QEMU can grow its image without bound, and three smaller gaps](bug-37-unwatched-limits.md) | Fixed in part. |
+| [Bug 37: QEMU can grow its image without bound, and three smaller gaps](bug-37-unwatched-limits.md) | Fixed. |
 | [Bug 38: `safe` is said of a rack that runs VMs, and holds and exclusions miss a host that joins it](bug-38-a-rack-is-its-present-hosts.md) | Fixed. |
 | [Bug 39: a move is called `aborted`, or cancelled, and then happens](bug-39-aborted-and-then-moved.md) | Fixed. |
 | [Bug 40: `committed` is said of a VM that runs nowhere, and `aborted` of one that died](bug-40-an-outcome-is-the-moves-own.md) | Fixed. |
@@ -176,39 +176,39 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 45: `running` is the answer when Ferry does not know](bug-45-running-unknown.md) | Fixed. |
 | [Bug 46: moves break `spread`](bug-46-moves-break-spread.md) | Fixed. |
 | [Bug 47: a corrected clock shifts a window](bug-47-a-corrected-clock-shifts-a-window.md) | Fixed in part. |
-| [Bug 48: a schedule looks healthy, and is sure to end `partial`](bug-48-a-schedule-that-cannot-succeed.md) | Fixed in part. |
+| [Bug 48: a schedule looks healthy, and is sure to end `partial`](bug-48-a-schedule-that-cannot-succeed.md) | Fixed. |
 | [Bug 49: an interrupted create lets the next VM have the same address](bug-49-interrupted-create.md) | Fixed. |
 | [Bug 50: events are missing or skipped, and other small wrong answers](bug-50-gaps-in-the-record.md) | Fixed. |
 | [Bug 51: a guest stops answering for good](bug-51-silent-guest.md) | Two faults that fit it are fixed. Its cause is not proved. |
 | [Bug 52: a guest's disk stops for good after storage that was full and slow](bug-52-repeated-cont.md) | Fixed. |
 | [Bug 53: a VM stays paused when it could run](bug-53-paused-for-slow-work.md) | Fixed. |
-| [Bug 54: a VM is moved to a host that has no routes](bug-54-host-without-routes.md) | Fixed in part. |
+| [Bug 54: a VM is moved to a host that has no routes](bug-54-host-without-routes.md) | Fixed. |
 | [Bug 55: one member with a bad disk keeps two sound ones from serving](bug-55-one-bad-disk.md) | Fixed. |
 | [Bug 56: routes take seconds, because turns outrun the reflectors](bug-56-late-routes.md) | Fixed in part. |
-| [Bug 57: an older sequence wins](bug-57-older-sequence.md) | Fixed in part. |
+| [Bug 57: an older sequence wins](bug-57-older-sequence.md) | Fixed. |
 | [Bug 58: silence before the pause is charged to no budget](bug-58-silence-before-the-pause.md) | Fixed in part. |
 | [Bug 59: the throttle exceeds `max_slowdown`](bug-59-throttle-past-policy.md) | Fixed. |
 | [Bug 60: one guest that no host can run keeps its rack's drain from beginning](bug-60-a-guest-that-no-host-can-run.md) | Fixed. |
 | [Bug 61: one oversized command stops every later command](bug-61-an-oversized-command.md) | Fixed. |
 | [Bug 62: a stuck keeper holds a move until its deadline, and `ferry cancel` hangs](bug-62-waits-without-limit.md) | Fixed. |
-| [Bug 63: tombstones are never removed](bug-63-tombstones.md) | Fixed in part. |
-| [Bug 64: five limits at which something stops working](bug-64-limits-that-break.md) | Fixed in part. |
-| [Bug 65: earlier fixes can be taken out unnoticed](bug-65-unguarded-fixes.md) | Fixed in part. |
-| [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Open. |
-| [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Open. |
+| [Bug 63: tombstones are never removed](bug-63-tombstones.md) | Fixed. |
+| [Bug 64: five limits at which something stops working](bug-64-limits-that-break.md) | Fixed. |
+| [Bug 65: earlier fixes can be taken out unnoticed](bug-65-unguarded-fixes.md) | Fixed. |
+| [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Fixed. |
+| [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Fixed in part. |
 | [Bug 68: a busy VM falls behind during its move](bug-68-busy-vm-falls-behind.md) | Fixed in part. |
 | [Bug 69: root on a host can send frames into any tenant](bug-69-blind-injection.md) | Open. |
-| [Bug 70: a controller or a reflector that has lost the store says that it is healthy](bug-70-healthy-without-a-store.md) | Open. |
-| [Bug 71: after libvirtd restarts in a pause, a command can kill the guest](bug-71-a-command-after-libvirtd-restarts.md) | Fixed in part. |
-| [Bug 72: the old key gets the new one during a rotation](bug-72-old-key-in-a-rotation.md) | Open. |
+| [Bug 70: a controller or a reflector that has lost the store says that it is healthy](bug-70-healthy-without-a-store.md) | Fixed. |
+| [Bug 71: after libvirtd restarts in a pause, a command can kill the guest](bug-71-a-command-after-libvirtd-restarts.md) | Fixed. |
+| [Bug 72: the old key gets the new one during a rotation](bug-72-old-key-in-a-rotation.md) | Fixed. |
 | [Bug 73: a move is called `aborted` although its VM is in doubt](bug-73-aborted-but-in-doubt.md) | Fixed. |
 | [Bug 74: a VM whose paused copy has died is still shown as in doubt](bug-74-in-doubt-with-no-copy.md) | Fixed. |
-| [Bug 75: after the store has restarted, `ferry recover` needs `--fenced` although the destination has rebooted](bug-75-recover-after-a-restart.md) | Open. |
-| [Bug 76: a new list of members that keeps no sound disk begins an empty store](bug-76-a-list-with-no-sound-disk.md) | Open. |
-| [Bug 77: `virsh resume` on a move's destination runs a second copy](bug-77-a-resumed-destination.md) | Open. |
-| [Bug 78: a source that is cut off hands its VM to a revoked host](bug-78-unheard-revocation.md) | Open. |
-| [Bug 79: a finished disk request waits for a stuck one](bug-79-an-answer-that-waits.md) | Open. |
-| [Bug 80: after a wipe, a sequence is given to two hosts](bug-80-a-sequence-given-twice.md) | Open. |
+| [Bug 75: after the store has restarted, `ferry recover` needs `--fenced` although the destination has rebooted](bug-75-recover-after-a-restart.md) | Fixed. |
+| [Bug 76: a new list of members that keeps no sound disk begins an empty store](bug-76-a-list-with-no-sound-disk.md) | Fixed. |
+| [Bug 77: `virsh resume` on a move's destination runs a second copy](bug-77-a-resumed-destination.md) | Fixed. |
+| [Bug 78: a source that is cut off hands its VM to a revoked host](bug-78-unheard-revocation.md) | Fixed. |
+| [Bug 79: a finished disk request waits for a stuck one](bug-79-an-answer-that-waits.md) | Fixed. |
+| [Bug 80: after a wipe, a sequence is given to two hosts](bug-80-a-sequence-given-twice.md) | Fixed. |
 | [Bug 81: a domain is sent again and again to a host that refuses it](bug-81-a-refused-domain.md) | Fixed. |
 | [Bug 82: `ferry vm start` exits 0 for a VM that is held in a pause](bug-82-start-in-a-pause.md) | Fixed. |
 | [Bug 83: a move waits until its deadline for a kernel on stalled storage](bug-83-stalled-boot-files.md) | Fixed. |

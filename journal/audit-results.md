@@ -24,7 +24,7 @@ All of it ran on six cores, with three labs at once unless stated. A lab has 8 a
 | 4420ed5 | 5102 | `rounds-upgrade` with two rounds, `domains-suspended`, `domains-killed` and `guests-keeper-killed`, beside those | The first two passed. |
 
 On ff29c48, which has most of the mends that followed, the rounds of hosts, restarts, losses and the upgrade were played with seed 5103, on twelve cores of a busy machine: 186 moves, 572 faults and 453,233 requests.
-All four failed, on the two points at the end of the next table, and on nothing else.
+All four failed, on the two points at the end of the next table, and on nothing else. The rounds of minor faults, which were played after them, passed.
 
 The stories of the first row had 553 moves, 629 faults, 5,851 commands and 1,053,194 requests. They compared 511 memories byte for byte, and looked for 202,098 confirmed writes on disks.
 
