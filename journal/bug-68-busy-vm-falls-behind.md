@@ -20,6 +20,9 @@ A profile of that thread during a copy at 0.5 Gb/s was the same as before it, bu
 
 The VM still came to its pause with a full port. An independent review also found that a VM could slow its copy fourteen times, and that the controller could take giving way for a slow path. So the attempt was undone.
 
+**The move is the cause.** In one run each on another quiet machine, after that was undone: with no move the VM lost nothing, and its longest wait was 33 ms. With the two moves it lost nothing either,
+but requests waited for up to 282 ms. At 30,000 requests a second they still waited for up to 402 ms. In both runs that wait began early in a move, and not near its pause.
+
 **The fix left to try.** Find what the move takes from the VM, by profiling its serving thread on a quiet machine. Tracking its writes goes on however slowly the copy runs, so that is the first suspect.
 Then pause no VM whose port is full, and abort a move during which the port drops frames, with that reason. To play the case, give one stand-in of 4 GiB `dirty: {rate: 300MB/s, pattern: zipf, working_set: 0.1}` and that traffic, and move it there and back.
 
