@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,7 +80,7 @@ func OpenOn(path Path, id *pki.Identity, members []netip.Addr) *Client {
 
 func open(dial daemon.Dial, serving func(string, bool), id *pki.Identity, members []netip.Addr) *Client {
 	ctx, stop := context.WithCancel(context.Background())
-	c := &Client{id: id, dial: dial, serving: serving, addrs: members, http: daemon.ClientVia(dial, id, pki.Store, ""), stop: stop}
+	c := &Client{id: id, dial: dial, serving: serving, addrs: slices.Clone(members), http: daemon.ClientVia(dial, id, pki.Store, ""), stop: stop}
 	for _, addr := range members {
 		c.members = append(c.members, ledgerv1.NewLedgerClient(c.http, daemon.URL(addr, fleet.StorePort)))
 	}
