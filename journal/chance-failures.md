@@ -108,3 +108,8 @@ The controller's cures in this section were later [taken out one at a time](nois
 actions in the order of a map, and the planner added rates in it, so no run could be replayed. `cmd/ferry/order_test.go` now type-checks the pure
 packages and finds every range over a map. There were about thirty. Twelve now use `fleet.InOrder`, and the others say that their order cannot matter.
 Sorting them all was only considered: several run over 4,000 hosts at every turn.
+
+## Many controllers in one process
+
+Most tests of `internal/cli` have a store and a controller of their own. With 64 of them on one core, heartbeats miss the lease of 1.5 s, and terms end. Under the race detector that
+seems to have happened once with 32 on 32 cores. The package now runs one test for every two cores. Three tests that need an unbroken term, or send megabytes, run by themselves. No check was changed.

@@ -134,8 +134,8 @@ func TestNoRequestStopsTheController(t *testing.T) {
 	r.expect(0, "events")
 }
 
+// It runs by itself, so that only these requests could cost the leader its term.
 func TestTheAPIRefusesARequestThatNoFleetNeeds(t *testing.T) {
-	t.Parallel()
 	r := newRig(t)
 	many := func(n int, text string) []string { return slices.Repeat([]string{text}, n) }
 	for _, test := range []struct {
@@ -149,12 +149,7 @@ func TestTheAPIRefusesARequestThatNoFleetNeeds(t *testing.T) {
 		{pki.Operator, "SubmitJob", &ferryv1.SubmitJobRequest{Order: &ferryv1.Order{DryRun: true, Move: many(140_000, "x")}}, "at most"},
 		{pki.Operator, "SetVirtualIPs", &ferryv1.SetVirtualIPsRequest{Names: many(1, "x"), Revoke: many(5000, "100.64.0.9")}, "at most"},
 	} {
-		var answer string
-		var err error
-		r.await("a controller leads", func() bool { // as any client does, if the term has just ended
-			_, answer, err = r.rawCaller(test.role).call(t.Context(), apiMethods.ByName(test.method), test.request)
-			return !strings.Contains(answer, "is not the leader")
-		})
+		_, answer, err := r.rawCaller(test.role).call(t.Context(), apiMethods.ByName(test.method), test.request)
 		if err != nil || !strings.Contains(answer, test.want) {
 			t.Errorf("%s: %.200s %v", test.method, answer, err)
 		}

@@ -346,17 +346,12 @@ func TestARebootOutlastsBothItsCallerAndItsLeader(t *testing.T) {
 	r.await("db runs again", func() bool { return listAgent{rig: r, host: "r0h0"}.holds("db") })
 }
 
+// It runs by itself: if a starved leader lost its term, the repeated reboot would come after the stop.
 func TestAStopCallsOffAnUnfinishedReboot(t *testing.T) {
-	t.Parallel()
 	r := newRig(t)
 	r.expect(0, "vm create db --at r0h0")
 	r.onShutDown.Store("db", func() { r.run("vm stop db") })
-	census := func() string { return string(must.Get(r.ledger.Document(t.Context(), "census"))) } // which each election changes
-	before := census()
 	got := r.run("vm reboot db")
-	if got.code == 0 && census() != before {
-		return // on a busy machine the leader may lose its term, and the repeated reboot then comes after the stop
-	}
 	if got.code != 1 || !strings.Contains(got.stderr, "another command has stopped") {
 		t.Fatalf("the reboot ended with exit code %d\n%s", got.code, got.stderr)
 	}

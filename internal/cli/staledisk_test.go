@@ -177,12 +177,16 @@ func TestNoSecondCopyBootsAfterTheStoreAndTheControllersHaveGoneBackTogether(t *
 }
 
 // moveToR0h0 returns once the controller's disk shows a move. A leader counts only the moves of
-// its own term, which can end on a busy machine, so the VM may move more than once.
+// its own term, which can end on a busy machine, so the VM moves again after each election.
 func (r *rig) moveToR0h0(name string) {
+	var movedIn []byte // the census, which each election changes
 	r.await("the controller's disk shows the move", func() bool {
-		r.editRecord(name, func(vm *fleet.VM) {
-			vm.Host, vm.Move = "r0h0", fleet.Move{ID: vm.Move.ID + "m", From: "r0h1", To: "r0h0", State: fleet.Settled}
-		})
+		if census := must.Get(r.ledger.Document(r.Context(), "census")); !bytes.Equal(census, movedIn) {
+			movedIn = census
+			r.editRecord(name, func(vm *fleet.VM) {
+				vm.Host, vm.Move = "r0h0", fleet.Move{ID: vm.Move.ID + "m", From: "r0h1", To: "r0h0", State: fleet.Settled}
+			})
+		}
 		return eventually(3*time.Second, func() bool { return bytes.Contains(must.Get(os.ReadFile(r.disk)), []byte(`"moves"`)) })
 	})
 }
