@@ -113,3 +113,8 @@ Sorting them all was only considered: several run over 4,000 hosts at every turn
 
 Most tests of `internal/cli` have a store and a controller of their own. With 64 of them on one core, heartbeats miss the lease of 1.5 s, and terms end. Under the race detector that
 seems to have happened once with 32 on 32 cores. The package now runs one test for every two cores. Three tests that need an unbroken term, or send megabytes, run by themselves. No check was changed.
+
+## A check that had ended before the test looked
+
+`TestAVMInDoubtDoesNotWaitForTheCheckOfItsMemory` looked for the checking process only after it had restarted an agent, and on a busy machine the check could be over by then.
+With 3 s added to that restart, it failed in the same way. It now watches from the start, and passes with those 3 s too.
