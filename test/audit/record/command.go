@@ -42,6 +42,9 @@ func (c *Command) Subject() string {
 // Has reports whether a word is among the arguments.
 func (c *Command) Has(word string) bool { return slices.Contains(c.Args, word) }
 
+// failed reports whether the command ended with neither a success nor a refusal.
+func (c *Command) failed() bool { return c.Exit == 1 || c.Exit < 0 }
+
 func (c *Command) flag(name string) string {
 	if i := slices.Index(c.Args, name); i >= 0 {
 		return c.Args[i+1]

@@ -110,7 +110,7 @@ func (j *judge) explainRuns(v VM) {
 			}
 		default:
 			r.boot = true
-			if j.Counts["boots"]++; boots == nil {
+			if j.Counts["boots"]++; boots == nil && j.unfinishedReboot(v.Name, last, r.From) == nil {
 				j.broken("P4", r.From, "%s booted on %s, and nobody had asked", v.Name, r.Host)
 			}
 			inDoubt := last.Paused && pause.To != "" && j.killed(v.Name, pause.To, last.To-0.1, r.From) && j.asked(v.Name, last.To, r.From, "recover") != nil

@@ -48,6 +48,17 @@ func (r *Record) reboots() {
 	r.Runs["db"] = append(r.Runs["db"], &Run{Span: Span{160, 201}, Host: "r1h0", Copy: "third"})
 }
 
+// rebootsLate has a reboot of db end with an exit code at second 150. The VM boots at second 182,
+// and until second 170 no controller runs.
+func (r *Record) rebootsLate(exit int) {
+	r.reboots()
+	r.Runs["db"][2].From = 182
+	r.answers(149.9, "vm reboot db", exit, "")
+	r.Events = append(r.Events, Event{ID: "3", Kind: "vm.reboot", Author: "operator0", Time: Time(150).Std(), Subjects: []string{"db"}})
+	r.Followed = r.Events
+	r.Faults = []*Fault{{Span: Span{150, 170}, Kind: "kill", Nodes: []string{"controller0", "controller1"}}}
+}
+
 // diesForGood ends db's run at second 150. Its host loses power at the given time.
 func (r *Record) diesForGood(crash Time) {
 	r.Runs["db"][1].To = 150
@@ -73,6 +84,16 @@ func TestEachCheckCanFail(t *testing.T) {
 			r.Faults = []*Fault{{Span: Span{150, 155}, Effects: Effects{Destroys: true}, Nodes: []string{"r1h0"}}}
 		}},
 		{"a refused reboot has stopped the VM", "P37 P4", func(r *Record) { r.reboots(); r.answers(149.9, "vm reboot db", 3, "") }},
+		{"the next leader finishes a reboot that failed", "", func(r *Record) { r.rebootsLate(1) }},
+		{"or one that was interrupted", "", func(r *Record) { r.rebootsLate(-1) }},
+		{"or one that was refused", "P37 P4", func(r *Record) { r.rebootsLate(3) }},
+		{"or long after any fault", "P4", func(r *Record) { r.rebootsLate(1); r.Faults[0].To = 160 }},
+		{"or from a backup", "P4", func(r *Record) { r.rebootsLate(1); r.Faults[0].From, r.Faults[0].Forgets = 151, true }},
+		{"or after a stop", "P4 P68", func(r *Record) { r.rebootsLate(1); r.answers(175, "vm stop db", 0, "") }},
+		{"or for the second time", "P4", func(r *Record) {
+			r.rebootsLate(1)
+			r.Runs["db"] = slices.Insert(r.Runs["db"], 2, &Run{Span: Span{151, 152}, Host: "r1h0", Copy: "between"})
+		}},
 		{"a second of requests is lost", "P28 P29", func(r *Record) { r.loses(130, 131) }},
 		{"while the host is cut off", "", func(r *Record) {
 			r.loses(130, 131)

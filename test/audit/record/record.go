@@ -188,14 +188,41 @@ func (r *Record) Forgot(from, to Time) bool {
 	return slices.ContainsFunc(r.faultsOn("", from-hostsReport, to), func(f *Fault) bool { return f.Forgets })
 }
 
+// actsLate is for how long after it has failed a command may still act.
+const actsLate = 20
+
 // asked finds a command for a VM that may have acted between two times. One that failed may act late.
 func (r *Record) asked(vm string, from, to Time, verbs ...string) *Command {
 	for _, c := range r.Commands {
 		late := Time(0.3)
-		if c.Exit == 1 || c.Exit < 0 {
-			late = 20
+		if c.failed() {
+			late = actsLate
 		}
 		if c.overlaps(from-late, to) && c.Has(vm) && slices.Contains(verbs, c.Verb()) {
+			return c
+		}
+	}
+	return nil
+}
+
+// unfinishedReboot finds a `vm reboot` that failed or was interrupted, and that a later leader may have
+// finished with a boot at some time. It accounts for one boot alone: the first since it was given.
+// That is due as soon as for any command, but for the time that faults have taken.
+// A stop or a deletion that has succeeded since calls it off, and so does a store that has lost its records.
+func (r *Record) unfinishedReboot(vm string, replaced *Run, booted Time) *Command {
+	var faults []Span
+	for _, f := range r.Faults {
+		faults = append(faults, f.Span)
+	}
+	for _, c := range r.Commands {
+		if c.Verb() != "vm reboot" || !c.Has(vm) || !c.failed() || replaced.From > c.From {
+			continue
+		}
+		calledOff := slices.ContainsFunc(r.Commands, func(later *Command) bool {
+			return later.Exit == 0 && later.Has(vm) && later.From > c.From && later.To < booted && (later.Verb() == "vm stop" || later.Verb() == "vm delete")
+		})
+		forgotten := slices.ContainsFunc(r.Faults, func(f *Fault) bool { return f.Forgets && f.From > c.To && f.From < booted })
+		if !calledOff && !forgotten && unexcused(Span{c.To, booted}, faults) <= actsLate {
 			return c
 		}
 	}
