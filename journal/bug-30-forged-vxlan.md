@@ -24,8 +24,16 @@ Virtual IPs change without a new sequence, so they cannot ride in the routes. Th
 An independent review found that a process needed no privilege to reach the VMs of its own host, by binding a socket to a VM's interface and broadcasting. It could offer a forged
 lease in that way. A second rule now drops all that the host's own stack sends into a port (`TestAProcessCannotSendStraightIntoAPortOfItsHost`). It knows ports by their group of interfaces, 4789.
 
+A later review found two flaws.
+
+- **That rule missed the TAP that QEMU reads,** which lies behind the port, so any user could still broadcast into every guest that Ferry had booted. That TAP is now in the group too. An agent
+  adds those of older keepers 2 s after it starts (`TestAProcessCannotSendStraightIntoAGuestsTAP`).
+- **Each change of the list held up routes.** With 20,000 rights, a reflector spent 5.8 s of CPU on comparing lists for 4,000 peers, and each host 130 ms on reading its list back. A reflector now
+  compares them once, and a host takes 2 ms (`TestAChangeOfRightsIsWorkedOutOnceForAllPeers`, `TestAChangeOfRightsDoesNotReadTheOthersBack`).
+
 **Cost.** Hosts need `nf_tables`. There is one new BGP message, which older endpoints ignore. Until a host has heard from an upgraded reflector, it checks only routed addresses. A true router's
 IPv4 redirects no longer reach other hosts, so guests go on sending by way of it. Each frame from the tunnel has its headers read once more; that has not been measured.
+Every new session is sent the whole list, at 26 bytes for each right.
 
 **Tests.** In `forwarder`: `TestAProcessWithoutPrivilegesCannotSendIntoATenantsNetwork`, `TestAMasqueradedGuestCannotSendIntoATenantsNetwork`, `TestAHostCannotClaimAnotherVMsAddress` and
 `TestOnlyAThirdPartyOrAVMsLastHostMayPoseAsItsRouter`. In `reflector`: `TestEndpointsFollowWhoMayHoldEachVirtualIP`.

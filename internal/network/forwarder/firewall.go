@@ -10,11 +10,13 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/network/guesttap"
 )
 
 // Other hosts take VXLAN from this host's address. Any process here could send that from an ordinary
 // socket, and so could a guest whose packets this host masquerades. The first rule below stops both.
-// Any process could also bind a socket to a VM's port, and broadcast into it. The second stops that.
+// Any process could also bind a socket to a VM's port, or to its guest's TAP, and broadcast into it. The second stops that.
 //
 //	table inet ferry {
 //		chain tunnel_only {
@@ -33,7 +35,7 @@ const (
 	firewallPriority = 300 // after source NAT
 	firewallHandle   = 2   // a new table numbers its chain 1, and then its rules
 
-	portGroup = vxlanPort // the kernel's group of interfaces to which every port belongs
+	portGroup = guesttap.Group
 )
 
 // A firewall keeps those rules in the network namespace in which it was opened. It is not safe for concurrent use.

@@ -37,6 +37,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/location"
 )
 
 const (
@@ -52,7 +53,11 @@ type Forwarder struct {
 	links  *netlink.Handle
 	tunnel netlink.Link
 
-	firewall *firewall
+	firewall       *firewall
+	hasGroupedTAPs bool // only Tend uses it
+
+	rights      []location.Right // as SetRights last set them
+	knowsRights bool             // the kernel has those, and no others
 
 	packets   *os.File // a socket that sends frames to guests
 	connected sync.Map // of each port's interface index to its *Port

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/network/guesttap"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -22,7 +23,16 @@ func (f *Forwarder) Tend(ctx context.Context, log *slog.Logger) {
 }
 
 func (f *Forwarder) mend() error {
-	return errors.Join(f.firewall.keep(), f.keepChecksumLink(), f.forgetVanishedPorts())
+	return errors.Join(f.firewall.keep(), f.keepChecksumLink(), f.forgetVanishedPorts(), f.groupOlderTAPs())
+}
+
+// groupOlderTAPs needs to succeed only once, since keepers now do that themselves.
+func (f *Forwarder) groupOlderTAPs() (err error) {
+	if !f.hasGroupedTAPs {
+		err = guesttap.GroupOlderTAPs(f.links)
+		f.hasGroupedTAPs = err == nil
+	}
+	return err
 }
 
 // distrustLastHosts ends, after lastHostTrust, what Expect has allowed a VM's source. It takes and returns

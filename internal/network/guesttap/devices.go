@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
@@ -22,6 +24,8 @@ const (
 
 	// The marks begin "FRY", which no firewall is likely to have chosen.
 	directMark, heldMark = 0x46525901, 0x46525902
+
+	filterName = "ferry-guest"
 )
 
 // makeQueues makes a TAP that lasts as long as its descriptors.
@@ -106,11 +110,37 @@ func setUp(links *netlink.Handle, link netlink.Link) error {
 		return fmt.Errorf("keep IPv6 off %s: %w", link.Attrs().Name, err)
 	}
 	none := &netlink.GenericQdisc{QdiscType: "noqueue", QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT}}
-	err := errors.Join(links.LinkSetTxQLen(link, queueFrames), links.LinkSetMTU(link, largestMTU), links.QdiscReplace(none), links.LinkSetUp(link))
+	err := errors.Join(links.LinkSetGroup(link, Group), links.LinkSetTxQLen(link, queueFrames), links.LinkSetMTU(link, largestMTU), links.QdiscReplace(none), links.LinkSetUp(link))
 	if err != nil {
 		return fmt.Errorf("bring up %s: %w", link.Attrs().Name, err)
 	}
 	return nil
+}
+
+// GroupOlderTAPs puts in Group the TAPs that keepers of release 0.1 have made.
+func GroupOlderTAPs(links *netlink.Handle) error {
+	all, err := links.LinkList()
+	for _, link := range all {
+		if attrs := link.Attrs(); attrs.Group == Group || !strings.HasPrefix(attrs.Name, NamePrefix) {
+			continue
+		}
+		filters, failure := links.FilterList(link, netlink.HANDLE_MIN_INGRESS)
+		if slices.ContainsFunc(filters, isOwnFilter) {
+			failure = links.LinkSetGroup(link, Group)
+		}
+		if !errors.Is(failure, unix.ENODEV) {
+			err = errors.Join(err, failure)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("keep other processes out of guests' TAPs: %w", err)
+	}
+	return nil
+}
+
+func isOwnFilter(filter netlink.Filter) bool {
+	program, ok := filter.(*netlink.BpfFilter)
+	return ok && program.Name == filterName
 }
 
 // attach runs program at one of link's hooks, in place of any earlier one. It lasts as long as link.
@@ -122,7 +152,7 @@ func attach(links *netlink.Handle, link netlink.Link, hook uint32, program *ebpf
 	}
 	filter := &netlink.BpfFilter{
 		FilterAttrs: netlink.FilterAttrs{LinkIndex: index, Parent: hook, Handle: 1, Priority: 1, Protocol: unix.ETH_P_ALL},
-		Fd:          program.FD(), Name: "ferry-guest", DirectAction: true,
+		Fd:          program.FD(), Name: filterName, DirectAction: true,
 	}
 	if err := links.FilterReplace(filter); err != nil {
 		return fmt.Errorf("attach a program to %s: %w", link.Attrs().Name, err)

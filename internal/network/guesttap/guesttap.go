@@ -37,6 +37,10 @@ import (
 // NamePrefix begins the name of every TAP that New makes.
 const NamePrefix = "guest"
 
+// Group is the kernel's group of interfaces to which every such TAP belongs, as does every port.
+// The forwarder keeps the host's own processes from sending into any of those.
+const Group = 4789
+
 // A TAP is the device on which a hypervisor sends and receives one NIC's frames. A new one
 // holds them until Release. Its methods are called one at a time, except for LastSent and
 // LongestWait.

@@ -83,6 +83,7 @@ type Reflector struct {
 	dropped   atomic.Pointer[drop]
 	outlived  atomic.Bool // the table may have what the store has since forgotten
 
+	rightChanges  rightChanges
 	egress        egress
 	quota         downloadQuota
 	workers       []*sendWorker

@@ -2,6 +2,7 @@ package reflector
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/evpn"
@@ -72,6 +73,27 @@ func (l *rightLister) list() *location.RightList {
 	return l.listed
 }
 
+// rightChanges works out each change once for all peers. Comparing two lists of 20,000 rights for each
+// of 4,000 peers would hold up routes for most of a second.
+type rightChanges struct {
+	mu       sync.Mutex
+	to       *location.RightList
+	messages map[*location.RightList][]byte // by the list that they change
+}
+
+// between returns messages that the caller must not change.
+func (c *rightChanges) between(from, to *location.RightList) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.to != to {
+		c.to, c.messages = to, map[*location.RightList][]byte{}
+	}
+	if c.messages[from] == nil {
+		c.messages[from] = evpn.AppendRights(nil, from.ChangesTo(*to))
+	}
+	return c.messages[from]
+}
+
 func (p *peer) lacksRights() bool {
 	return p.rightList.Load() != p.r.rightList.Load() && p.Speaker.Ferry && p.Peer.Role != pki.Reflector
 }
@@ -82,7 +104,7 @@ func (p *peer) sendRights(send sendFunc) bool {
 		return true
 	}
 	list := p.r.rightList.Load()
-	if !send(evpn.AppendRights(nil, p.rightList.Load().ChangesTo(*list))) {
+	if !send(p.r.rightChanges.between(p.rightList.Load(), list)) {
 		return false
 	}
 	p.rightList.Store(list)

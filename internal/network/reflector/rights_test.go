@@ -9,7 +9,9 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
+	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -64,5 +66,23 @@ func TestAWipeTakesNoRightAway(t *testing.T) {
 	lister.update(ledger.Update{Reset: true, Incarnation: "second"})
 	if got, want := lister.list().Rights, []location.Right{{Addr: frr}, {Key: location.KeyOf(router.NIC), Addr: netip.MustParseAddr("fe80::1")}}; !slices.Equal(got, want) {
 		t.Errorf("the rights are %v, want %v", got, want)
+	}
+}
+
+// Routes wait while a sweep works out what each peer lacks.
+func TestAChangeOfRightsIsWorkedOutOnceForAllPeers(t *testing.T) {
+	r := new(Reflector)
+	r.rightList.Store(&location.RightList{Revision: 1, Rights: []location.Right{{Addr: netip.MustParseAddr("10.0.0.1")}}})
+	workedOut := map[*byte]bool{}
+	for range 10 {
+		p := &peer{Session: &session.Session{Speaker: evpn.Speaker{Ferry: true}}, r: r}
+		p.rightList.Store(noRights)
+		p.sendRights(func(messages []byte) bool {
+			workedOut[&messages[0]] = true
+			return true
+		})
+	}
+	if len(workedOut) != 1 {
+		t.Errorf("the change was worked out %d times", len(workedOut))
 	}
 }
