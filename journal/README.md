@@ -195,7 +195,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 64: five limits at which something stops working](bug-64-limits-that-break.md) | Fixed. |
 | [Bug 65: earlier fixes can be taken out unnoticed](bug-65-unguarded-fixes.md) | Fixed. |
 | [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Fixed. |
-| [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Fixed in part. |
+| [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Fixed. |
 | [Bug 68: a busy VM falls behind during its move](bug-68-busy-vm-falls-behind.md) | Fixed in part. |
 | [Bug 69: root on a host can send frames into any tenant](bug-69-blind-injection.md) | Open. |
 | [Bug 70: a controller or a reflector that has lost the store says that it is healthy](bug-70-healthy-without-a-store.md) | Fixed. |

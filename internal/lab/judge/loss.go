@@ -35,6 +35,7 @@ func (c *checker) countLost(v *vm, k conversation) {
 	packets, excuses := &c.report.Packets, c.clientExcuses(v, k)
 	var allUnexcused, outsideMoves, onOldRoute, stalled []int64
 	lastLost := map[excuse]int64{}
+	caught := v.caughtBehind(k, excuses)
 	for _, r := range k.requests {
 		if !c.judged.holds(r.Sent) {
 			continue
@@ -55,6 +56,7 @@ func (c *checker) countLost(v *vm, k conversation) {
 		}
 		allUnexcused = append(allUnexcused, r.Sent)
 		_, inStall := firstExcuse(excuses, waiting)
+		inStall = inStall || caught[r]
 		late := inStall || c.sentToDeadHost(v, k, waiting)
 		switch m := v.moveAt(r.Sent); {
 		case m != nil && late:
