@@ -30,10 +30,11 @@ func (e *egress) serve(ctx context.Context, p *peer) bool {
 			return false
 		}
 	}
+	began := time.Now()
 	if sent := p.offer(); sent > 0 {
 		e.mu.Lock()
 		defer e.mu.Unlock()
-		e.window.add(p, sent+writeOverhead, time.Now())
+		e.window.add(p, sent+writeOverhead, began)
 		e.shares.noteSweep(sent + writeOverhead)
 	}
 	return true

@@ -2,6 +2,7 @@ package reflector
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,6 +62,26 @@ func TestAWindowFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 		if got := w.speed.rate(); test.link < fleet.Gbit && (got < 0.95*test.link || got > 1.05*test.link) {
 			t.Errorf("%s: the link was measured at %s", test.name, got.Bits())
 		}
+	}
+}
+
+// Several workers share the window. One of them makes a write, and is held up before it can say so.
+func TestAWriteThatIsNotedLateVouchesForNoLaterOnes(t *testing.T) {
+	const writes, link, bytes, heldUp = 200, 2500 * fleet.Mbit / 1000, 335, 100
+	var w window
+	now := time.Unix(1e9, 0)
+	made := make([]write, writes)
+	for i := range made {
+		made[i] = write{to: arrival{now.Add(link.Time(fleet.Bytes(i+1) * bytes)), &now}, at: now.Add(time.Duration(i) * time.Microsecond)}
+	}
+	for _, write := range slices.Concat(made[:heldUp], made[heldUp+1:], made[heldUp:heldUp+1]) {
+		w.add(write.to, bytes, write.at)
+	}
+	for w.hasTail(now) {
+		now = now.Add(windowPoll)
+	}
+	if got := w.speed.rate(); got > 1.1*link {
+		t.Errorf("a link of %s was measured at %s", link.Bits(), got.Bits())
 	}
 }
 

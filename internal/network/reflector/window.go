@@ -34,11 +34,19 @@ type write struct {
 	took  time.Duration // to make, as far as is known
 }
 
-func (w *window) add(to interface{ Delivered() bool }, bytes fleet.Bytes, now time.Time) {
-	w.inFlight = append(w.inFlight, write{to, bytes, now, min(now.Sub(w.lastWrite), maxWriteTime)})
-	w.lastWrite = now
+// add takes in a write by when it began. Its worker may have been held up since, and a write
+// that was put behind later ones would vouch for all of them as soon as it had arrived.
+func (w *window) add(to interface{ Delivered() bool }, bytes fleet.Bytes, began time.Time) {
+	place := len(w.inFlight)
+	for place > 0 && w.inFlight[place-1].at.After(began) {
+		place--
+	}
+	took := min(max(began.Sub(w.lastWrite), 0), maxWriteTime)
+	w.inFlight = slices.Insert(w.inFlight, place, write{to, bytes, began, took})
 	w.inFlightBytes += bytes
-	w.lastProgress = now
+	if began.After(w.lastWrite) {
+		w.lastWrite, w.lastProgress = began, began
+	}
 }
 
 // hasRoom reports whether another write may follow those in flight.
