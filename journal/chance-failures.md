@@ -118,3 +118,9 @@ seems to have happened once with 32 on 32 cores. The package now runs one test f
 
 `TestAVMInDoubtDoesNotWaitForTheCheckOfItsMemory` looked for the checking process only after it had restarted an agent, and on a busy machine the check could be over by then.
 With 3 s added to that restart, it failed in the same way. It now watches from the start, and passes with those 3 s too.
+
+## A disk that was taken from a running member
+
+A member in `TestAMemberWithAReadOnlyDiskStepsAside` once ended by itself on an overloaded machine, and its log was lost. The test's clean-up unmounted the members' disks before it killed them.
+etcd looks for old files every 30 s, and ends its process if their directory is gone. With the kill delayed, a member ended in just that way; that it was the cause of the first failure is inferred.
+Each member is now killed before its disk is unmounted.
