@@ -214,6 +214,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 83: a move waits until its deadline for a kernel on stalled storage](bug-83-stalled-boot-files.md) | Fixed. |
 | [Bug 84: a late order keeps its turn, and moves its deadline](bug-84-late-orders.md) | Fixed. |
 | [Bug 85: a job's summary gives a VM's `max_slowdown` as 0](bug-85-a-policy-shown-as-zero.md) | Fixed. |
+| [Bug 88: a member of the store crashes as it leaves its cluster](bug-88-a-member-that-leaves.md) | Fixed. |
 
 ## Writing an entry
 

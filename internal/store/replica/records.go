@@ -130,8 +130,7 @@ func isInternal(record *ledgerv1.Record) bool { return record.Key == deletionKey
 func (r *Replica) Scan(ctx context.Context, prefix string, revision int64, each func([]*ledgerv1.Record) error) error {
 	req := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(prefix + AfterAll), Revision: revision, Limit: pageSize, Serializable: true}
 	for {
-		// EtcdServer.Range would count all the keys that are left, for every page.
-		resp, _, err := txn.Range(ctx, r.Logger(), r.KV(), req, false)
+		resp, err := r.readLocally(ctx, req)
 		if err != nil {
 			return err
 		}
@@ -149,9 +148,18 @@ func (r *Replica) Scan(ctx context.Context, prefix string, revision int64, each 
 
 // Peek gives the value at key as far as this replica knows, or nil.
 func (r *Replica) Peek(ctx context.Context, key string) []byte {
-	resp, _ := r.Range(ctx, &pb.RangeRequest{Key: []byte(key), Serializable: true})
+	resp, _ := r.readLocally(ctx, &pb.RangeRequest{Key: []byte(key), Serializable: true})
 	if len(resp.GetKvs()) == 0 {
 		return nil
 	}
 	return resp.Kvs[0].Value
+}
+
+func (r *Replica) readLocally(ctx context.Context, req *pb.RangeRequest) (resp *pb.RangeResponse, err error) {
+	err = r.withDatabase(func() error {
+		// EtcdServer.Range would count all the keys that are left, for every page of a scan.
+		resp, _, err = txn.Range(ctx, r.Logger(), r.KV(), req, false)
+		return err
+	})
+	return resp, err
 }

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -48,6 +49,7 @@ type Replica struct {
 	etcd        *embed.Etcd
 	caughtUp    <-chan struct{}
 	stopServing func()
+	inUse       sync.RWMutex // see withDatabase
 
 	mark mark
 }
@@ -148,8 +150,24 @@ func (d Disk) start(config *embed.Config, cluster roster.Cluster) (*Replica, err
 		return nil, fmt.Errorf("start etcd in %s: %w", config.Dir, err)
 	}
 	r := &Replica{EtcdServer: etcd.Server, Cluster: cluster, etcd: etcd}
+	r.GoAttach(func() { // etcd waits for this before it closes its database
+		<-r.StoppingNotify()
+		r.inUse.Lock()
+		defer r.inUse.Unlock()
+	})
 	r.stopServing = r.servePeers(listener, d.Identity)
 	return r, nil
+}
+
+// withDatabase calls use unless the replica has stopped, and keeps the database open meanwhile.
+// etcd panics if a closed one is used, and it can stop by itself at any moment.
+func (r *Replica) withDatabase(use func() error) error {
+	r.inUse.RLock()
+	defer r.inUse.RUnlock()
+	if r.Stopped() {
+		return etcderrors.ErrStopped
+	}
+	return use()
 }
 
 // Stop returns once the replica can no longer vote or answer.

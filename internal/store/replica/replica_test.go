@@ -155,6 +155,18 @@ func TestAScanSeesOneRevisionAcrossItsPages(t *testing.T) {
 	}
 }
 
+// A member reads the revocations fifty times a second, and may leave its cluster in between.
+func TestAReplicaThatHasStoppedCanStillBeAsked(t *testing.T) {
+	r := soleMember(t).found(1, "revoked=eve")
+	r.stop()
+	if value := r.Peek(t.Context(), "revoked"); value != nil {
+		t.Errorf("it gave %q", value)
+	}
+	if err := r.Scan(t.Context(), "", 0, func([]*ledgerv1.Record) error { return nil }); err == nil {
+		t.Error("a scan succeeded")
+	}
+}
+
 func TestFoundingLoadsMoreThanFitsInOneWrite(t *testing.T) {
 	large := strings.Repeat("x", ledgerv1.MaxWriteBytes/6)
 	r := soleMember(t).found(1, "a="+large, "b="+large, "c="+large)

@@ -69,7 +69,10 @@ type mark struct {
 // Every replica must be asked often, since any may come to lead.
 func (r *Replica) TrimHistory(ctx context.Context, step fleet.Bytes) error {
 	if r.Backend().SizeInUse() >= int64(maxDatabase) {
-		r.KV().Commit() // only that counts the pages which have been freed
+		// Only a commit counts the pages which have been freed.
+		if err := r.withDatabase(func() error { r.KV().Commit(); return nil }); err != nil {
+			return err
+		}
 		if time.Since(r.mark.at) > historyWhenFull {
 			step = 0
 		}
