@@ -21,6 +21,9 @@ generation that was remembered, so a missing record was taken for proof that the
 It now replaces such a record (`TestAThiefCannotStopHisRevocationByDamagingTheRecord`). And a daemon that was stopped could drop a revocation that it had
 just heard of. It now writes that first (`TestADaemonThatIsStoppedKeepsWhatItHasJustHeard`).
 
+A later review found that `ferry store` commands did not read `revoked.json`, and so believed a revoked member. While that member ran, the others waited for it after a restart,
+and `ferry store begin` refused because "every member is present". The commands now know what their member knows (`cli.TestTheStoreCanBeginWithoutARevokedMember`).
+
 **The cost.** One small synced write on every daemon for each revocation. A false revocation by an intruder no longer goes away with a restore; the runbook
 says how to remove it.
 

@@ -57,6 +57,9 @@ func onMember(cmd *cobra.Command, run func(ctx context.Context, s storeConsole, 
 		if err != nil {
 			return badInput(fmt.Errorf("%w\n  try: the same command as root, on a member of the store", err))
 		}
+		if err := s.id.RecallRevocations(s.config.Certs); err != nil { // or a revoked member's word would count
+			return err
+		}
 		announceCluster(cmd, fmt.Sprintf("store members %s, from %s", daemon.Addrs(s.config.Store), *path))
 		return run(cmd.Context(), s, args)
 	})
@@ -144,7 +147,7 @@ write that only the missing members have.`,
 }
 
 const mayBeLost = `if the members that are present have all kept their disks as they were, no write is lost
-  if one has an old or empty disk, every write since then may be lost: stopped VMs, networks, cordons, schedules, history and revocations`
+  if one has an old or empty disk, every write since then may be lost: stopped VMs, networks, cordons, schedules and history`
 
 func storeBackupCommand() *cobra.Command {
 	return onMember(&cobra.Command{
@@ -182,7 +185,8 @@ runs twice, however old the backup is.
 The store waits for all its members. Start the restored one within an hour: after that,
 the backup no longer overrules records that were written later.
 
-WARNING: Cordons, revocations and deletions made after the backup are forgotten.`,
+WARNING: Cordons and deletions made after the backup may be forgotten, and every open
+token ends. Revocations stay.`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, s storeConsole, args []string) error {
 		file, err := os.ReadFile(args[0])
