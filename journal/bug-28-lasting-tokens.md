@@ -16,6 +16,10 @@ key, so only a controller can make or alter one, and a rotation ends them all. A
 
 An independent review tried replays, forged records and restored stores by reading, and found no way in. The test of a rotation passed without the seal, so it has gained a token whose maker stays.
 
+A later review found that a token for new hosts could take the name of a host which the store had forgotten, and so get that host's certificate. A backup held the token, and not the hosts that had joined with it.
+A restore now ends every token, and a controller refuses such a token the name of any host that it remembers. If the controllers have lost their disks too, that holds only once a host has shown them its list.
+See `TestARestoreLetsNoTokenTakeTheNameOfAHostThatJoinedLater` and `cli.TestATokenForNewHostsDoesNotGiveAwayAForgottenHostsName`.
+
 **The cost.** The upgrade ends all open tokens, and the cases above need a new `ferry token`. Each refusal says so.
 
 **The tests,** in `pki/enroll`: `TestARevokedHolderCannotJoinAgainWithAnOldToken`, `TestNoTokenOutlastsARotation` and `TestWhatEndsAToken`.

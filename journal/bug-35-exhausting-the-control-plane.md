@@ -32,6 +32,13 @@ An independent review found more:
 
 It also made 27,000 random calls of the API, as a viewer and as an operator. None made the controller panic, or kept the next leader from serving.
 
+A later review found two more:
+
+- A viewer could watch the ledger from its first revision. etcd then reads all that history into memory, and takes no write meanwhile. With 200 MiB of history, 16 such watches took a member from 1 GB to 5 GB,
+  and the slowest write from 12 ms to 127 ms (one run). No command watches the store, so a viewer no longer may (`TestAViewerCannotHoldUpWritesByWatchingFromThePast`).
+- Anybody without a certificate could ask to join thousands of times at once. Each try read the store with the controller's certificate, which has no quota, on the connection that renews its lead.
+  A controller now serves eight tries at once (`TestAStrangerCannotFloodTheStoreThroughAController`).
+
 ## What it cost
 
 Under heavy writes the store keeps minutes of history and not an hour, so a mirror that has been away for that long lists the ledger again.

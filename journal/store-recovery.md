@@ -7,6 +7,16 @@ VMs again.
 Since [bug 1](bug-01-one-lost-disk.md), that takes every member, and not only a majority. [Bug 55](bug-55-one-bad-disk.md) changed what
 a damaged disk does. The rest of this entry is the first design.
 
+## What a restore must forget
+
+The guides warn that cordons and deletions from after the backup may be forgotten. No fix can remove that warning.
+
+- A backup is needed when every member's disk is lost. If the controllers' machines went with them, nothing is left that has heard of a later cordon, or of the deletion of a VM that was not running.
+- A backup is also restored when the records are wrong, as after an intruder or a mistaken command has deleted VMs. That restore is an order to undo those deletions, and looks just like the first kind.
+
+What has a witness and cannot be wrong is kept: where each VM runs, its settings, the list of hosts, and the revocations. A controller that has kept running also puts the cordons back. One that has
+restarted does not. It could keep them on its disk, which was only considered: an old disk would then close hosts for no reason, and the warning would stay.
+
 ## The problem
 
 Raft assumes that a voter remembers. A member that returns with an empty or rewound disk breaks that: it can vote twice in a

@@ -105,3 +105,18 @@ func TestAViewerJoinsReadsAndIsRefusedChanges(t *testing.T) {
 	r.expect(3, "revoke operator ann", "yourself")
 	r.expect(0, "revoke viewer dana", "revoked: viewer dana")
 }
+
+func TestATokenForNewHostsDoesNotGiveAwayAForgottenHostsName(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.afterPowerCut(r.store.Wipe)
+	r.await("the controller misses r0h0", func() bool { return strings.Contains(r.run("host list").stdout, "r0h0") })
+
+	settings := " --addr 10.0.0.1 --rack r0 --memory 1GiB --link 10Gbit --dir "
+	if got := ferry(t, "join "+r.token("")+" --name r0h0"+settings+t.TempDir()); got.code == 0 || !strings.Contains(got.stderr, "has joined before") {
+		t.Errorf("a token for new hosts took the name of one that runs a VM: %+v", got)
+	}
+	expect(t, 0, "join "+r.token("--name r0h0")+settings+t.TempDir())
+	expect(t, 0, "join "+r.token("")+" --name r0h2"+settings+t.TempDir())
+}

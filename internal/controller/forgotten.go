@@ -58,6 +58,12 @@ func (c *Controller) bury(ctx context.Context, t *term, differences []reflector.
 	return left
 }
 
+// IsForgotten reports whether this controller remembers a host that the store has lost.
+func (c *Controller) IsForgotten(host string) bool {
+	h, known := c.fleet.Host(host)
+	return known && h.Forgotten
+}
+
 // CheckMayPrune fails unless this controller leads, and every VM that exists has a record that is above its tombstone.
 func (c *Controller) CheckMayPrune(ctx context.Context) error {
 	if _, err := c.leading(); err != nil {

@@ -38,6 +38,9 @@ func newHandler(s service, a *admission) http.Handler {
 		switch caller := daemon.Caller(r.Context()); {
 		case caller.Role == pki.Viewer && r.URL.Path == ledgerv1.LedgerListProcedure:
 			viewersLists.ServeHTTP(w, r)
+		case caller.Role == pki.Viewer && r.URL.Path == ledgerv1.LedgerWatchProcedure:
+			// etcd takes no write while it reads the history for a watch that begins in the past.
+			connect.NewErrorWriter().Write(w, r, refuse(caller, r.URL.Path, errors.New("a viewer may read or list records, but not watch them")))
 		case caller.Role == pki.Viewer:
 			viewers.ServeHTTP(w, r)
 		case caller.Role != pki.Host:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -43,10 +44,12 @@ func Restore(ctx context.Context, id *pki.Identity, config daemon.Config, record
 	return disk.KeepRestored(r)
 }
 
-// marked returns the records with ledgerv1.RestoreMark. A backup may have the mark already.
+// marked returns the records with ledgerv1.RestoreMark, and without any token. A backup may have the mark already.
 func marked(records []*ledgerv1.Record) []*ledgerv1.Record {
 	mark := &ledgerv1.Record{Key: ledgerv1.DocumentPrefix + ledgerv1.RestoreMark, Value: []byte(time.Now().UTC().Format(time.RFC3339))}
-	others := slices.DeleteFunc(slices.Clone(records), func(r *ledgerv1.Record) bool { return r.Key == mark.Key })
+	others := slices.DeleteFunc(slices.Clone(records), func(r *ledgerv1.Record) bool {
+		return r.Key == mark.Key || strings.HasPrefix(r.Key, ledgerv1.DocumentPrefix+ledgerv1.InvitationPrefix)
+	})
 	return append(others, mark)
 }
 

@@ -47,6 +47,10 @@ func TombstoneKey(nic fleet.NIC) string {
 // the next leader, which deletes it, that the jobs in the ledger may be long out of date.
 const RestoreMark = "restored"
 
+// InvitationPrefix begins the document of each token. A restore leaves those out, because
+// the backup does not say who has joined since.
+const InvitationPrefix = "invitation/"
+
 // MaxHostRecords is the most records that a host may name in a routine call, and twice the VMs
 // of a usual host. In any other call it may name one.
 const MaxHostRecords = 64

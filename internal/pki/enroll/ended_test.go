@@ -67,6 +67,20 @@ func TestWhatEndsAToken(t *testing.T) {
 	}
 }
 
+// The backup has the token, and does not have the hosts that have joined with it.
+func TestARestoreLetsNoTokenTakeTheNameOfAHostThatJoinedLater(t *testing.T) {
+	r := newRig(t)
+	token := r.token(pki.Host, "", time.Hour)
+	var backup bytes.Buffer
+	must.Get(r.store.Client(pki.Operator, "admin").Backup(t.Context(), &backup))
+	must.Get(r.join(token, "r0h0"))
+	r.store.Restore(backup.Bytes())
+	if _, err := r.join(token, "r0h0"); connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("a second machine joined as r0h0, and got %v", err)
+	}
+	must.Get(r.join(r.token(pki.Host, "", time.Hour), "r0h1"))
+}
+
 // serve starts another controller, which knows only what its directory tells it.
 func (r rig) serve(ctx context.Context, dir string) (operator Client, id *pki.Identity) {
 	node := must.Get(daemon.Start(ctx, pki.Controller, daemon.Config{Addr: storetest.Loopback(), Store: r.store.Addrs, Certs: dir, Data: r.TempDir()}))

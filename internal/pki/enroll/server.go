@@ -23,11 +23,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tallowmere/ferry/internal/boundary"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll/enrollv1"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -35,13 +37,16 @@ import (
 
 // The ledger's documents.
 const (
-	invitationPrefix = "invitation/" // by the hash of the secret, which is not kept
-	holderPrefix     = "holder/"     // the key with which each holder last joined
+	invitationPrefix = ledgerv1.InvitationPrefix // by the hash of the secret, which is not kept
+	holderPrefix     = "holder/"                 // the key with which each holder last joined
 )
 
 const (
 	maxLifetime     = 7 * 24 * time.Hour
 	maxRequestBytes = 4096
+
+	// joinsAtOnce is a guess at enough for a whole fleet to join in seconds.
+	joinsAtOnce = 8
 )
 
 // A Server answers enrollv1.
@@ -53,6 +58,9 @@ type Server struct {
 
 	// Certs, unless it is empty, is the directory in which the controller keeps its revocations.
 	Certs string
+
+	// IsForgotten, unless it is nil, reports whether the controller remembers a host that the store has lost.
+	IsForgotten func(host string) bool
 
 	// Record, unless it is nil, is told who has made a token or revoked a certificate, and for whom.
 	Record func(ctx context.Context, author, kind, subject string) error
@@ -71,9 +79,27 @@ func (s Server) Serve(ctx context.Context, node *daemon.Node) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", handler)
 	mux.Handle(enrollv1.EnrollRenewProcedure, renewalQuota.Limit(handler))
+	_, joins := enrollv1.NewEnrollHandler(s, boundary.Requests(maxRequestBytes), connect.WithInterceptors(inTurns(joinsAtOnce)))
+	mux.Handle(enrollv1.EnrollJoinProcedure, joins)
 	go s.keepPermitsCurrent(ctx)
 	go s.Ledger.KeepRevocations(ctx)
 	return daemon.ServeTLS(ctx, listener, s.Identity, s.Identity.WelcomeTLS(s.Authority), mux)
+}
+
+// inTurns serves so many calls at once. Anybody may ask to join, and each try reads the store
+// with the controller's certificate, which has no quota there, on the connection that renews its lead.
+// A turn begins once the request has been read, so a slow caller holds none.
+func inTurns(atOnce int64) connect.UnaryInterceptorFunc {
+	turns := semaphore.NewWeighted(atOnce)
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+			if err := turns.Acquire(ctx, 1); err != nil {
+				return nil, unavailable(err)
+			}
+			defer turns.Release(1)
+			return next(ctx, req)
+		}
+	}
 }
 
 // Invite implements enrollv1.
@@ -165,7 +191,7 @@ func (s Server) redeem(ctx context.Context, req *enrollv1.JoinRequest, revoked p
 		}
 		// A host that outlived a wipe of the store has registered, but not joined.
 		_, err := s.Ledger.Host(ctx, holder.Name)
-		if key != nil || err == nil {
+		if key != nil || err == nil || s.IsForgotten != nil && s.IsForgotten(holder.Name) {
 			return nil, denied("%s has joined before; to replace it, use a token from `ferry token --name %s`", holder, holder.Name)
 		}
 		if !errors.Is(err, ledger.ErrNoHost) {

@@ -80,6 +80,18 @@ func (s *Store) Wipe() {
 	s.Restart()
 }
 
+// Restore restarts the store from a backup.
+func (s *Store) Restore(backup []byte) {
+	s.Stop()
+	id := must.Get(pki.Load(s.CertsDir()))
+	must.Do(s.t, store.Restore(context.Background(), id, s.config(), must.Get(ledger.ParseBackup(backup, id))))
+	s.Restart()
+}
+
+func (s *Store) config() daemon.Config {
+	return daemon.Config{Addr: s.Addrs[0], Store: s.Addrs, LogLevel: slog.LevelError, Data: filepath.Join(s.dir, "data"), Certs: s.CertsDir()}
+}
+
 // Replace is Wipe on a new machine, which has a new certificate and remembers nothing.
 func (s *Store) Replace() {
 	s.Stop()
@@ -96,10 +108,7 @@ func (s *Store) Restart() {
 	s.Stop()
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
-	node, err := daemon.Start(ctx, pki.Store, daemon.Config{
-		Addr: s.Addrs[0], Store: s.Addrs, LogLevel: slog.LevelError,
-		Data: filepath.Join(s.dir, "data"), Certs: s.CertsDir(),
-	})
+	node, err := daemon.Start(ctx, pki.Store, s.config())
 	must.Do(s.t, err)
 	s.stop = sync.OnceFunc(func() {
 		cancel()
