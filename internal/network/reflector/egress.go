@@ -142,3 +142,16 @@ func (e *egress) measured() (fleet.Rate, time.Time) {
 	defer e.mu.Unlock()
 	return e.window.speed.rate(), e.window.lastWrite
 }
+
+func (e *egress) pace(peers int) float64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.window.pace(peers, time.Now())
+}
+
+// forgetLimit precedes a probe, which is large enough to prove the link's limit again.
+func (e *egress) forgetLimit() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.window.limit = provenLimit{}
+}

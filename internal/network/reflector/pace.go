@@ -42,6 +42,38 @@ func (s *speedometer) rate() fleet.Rate {
 	return fleet.Rate(s.bytes / s.seconds)
 }
 
+// A provenLimit is the speed at which a link last worked off a long queue. A shaper lets a burst through
+// at once, and on a very thin link a whole sweep fits in that. Such a sweep says nothing of the next.
+type provenLimit struct {
+	speed fleet.Rate
+	at    time.Time
+
+	// The arrivals that have had a queue behind them without a break.
+	arrivals int
+	bytes    fleet.Bytes
+	took     time.Duration
+}
+
+func (l *provenLimit) add(bytes fleet.Bytes, took time.Duration, queued bool, now time.Time) {
+	if queued {
+		l.arrivals, l.bytes, l.took = l.arrivals+1, l.bytes+bytes, l.took+took
+	}
+	switch {
+	case !queued:
+		*l = provenLimit{speed: l.speed, at: l.at}
+	case l.arrivals >= minWindowWrites && l.took >= provingQueue:
+		*l = provenLimit{speed: fleet.Rate(float64(l.bytes) / l.took.Seconds()), at: now}
+	}
+}
+
+// rate is zero if there is no proof. It creeps up, since only more moves can show that the link has recovered.
+func (l *provenLimit) rate(now time.Time) fleet.Rate {
+	if l.speed == 0 {
+		return 0
+	}
+	return l.speed * fleet.Rate(math.Exp2(now.Sub(l.at).Seconds()/limitDoubling.Seconds()))
+}
+
 // movesPerSecond is the rate of moves at which a sweep over so many peers takes targetSweep.
 // If one route alone takes longer than that, it is the rate at which each has a sweep to itself.
 func movesPerSecond(speed fleet.Rate, peers int) float64 {
@@ -52,12 +84,11 @@ func movesPerSecond(speed fleet.Rate, peers int) float64 {
 
 func (r api) Pace(ctx context.Context, _ *reflectorv1.PaceRequest) (*reflectorv1.PaceResponse, error) {
 	r.probeIfIdle(ctx)
-	speed, _ := r.egress.measured()
 	peers := len(r.allPeers())
 	if peers == 0 {
 		return &reflectorv1.PaceResponse{}, nil
 	}
-	return &reflectorv1.PaceResponse{MovesPerSecond: movesPerSecond(speed, peers), Peers: uint32(peers)}, nil
+	return &reflectorv1.PaceResponse{MovesPerSecond: r.egress.pace(peers), Peers: uint32(peers)}, nil
 }
 
 // probe costs the network as much as the updates of probeMoves moves, and means nothing.
@@ -69,6 +100,7 @@ func (r *Reflector) probeIfIdle(ctx context.Context) {
 	_, lastUsed := r.egress.measured()
 	r.mu.Lock()
 	if time.Since(lastUsed) > probeAfter && time.Since(r.probedAt) > probeAfter {
+		r.egress.forgetLimit()
 		r.appendToLog(probe)
 		r.probed.Store(r.log.Load().end())
 		r.probedAt = time.Now()

@@ -95,6 +95,12 @@ const (
 	// speedMemory is the time in which a measurement loses two thirds of its weight.
 	speedMemory = 100 * time.Millisecond
 
+	// A queue that lasts for provingQueue proves a link's limit. If that is below veryLowPace, at which
+	// a route that waits behind another is late, the pace takes limitDoubling to rise to twice as much.
+	provingQueue  = 50 * time.Millisecond
+	veryLowPace   = 3
+	limitDoubling = 20 * time.Second
+
 	// A question about the pace causes a probe if nothing has been sent for probeAfter. A probe
 	// takes the place of a keepalive, of which every peer would get one every 3s.
 	probeAfter = time.Second

@@ -17,6 +17,7 @@ import (
 type window struct {
 	inFlight []write // oldest first
 	speed    speedometer
+	limit    provenLimit
 	arrived  []write // within the last targetQueue, by when that was noticed
 
 	inFlightBytes, arrivedBytes fleet.Bytes
@@ -102,6 +103,16 @@ func (w *window) measure(arrived write, now time.Time) {
 		w.lastQueued = now
 	}
 	w.speed.add(arrived.bytes, arrived.took, queued, now)
+	w.limit.add(arrived.bytes, arrived.took, queued, now)
+}
+
+// pace is how many moves a second the link can tell so many peers of.
+func (w *window) pace(peers int, now time.Time) float64 {
+	pace := movesPerSecond(w.speed.rate(), peers)
+	if proven := movesPerSecond(w.limit.rate(now), peers); proven > 0 && proven < veryLowPace {
+		return min(pace, proven)
+	}
+	return pace
 }
 
 // countArrived is how many of the writes in flight have left the link. The link keeps their

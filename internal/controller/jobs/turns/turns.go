@@ -112,6 +112,7 @@ func (q *Queue) UsualPace() float64 {
 
 // SetPace takes in the reflectors' answer. If none has answered, which is zero, the last pace stands.
 func (q *Queue) SetPace(pace float64, now time.Time) {
+	wasKnownLow := q.isOneAtATime() && now.Sub(q.measuredAt) <= paceLifetime
 	q.measuredAt = now
 	if q.unanswered = pace <= 0; q.unanswered {
 		q.nextTurn = earlier(q.nextTurn, now.Add(maxBlindSpacing))
@@ -128,6 +129,9 @@ func (q *Queue) SetPace(pace float64, now time.Time) {
 		q.nextTurn = now.Add(time.Duration(float64(q.nextTurn.Sub(now)) * q.pace / pace))
 	}
 	q.pace = pace
+	if q.isOneAtATime() && !wasKnownLow { // a route would wait behind the traffic that has shown this
+		q.nextTurn = later(q.nextTurn, now.Add(min(q.spacing(), maxBlindSpacing)))
+	}
 }
 
 // MissPace is SetPace for a question that no reflector has answered in time. They may be down, but on
