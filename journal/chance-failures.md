@@ -124,3 +124,8 @@ With 3 s added to that restart, it failed in the same way. It now watches from t
 A member in `TestAMemberWithAReadOnlyDiskStepsAside` once ended by itself on an overloaded machine, and its log was lost. The test's clean-up unmounted the members' disks before it killed them.
 etcd looks for old files every 30 s, and ends its process if their directory is gone. With the kill delayed, a member ended in just that way; that it was the cause of the first failure is inferred.
 Each member is now killed before its disk is unmounted.
+
+## A reserve that was as small as one record
+
+`TestAFullDatabaseRecoversByItself` filled a store of 1 MiB with records of 100 KiB, and then expected room in its reserve of 128 KiB. The size in use also counts the old copies of pages that a commit has just
+rewritten, and so swings by several records, depending on when etcd's own commits fall. A real store has a reserve of 1 GiB for writes of 4 MiB. The test now has 16 MiB and records of 65 KiB, and makes the same checks in the middle of the reserve.

@@ -287,21 +287,28 @@ func TestALearnerHasEveryEarlierWriteOnceItHasCaughtUp(t *testing.T) {
 
 // The records themselves have filled the database, and are then deleted.
 func TestAFullDatabaseRecoversByItself(t *testing.T) {
-	replica.LimitDatabase(t, fleet.MiB)
+	// The size in use swings by several records, since a commit copies the page that it adds to, and
+	// a later one frees the old copy. The reserve, an eighth of the limit, must be far more than that.
+	const limit = 16 * fleet.MiB
+	replica.LimitDatabase(t, limit)
 	r := newMember(t, must.Get(pki.NewAuthority())).found(1)
 	write := func(key string, old, value []byte) error {
 		_, err := r.Write(t.Context(), []*ledgerv1.Change{{Old: &ledgerv1.Record{Key: key, Value: old}, Value: value}})
 		return err
 	}
-	large, written := make([]byte, 100<<10), 0
+	large, written := make([]byte, 65<<10), 0
 	for ; write(fmt.Sprint("large", written), nil, large) == nil; written++ {
+		r.KV().Commit()
+	}
+	for i := 0; r.Backend().SizeInUse() < int64(limit+limit/16); i++ { // to the middle of the reserve
+		must.Do(t, write(fmt.Sprint("step", i), nil, large[:20<<10]))
 		r.KV().Commit()
 	}
 	if err := write(ledgerv1.VMPrefix+"new", nil, []byte("{}")); !errors.Is(err, replica.ErrFull) {
 		t.Errorf("a new VM in a full store: %v", err)
 	}
 	must.Do(t, write("event", nil, []byte("an operator deletes a VM")))
-	for i := 0; write(fmt.Sprint("small", i), nil, large[:10<<10]) == nil; i++ {
+	for i := 0; write(fmt.Sprint("small", i), nil, large[:20<<10]) == nil; i++ {
 		r.KV().Commit()
 	}
 	if err := write(ledgerv1.RevokedKey, nil, []byte("a thief")); err != nil {
