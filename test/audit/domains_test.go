@@ -174,8 +174,8 @@ func (s *shift) defineDomain(v *tenantVM, at *node) {
 	}
 }
 
-func (s *shift) adopt(v *tenantVM, at *node) {
-	s.insist("vm", "adopt", v.name, "--at", at.name, "--join", "tenant="+shop, "--ip", v.mac+"=10.1.100.60", "--max-silence", fmt.Sprintf("%.0fs", v.maxSilence))
+func (s *shift) adopt(v *tenantVM, at *node, flags ...string) {
+	s.insist(append([]string{"vm", "adopt", v.name, "--at", at.name, "--join", "tenant=" + shop, "--ip", v.mac + "=10.1.100.60", "--max-silence", fmt.Sprintf("%.0fs", v.maxSilence)}, flags...)...)
 }
 
 // followCount takes each new count on the disk for an answer, and requires that none is lower than the last.

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -13,10 +14,10 @@ import (
 	"time"
 )
 
-// scenario takes the number of racks.
+// scenario takes the number of racks, and the rest of the fleet.
 const scenario = `
 name: audit
-fleet: {racks: %d, hosts_per_rack: 2, host_memory: 1GiB, host_link: 1Gbit}
+fleet: {racks: %d, hosts_per_rack: 2, host_memory: 1GiB, %s}
 vms: [{group: first, count: 1, at: [r0], memory: 4MiB}]
 steps: [{wait: 1s}]
 `
@@ -24,7 +25,8 @@ steps: [{wait: 1s}]
 // A labPlan says what lab a test needs.
 type labPlan struct {
 	racks int
-	older bool // it begins with the binary of the commit that -from names
+	fleet string // its links and extra endpoints, in a scenario's words
+	older bool   // it begins with the binary of the commit that -from names
 }
 
 var upgradeFrom = flag.String("from", "4cce483", "the commit from which the stories of upgrades begin")
@@ -63,7 +65,7 @@ func runInLab(t *testing.T, plan labPlan) error {
 		cmd.WaitDelay = time.Minute // a test that panics leaves its children holding the output
 		return cmd.Run()
 	}
-	if err := os.WriteFile(file, fmt.Appendf(nil, scenario, plan.racks), 0o644); err != nil {
+	if err := os.WriteFile(file, fmt.Appendf(nil, scenario, plan.racks, cmp.Or(plan.fleet, "host_link: 1Gbit")), 0o644); err != nil {
 		return err
 	}
 	if err := run("go", "build", "-o", bin, "../../cmd/ferry"); err != nil {

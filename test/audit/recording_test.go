@@ -86,7 +86,7 @@ func (s *shift) observe(agent net.Conn) {
 		if e.Mismatch && v != nil {
 			s.broken("P6", "Ferry has found that the memories of %s differ", p.VM)
 		}
-		if v != nil && p.Name == "committed" && (!v.isGuest() || s.chance(0.3)) {
+		if v != nil && p.Name == "committed" && !s.plan.unheld && (!v.isGuest() || s.chance(0.3)) {
 			s.compareMemories(v, p)
 		}
 		if hook := s.onPhase.Load(); hook != nil {

@@ -249,7 +249,10 @@ func beginShift(t *testing.T, plan story) *shift {
 	}
 	for _, n := range s.agents {
 		n.kill()
-		n.args = append(n.args, "--observer", observer, "--hold", strings.Join(phases, ","), "--witness", filepath.Join(witnesses, n.name))
+		n.args = append(n.args, "--observer", observer, "--witness", filepath.Join(witnesses, n.name))
+		if !plan.unheld {
+			n.args = append(n.args, "--hold", strings.Join(phases, ","))
+		}
 		if !slices.Contains(s.hosts, n) {
 			*n.flag("memory") = "0KiB"
 		}

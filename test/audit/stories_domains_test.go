@@ -139,3 +139,35 @@ func resizeADomainsDisk(s *shift) {
 		s.comesToRest()
 	}
 }
+
+// holdADomainToItsLimits strikes its pauses with what P112 does not except, schedules its drain, and gives it a group.
+func holdADomainToItsLimits(s *shift) {
+	const maxSilence, slack = 1, 0.35 // as the judge allows
+	v, _, _ := s.ends()
+	s.insist("vm", "policy", v.name, "--max-silence", "1s")
+	for _, c := range [][2]string{{"freeze", "source"}, {"kill", "source"}, {"cut", "source"}, {"cut", "destination"}, {"freeze", "destination"}, {"freeze-hypervisor", "destination"}} {
+		_, _, there := s.ends()
+		moved := s.moveUnder(blow{kind: c[0], vm: v.name}, c[1], "paused", 4, "--to", there.name)
+		s.comesToRest()
+		paused := longestPause(v.domain.runs(v.name), moved.From)
+		s.t.Logf("%v: paused for %.2f s", c, paused)
+		s.require("P112", paused <= maxSilence+slack, "%v has paused %s for %.2f s, under a %s at its %s", moved, v.name, paused, c[0], c[1])
+	}
+
+	_, here, there := s.ends()
+	s.atNext(v.name, "copying", func(record.Phase) {
+		out, err := here.virsh("qemu-monitor-command", "--hmp", v.name, "info migrate_capabilities")
+		s.require("P112", err == nil && strings.Contains(out, "auto-converge: off"), "QEMU may throttle %s: %s", v.name, out)
+	})
+	drain := s.expect("P112", succeeds, "drain", here.name, "--at", "6s", "--deadline", "30s", "--id", "later", "--detach")
+	s.expect("P112", succeeds, "attach", "later")
+	early := slices.ContainsFunc(v.domain.runs(v.name), func(r *record.Run) bool { return r.Paused && r.To > drain.From && r.To < drain.From+6 })
+	s.require("P112", !early, "%s was paused before the window of %v", v.name, drain)
+	s.insist("undrain", here.name)
+
+	s.insist("vm", "release", v.name)
+	s.adopt(v, there, "--group", "apart", "--spread")
+	s.insist("vm", "create", "peer", "--memory", "8MiB", "--at", here.name, "--group", "apart", "--spread")
+	s.expect("P112", []int{3}, "move", v.name, "--to", here.name)
+	s.expect("P112", []int{3}, "move", "peer", "--to", there.name)
+}

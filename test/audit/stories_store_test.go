@@ -2,10 +2,13 @@ package audit
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/test/audit/record"
 )
@@ -239,4 +242,59 @@ func (s *shift) starve(nodes []*node, seconds record.Time) {
 		})
 	}
 	each.Wait()
+}
+
+// fillAMembersDisk does so to each member in turn, and has it prove its return by making a majority with only one other.
+func fillAMembersDisk(s *shift) {
+	for i, member := range s.stores {
+		restart := s.inflict(blow{kind: "kill", on: member})
+		replace(member.backup(), member.disk())
+		must(unix.Mount("tmpfs", member.disk(), "tmpfs", 0, "size=512m,mode=700"))
+		must(exec.Command("cp", "-a", "--sparse=always", member.backup()+"/.", member.disk()).Run())
+		restart()
+		s.require("P63", eventually(patience, s.storeIsHealthy), "%s does not serve after a restart", member.name)
+
+		filler := filepath.Join(member.disk(), "filler")
+		exec.Command("cp", "/dev/zero", filler).Run() // until it fails
+		noticed := eventually(patience, func() bool { s.expect("P63", succeeds, "move", "s0"); return !member.healthy() })
+		s.require("P106", noticed, "%s is healthy with a full disk", member.name)
+		s.claim(record.Cordoned, s.hosts[i].name, "", s.insist("cordon", s.hosts[i].name))
+		must(os.Remove(filler))
+		s.require("P67", eventually(patience, s.storeIsHealthy), "%s has not rejoined with room on its disk", member.name)
+		s.requireToVote(member, s.stores[(i+1)%3])
+	}
+	s.comesToRest()
+}
+
+// requireToVote requires that the store works, and has forgotten nothing, while another member is cut off.
+func (s *shift) requireToVote(member, other *node) {
+	sleep(1)
+	heal := s.inflict(blow{kind: "cut", on: other})
+	s.require("P67", eventually(20, func() bool { return s.run("move", "s0").Exit == 0 }), "%s makes no majority without %s", member.name, other.name)
+	s.insist("host", "list")
+	heal()
+	s.require("P63", eventually(patience, s.storeIsHealthy), "%s does not serve after a cut", other.name)
+}
+
+// revokeAndReplaceAMember revokes a member that goes on running, and then replaces it as install.md says.
+func revokeAndReplaceAMember(s *shift) {
+	actAsOnARealCluster()
+	revoked, other := s.stores[2], s.stores[0]
+	s.claim(record.Cordoned, "r2h0", "", s.insist("cordon", "r2h0"))
+	s.insist("revoke", "store", revoked.name, "--force")
+	sleep(5)
+	s.claim(record.Cordoned, "r2h1", "", s.insist("cordon", "r2h1"))
+	heal := s.inflict(blow{kind: "cut", on: other})
+	s.expect("P125", fails, "cordon", "r1h1") // only the revoked member's vote could carry it
+	heal()
+
+	restart := s.inflict(blow{kind: "kill", on: revoked})
+	must(os.RemoveAll(revoked.disk()))
+	token, dir := s.token("--role", "store", "--name", revoked.name), filepath.Join(home, "replacement")
+	inside(revoked.space, func() { s.expect("P67", succeeds, "join", token, "--dir", dir) })
+	replace(*revoked.flag("certs"), filepath.Join(dir, "store"))
+	restart()
+	s.require("P67", eventually(patience, s.storeIsHealthy), "the member's replacement does not serve")
+	s.requireToVote(revoked, other)
+	s.comesToRest()
 }

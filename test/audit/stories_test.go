@@ -17,6 +17,8 @@ type story struct {
 	domain           bool     // it has one of libvirt's too, named db
 	faults           severity // that its rounds draw
 	older            bool     // the fleet begins with the binary of an earlier commit
+	fleet            string   // as in a labPlan
+	unheld           bool     // no move waits for the audit, which so adds no silence, and compares no memories
 
 	// A steady story is short, and passes on a loaded machine. Only those are played by default.
 	steady bool
@@ -99,6 +101,26 @@ var stories = map[string]story{
 	"security-expiry":           {play: letCertificatesAge, standIns: 1},
 	"guests-keeper-killed":      {play: killAGuestsKeeper, guests: 1},
 	"guests-storage-stalls":     {play: stallAGuestsStorage, guests: 1},
+
+	"limits-slowdown":   {play: throttleWithinPolicies, unheld: true},
+	"limits-silence":    {play: moveWithTheDefaultSilence, standIns: 2, unheld: true},
+	"limits-racks":      {play: crowdASpreadGroup},
+	"limits-room":       {play: crowdASmallHost},
+	"limits-steering":   {play: pauseAndCapADrain},
+	"limits-low-cap":    {play: drainUnderALowCap},
+	"domains-limits":    {play: holdADomainToItsLimits, standIns: 1, domain: true},
+	"scale-writers":     {play: moveSixteenWriters, unheld: true, fleet: "host_link: 250Mbit"},
+	"scale-lag":         {play: drainUnderLaggingReflectors, standIns: 12, fleet: "host_link: 1Gbit, endpoints: 400, routes: 12000"},
+	"scale-priorities":  {play: drainBesideTenants, standIns: 4, unheld: true, fleet: "host_link: 1Gbit, rack_uplink: 300Mbit"},
+	"scale-one-queue":   {play: drainBesideTenants, standIns: 4, unheld: true, fleet: "host_link: 1Gbit, rack_uplink: 300Mbit, priorities: false"},
+	"routes-frr":        {play: followMovesWithFRR, standIns: 1, faults: minorFaults},
+	"store-disk-full":   {play: fillAMembersDisk, standIns: 1},
+	"security-member":   {play: revokeAndReplaceAMember, standIns: 1},
+	"tools-doctor":      {play: askTheDoctorOfUnfitHosts},
+	"tools-trial":       {play: tryTwoHosts},
+	"tools-lab-verdict": {play: tamperWithALabsRun},
+	"tools-lab-killed":  {play: killALab},
+	"tools-simulation":  {play: replayASeed},
 }
 
 func TestStories(t *testing.T) {
@@ -109,7 +131,7 @@ func TestStories(t *testing.T) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
-			if enterLab(t, labPlan{racks: 4, older: plan.older}) {
+			if enterLab(t, labPlan{racks: 4, older: plan.older, fleet: plan.fleet}) {
 				s := beginShift(t, plan)
 				defer s.end()
 				plan.play(s)
