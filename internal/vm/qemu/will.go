@@ -75,6 +75,9 @@ func Inherit(m hypervisor.Machine, left hypervisor.Inheritance) (_ hypervisor.Dr
 		if d.disk, d.route.flusher, err = w.Disk.Inherit(m.GuestDirs, m.Spec.Guest.Disk, files); err != nil {
 			return nil, err
 		}
+		if d.halt.unsafe = d.disk.TakeOver(); d.halt.unsafe != nil {
+			d.Kill()
+		}
 		d.calls = delegatedCalls{listener: files[w.Calls], served: files.File(w.CallsServed, "calls")}
 		if err := d.calls.serve(d.Pid, d.disk); err != nil {
 			return nil, err

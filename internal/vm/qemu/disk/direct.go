@@ -68,6 +68,8 @@ func (d *Disk) Allocate(mode uint32, offset, size int64) error {
 	if mode&unix.FALLOC_FL_PUNCH_HOLE == 0 && (offset < 0 || size > d.LargestSize()-offset) {
 		return unix.EFBIG
 	}
+	d.unfinished.allocations.Add(1)
+	defer d.unfinished.allocations.Add(-1)
 	return unix.Fallocate(int(d.File(0).Fd()), mode, offset, size)
 }
 

@@ -46,6 +46,9 @@ type Disk struct {
 	failedRead atomic.Pointer[Failure]
 	unwritten  note
 
+	unfinished     *unfinished
+	unfinishedFile *os.File
+
 	verifying, settling *errand // nil unless one is under way
 
 	mu       sync.Mutex
@@ -89,16 +92,24 @@ func Open(dirs guestfile.Dirs, path string, id fleet.DiskID, staged bool) (*Disk
 			return nil, err
 		}
 	}
-	return newDisk(dirs, path, c, c.top().fileSystem(), !staged), nil
+	shared, err := newUnfinished()
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	return newDisk(dirs, path, c, c.top().fileSystem(), !staged, shared)
 }
 
-func newDisk(dirs guestfile.Dirs, path string, c *chain, fileSystem int64, writable bool) *Disk {
-	d := &Disk{dirs: dirs, path: path, layers: c.shape(), fileSystem: fileSystem, chain: c, writable: writable, unread: unreadBlocks{}, writeLimit: math.MaxInt64}
+func newDisk(dirs guestfile.Dirs, path string, c *chain, fileSystem int64, writable bool, unfinishedFile *os.File) (d *Disk, err error) {
+	d = &Disk{dirs: dirs, path: path, layers: c.shape(), fileSystem: fileSystem, chain: c, writable: writable, unread: unreadBlocks{}, writeLimit: math.MaxInt64, unfinishedFile: unfinishedFile}
+	if d.unfinished, err = mapUnfinished(unfinishedFile); err != nil {
+		return nil, err
+	}
 	d.changed.L = &d.mu
 	// A goroutine keeps its processor for a while after it blocks in the kernel. Without
 	// processors of their own, the workers could keep the gate waiting for one.
 	runtime.GOMAXPROCS(processorsAtStart + workers*len(d.layers))
-	return d
+	return d, nil
 }
 
 // prepareToBoot takes the ID that the chain was opened with. An ID covers the backing files, which were

@@ -17,6 +17,7 @@ type Will struct {
 	BackingLocks []fileWill
 	Identity     Identity
 	FileSystem   int64
+	Unfinished   ipc.Slot
 	Flusher      *ipc.Slot
 }
 
@@ -43,7 +44,7 @@ func (d *Disk) Bequeath(flusher *Flusher, files *ipc.Descriptors) *Will {
 	defer d.mu.Unlock()
 	leave := func(file *os.File) fileWill { return fileWill{file.Name(), files.AddFile(file)} }
 	c := d.chain
-	w := &Will{Identity: c.identity, FileSystem: d.fileSystem}
+	w := &Will{Identity: c.identity, FileSystem: d.fileSystem, Unfinished: files.AddFile(d.unfinishedFile)}
 	for n, l := range d.layers {
 		w.Layers = append(w.Layers, layerWill{
 			File: leave(c.layers[n].file), Socket: files.Add(d.sockets[n].fd), Header: c.layers[n].header[:fixedHeader],
@@ -83,7 +84,9 @@ func (w *Will) Inherit(dirs guestfile.Dirs, path string, files ipc.Descriptors) 
 	for _, file := range w.BackingLocks {
 		c.backingLocks = append(c.backingLocks, take(file))
 	}
-	d = newDisk(dirs, path, c, w.FileSystem, true)
+	if d, err = newDisk(dirs, path, c, w.FileSystem, true, files.File(w.Unfinished, "unfinished")); err != nil {
+		return nil, nil, err
+	}
 	for n, l := range w.Layers {
 		if err := d.serveOn(n, files[l.Socket], true); err != nil {
 			return nil, nil, err
