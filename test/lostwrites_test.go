@@ -92,7 +92,15 @@ func TestAnImageThatGrowsAsItsPathChangesGoesOnWorking(t *testing.T) {
 	}
 }
 
+// keeperOf is QEMU's parent, unless another keeper has replaced that.
 func keeperOf(vm *keeper.Copy) (pid int) {
+	successor := fmt.Sprintf("ferry-keeper\x00%s\x00%d\x00", vm.Spec().Name, vm.Memory().Pid)
+	for _, path := range must.Get(filepath.Glob("/proc/[0-9]*/cmdline")) {
+		if line, _ := os.ReadFile(path); string(line) == successor {
+			must.Get(fmt.Sscanf(path, "/proc/%d", &pid))
+			return pid
+		}
+	}
 	_, rest, _ := strings.Cut(string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/status", vm.Memory().Pid)))), "PPid:")
 	must.Get(fmt.Sscan(rest, &pid))
 	return pid
@@ -156,7 +164,7 @@ func TestAGuestGoesOnWritingAfterItsKeepersDeath(t *testing.T) {
 	g.wantOtherSectorsUnchanged(old)
 }
 
-// replaceKeeper kills a guest's first keeper, and returns once it has another.
+// replaceKeeper kills a guest's keeper, and returns once it has another.
 func (g *diskGuest) replaceKeeper(vm *keeper.Copy) {
 	outcome := make(chan error, 1)
 	vm.Replaced(func(err error) { outcome <- err })
@@ -168,6 +176,32 @@ func (g *diskGuest) replaceKeeper(vm *keeper.Copy) {
 	case <-vm.Gone():
 		g.Fatal("the guest has died with its keeper")
 	}
+}
+
+// The storage is slow, so each keeper dies with requests that it has read and not answered.
+func TestAGuestLosesNoWriteToKeepersThatDieAsTheyServeItsDisk(t *testing.T) {
+	forEachFormat(t, checkDisk, 0o600, func(g *diskGuest) {
+		here := mountImage(g, g.image)
+		vm := g.launch(here.path, false)
+		must.Do(g, vm.PrepareTracking(g.Context(), time.Hour))
+		g.awaitLines(vm, "checked", 4)
+		here.latency.Store(int64(20 * time.Millisecond))
+		for range 4 {
+			written := here.written.Load()
+			g.await("the guest writes", func() bool { return here.written.Load() > written })
+			g.console(vm)
+			g.replaceKeeper(vm)
+			g.awaitLines(vm, "checked", 4)
+		}
+		here.latency.Store(0)
+		vm = g.move(vm, here.path)
+		for worker := range 4 {
+			g.awaitLines(vm, fmt.Sprint("checked ", worker), 1)
+		}
+		if g.pause(vm); strings.HasSuffix(g.image, ".qcow2") {
+			g.qemuImg("check", "--force-share", g.image)
+		}
+	})
 }
 
 // Only the dead keeper has heard why QEMU stopped the guest.

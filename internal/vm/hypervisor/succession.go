@@ -13,12 +13,12 @@ import (
 
 // Succession is how a running guest passes from a keeper that has died to the next one.
 type Succession interface {
-	// AtRest reports whether a running guest can do without this driver for a while. Only a call
-	// that is part of a move may end that.
+	// AtRest reports whether a running guest can do without this driver for a while.
 	AtRest() bool
 
 	// Bequeath adds the files that a guest at rest depends on, and returns what Backend.Inherit
-	// needs to know. That must stay true for as long as the guest is at rest.
+	// needs to know. Before a driver does what makes that untrue, or what ends the guest's rest,
+	// it calls Machine.RevokeWill. The keeper asks again when the driver has returned.
 	Bequeath(files *ipc.Descriptors) any
 }
 

@@ -101,12 +101,12 @@ func (k *keeper) runTimers() {
 
 func (k *keeper) acceptAgent() {
 	if agent, err := ipc.Accept(k.listener); err == nil {
+		k.dropAgent()
 		k.greet(agent)
 	}
 }
 
 func (k *keeper) greet(agent *ipc.Conn) {
-	k.dropAgent()
 	k.agent = agent
 	memory := k.driver.Memory()
 	hello := greeting{Spec: k.machine.Spec, Pid: memory.Pid, Base: memory.Base, HugePages: memory.HugePages}

@@ -54,7 +54,7 @@ func (t *testament) close() {
 
 // leavesAtRest reports whether a will stays true during a request, and if the keeper dies halfway through.
 func (o op) leavesAtRest() bool {
-	return o == opState || o == opConsole || o == opDiskStatus || o == opRelabel
+	return o == opState || o == opConsole || o == opRelabel || o.isAboutDisk()
 }
 
 func (k *keeper) atRest() bool {
@@ -90,6 +90,7 @@ func (k *keeper) inherit(locker *os.File) (err error) {
 	}
 	k.order, k.machine = w.Order, w.Order.Machine
 	k.machine.TAP, k.listener = files.File(w.TAP, "tap"), files.File(w.Listener, "listener")
+	k.machine.RevokeWill = k.testament.revoke
 	k.gate = gate{state: fleet.Running, label: w.Order.Label}
 	k.hasRun, k.seenRunning = true, w.SeenRunning
 	if err := k.watchSelf(); err != nil {

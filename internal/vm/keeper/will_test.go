@@ -140,6 +140,20 @@ func TestQEMUOutlivesItsKeeperAndMovesOn(t *testing.T) {
 	source.wantCounting()
 }
 
+func TestQEMUOutlivesAKeeperThatServesItsDiskAndTheMoveGoesOn(t *testing.T) {
+	t.Parallel()
+	spec := counting(t)
+	source, destination := start(t, spec, false), start(t, spec, true)
+	must.Do(t, source.PrepareTracking(t.Context(), time.Hour))
+	source.endKeeper(unix.SIGKILL) // perhaps as the guest reads its boot sector
+	source.wantCounting()
+	must.Do(t, source.Copy.Pause(time.Hour)) // which fails unless the disk has stayed on the served path
+	must.Do(t, source.Resume(nil))
+	must.Do(t, destination.LoadDevices(handOver(source, destination)))
+	must.Do(t, destination.Resume(nil))
+	destination.wantCounting()
+}
+
 // No successor could know whether another copy runs.
 func TestACopyBehindAShutGateDiesWithItsKeeper(t *testing.T) {
 	for gate, shut := range map[fleet.Gate]func(*rig){
@@ -239,8 +253,7 @@ func TestAKeeperTakesItsWillBackBeforeItBeginsAPause(t *testing.T) {
 func TestAQEMUThatNeedsItsKeeperHasNoWill(t *testing.T) {
 	t.Parallel()
 	for when, disturb := range map[string]func(*rig){
-		"its disk is served": func(r *rig) { must.Do(r, r.PrepareTracking(r.Context(), time.Hour)) },
-		"it is throttled":    func(r *rig) { must.Do(r, r.Throttle(0.001, time.Hour)) },
+		"it is throttled": func(r *rig) { must.Do(r, r.Throttle(0.001, time.Hour)) },
 	} {
 		t.Run(when, func(t *testing.T) {
 			t.Parallel()

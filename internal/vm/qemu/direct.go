@@ -55,6 +55,7 @@ func (d *driver) PrepareTracking(maxSilence time.Duration) (ready bool, err erro
 	if ready, err := isReady(d.disk.RemoveNote()); !ready {
 		return false, err
 	}
+	d.machine.RevokeWill()
 	d.route.tracked = true
 	return true, nil
 }
@@ -87,6 +88,7 @@ func (d *driver) EndTracking() {
 	d.hold.ends = time.Now() // no pause is coming
 	d.route.slowSince = time.Time{}
 	if d.route.tracked {
+		d.machine.RevokeWill()
 		d.route.tracked = false
 		d.route.due = time.Now().Add(directDelay)
 	}
@@ -108,11 +110,13 @@ func (d *driver) connectFlusher() {
 		Command{Name: "block-export-add", Arguments: Object{"type": "nbd", "id": "flusher", "name": "", "node-name": nodeName(formatNode, 0)}},
 	)
 	if !errors.As(err, new(Refusal)) { // a QEMU that has not answered will yet obey
+		d.machine.RevokeWill()
 		d.route.flusher = flusher
 	}
 }
 
 func (d *driver) switchToServed() error {
+	d.machine.RevokeWill()
 	if err := d.reopen(servedNode); err != nil {
 		return err
 	}
@@ -165,6 +169,7 @@ func (d *driver) stepToDirect() error {
 		return disk.Busy{}
 	}
 	// After a failure the size stays fixed, until QEMU has said which path it is on.
+	d.machine.RevokeWill()
 	d.route.path = unknown
 	err := d.addDirectNodes()
 	if err == nil {
@@ -206,6 +211,8 @@ func (d *driver) notePath(taken path) {
 	d.route.path = taken
 	if taken == served {
 		d.deleteDirectNodes()
+	} else {
+		d.disk.WentDirect()
 	}
 	d.disk.UnfixSize()
 }

@@ -53,16 +53,19 @@ func layerOptions(layers []disk.Layer, n int, kind string) Object {
 // write cache off, because the next QEMU would not know, and the guest would not flush.
 const DiskDevice = "virtio-blk-pci,drive=disk0,write-cache=on,config-wce=off,werror=stop,rerror=stop"
 
+// awaitKeeperForEver is in seconds. A request that QEMU failed by itself could be a read that it then overlooks.
+const awaitKeeperForEver = 1 << 30
+
 // addDisk gives the guest a virtio disk, backed by sockets to the keeper.
-func (c *CommandLine) addDisk(served *disk.Disk) error {
+func (c *CommandLine) addDisk(served *disk.Disk, privateDir string) error {
 	layers := served.Layers()
 	for n := len(layers) - 1; n >= 0; n-- {
-		socket, err := served.Serve(n)
+		address, err := served.Serve(n, privateDir)
 		if err != nil {
 			return err
 		}
-		server := Object{"type": "fd", "str": fmt.Sprint(c.Pass(socket))}
-		file := Object{"node-name": nodeName(servedNode, n), "driver": "nbd", "server": server, "read-only": n > 0}
+		server := Object{"type": "unix", "path": fmt.Sprint("/proc/self/fd/", c.lend(int(address.Fd())))}
+		file := Object{"node-name": nodeName(servedNode, n), "driver": "nbd", "server": server, "read-only": n > 0, "reconnect-delay": awaitKeeperForEver}
 		for _, node := range []Object{file, layerOptions(layers, n, servedNode)} {
 			blockdev, _ := json.Marshal(node) // of plain values, so it cannot fail
 			c.Add("-blockdev", string(blockdev))

@@ -169,7 +169,7 @@ func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, er
 		c.Add("-incoming", "defer")
 	}
 	if d.disk != nil {
-		if err := c.addDisk(d.disk); err != nil {
+		if err := c.addDisk(d.disk, m.Dir); err != nil {
 			return nil, err
 		}
 	}

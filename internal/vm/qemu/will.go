@@ -22,13 +22,13 @@ type will struct {
 	Disk               *disk.Will // nil if the guest has none, and then the rest is unused
 	Calls, CallsServed ipc.Slot
 	MaxSilence         time.Duration
+	Served, Tracked    bool
+	FilesPassed        int
 }
 
-// AtRest is false while the keeper serves the disk: QEMU would wait for ever for a request that
-// a keeper had read, and had not answered.
+// AtRest is false while the disk changes its path: only this keeper knows how far the image may grow.
 func (d *driver) AtRest() bool {
-	diskIsDirect := d.disk == nil || d.route.path == direct
-	return diskIsDirect && !d.migrating() && !d.migrationWaits() && d.hold.began.IsZero()
+	return d.route.path != unknown && !d.migrating() && !d.migrationWaits() && d.hold.began.IsZero()
 }
 
 func (d *driver) Bequeath(files *ipc.Descriptors) any {
@@ -39,7 +39,7 @@ func (d *driver) Bequeath(files *ipc.Descriptors) any {
 	if d.disk != nil {
 		w.Disk = d.disk.Bequeath(d.route.flusher, files)
 		w.Calls, w.CallsServed = files.Add(d.calls.listener), files.AddFile(d.calls.served)
-		w.MaxSilence = d.route.maxSilence
+		w.MaxSilence, w.Served, w.Tracked, w.FilesPassed = d.route.maxSilence, d.route.path == served, d.route.tracked, d.route.filesPassed
 	}
 	return w
 }
@@ -71,7 +71,10 @@ func Inherit(m hypervisor.Machine, left hypervisor.Inheritance) (_ hypervisor.Dr
 	d.network.tap.Release()
 
 	if w.Disk != nil {
-		d.route = route{path: direct, maxSilence: w.MaxSilence, filesPassed: len(w.Disk.Layers)}
+		d.route = route{path: direct, tracked: w.Tracked, due: time.Now().Add(directDelay), maxSilence: w.MaxSilence, filesPassed: w.FilesPassed}
+		if w.Served {
+			d.route.path = served
+		}
 		if d.disk, d.route.flusher, err = w.Disk.Inherit(m.GuestDirs, m.Spec.Guest.Disk, files); err != nil {
 			return nil, err
 		}

@@ -20,7 +20,6 @@ package disk
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"os"
 	"runtime"
@@ -39,7 +38,7 @@ type Disk struct {
 	path   string
 	layers []Layer
 
-	sockets [maxLayers]*socket // on which the layers are served
+	doors [maxLayers]door // at which the layers are served
 
 	fileSystem int64 // the magic number of the one that holds the image
 	readTime   atomic.Int64
@@ -52,10 +51,11 @@ type Disk struct {
 	verifying, settling *errand // nil unless one is under way
 
 	mu       sync.Mutex
-	changed  sync.Cond // signalled when hold or surveying changes, or active or writing reaches zero
+	changed  sync.Cond // signalled when hold, strays or surveying changes, or active or writing reaches zero
 	chain    *chain    // nil while a staged copy rests
 	closesAt time.Time // when a staged copy closes its chain, or never
 	writable bool
+	strays   bool // an earlier keeper's writes may be on their way to the storage
 	unread   unreadBlocks
 
 	hold       *hold // nil unless new requests wait
@@ -148,40 +148,6 @@ func (d *Disk) DeviceLock() *os.File {
 	return d.chain.lockFile
 }
 
-// Serve begins to serve a layer, and returns the socket that QEMU is to be given.
-func (d *Disk) Serve(layer int) (*os.File, error) {
-	ours, theirs, err := socketPair()
-	if err == nil {
-		err = d.serveOn(layer, ours, false)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("make a socket for the disk %s: %w", d.path, err)
-	}
-	return theirs, nil
-}
-
-func (d *Disk) serveOn(layer, fd int, negotiated bool) error {
-	ours, err := newSocket(fd)
-	if err != nil {
-		return err
-	}
-	d.sockets[layer] = ours
-	buffers, err := alignedBuffer(workers * maxRequest)
-	if err != nil {
-		return err
-	}
-	do := func(write bool, data []byte, offset int64) error {
-		if write {
-			return d.write(layer, data, offset)
-		}
-		return d.read(layer, data, offset)
-	}
-	s := &server{socket: ours, receiving: ours, size: d.layers[layer].size, alignment: d.layers[layer].alignment, do: do, negotiated: negotiated}
-	s.structured = negotiated // every keeper that leaves a will has agreed to that
-	go s.serve(buffers)
-	return nil
-}
-
 // AllowWrites comes before each resume. It lets a staged copy write, whose source may have
 // been writing until then.
 func (d *Disk) AllowWrites() {
@@ -203,6 +169,9 @@ func (d *Disk) read(layer int, data []byte, offset int64) error {
 	err := d.readOrRetry(layer, data, offset)
 	if layer == 0 {
 		d.unread.noteRead(offset, int64(len(data)), d.layers[0].alignment, err)
+		if len(d.unread) > 0 {
+			d.unfinished.readFailed.Store(true)
+		}
 	}
 	return err
 }
@@ -243,6 +212,8 @@ func (d *Disk) write(layer int, data []byte, offset int64) error {
 		if err := d.unwritten.remove(to.lockFile); err != nil {
 			return err
 		}
+		d.unfinished.writes.Add(1)
+		defer d.unfinished.writes.Add(-1)
 		return to.top().write(data, offset)
 	})
 	d.tables = d.tables.after(data, offset, err)
@@ -254,7 +225,7 @@ func (d *Disk) write(layer int, data []byte, offset int64) error {
 
 // awaitTurn waits out a hold, and fails if a request may not go to the storage.
 func (d *Disk) awaitTurn() error {
-	for d.hold != nil {
+	for d.hold != nil || d.strays {
 		d.changed.Wait()
 	}
 	switch {

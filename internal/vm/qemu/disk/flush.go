@@ -1,13 +1,10 @@
 package disk
 
 import (
-	"crypto/rand"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,19 +20,11 @@ type Flusher struct {
 // NewFlusher also returns the socket on which QEMU's server is to listen. Only the Flusher
 // can connect to that.
 func NewFlusher(privateDir string) (f *Flusher, listener *os.File, err error) {
-	name := filepath.Join(privateDir, rand.Text()[:10]+".nbd")
-	defer os.Remove(name)
-	server, noServer := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	listener = os.NewFile(uintptr(server), "listener")
-	f = new(Flusher)
-	if err = errors.Join(noServer, unix.Bind(server, &unix.SockaddrUnix{Name: name}), unix.Listen(server, 1)); err == nil {
-		f.address, err = os.OpenFile(name, unix.O_PATH, 0)
-	}
+	d, err := newDoor(privateDir)
 	if err != nil {
-		listener.Close()
 		return nil, nil, err
 	}
-	return f, listener, nil
+	return &Flusher{address: d.address}, d.listener, nil
 }
 
 // Flush returns once QEMU has done so, or has failed to. It does nothing if f is nil.

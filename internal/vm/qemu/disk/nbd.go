@@ -59,7 +59,6 @@ type server struct {
 	socket          io.ReadWriteCloser
 	size, alignment int64
 	do              func(write bool, data []byte, offset int64) error
-	negotiated      bool // with an earlier keeper
 
 	receiving sync.Locker // held for one whole request
 	broken    error       // why no more can be received
@@ -79,10 +78,10 @@ type request struct {
 }
 
 // serve shares the buffers out among workers. It returns when QEMU hangs up or breaks
-// the protocol, after which its requests fail.
+// the protocol, and its requests have ended.
 func (s *server) serve(buffers []byte) {
 	defer s.socket.Close()
-	if !s.negotiated && s.negotiate() != nil {
+	if s.negotiate() != nil {
 		return
 	}
 	var working sync.WaitGroup
@@ -101,7 +100,11 @@ func (s *server) work(buffer []byte) {
 			return
 		}
 		s.noteRequest(&q)
-		if s.reply(&q, s.do(q.write, q.data, q.offset)) != nil {
+		var outcome error = unix.ENOSPC // and no hanging up, after which QEMU would ask the same for ever
+		if q.offset >= 0 && q.offset <= s.size-int64(len(q.data)) {
+			outcome = s.do(q.write, q.data, q.offset)
+		}
+		if s.reply(&q, outcome) != nil {
 			return
 		}
 	}
@@ -183,8 +186,8 @@ func (s *server) receive(buffer []byte) (request, error) {
 	switch {
 	case magic != requestMagic || command != commandRead && command != commandWrite:
 		return request{}, fmt.Errorf("the NBD request %x is neither a read nor a write", header)
-	case length > maxRequest || offset < 0 || offset > s.size-length:
-		return request{}, fmt.Errorf("an NBD request for %d bytes at %d is out of bounds", length, offset)
+	case length > maxRequest:
+		return request{}, fmt.Errorf("an NBD request for %d bytes is too long", length)
 	}
 	q := request{cookie: cookie, write: command == commandWrite, offset: offset, data: buffer[:length]}
 	if !q.write {

@@ -18,24 +18,28 @@ type socket struct {
 	mu        sync.Mutex // never contended; it orders one worker's writes before the next one's reads
 }
 
-// socketPair returns the keeper's end of a new connection, and QEMU's.
-func socketPair() (ours int, theirs *os.File, err error) {
-	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+// acceptSocket waits for QEMU to connect.
+func acceptSocket(listener *os.File) (*socket, error) {
+	fd, _, err := unix.Accept4(int(listener.Fd()), unix.SOCK_CLOEXEC)
 	if err != nil {
-		return -1, nil, os.NewSyscallError("socketpair", err)
+		return nil, os.NewSyscallError("accept", err)
 	}
-	for _, end := range ends {
-		_ = unix.SetsockoptInt(end, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, maxRequest) // only speed depends on it
-	}
-	return ends[0], os.NewFile(uintptr(ends[1]), "disk"), nil
-}
-
-func newSocket(fd int) (s *socket, err error) {
-	s = &socket{File: os.NewFile(uintptr(fd), "disk"), fd: fd}
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, maxRequest) // only speed depends on it
+	s := &socket{File: os.NewFile(uintptr(fd), "disk"), fd: fd}
 	if s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err == nil {
 		err = s.wakeOneWorker(unix.EPOLL_CTL_ADD)
 	}
-	return s, os.NewSyscallError("epoll", err)
+	if err != nil {
+		s.free()
+		return nil, os.NewSyscallError("epoll", err)
+	}
+	return s, nil
+}
+
+// free is for a socket that has no workers.
+func (s *socket) free() {
+	s.File.Close()
+	unix.Close(s.epoll)
 }
 
 func (s *socket) wakeOneWorker(operation int) error {

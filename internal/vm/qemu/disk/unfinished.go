@@ -2,9 +2,11 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,7 +18,9 @@ import (
 
 // unfinished is what a keeper has under way. It is in memory that the next keeper inherits.
 type unfinished struct {
+	writes      atomic.Int32
 	allocations atomic.Int32 // calls of fallocate
+	readFailed  atomic.Bool  // since the disk last took the direct path; see unread.go
 }
 
 // mapUnfinished maps a file that newUnfinished has made.
@@ -42,14 +46,71 @@ func (d *Disk) callsEndFirst() bool {
 	return d.layers[0].Device || d.fileSystem == unix.FUSE_SUPER_MAGIC || slices.Contains(localFileSystems, d.fileSystem)
 }
 
-var errStrayCall = errors.New("its last keeper died in a call to the disk's storage, which could still land on top of a later write")
+var (
+	errStrayCall = errors.New("its last keeper died in a call to the disk's storage, which could still land on top of a later write")
+	errUnread    = errors.New("its last keeper died after a read of the disk had failed, and only that keeper knew which write must fail with it")
+)
 
-// TakeOver must come before an inherited disk answers QEMU. After an error the guest must write no more.
+// TakeOver begins to serve an inherited disk. After an error the guest must write no more.
 func (d *Disk) TakeOver() error {
 	u := d.unfinished
-	if u.allocations.Load() > 0 && !d.callsEndFirst() {
+	switch {
+	case u.readFailed.Load():
+		return errUnread
+	case d.callsEndFirst():
+		u.writes.Store(0)
+		u.allocations.Store(0)
+	case u.allocations.Load() > 0, u.writes.Load() > 0 && d.fileSystem != unix.NFS_SUPER_MAGIC:
 		return errStrayCall
+	case u.writes.Load() > 0:
+		d.waitOutStrays(d.chain.top().awaitDirectWrites)
 	}
-	u.allocations.Store(0)
+	for layer := range d.layers {
+		if err := d.serveAt(layer); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// waitOutStrays counts the last keeper's writes as this one's, and makes new requests wait, until await succeeds.
+func (d *Disk) waitOutStrays(await func() error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.strays = true
+	d.writing++
+	trial := d.countActive()
+	go func() {
+		for err := await(); err != nil; err = await() {
+			d.failedRead.Store(&Failure{err, time.Now()})
+			time.Sleep(readRetryInterval)
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.unfinished.writes.Store(0)
+		d.strays = false
+		d.writing--
+		d.countFinished(trial)
+		d.changed.Broadcast()
+	}()
+}
+
+// awaitDirectWrites is for NFS, whose client begins no read through the page cache while it has any write of
+// that file under way with O_DIRECT. See nfs_start_io_read, in Linux's fs/nfs/io.c.
+func (i *image) awaitDirectWrites() error {
+	cached, err := os.Open(fmt.Sprint("/proc/self/fd/", i.fd()))
+	if err != nil {
+		return err
+	}
+	defer cached.Close()
+	_, err = cached.Read(make([]byte, 1))
+	return err
+}
+
+// WentDirect says that QEMU has finished with every request that it has sent to the keeper.
+func (d *Disk) WentDirect() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	clear(d.unread)
+	d.unfinished.readFailed.Store(false)
 }

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 func TestNoGuestGoesOnWhileADeadKeepersDiscardCouldStillLand(t *testing.T) {
 	for fileSystem, want := range map[int64]error{unix.NFS_SUPER_MAGIC: errStrayCall, unknownFileSystem: errStrayCall, unix.EXT4_SUPER_MAGIC: nil, unix.FUSE_SUPER_MAGIC: nil} {
 		d, _ := openRaw(t, make([]byte, 1<<20), false)
-		must.Get(d.Serve(0)).Close()
+		must.Get(d.Serve(0, os.TempDir()))
 		discard := func() { _ = d.Allocate(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, 4096) }
 		discard()
 		next := inherit(t, d, fileSystem)
@@ -50,5 +51,57 @@ func TestNoGuestGoesOnWhileADeadKeepersDiscardCouldStillLand(t *testing.T) {
 			t.Errorf("on the file system %#x, taking over gave %v", fileSystem, err)
 		}
 		d.mu.Unlock()
+	}
+}
+
+func TestNoGuestGoesOnWhoseDeadKeeperHadFailedItsRead(t *testing.T) {
+	d, sector := openRaw(t, make([]byte, 1<<20), false)
+	must.Get(d.Serve(0, os.TempDir()))
+	if d.Return(func() error { return d.read(0, sector, 0) }) == nil {
+		t.Fatal("the read has not failed")
+	}
+	if err := inherit(t, d, d.fileSystem).TakeOver(); !errors.Is(err, errUnread) {
+		t.Errorf("taking over gave %v", err)
+	}
+	d.WentDirect()
+	must.Do(t, inherit(t, d, d.fileSystem).TakeOver())
+}
+
+func TestNothingOvertakesADeadKeepersWrite(t *testing.T) {
+	d, sector := openRaw(t, make([]byte, 1<<20), false)
+	must.Get(d.Serve(0, os.TempDir()))
+	d.unfinished.writes.Add(1)
+	if err := inherit(t, d, unix.CIFS_SUPER_MAGIC).TakeOver(); !errors.Is(err, errStrayCall) {
+		t.Errorf("where nothing shows when that write has ended, taking over gave %v", err)
+	}
+
+	next, landed, wrote := inherit(t, d, unix.NFS_SUPER_MAGIC), make(chan error), make(chan error, 1)
+	next.waitOutStrays(func() error { return <-landed })
+	go func() { wrote <- next.write(0, sector, 0) }()
+	landed <- unix.EIO // which proves nothing
+	if err := next.Hold(50*time.Millisecond, 0); !errors.As(err, new(Busy)) {
+		t.Errorf("a hold, as before a pause or a switch, gave %v", err)
+	}
+	next.Release()
+	select {
+	case <-wrote:
+		t.Fatal("a new write has not waited")
+	case <-time.After(50 * time.Millisecond):
+	}
+	if next.unfinished.writes.Load() == 0 {
+		t.Error("a third keeper would not wait")
+	}
+	landed <- nil
+	must.Do(t, <-wrote)
+}
+
+// The guest may write after its new keeper has started, and its source must then find no note.
+func TestANewKeeperRemovesTheLastOnesNote(t *testing.T) {
+	d, sector := openRaw(t, make([]byte, 1<<20), false)
+	must.Get(d.Serve(0, os.TempDir()))
+	d.unwritten.pin(d.chain.lockFile, "a move")
+	must.Do(t, inherit(t, d, d.fileSystem).write(0, sector, 0))
+	if move, err := readNote(d.chain.lockFile); err == nil {
+		t.Errorf("the image still has the note %q", move)
 	}
 }

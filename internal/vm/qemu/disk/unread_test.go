@@ -13,11 +13,10 @@ import (
 
 // qemuIO has QEMU's own block layer carry out a command on a disk that the keeper serves.
 func qemuIO(t *testing.T, d *Disk, command string) error {
-	socket, err := d.Serve(0)
+	address, err := d.Serve(0, os.TempDir())
 	must.Do(t, err)
-	defer socket.Close()
-	cmd := exec.Command("qemu-io", "--image-opts", "driver=nbd,server.type=fd,server.str=3", "-c", command)
-	cmd.ExtraFiles = []*os.File{socket}
+	cmd := exec.Command("qemu-io", "--image-opts", "driver=nbd,server.type=unix,server.path=/proc/self/fd/3", "-c", command)
+	cmd.ExtraFiles = []*os.File{address}
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("qemu-io: %w: %s", err, out)
 	}

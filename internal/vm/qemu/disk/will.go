@@ -9,14 +9,15 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
-// A Will is a Disk on the direct path, as the next keeper is told of it. Its locks belong to its
-// open files, and so never lapse. Its sockets are idle, and so no request is lost in them.
+// A Will is a Disk whose copy has run, as the next keeper is told of it. Its locks belong to its
+// open files, and so never lapse. It must not be left while the image's size is fixed.
 type Will struct {
 	Layers       []layerWill
 	LockFile     *fileWill // nil if that is the image
 	BackingLocks []fileWill
 	Identity     Identity
 	FileSystem   int64
+	Noted        bool // the image may have this copy's note: see unwritten.go
 	Unfinished   ipc.Slot
 	Flusher      *ipc.Slot
 }
@@ -28,7 +29,7 @@ type fileWill struct {
 
 type layerWill struct {
 	File        fileWill
-	Socket      ipc.Slot
+	Door        ipc.Slot
 	Format      Format
 	Device      bool
 	ClusterSize int64
@@ -44,10 +45,10 @@ func (d *Disk) Bequeath(flusher *Flusher, files *ipc.Descriptors) *Will {
 	defer d.mu.Unlock()
 	leave := func(file *os.File) fileWill { return fileWill{file.Name(), files.AddFile(file)} }
 	c := d.chain
-	w := &Will{Identity: c.identity, FileSystem: d.fileSystem, Unfinished: files.AddFile(d.unfinishedFile)}
+	w := &Will{Identity: c.identity, FileSystem: d.fileSystem, Noted: d.unwritten.pinned.Load(), Unfinished: files.AddFile(d.unfinishedFile)}
 	for n, l := range d.layers {
 		w.Layers = append(w.Layers, layerWill{
-			File: leave(c.layers[n].file), Socket: files.Add(d.sockets[n].fd), Header: c.layers[n].header[:fixedHeader],
+			File: leave(c.layers[n].file), Door: files.AddFile(d.doors[n].listener), Header: c.layers[n].header[:fixedHeader],
 			Format: l.Format, Device: l.Device, ClusterSize: l.ClusterSize, Size: l.size, Alignment: l.alignment,
 		})
 	}
@@ -65,7 +66,7 @@ func (d *Disk) Bequeath(flusher *Flusher, files *ipc.Descriptors) *Will {
 	return w
 }
 
-// Inherit asks nothing of the storage, which may not be answering.
+// Inherit asks nothing of the storage, which may not be answering. TakeOver must follow.
 func (w *Will) Inherit(dirs guestfile.Dirs, path string, files ipc.Descriptors) (d *Disk, flusher *Flusher, err error) {
 	take := func(f fileWill) *os.File { return files.File(f.Slot, f.Name) }
 	c := &chain{identity: w.Identity}
@@ -87,10 +88,9 @@ func (w *Will) Inherit(dirs guestfile.Dirs, path string, files ipc.Descriptors) 
 	if d, err = newDisk(dirs, path, c, w.FileSystem, true, files.File(w.Unfinished, "unfinished")); err != nil {
 		return nil, nil, err
 	}
+	d.unwritten.pinned.Store(w.Noted)
 	for n, l := range w.Layers {
-		if err := d.serveOn(n, files[l.Socket], true); err != nil {
-			return nil, nil, err
-		}
+		d.doors[n].listener = files.File(l.Door, "listener")
 	}
 	if w.Flusher != nil {
 		flusher = &Flusher{address: files.File(*w.Flusher, "flusher")}
