@@ -108,21 +108,25 @@ func keeperOf(vm *keeper.Copy) (pid int) {
 
 // killKeeperSlowly lets QEMU run between the closing of its keeper's other files and that of its
 // lifeline, which is its only pipe.
-func killKeeperSlowly(t *testing.T, vm *keeper.Copy) {
+func (g *diskGuest) killKeeperSlowly(vm *keeper.Copy) {
 	for _, link := range must.Get(filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", vm.Memory().Pid))) {
 		if target, _ := os.Readlink(link); strings.HasPrefix(target, "pipe:") {
 			lifeline := must.Get(os.OpenFile(link, os.O_WRONLY, 0))
 			defer lifeline.Close()
 		}
 	}
-	must.Do(t, unix.Kill(keeperOf(vm), unix.SIGKILL))
-	<-vm.Gone()
+	g.killKeeperAndGuest(vm)
 	time.Sleep(time.Second)
 }
 
-// disturb keeps a guest from being at rest, so that it dies with its keeper. These guests ignore their power button.
-// A throttle would not do: it begins by stopping QEMU, which could then do no harm.
-func disturb(t *testing.T, vm *keeper.Copy) { must.Do(t, vm.ShutDown(time.Hour)) }
+// killKeeperAndGuest leaves nobody with the keeper's will, so that the guest dies with it.
+func (g *diskGuest) killKeeperAndGuest(vm *keeper.Copy) {
+	pid := keeperOf(vm)
+	must.Do(g, unix.Kill(pid, unix.SIGSTOP))
+	vm.Close()
+	must.Do(g, unix.Kill(pid, unix.SIGKILL))
+	g.await("the keeper has ended", func() bool { return unix.Kill(pid, 0) != nil })
+}
 
 // QEMU is waiting for its keeper to read a block, of which the guest is writing a part.
 func TestAKeepersDeathDoesNotRuinTheRestOfABlock(t *testing.T) {
@@ -138,8 +142,7 @@ func TestAKeepersDeathDoesNotRuinTheRestOfABlock(t *testing.T) {
 	here.failReads.Store(true)
 	reads := here.read.Load()
 	g.await("reads fail", func() bool { return here.read.Load() > reads+4 })
-	disturb(t, vm)
-	killKeeperSlowly(t, vm)
+	g.killKeeperSlowly(vm)
 	g.await("QEMU has ended", func() bool { return here.opened.Load() == 0 })
 	g.wantOtherSectorsUnchanged(old)
 }
@@ -243,9 +246,7 @@ func TestADeviceStaysLockedUntilADeadGuestsWritesHaveLanded(t *testing.T) {
 
 	here.stallWrites()
 	g.await("a write is stuck", func() bool { return here.waiting.Load() > 0 })
-	disturb(t, vm)
-	must.Do(t, unix.Kill(keeperOf(vm), unix.SIGKILL))
-	<-vm.Gone()
+	g.killKeeperAndGuest(vm)
 	if !isLocked() {
 		t.Error("another host could boot from the device while a write is on its way there")
 	}

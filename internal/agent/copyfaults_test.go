@@ -70,8 +70,12 @@ func TestACopyThatDiesAfterItsCommitLeavesTheSourcesWhole(t *testing.T) {
 	forEachProcessAt(t, []trace.Phase{trace.Committed, trace.Resumed, trace.Advertised}, func(r *rig, pid func(*host) int, phase trace.Phase) {
 		r.setMaxSilence(4 * time.Second) // a source asks again only once its pause is overdue
 		r.moveAndStrike(phase, func(r *rig) {
-			must.Work(r.b.copy().Keeper().Throttle(0.001, time.Hour)) // a guest that is not at rest dies with its keeper
-			must.Work(unix.Kill(pid(r.b), unix.SIGKILL))
+			victim, hypervisor := pid(r.b), r.b.hypervisorPid()
+			if phase != trace.Committed && victim != hypervisor { // a guest that runs would outlive its keeper
+				must.Work(unix.Kill(victim, unix.SIGSTOP))
+				must.Work(unix.Kill(hypervisor, unix.SIGKILL))
+			}
+			must.Work(unix.Kill(victim, unix.SIGKILL))
 		})
 		r.await("the VM to be in doubt", func() bool { return r.a.copy().State().InDoubt })
 		r.await("the recovery to be accepted", func() bool { return r.latestMove().Recover(r.t.Context(), false) == nil })

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -85,8 +86,11 @@ func InheritConsole(port int) *Console {
 
 // UnusedCommandNumber is higher than any that an earlier keeper has counted up to, or has got from
 // here. Numbering from it tells a hypervisor's answers to a dead keeper from those to this one.
-func UnusedCommandNumber() int {
-	var sinceBoot unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &sinceBoot) // every kernel has this clock
-	return int(sinceBoot.Nano() / 1000)
+func UnusedCommandNumber() int { return int(SinceBoot().Microseconds()) }
+
+// SinceBoot is a clock that all of a host's keepers share, and that nobody can set.
+func SinceBoot() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every kernel has this clock
+	return time.Duration(now.Nano())
 }

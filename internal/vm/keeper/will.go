@@ -25,6 +25,7 @@ type will struct {
 	Order         order // with the latest label
 	TAP, Listener ipc.Slot
 	SeenRunning   bool
+	CutAt         time.Duration `json:",omitempty"` // the end of a shutdown's grace, as hypervisor.SinceBoot counts
 	Driver        json.RawMessage
 }
 
@@ -34,6 +35,7 @@ type testament struct {
 	made        bool
 	label       []byte
 	seenRunning bool
+	cutAt       time.Time
 }
 
 // revoke returns once no successor can be started.
@@ -54,30 +56,32 @@ func (t *testament) close() {
 
 // leavesAtRest reports whether a will stays true during a request, and if the keeper dies halfway through.
 func (o op) leavesAtRest() bool {
-	return o == opState || o == opConsole || o == opRelabel || o.isAboutDisk()
+	return o == opState || o == opConsole || o == opRelabel || o == opThrottle || o == opShutDown || o.isAboutDisk()
 }
 
 func (k *keeper) atRest() bool {
-	idle := k.throttle.wait(time.Now()) == fleet.Forever && !k.shutdown.begun() && !k.destroyed
-	return k.guestMayRun() && idle && k.driver.AtRest()
+	return k.gate.state == fleet.Running && !k.resumePending && !k.destroyed && k.driver.AtRest()
 }
 
-// updateWill must come between a change of the label and the reply that tells of it.
+// updateWill must come between a change of the label, or the order to shut down, and the reply that tells of it.
 func (k *keeper) updateWill() {
 	t := &k.testament
 	if t.locker == nil || !k.atRest() {
 		t.revoke()
 		return
 	}
-	if t.made && bytes.Equal(t.label, k.gate.label) && t.seenRunning == k.seenRunning {
+	if t.made && bytes.Equal(t.label, k.gate.label) && t.seenRunning == k.seenRunning && t.cutAt.Equal(k.shutdown.cutAt) {
 		return
 	}
 	var files ipc.Descriptors
 	w := will{Order: k.order, TAP: files.AddFile(k.machine.TAP), Listener: files.AddFile(k.listener), SeenRunning: k.seenRunning}
 	w.Order.Label = k.gate.label
+	if k.shutdown.begun() {
+		w.CutAt = hypervisor.SinceBoot() + time.Until(k.shutdown.cutAt)
+	}
 	w.Driver, _ = json.Marshal(k.driver.Bequeath(&files)) // of plain fields, so it cannot fail
 	t.made = t.locker.Put(w, files) == nil
-	t.label, t.seenRunning = k.gate.label, k.seenRunning
+	t.label, t.seenRunning, t.cutAt = k.gate.label, k.seenRunning, k.shutdown.cutAt
 }
 
 // inherit is a successor's start. It leaves the will in its locker, for another successor if this one fails.
@@ -93,12 +97,16 @@ func (k *keeper) inherit(locker *os.File) (err error) {
 	k.machine.RevokeWill = k.testament.revoke
 	k.gate = gate{state: fleet.Running, label: w.Order.Label}
 	k.hasRun, k.seenRunning = true, w.SeenRunning
+	if w.CutAt != 0 {
+		k.shutdown.begin(time.Now().Add(w.CutAt - hypervisor.SinceBoot()))
+	}
 	if err := k.watchSelf(); err != nil {
 		return err
 	}
 	if k.driver, err = backends[k.machine.Spec.Hypervisor].Inherit(k.machine, hypervisor.Inheritance{State: w.Driver, Files: files}); err != nil {
 		return err
 	}
+	k.driver.Unstall(0) // a throttle ends with its keeper, until the agent renews it
 	k.steerOOMKiller()
 	return nil
 }

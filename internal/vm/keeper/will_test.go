@@ -249,24 +249,43 @@ func TestAKeeperTakesItsWillBackBeforeItBeginsAPause(t *testing.T) {
 	}
 }
 
-// A keeper that died with a disk request unanswered, or in a stall, would leave its guest stuck under a successor.
-func TestAQEMUThatNeedsItsKeeperHasNoWill(t *testing.T) {
+func TestAThrottledGuestOutlivesAKeeperThatDiesInAStall(t *testing.T) {
 	t.Parallel()
-	for when, disturb := range map[string]func(*rig){
-		"it is throttled": func(r *rig) { must.Do(r, r.Throttle(0.001, time.Hour)) },
-	} {
-		t.Run(when, func(t *testing.T) {
-			t.Parallel()
-			r := start(t, counting(t), false)
-			r.wantCounting()
-			r.awaitRest()
-			disturb(r)
-			r.wantCounting()
-			must.Get(r.DiskStatus()) // by which time the keeper has thought of its will
-			if must.Get(r.currentTie().hasWill()) {
-				t.Error("the keeper has a will")
-			}
-		})
+	r := start(t, small, false)
+	must.Do(t, r.Throttle(maxShare, time.Hour))
+	r.stopKeeper()
+	must.Do(t, unix.Kill(r.Memory().Pid, unix.SIGSTOP)) // unless the keeper has
+	r.eventually("the guest is stalled", func() bool { return strings.Contains(r.status(), "T (stopped)") })
+	r.endKeeper(unix.SIGKILL)
+	r.wantRunning()
+	r.wantNotGone()
+}
+
+// This guest ignores its power button.
+func TestQEMUsShutdownOutlastsItsKeeper(t *testing.T) {
+	t.Parallel()
+	r := start(t, counting(t), false)
+	r.awaitRest()
+	must.Do(t, r.PrepareTracking(t.Context(), time.Hour)) // so that the disk keeps its path
+	must.Do(t, r.ShutDown(time.Hour))
+	r.endKeeper(unix.SIGKILL)
+	r.wantCounting()
+	if err := r.Pause(time.Hour); err == nil || !strings.Contains(err.Error(), errShuttingDown.Error()) {
+		t.Fatalf("under the next keeper, a pause gave %v", err)
+	}
+
+	var left will
+	r.awaitRest()
+	for _, fd := range must.Get(ipc.ReadLocker(r.currentTie().will, &left)) {
+		unix.Close(fd)
+	}
+	if grace := left.CutAt - hypervisor.SinceBoot(); grace > time.Hour || grace < time.Hour/2 {
+		t.Errorf("of an hour's grace, %v are left", grace)
+	}
+	must.Do(t, r.ShutDown(0))
+	r.wantGone()
+	if _, noted := r.config.StopNotes.Read(small.Name); !noted {
+		t.Error("the shutdown is not noted")
 	}
 }
 
