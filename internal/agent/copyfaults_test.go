@@ -65,17 +65,26 @@ func (r *rig) wantAbortedWithNoOperator() {
 	r.moveUntilCommitted() // nothing is left in the way of another attempt
 }
 
+// killCopy kills one process of a copy that has run. If that is the keeper, it kills the hypervisor too,
+// which would outlive that.
+func (h *host) killCopy(victim int) {
+	if hypervisor := h.hypervisorPid(); victim != hypervisor {
+		h.rig.freeze(victim)
+		must.Work(unix.Kill(hypervisor, unix.SIGKILL))
+	}
+	must.Work(unix.Kill(victim, unix.SIGKILL))
+}
+
 // Nobody can tell whether such a copy has answered a client, so only an operator may take the VM back.
 func TestACopyThatDiesAfterItsCommitLeavesTheSourcesWhole(t *testing.T) {
 	forEachProcessAt(t, []trace.Phase{trace.Committed, trace.Resumed, trace.Advertised}, func(r *rig, pid func(*host) int, phase trace.Phase) {
 		r.setMaxSilence(4 * time.Second) // a source asks again only once its pause is overdue
 		r.moveAndStrike(phase, func(r *rig) {
-			victim, hypervisor := pid(r.b), r.b.hypervisorPid()
-			if phase != trace.Committed && victim != hypervisor { // a guest that runs would outlive its keeper
-				must.Work(unix.Kill(victim, unix.SIGSTOP))
-				must.Work(unix.Kill(hypervisor, unix.SIGKILL))
+			if phase == trace.Committed {
+				must.Work(unix.Kill(pid(r.b), unix.SIGKILL))
+			} else {
+				r.b.killCopy(pid(r.b))
 			}
-			must.Work(unix.Kill(victim, unix.SIGKILL))
 		})
 		r.await("the VM to be in doubt", func() bool { return r.a.copy().State().InDoubt })
 		r.await("the recovery to be accepted", func() bool { return r.latestMove().Recover(r.t.Context(), false) == nil })
@@ -89,6 +98,7 @@ func TestAMoveOutlastsTheKeeperOfTheCopyThatRuns(t *testing.T) {
 	t.Parallel()
 	for phase, runs := range map[trace.Phase]func(*rig) *host{
 		trace.Copying:    func(r *rig) *host { return r.a },
+		trace.Paused:     func(r *rig) *host { return r.a },
 		trace.Resumed:    func(r *rig) *host { return r.b },
 		trace.Advertised: func(r *rig) *host { return r.b },
 	} {
@@ -215,7 +225,7 @@ func TestASourceDoesNotKeepACopyInDoubtThatHasDied(t *testing.T) {
 	forEachProcessAt(t, []trace.Phase{trace.Committed}, func(r *rig, pid func(*host) int, phase trace.Phase) {
 		r.moveAndStrike(phase, func(r *rig) { r.b.killAgent(); r.b.killVMs(); r.b.startAgent() })
 		r.await("the VM to be in doubt", func() bool { return r.a.copy().State().InDoubt })
-		must.Work(unix.Kill(pid(r.a), unix.SIGKILL))
+		r.a.killCopy(pid(r.a))
 		if owner := r.awaitRest(); owner != "" || r.ledger.read().VM.Sequence != 1 {
 			r.t.Errorf("the VM runs on %q, and the ledger has %+v", owner, r.ledger.read())
 		}

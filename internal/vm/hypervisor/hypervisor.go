@@ -32,7 +32,7 @@ type Backend struct {
 	// Start starts one copy of a VM, with its guest stopped.
 	Start func(Machine) (Driver, error)
 
-	// Inherit takes over a running copy whose keeper has died. After an error the guest runs on.
+	// Inherit takes over a copy whose keeper has died. After an error the guest is as it was.
 	Inherit func(Machine, Inheritance) (Driver, error)
 }
 

@@ -12,9 +12,9 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// Succession is how a running guest passes from a keeper that has died to the next one.
+// Succession is how a guest that has run passes from a keeper that has died to the next one.
 type Succession interface {
-	// AtRest reports whether a running guest can do without this driver for a while.
+	// AtRest reports whether such a guest can do without this driver for a while.
 	AtRest() bool
 
 	// Bequeath adds the files that a guest at rest depends on, and returns what Backend.Inherit
@@ -27,6 +27,9 @@ type Succession interface {
 type Inheritance struct {
 	State json.RawMessage
 	Files ipc.Descriptors
+
+	// Released means that the guest is paused, and must stay so. Any other may be paused too, and Resume follows.
+	Released bool
 }
 
 // newLifeline returns a pipe on which nothing is ever written. The hypervisor holds one end, and

@@ -4,7 +4,7 @@
 // is the hypervisor's parent and holds the VM's memory and TAP. It promises
 // that the copy runs only while its gate says so, and that an agent which dies
 // or freezes leaves no VM paused or throttled, unless it had let go of it.
-// A keeper that dies while its guest is at rest is replaced (will.go).
+// A keeper that dies after its guest has run is replaced (will.go).
 //
 // When a gate may be opened is the handover's business. This file is the
 // agent's end; keeper.go is the process.
@@ -144,7 +144,7 @@ func (c *Copy) PausePrepared(watchdog time.Duration) error {
 
 // Pause stops a running VM. Once it returns, no byte of memory changes and the
 // TAP is not read. The VM runs again by itself, unless it has been released,
-// when watchdog has passed or this Copy is closed. After an error it runs,
+// when watchdog has passed, its keeper is replaced or this Copy is closed. After an error it runs,
 // or will again by the same rule.
 func (c *Copy) Pause(watchdog time.Duration) error {
 	return c.do(request{Op: opPause, For: watchdog})
@@ -260,7 +260,7 @@ func (c *Copy) CauseOfDeath() string {
 	// The keeper has hung up, so this does not wait. An overdue reply may come first.
 	for _, _, err := c.receive(); err == nil; _, _, err = c.receive() {
 	}
-	return cmp.Or(c.died, "the keeper ended without giving a reason, as it does when it is killed, and its guest was not at rest")
+	return cmp.Or(c.died, "the keeper ended without giving a reason, as it does when it is killed, and no other could take over")
 }
 
 // Close lets go of the copy and leaves it be. Every Copy must be closed, even

@@ -141,12 +141,9 @@ func (k *keeper) handleRequest() {
 		return
 	}
 	defer ipc.CloseAll(given)
-	if !q.Op.leavesAtRest() {
-		k.testament.revoke()
-	}
 	result, err := k.do(q, given)
 	defer ipc.CloseAll(result)
-	if q.Op.leavesAtRest() {
+	if q.Op != opRelease { // whose reply the guest's clients wait for
 		k.updateWill()
 	}
 
@@ -290,6 +287,9 @@ func (k *keeper) pause(watchdog time.Duration, prepared bool) error {
 }
 
 func (k *keeper) release(label []byte) error {
+	if k.gate.state == fleet.Paused {
+		k.testament.revoke()
+	}
 	now := time.Now()
 	if !k.gate.release(now, label) {
 		return ErrNotPaused
@@ -335,6 +335,9 @@ func (k *keeper) unload() error {
 // resume opens the gate first: if the hypervisor's answer is lost, the VM may
 // be running, and the gate must never say less than that.
 func (k *keeper) resume(label []byte) error {
+	if k.gate.state == fleet.Released {
+		k.testament.revoke()
+	}
 	if !k.gate.resume(label) {
 		return nil
 	}
@@ -359,6 +362,7 @@ func (k *keeper) resumeHypervisor() error {
 // destroy returns once the guest can never run. Behind a shut gate that is at
 // once, long before the kernel has taken a large process apart.
 func (k *keeper) destroy() {
+	k.testament.revoke()
 	k.destroyed = true
 	k.driver.Kill()
 	if k.gate.state == fleet.Running {

@@ -226,8 +226,9 @@ func TestTheEndOfACopy(t *testing.T) {
 		"destroyed while running": func(r *rig) { must.Do(r, r.Destroy()) },
 		"destroyed while paused":  func(r *rig) { must.Do(r, errors.Join(r.Pause(time.Hour), r.Destroy())) },
 		"the hypervisor dies":     func(r *rig) { must.Do(r, unix.Kill(r.Memory().Pid, unix.SIGKILL)) },
-		"the keeper dies in a pause, under a stopped hypervisor": func(r *rig) {
-			must.Do(r, r.Pause(time.Hour))
+		"the keeper dies with no will, under a stopped hypervisor": func(r *rig) {
+			r.stopKeeper()
+			must.Get(unix.Read(ipc.Descriptor(r.will), make([]byte, 1))) // which empties the locker
 			must.Do(r, unix.Kill(r.Memory().Pid, unix.SIGSTOP))
 			r.signalKeeper(unix.SIGKILL)
 		},

@@ -70,8 +70,8 @@ func (c *Copy) watch(t tie) {
 	}
 }
 
-// exchangeWithAnyKeeper repeats a request whose keeper has died and left a will. That keeper had not
-// begun the request, or it is one that can be repeated. The caller holds the mutex.
+// exchangeWithAnyKeeper repeats a request whose keeper has died and left a will. Any request can be
+// repeated, though one that needs a pause finds that over. The caller holds the mutex.
 func (c *Copy) exchangeWithAnyKeeper(q request, files []*os.File) (reply, []*os.File, error) {
 	for failures := 0; ; failures++ {
 		r, passed, err := c.exchange(q, files)

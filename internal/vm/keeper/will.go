@@ -12,19 +12,20 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
-// A guest that is at rest outlives its keeper. The keeper then has a will, which holds all the files
+// A copy whose guest has run outlives its keeper. The keeper has a will, which holds all the files
 // that the guest depends on, in a locker that its agent has too. If the keeper dies, the agent
 // starts another on that will: see successor.go.
 //
-// The keeper takes its will back before it does anything for a move. So a will always speaks of an
-// open gate, and no successor ever opens one. Without a will, or an agent to hold it, the
-// hypervisor dies with its keeper, by its lifeline.
+// A will says either that the guest may run, or that the copy is released, and the keeper takes it back
+// before that changes. A pause that was not released ends with its keeper, as it would by the watchdog.
+// Without a will, or anybody to hold it, the hypervisor dies with its keeper, by its lifeline.
 
 // A will is read by a keeper that may be newer, so fields may be added but never changed.
 type will struct {
 	Order         order // with the latest label
 	TAP, Listener ipc.Slot
 	SeenRunning   bool
+	Released      bool          `json:",omitempty"`
 	CutAt         time.Duration `json:",omitempty"` // the end of a shutdown's grace, as hypervisor.SinceBoot counts
 	Driver        json.RawMessage
 }
@@ -54,13 +55,8 @@ func (t *testament) close() {
 	*t = testament{}
 }
 
-// leavesAtRest reports whether a will stays true during a request, and if the keeper dies halfway through.
-func (o op) leavesAtRest() bool {
-	return o == opState || o == opConsole || o == opRelabel || o == opThrottle || o == opShutDown || o.isAboutDisk()
-}
-
 func (k *keeper) atRest() bool {
-	return k.gate.state == fleet.Running && !k.resumePending && !k.destroyed && k.driver.AtRest()
+	return k.hasRun && !k.destroyed && k.driver.AtRest()
 }
 
 // updateWill must come between a change of the label, or the order to shut down, and the reply that tells of it.
@@ -75,7 +71,7 @@ func (k *keeper) updateWill() {
 	}
 	var files ipc.Descriptors
 	w := will{Order: k.order, TAP: files.AddFile(k.machine.TAP), Listener: files.AddFile(k.listener), SeenRunning: k.seenRunning}
-	w.Order.Label = k.gate.label
+	w.Order.Label, w.Released = k.gate.label, k.gate.state == fleet.Released
 	if k.shutdown.begun() {
 		w.CutAt = hypervisor.SinceBoot() + time.Until(k.shutdown.cutAt)
 	}
@@ -96,14 +92,17 @@ func (k *keeper) inherit(locker *os.File) (err error) {
 	k.machine.TAP, k.listener = files.File(w.TAP, "tap"), files.File(w.Listener, "listener")
 	k.machine.RevokeWill = k.testament.revoke
 	k.gate = gate{state: fleet.Running, label: w.Order.Label}
-	k.hasRun, k.seenRunning = true, w.SeenRunning
+	if w.Released {
+		k.gate.state = fleet.Released
+	}
+	k.hasRun, k.seenRunning, k.resumePending = true, w.SeenRunning, !w.Released
 	if w.CutAt != 0 {
 		k.shutdown.begin(time.Now().Add(w.CutAt - hypervisor.SinceBoot()))
 	}
 	if err := k.watchSelf(); err != nil {
 		return err
 	}
-	if k.driver, err = backends[k.machine.Spec.Hypervisor].Inherit(k.machine, hypervisor.Inheritance{State: w.Driver, Files: files}); err != nil {
+	if k.driver, err = backends[k.machine.Spec.Hypervisor].Inherit(k.machine, hypervisor.Inheritance{State: w.Driver, Files: files, Released: w.Released}); err != nil {
 		return err
 	}
 	k.driver.Unstall(0) // a throttle ends with its keeper, until the agent renews it

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -154,24 +155,87 @@ func TestQEMUOutlivesAKeeperThatServesItsDiskAndTheMoveGoesOn(t *testing.T) {
 	destination.wantCounting()
 }
 
-// No successor could know whether another copy runs.
-func TestACopyBehindAShutGateDiesWithItsKeeper(t *testing.T) {
-	for gate, shut := range map[fleet.Gate]func(*rig){
-		fleet.Staged:   func(*rig) {},
-		fleet.Paused:   func(r *rig) { must.Do(r, r.Pause(time.Hour)) },
-		fleet.Released: func(r *rig) { must.Do(r, errors.Join(r.Pause(time.Hour), r.Release(nil), r.Relabel([]byte("later")))) },
-	} {
-		r := start(t, small, gate == fleet.Staged)
-		shut(r)
-		r.endKeeper(unix.SIGKILL)
-		if !r.hypervisorIsDoomed() {
-			t.Errorf("a copy that is %s has outlived its keeper", gate)
-		}
-		r.wantGone()
-		if err := r.Resume(nil); !errors.Is(err, ErrGone) {
-			t.Errorf("resuming a copy that was %s gave %v", gate, err)
-		}
+// Its source still has the VM.
+func TestAStagedCopyDiesWithItsKeeper(t *testing.T) {
+	r := start(t, small, true)
+	must.Do(t, r.Commit([]byte("committed")))
+	r.endKeeper(unix.SIGKILL)
+	if !r.hypervisorIsDoomed() {
+		t.Error("the copy has outlived its keeper")
 	}
+	r.wantGone()
+	if err := r.Resume(nil); !errors.Is(err, ErrGone) {
+		t.Errorf("resuming the copy gave %v", err)
+	}
+}
+
+func TestAPauseEndsWithItsKeeper(t *testing.T) {
+	r := start(t, small, false)
+	must.Do(t, r.Pause(time.Hour))
+	r.endKeeper(unix.SIGKILL)
+	if err := r.Release([]byte("released")); !errors.Is(err, ErrNotPaused) {
+		t.Errorf("a release gave %v", err)
+	}
+	r.wantGate(fleet.Running, "launched")
+	r.wantRunning()
+}
+
+// release returns once the keeper has made the will of a released copy.
+func (r *rig) release() {
+	r.Helper()
+	must.Do(r, errors.Join(r.Pause(time.Hour), r.Release([]byte("released"))))
+	r.wantGate(fleet.Released, "released")
+}
+
+// The first keeper's will says that the guest may run, and holds the lifeline too.
+func TestAReleasedCopyStaysSoUnderItsNextKeepers(t *testing.T) {
+	r := start(t, small, false)
+	first := r.currentTie()
+	r.endKeeper(unix.SIGKILL)
+	r.release()
+	if _, err := first.hasWill(); err == nil {
+		t.Error("the agent still holds the first keeper's will")
+	}
+	for range 2 {
+		r.endKeeper(unix.SIGKILL)
+		r.wantGate(fleet.Released, "released")
+		must.Do(t, r.Commit([]byte("released"))) // which probes the hypervisor
+		r.wantStill()
+	}
+	must.Do(t, r.Resume([]byte("resumed")))
+	r.endKeeper(unix.SIGKILL)
+	r.wantGate(fleet.Running, "resumed")
+	r.wantRunning()
+}
+
+func TestQEMUOutlivesItsKeeperAtEachStepOfAPause(t *testing.T) {
+	t.Parallel()
+	spec := counting(t)
+	raw := spec.Guest.Disk
+	spec.Guest.Disk += ".qcow2" // which QEMU closes as it saves its devices
+	must.Do(t, exec.Command("qemu-img", "convert", "-f", "raw", "-O", "qcow2", raw, spec.Guest.Disk).Run())
+	source, destination := start(t, spec, false), start(t, spec, true)
+	steps := []func(){
+		func() { source.beginMigration(time.Hour) },
+		func() { must.Do(t, source.Copy.Pause(time.Hour)) },
+		func() { must.Get(source.SaveDevices()) },
+		func() { must.Do(t, source.Release(nil)); source.wantGate(fleet.Released, "") },
+	}
+	for last := range steps {
+		source.wantCounting()
+		for _, step := range steps[:last+1] {
+			step()
+		}
+		source.endKeeper(unix.SIGKILL)
+	}
+	source.wantGate(fleet.Released, "")
+	source.wantStill()
+	must.Do(t, source.Resume(nil))
+	source.wantCounting()
+
+	must.Do(t, destination.LoadDevices(handOver(source, destination)))
+	must.Do(t, destination.Resume(nil))
+	destination.wantCounting()
 }
 
 func TestAnAgentThatHasBeenCutOffStartsNoKeeper(t *testing.T) {
@@ -179,11 +243,13 @@ func TestAnAgentThatHasBeenCutOffStartsNoKeeper(t *testing.T) {
 	old := r.Copy
 	defer old.Close()
 	r.restartAgent()
-	must.Do(t, errors.Join(r.Pause(time.Hour), r.Release(nil)))
+	r.release()
 	r.endKeeper(unix.SIGKILL)
-	if err := old.Resume(nil); !errors.Is(err, ErrGone) || !r.hypervisorIsDoomed() {
+	if err := old.Resume(nil); !errors.Is(err, ErrGone) {
 		t.Errorf("the old agent's resume gave %v", err)
 	}
+	r.wantGate(fleet.Released, "released")
+	r.wantStill()
 }
 
 // The next agent would find no keeper, and say that the VM is lost.
@@ -203,7 +269,6 @@ func TestQEMUDiesWithTheLastWhoCouldFindIt(t *testing.T) {
 
 func TestAGuestOutlivesItsKeeperAtAnyTime(t *testing.T) {
 	for when, prepare := range map[string]func(*rig){
-		"in a pause":       func(r *rig) { must.Do(r, r.Pause(time.Hour)) },
 		"without an agent": func(r *rig) { r.will.Close() },
 	} {
 		t.Run(when, func(t *testing.T) {
@@ -219,33 +284,28 @@ func TestAGuestOutlivesItsKeeperAtAnyTime(t *testing.T) {
 	}
 }
 
-// A pausedDriver only calls a function as it pauses.
-type pausedDriver struct {
+// A watchedDriver only calls a function as its copy is released or resumed.
+type watchedDriver struct {
 	hypervisor.Driver
-	pausing func()
+	look func()
 }
 
-func (d pausedDriver) Pause() error { d.pausing(); return nil }
+func (d watchedDriver) ReleaseDisk()  { d.look() }
+func (d watchedDriver) Resume() error { d.look(); return nil }
 
-// If the keeper died as its hypervisor paused, a successor would take the guest for running.
-func TestAKeeperTakesItsWillBackBeforeItBeginsAPause(t *testing.T) {
-	locker := must.Get(ipc.NewLocker())
-	defer locker.Close()
-	must.Do(t, locker.Put(will{}, nil))
-	agent, theirs, err := ipc.Pair()
-	must.Do(t, err)
-	defer agent.Close()
-	defer theirs.Close()
-
-	k := &keeper{agent: ipc.New(theirs), gate: gate{state: fleet.Running}, testament: testament{locker: locker, made: true}}
-	k.driver = pausedDriver{pausing: func() {
-		if must.Get(ipc.LockerIsFull(locker.File())) {
-			t.Error("the keeper still has its will")
-		}
-	}}
-	must.Do(t, agent.Send(request{Op: opPause, For: time.Hour}))
-	if k.handleRequest(); k.gate.state != fleet.Paused {
-		t.Errorf("the gate is %s", k.gate.state)
+// If the keeper died just then, a successor would run a guest that is released, or take one that runs for released.
+func TestAKeeperTakesItsWillBackBeforeThatBecomesUntrue(t *testing.T) {
+	for change, from := range map[op]fleet.Gate{opRelease: fleet.Paused, opResume: fleet.Released} {
+		locker := must.Get(ipc.NewLocker())
+		defer locker.Close()
+		must.Do(t, locker.Put(will{}, nil))
+		k := &keeper{gate: gate{state: from, watchdog: time.Now().Add(time.Hour)}, testament: testament{locker: locker, made: true}, hasRun: true}
+		k.driver = watchedDriver{look: func() {
+			if must.Get(ipc.LockerIsFull(locker.File())) {
+				t.Errorf("at its %s, the keeper still has its will", change)
+			}
+		}}
+		must.Get(k.do(request{Op: change}, nil))
 	}
 }
 
@@ -287,19 +347,4 @@ func TestQEMUsShutdownOutlastsItsKeeper(t *testing.T) {
 	if _, noted := r.config.StopNotes.Read(small.Name); !noted {
 		t.Error("the shutdown is not noted")
 	}
-}
-
-// The first keeper's will holds the lifeline too.
-func TestAReleasedCopyDiesWithASuccessor(t *testing.T) {
-	r := start(t, small, false)
-	r.awaitRest()
-	first := r.currentTie()
-	r.endKeeper(unix.SIGKILL)
-	must.Do(t, errors.Join(r.Pause(time.Hour), r.Release(nil)))
-	if _, err := first.hasWill(); err == nil {
-		t.Error("the agent still holds the first keeper's will")
-	}
-	r.endKeeper(unix.SIGKILL)
-	r.wantGone()
-	r.eventually("the hypervisor has ended", func() bool { return !strings.Contains(r.status(), "VmSize") })
 }

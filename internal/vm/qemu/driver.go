@@ -38,6 +38,7 @@ type driver struct {
 	streamBuffer [64 << 10]byte
 	leaseEnds    time.Time // when to cancel a migration that has begun ahead of a pause
 
+	inherited     bool        // and not yet asked what the last keeper knew: see catchUp
 	empty         bool        // staged, and waiting for its devices
 	headStartEnds *time.Timer // ends the head start that the last resume gave
 
@@ -81,6 +82,9 @@ func (d *driver) Tend() (next time.Duration) {
 
 func (d *driver) Pause() error {
 	d.hold = hold{}
+	if err := d.catchUp(); err != nil {
+		return err
+	}
 	if err := d.awaitIdleDisk(); err != nil {
 		return err
 	}
@@ -100,6 +104,9 @@ func (d *driver) Resume() error {
 	if d.empty {
 		// QEMU would accept this, and start the guest whenever its devices came.
 		return hypervisor.ErrNoDevices
+	}
+	if err := d.catchUp(); err != nil {
+		return err
 	}
 	// A migration that is past waiting would stop the guest as it ended. One that still waits is left to Tend.
 	if !d.migrationWaits() {

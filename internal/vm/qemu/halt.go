@@ -26,7 +26,6 @@ type halt struct {
 	resumedAt time.Time
 	examined  time.Time // the last stop that QEMU has been asked about
 	state     string    // in which QEMU has halted the guest for good, if it has
-	unknown   bool      // events may have been missed, and QEMU has not been asked since
 	unsafe    error     // why a guest that was inherited had to be ended, if it had
 }
 
@@ -53,7 +52,6 @@ func (d *driver) runState() (string, error) {
 		d.running, d.faults.halted = false, true
 		d.stopped = cmp.Or(d.stopped, time.Now())
 	}
-	d.halt.unknown = false
 	return answer.Status, nil
 }
 
@@ -61,7 +59,7 @@ func (d *driver) runState() (string, error) {
 func (d *driver) tendHalt() time.Duration {
 	d.monitor.HearEvents()
 	stopped := d.stopped
-	if explained := stopped.IsZero() || stopped.Equal(d.halt.examined) || d.faults.halted; explained && !d.halt.unknown {
+	if stopped.IsZero() || stopped.Equal(d.halt.examined) || d.faults.halted {
 		return fleet.Forever
 	}
 	if _, err := d.runState(); err == nil {

@@ -24,6 +24,9 @@ type hold struct {
 
 // PreparePause goes from what costs the guest least to what costs it most.
 func (d *driver) PreparePause(maxSilence time.Duration) (ready bool, err error) {
+	if err := d.catchUp(); err != nil {
+		return false, err
+	}
 	d.tendHold()
 	h := &d.hold
 	h.ready = false

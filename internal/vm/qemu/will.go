@@ -1,7 +1,9 @@
 package qemu
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/network/guesttap"
@@ -27,9 +29,7 @@ type will struct {
 }
 
 // AtRest is false while the disk changes its path: only this keeper knows how far the image may grow.
-func (d *driver) AtRest() bool {
-	return d.route.path != unknown && !d.migrating() && !d.migrationWaits() && d.hold.began.IsZero()
-}
+func (d *driver) AtRest() bool { return d.route.path != unknown }
 
 func (d *driver) Bequeath(files *ipc.Descriptors) any {
 	w := will{Process: d.Will(files), Monitor: files.AddFile(d.monitor.socket), Console: d.console.Bequeath(files), Errors: files.AddFile(d.stderr)}
@@ -44,20 +44,19 @@ func (d *driver) Bequeath(files *ipc.Descriptors) any {
 	return w
 }
 
-// Inherit takes over a QEMU whose guest was at rest when its keeper died. It does not wait for QEMU.
+// Inherit takes over a QEMU whose keeper has died. It does not wait for QEMU.
 func Inherit(m hypervisor.Machine, left hypervisor.Inheritance) (_ hypervisor.Driver, err error) {
 	var w will
 	if err := json.Unmarshal(left.State, &w); err != nil {
 		return nil, err
 	}
 	files := left.Files
-	d := &driver{Process: w.Process.Inherit(m, files), machine: m, running: true, stderr: files.File(w.Errors, "errors")}
+	d := &driver{Process: w.Process.Inherit(m, files), machine: m, inherited: true, stderr: files.File(w.Errors, "errors")}
 	d.monitor = inheritMonitor(files.File(w.Monitor, "monitor"), d.handleEvent)
 	d.console = hypervisor.InheritConsole(files[w.Console])
 	priority.ResetWeight(d.Pid) // its head start may not have ended
 
 	// The last keeper may have heard events that it had no time to act on.
-	d.halt.unknown = true
 	d.faults.mayBeRuined = true
 
 	var queues []int
@@ -67,8 +66,9 @@ func Inherit(m hypervisor.Machine, left hypervisor.Inheritance) (_ hypervisor.Dr
 	if d.network.tap, err = guesttap.Rejoin(m.TAP, queues); err != nil {
 		return nil, err
 	}
-	d.network.running = true
-	d.network.tap.Release()
+	if d.network.running = !left.Released; d.network.running {
+		d.network.tap.Release()
+	}
 
 	if w.Disk != nil {
 		d.route = route{path: direct, tracked: w.Tracked, due: time.Now().Add(directDelay), maxSilence: w.MaxSilence, filesPassed: w.FilesPassed}
@@ -87,8 +87,42 @@ func Inherit(m hypervisor.Machine, left hypervisor.Inheritance) (_ hypervisor.Dr
 		}
 	}
 	if d.witness, err = witness.Create(m.Witness, m.Spec.Name); d.witness != nil {
-		d.witness.Resumed(time.Now())
+		if !left.Released {
+			d.witness.Resumed(time.Now())
+		}
 		go d.network.keepWitnessCurrent(d.witness)
 	}
 	return d, err
+}
+
+// catchUp asks an inherited QEMU what its events have told the last keeper. That keeper may have died at any
+// step of a pause. Its migration has lost its stream, and so is over or soon will be.
+func (d *driver) catchUp() error {
+	for deadline := time.Now().Add(hypervisor.AnswerTimeout); d.inherited; time.Sleep(setupPollTime) {
+		var answer struct{ Status string }
+		if err := d.monitor.Run(Command{Name: "query-migrate", Result: &answer}); err != nil {
+			return err
+		}
+		// No event is waited for, since the last one may have come just before an answer that is older.
+		if d.migration = answer.Status; !d.migrating() {
+			return d.learnRunState()
+		}
+		if time.Now().After(deadline) {
+			return errors.New("QEMU has yet to end the last keeper's migration")
+		}
+	}
+	return nil
+}
+
+func (d *driver) learnRunState() error {
+	state, err := d.runState()
+	if err != nil {
+		return err
+	}
+	// A guest that is asleep has not been stopped, and so cannot be taken for paused.
+	if d.running = state == stateRunning || state == stateAsleep; !d.running {
+		d.stopped = cmp.Or(d.stopped, time.Now())
+	}
+	d.inherited = false
+	return nil
 }

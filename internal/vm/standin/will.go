@@ -16,14 +16,14 @@ type will struct {
 	Commands, StealPage ipc.Slot
 }
 
-// AtRest is always true: a stand-in that runs needs nothing of its keeper.
+// AtRest is always true: a stand-in needs nothing of its keeper.
 func (d *driver) AtRest() bool { return true }
 
 func (d *driver) Bequeath(files *ipc.Descriptors) any {
 	return will{d.Will(files), files.Add(d.conn.Fd()), files.AddFile(d.stealPage)}
 }
 
-// Inherit takes over a stand-in that was running when its keeper died.
+// Inherit takes over a stand-in whose keeper has died.
 func Inherit(m hypervisor.Machine, left hypervisor.Inheritance) (_ hypervisor.Driver, err error) {
 	var w will
 	if err := json.Unmarshal(left.State, &w); err != nil {
@@ -31,7 +31,7 @@ func Inherit(m hypervisor.Machine, left hypervisor.Inheritance) (_ hypervisor.Dr
 	}
 	d := &driver{
 		Process: w.Process.Inherit(m, left.Files), conn: ipc.New(left.Files.File(w.Commands, "ipc")), tap: m.TAP,
-		sent: hypervisor.UnusedCommandNumber(), running: true, stealPage: left.Files.File(w.StealPage, "steal"), console: newConsole(m.Spec),
+		sent: hypervisor.UnusedCommandNumber(), running: !left.Released, stealPage: left.Files.File(w.StealPage, "steal"), console: newConsole(m.Spec),
 	}
 	d.stolen, err = mapStealPage(d.stealPage, unix.PROT_READ|unix.PROT_WRITE)
 	return d, err

@@ -89,6 +89,7 @@ func (w *Will) Inherit(dirs guestfile.Dirs, path string, files ipc.Descriptors) 
 		return nil, nil, err
 	}
 	d.unwritten.pinned.Store(w.Noted)
+	d.paused = true // as it may be, until Resumed
 	for n, l := range w.Layers {
 		d.doors[n].listener = files.File(l.Door, "listener")
 	}
