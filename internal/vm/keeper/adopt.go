@@ -119,6 +119,9 @@ func (o Orphan) Adopt() (*Copy, error) {
 		return nil, err
 	}
 	t, g, shared, err := receiveGreeting(conn)
+	if err != nil {
+		conn.Close()
+	}
 	if errors.Is(err, ErrGone) {
 		return nil, fmt.Errorf("the keeper at %s hung up", o.Socket) // which does not prove that it has ended
 	} else if err != nil {

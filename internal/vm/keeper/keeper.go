@@ -29,6 +29,7 @@ type keeper struct {
 
 	gate          gate
 	testament     testament
+	deputy        deputy
 	throttle      throttle
 	shutdown      shutdown
 	resumePending bool // the gate is open, and the hypervisor has yet to follow
@@ -55,7 +56,7 @@ func (k *keeper) serve() {
 			fds[2] = ipc.Readable(k.agent.Fd())
 		}
 		now := time.Now()
-		wait := min(k.gate.wait(now), k.throttle.wait(now), k.shutdownWait(now), nextTending)
+		wait := min(k.gate.wait(now), k.throttle.wait(now), k.shutdownWait(now), k.deputy.wait(now), nextTending)
 		if k.resumePending {
 			wait = min(wait, resumeRetryInterval)
 		}
@@ -76,7 +77,7 @@ func (k *keeper) serve() {
 	}
 }
 
-// runTimers does what falls due without being asked: the watchdog, a shutdown and stalls.
+// runTimers does what falls due without being asked: the watchdog, a shutdown, a deputy and stalls.
 func (k *keeper) runTimers() {
 	now := time.Now()
 	if k.gate.overdue(now) {
@@ -85,6 +86,9 @@ func (k *keeper) runTimers() {
 		_ = k.resumeHypervisor() // a failure sets resumePending, and is tried again
 	}
 	k.continueShutdown(now)
+	if k.deputy.wait(now) <= 0 {
+		k.appointDeputy()
+	}
 	if k.throttle.wait(now) > 0 {
 		return
 	}
@@ -116,14 +120,15 @@ func (k *keeper) greet(agent *ipc.Conn) {
 		k.updateWill()
 		hello.HasLocker, files = true, append(files, locker.File())
 	}
-	if agent.Send(hello, files...) != nil {
-		k.dropAgent()
+	if err := agent.Send(hello, files...); err != nil {
+		k.loseAgent(err)
 	}
 }
 
 // dropAgent hangs up on the agent, and ends any pause or throttle that it had imposed.
 func (k *keeper) dropAgent() {
 	k.testament.close()
+	k.deputy.dismiss()
 	if k.agent != nil {
 		k.agent.Close()
 		k.agent = nil
@@ -137,7 +142,7 @@ func (k *keeper) handleRequest() {
 	var q request
 	given, err := k.agent.Receive(&q)
 	if err != nil {
-		k.dropAgent()
+		k.loseAgent(err)
 		return
 	}
 	defer ipc.CloseAll(given)
@@ -167,8 +172,8 @@ func (k *keeper) handleRequest() {
 		memory := k.driver.Memory()
 		r.Pid, r.Base, passed = memory.Pid, memory.Base, []*os.File{memory.Faults}
 	}
-	if k.agent.Send(r, passed...) != nil {
-		k.dropAgent()
+	if err := k.agent.Send(r, passed...); err != nil {
+		k.loseAgent(err)
 	}
 }
 

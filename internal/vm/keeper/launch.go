@@ -132,15 +132,13 @@ func awaitGreeting(ctx context.Context, keeper *os.Process, conn *ipc.Conn) (t t
 	spare := context.AfterFunc(ctx, func() { keeper.Kill() })
 	t, g, shared, err = receiveGreeting(conn)
 	if !spare() {
-		if err == nil {
-			t.Close()
-			ipc.CloseAll(shared)
-		}
 		err = context.Cause(ctx)
 	}
 	if err != nil {
 		keeper.Kill()
 		keeper.Wait()
+		conn.Close() // no sooner, or the keeper could leave a deputy
+		ipc.CloseAll(append(shared, t.keeper, t.will))
 		return tie{}, g, nil, err
 	}
 	go reap(keeper)
@@ -177,7 +175,7 @@ func reap(keeper *os.Process) {
 }
 
 // receiveGreeting waits for the keeper to present its copy, and returns the memfd, the userfaultfd and
-// the TAP as shared. It closes conn if it fails.
+// the TAP as shared.
 func receiveGreeting(conn *ipc.Conn) (t tie, g greeting, shared []*os.File, err error) {
 	files, err := conn.Receive(&g)
 	switch {
@@ -190,7 +188,6 @@ func receiveGreeting(conn *ipc.Conn) (t tie, g greeting, shared []*os.File, err 
 	}
 	if err != nil {
 		ipc.CloseAll(files)
-		conn.Close()
 		return tie{}, g, nil, err
 	}
 	t = tie{conn: conn, keeper: files[3]}

@@ -21,6 +21,10 @@ func init() {
 		keep()
 		unix.Exit(0) // os.Exit would idle for a second under the race detector
 	}
+	if os.Args[0] == deputyName {
+		deputize()
+		unix.Exit(1)
+	}
 }
 
 // keep is the life of a keeper.
@@ -55,6 +59,7 @@ func keep() {
 	priority.SetRealtime()
 	k.serve()
 	k.testament.close()
+	k.deputy.dismiss()
 	defer removeFiles(k.order.Socket)  // no sooner, since a keeper that panics leaves them to its successor
 	priority.ResetProcess(os.Getpid()) // any of its threads may be the last, which unmaps all its memory
 	if k.gate.state == fleet.Released {

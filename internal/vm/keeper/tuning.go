@@ -44,6 +44,10 @@ const (
 	// started after successorRetryInterval. Both are guesses.
 	successorTimeout, successorRetryInterval = 30 * time.Second, time.Second
 
+	// deputyDelay is how long a keeper is without an agent before it starts a deputy. It is a guess
+	// at the length of a restart, during which no process for each VM should compete with the new agent.
+	deputyDelay = time.Second
+
 	// exitTimeout is how long a keeper that has hung up may take to end. It is a guess.
 	exitTimeout = 2 * time.Second
 )

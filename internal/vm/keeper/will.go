@@ -14,7 +14,7 @@ import (
 
 // A copy whose guest has run outlives its keeper. The keeper has a will, which holds all the files
 // that the guest depends on, in a locker that its agent has too. If the keeper dies, the agent
-// starts another on that will: see successor.go.
+// starts another on that will: see successor.go. While there is no agent, a deputy does: see deputy.go.
 //
 // A will says either that the guest may run, or that the copy is released, and the keeper takes it back
 // before that changes. A pause that was not released ends with its keeper, as it would by the watchdog.
@@ -32,7 +32,7 @@ type will struct {
 
 // A testament is a keeper's locker, and what it has last put there.
 type testament struct {
-	locker      *ipc.Locker // nil unless there is an agent to hold it
+	locker      *ipc.Locker // nil unless there is an agent or a deputy to hold it
 	made        bool
 	label       []byte
 	seenRunning bool

@@ -3,6 +3,7 @@ package keeper
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -267,20 +268,79 @@ func TestQEMUDiesWithTheLastWhoCouldFindIt(t *testing.T) {
 	r.eventually("QEMU has ended", func() bool { return !strings.Contains(r.status(), "VmSize") })
 }
 
+// process returns zero unless the copy has a process of that name, which is not its first keeper.
+func (r *rig) process(name string) (pid int) {
+	wanted := fmt.Sprintf("%s\x00%s\x00%d\x00", name, r.spec.Name, r.Memory().Pid)
+	for _, entry := range must.Get(os.ReadDir("/proc")) {
+		if line, _ := os.ReadFile("/proc/" + entry.Name() + "/cmdline"); string(line) == wanted {
+			must.Get(fmt.Sscan(entry.Name(), &pid))
+		}
+	}
+	return pid
+}
+
+// awaitDeputy returns once a deputy has a will.
+func (r *rig) awaitDeputy() (pid int) {
+	r.Helper()
+	r.eventually("a deputy has the will", func() bool {
+		if pid = r.process(deputyName); pid == 0 {
+			return false
+		}
+		handle := must.Get(unix.PidfdOpen(pid, 0))
+		defer unix.Close(handle)
+		orders := os.NewFile(uintptr(must.Get(unix.PidfdGetfd(handle, unix.Stdin, 0))), "orders")
+		defer orders.Close()
+		locker := must.Get(ipc.ReadLocker(orders, new(order))).File(0, "locker")
+		defer locker.Close()
+		return must.Get(ipc.LockerIsFull(locker))
+	})
+	return pid
+}
+
+func TestAGuestOutlivesItsKeepersWhileItHasNoAgent(t *testing.T) {
+	t.Parallel()
+	r := start(t, small, false)
+	sum := r.add(1).Value
+	must.Do(t, errors.Join(r.Relabel([]byte("latest")), r.Pause(time.Hour)))
+	first := must.Get(unix.Dup(ipc.Descriptor(r.keeper)))
+	defer unix.Close(first)
+	r.Close()
+
+	second := r.awaitDeputy()
+	must.Do(t, unix.PidfdSendSignal(first, unix.SIGKILL, nil, 0))
+	r.eventually("the deputy is the keeper", func() bool { return r.process(processName) == second })
+	r.awaitDeputy()
+	must.Do(t, unix.Kill(second, unix.SIGKILL))
+	r.eventually("another deputy is the keeper", func() bool { next := r.process(processName); return next != 0 && next != second })
+	r.awaitDeputy()
+
+	r.restartAgent()
+	r.wantGate(fleet.Running, "latest")
+	if r.add(1).Value != sum+1 {
+		t.Error("the guest has lost its memory")
+	}
+	r.eventually("the last deputy has gone", func() bool { return r.process(deputyName) == 0 })
+}
+
+// That agent would see its keeper die with no will, and say that the VM is lost while it ran.
+func TestNoDeputyTakesOverFromAnAgentThatHasNotHungUp(t *testing.T) {
+	for cause, wanted := range map[error]bool{io.EOF: true, unix.EPIPE: true, unix.ETOOMANYREFS: false} {
+		k := &keeper{driver: watchedDriver{}, gate: gate{state: fleet.Running}}
+		if k.loseAgent(cause); k.deputy.due.IsZero() == wanted {
+			t.Errorf("after %v, a deputy is due at %v", cause, k.deputy.due)
+		}
+	}
+}
+
+// The keeper is stuck, or its agent has only just gone.
 func TestAGuestOutlivesItsKeeperAtAnyTime(t *testing.T) {
-	for when, prepare := range map[string]func(*rig){
-		"without an agent": func(r *rig) { r.will.Close() },
-	} {
-		t.Run(when, func(t *testing.T) {
-			bug := knownbug.Expect(t, 14, "has died with its keeper")
-			defer bug.End()
-			r := start(t, small, false)
-			prepare(r)
-			r.endKeeper(unix.SIGKILL)
-			if r.hypervisorIsDoomed() {
-				bug.Error("the guest has died with its keeper")
-			}
-		})
+	bug := knownbug.Expect(t, 14, "has died with its keeper")
+	defer bug.End()
+	r := start(t, small, false)
+	r.will.Close()
+	r.endKeeper(unix.SIGKILL)
+	if r.hypervisorIsDoomed() {
+		bug.Error("the guest has died with its keeper")
 	}
 }
 
@@ -290,6 +350,7 @@ type watchedDriver struct {
 	look func()
 }
 
+func (d watchedDriver) EndTracking()  {}
 func (d watchedDriver) ReleaseDisk()  { d.look() }
 func (d watchedDriver) Resume() error { d.look(); return nil }
 
