@@ -124,11 +124,12 @@ func TestTheProbeFindsAChecksumThatTheKernelDoesNotCheck(t *testing.T) {
 // The receiver would take a large frame whole, with its checksum still open.
 func TestAKernelThatIsNotProvedToCheckHasLargeFramesCutUpFirst(t *testing.T) {
 	const segment, segments = 1000, 3
+	defer func(probe func() error) { proveKernelChecks = probe }(proveKernelChecks)
+	proveKernelChecks = func() error { return errChecksumMisplaced }
 	a, b, _ := newHosts(t)
 	sender, receiver := a.bootWithOffloads(client), a.bootWithOffloads(vm)
 	const all = unix.TUN_F_CSUM | unix.TUN_F_USO4 | unix.TUN_F_USO6
 	must.Do(t, withFD(receiver, func(fd int) error { return unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, all) }))
-	must.Do(t, a.kernel.KernelChecksPlace.Set(uint32(0)))
 
 	frame := append(datagram(client, vm, 0)[:udpChecksum+2], make([]byte, segments*segment)...)
 	binary.BigEndian.PutUint16(frame[16:], uint16(len(frame)-14))
