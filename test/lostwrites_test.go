@@ -168,11 +168,13 @@ func TestAGuestGoesOnWritingAfterItsKeepersDeath(t *testing.T) {
 }
 
 // replaceKeeper kills a guest's keeper, and returns once it has another.
-func (g *diskGuest) replaceKeeper(vm *keeper.Copy) {
+func (g *diskGuest) replaceKeeper(vm *keeper.Copy, then ...func()) {
 	outcome := make(chan error, 1)
 	vm.Replaced(func(err error) { outcome <- err })
-	must.Get(vm.DiskStatus()) // by which time the keeper has noticed that the guest is at rest
 	must.Do(g, unix.Kill(keeperOf(vm), unix.SIGKILL))
+	for _, do := range then {
+		do()
+	}
 	select {
 	case err := <-outcome:
 		must.Do(g, err)
@@ -205,6 +207,25 @@ func TestAGuestLosesNoWriteToKeepersThatDieAsTheyServeItsDisk(t *testing.T) {
 			g.qemuImg("check", "--force-share", g.image)
 		}
 	})
+}
+
+// QEMU is waiting for the storage, in the middle of opening the image for itself.
+func TestAGuestOutlivesAKeeperThatDiesAsItsDiskChangesPath(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", checkDisk, 0o600)
+	here := mountImage(t, g.image)
+	vm := g.launch(here.path, false)
+	g.awaitLines(vm, "checked", 4)
+	must.Do(t, vm.PrepareTracking(t.Context(), time.Hour))
+	here.stallOnlyProbes.Store(true)
+	here.stall()
+	must.Do(t, vm.EndTracking())
+	g.await("QEMU waits", func() bool { return here.waiting.Load() > 0 })
+	g.replaceKeeper(vm, here.endStall)
+	g.awaitLines(vm, "checked", 8)
+	g.awaitDirect(vm)
+	g.awaitLines(vm, "checked", 8)
+	g.pause(vm)
+	g.qemuImg("check", "--force-share", g.image)
 }
 
 // Only the dead keeper has heard why QEMU stopped the guest.

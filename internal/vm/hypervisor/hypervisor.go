@@ -53,8 +53,8 @@ type Machine struct {
 	// Memory, unless nil, is that of an earlier staged copy, whose hypervisor has ended.
 	Memory *os.File `json:"-"`
 
-	// RevokeWill is the keeper's. See Succession.
-	RevokeWill func() `json:"-"`
+	// RenewWill is the keeper's. See Succession.
+	RenewWill func() `json:"-"`
 }
 
 // OpenMemory returns the memory that the copy is to run on.

@@ -14,12 +14,8 @@ import (
 
 // Succession is how a guest that has run passes from a keeper that has died to the next one.
 type Succession interface {
-	// AtRest reports whether such a guest can do without this driver for a while.
-	AtRest() bool
-
-	// Bequeath adds the files that a guest at rest depends on, and returns what Backend.Inherit
-	// needs to know. Before a driver does what makes that untrue, or what ends the guest's rest,
-	// it calls Machine.RevokeWill. The keeper asks again when the driver has returned.
+	// Bequeath adds the files that the guest depends on, and returns what Backend.Inherit needs to
+	// know. A driver calls Machine.RenewWill when that changes, and before it acts on the change.
 	Bequeath(files *ipc.Descriptors) any
 }
 

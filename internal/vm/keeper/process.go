@@ -101,7 +101,7 @@ func (k *keeper) watchSelf() (err error) {
 func (k *keeper) start(o order, files []*os.File) (err error) {
 	k.order, k.machine = o, o.Machine
 	k.machine.TAP, k.listener = files[0], files[1]
-	k.machine.RevokeWill = k.testament.revoke
+	k.machine.RenewWill = k.renewWill
 	if len(files) > 2 {
 		k.machine.Memory = files[2]
 	}

@@ -55,18 +55,18 @@ func (t *testament) close() {
 	*t = testament{}
 }
 
-func (k *keeper) atRest() bool {
-	return k.hasRun && !k.destroyed && k.driver.AtRest()
-}
-
 // updateWill must come between a change of the label, or the order to shut down, and the reply that tells of it.
 func (k *keeper) updateWill() {
 	t := &k.testament
-	if t.locker == nil || !k.atRest() {
-		t.revoke()
-		return
+	if !t.made || !bytes.Equal(t.label, k.gate.label) || t.seenRunning != k.seenRunning || !t.cutAt.Equal(k.shutdown.cutAt) {
+		k.renewWill()
 	}
-	if t.made && bytes.Equal(t.label, k.gate.label) && t.seenRunning == k.seenRunning && t.cutAt.Equal(k.shutdown.cutAt) {
+}
+
+// renewWill leaves no moment without a will, and never the old one.
+func (k *keeper) renewWill() {
+	t := &k.testament
+	if t.locker == nil || !k.hasRun || k.destroyed {
 		return
 	}
 	var files ipc.Descriptors
@@ -90,7 +90,7 @@ func (k *keeper) inherit(locker *os.File) (err error) {
 	}
 	k.order, k.machine = w.Order, w.Order.Machine
 	k.machine.TAP, k.listener = files.File(w.TAP, "tap"), files.File(w.Listener, "listener")
-	k.machine.RevokeWill = k.testament.revoke
+	k.machine.RenewWill = k.renewWill
 	k.gate = gate{state: fleet.Running, label: w.Order.Label}
 	if w.Released {
 		k.gate.state = fleet.Released

@@ -386,8 +386,6 @@ func TestAThrottledGuestOutlivesAKeeperThatDiesInAStall(t *testing.T) {
 func TestQEMUsShutdownOutlastsItsKeeper(t *testing.T) {
 	t.Parallel()
 	r := start(t, counting(t), false)
-	r.awaitRest()
-	must.Do(t, r.PrepareTracking(t.Context(), time.Hour)) // so that the disk keeps its path
 	must.Do(t, r.ShutDown(time.Hour))
 	r.endKeeper(unix.SIGKILL)
 	r.wantCounting()
@@ -396,7 +394,6 @@ func TestQEMUsShutdownOutlastsItsKeeper(t *testing.T) {
 	}
 
 	var left will
-	r.awaitRest()
 	for _, fd := range must.Get(ipc.ReadLocker(r.currentTie().will, &left)) {
 		unix.Close(fd)
 	}

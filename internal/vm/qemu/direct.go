@@ -27,6 +27,7 @@ type route struct {
 	flusher     *disk.Flusher // nil until the first rehearsal, or if QEMU could not be given one
 }
 
+// A path is written in wills, so its numbers never change.
 type path int
 
 const (
@@ -55,8 +56,8 @@ func (d *driver) PrepareTracking(maxSilence time.Duration) (ready bool, err erro
 	if ready, err := isReady(d.disk.RemoveNote()); !ready {
 		return false, err
 	}
-	d.machine.RevokeWill()
 	d.route.tracked = true
+	d.machine.RenewWill()
 	return true, nil
 }
 
@@ -88,8 +89,8 @@ func (d *driver) EndTracking() {
 	d.hold.ends = time.Now() // no pause is coming
 	d.route.slowSince = time.Time{}
 	if d.route.tracked {
-		d.machine.RevokeWill()
 		d.route.tracked = false
+		d.machine.RenewWill()
 		d.route.due = time.Now().Add(directDelay)
 	}
 }
@@ -110,14 +111,19 @@ func (d *driver) connectFlusher() {
 		Command{Name: "block-export-add", Arguments: Object{"type": "nbd", "id": "flusher", "name": "", "node-name": nodeName(formatNode, 0)}},
 	)
 	if !errors.As(err, new(Refusal)) { // a QEMU that has not answered will yet obey
-		d.machine.RevokeWill()
 		d.route.flusher = flusher
+		d.machine.RenewWill()
 	}
 }
 
 func (d *driver) switchToServed() error {
-	d.machine.RevokeWill()
+	before := d.route.path
+	d.route.path = unknown
+	d.machine.RenewWill()
 	if err := d.reopen(servedNode); err != nil {
+		if errors.As(err, new(Refusal)) || errors.Is(err, errRuined) {
+			d.route.path = before
+		}
 		return err
 	}
 	d.notePath(served)
@@ -169,8 +175,8 @@ func (d *driver) stepToDirect() error {
 		return disk.Busy{}
 	}
 	// After a failure the size stays fixed, until QEMU has said which path it is on.
-	d.machine.RevokeWill()
 	d.route.path = unknown
+	d.machine.RenewWill()
 	err := d.addDirectNodes()
 	if err == nil {
 		err = d.reopen(directNode)
@@ -215,6 +221,7 @@ func (d *driver) notePath(taken path) {
 		d.disk.WentDirect()
 	}
 	d.disk.UnfixSize()
+	d.machine.RenewWill()
 }
 
 // addDirectNodes fails if a node is left over. Each must be new, since QEMU notes a file's
@@ -265,9 +272,5 @@ func (d *driver) reopen(kind string) error {
 	for n := range d.disk.Layers() {
 		options = append(options, layerOptions(d.disk.Layers(), n, kind))
 	}
-	err := d.monitor.Run(Command{Name: "blockdev-reopen", Arguments: Object{"options": options}})
-	if err != nil && !errors.As(err, new(Refusal)) {
-		d.route.path = unknown
-	}
-	return err
+	return d.monitor.Run(Command{Name: "blockdev-reopen", Arguments: Object{"options": options}})
 }

@@ -24,12 +24,10 @@ type will struct {
 	Disk               *disk.Will // nil if the guest has none, and then the rest is unused
 	Calls, CallsServed ipc.Slot
 	MaxSilence         time.Duration
-	Served, Tracked    bool
+	Path               path
+	Tracked            bool
 	FilesPassed        int
 }
-
-// AtRest is false while the disk changes its path: only this keeper knows how far the image may grow.
-func (d *driver) AtRest() bool { return d.route.path != unknown }
 
 func (d *driver) Bequeath(files *ipc.Descriptors) any {
 	w := will{Process: d.Will(files), Monitor: files.AddFile(d.monitor.socket), Console: d.console.Bequeath(files), Errors: files.AddFile(d.stderr)}
@@ -39,7 +37,7 @@ func (d *driver) Bequeath(files *ipc.Descriptors) any {
 	if d.disk != nil {
 		w.Disk = d.disk.Bequeath(d.route.flusher, files)
 		w.Calls, w.CallsServed = files.Add(d.calls.listener), files.AddFile(d.calls.served)
-		w.MaxSilence, w.Served, w.Tracked, w.FilesPassed = d.route.maxSilence, d.route.path == served, d.route.tracked, d.route.filesPassed
+		w.MaxSilence, w.Path, w.Tracked, w.FilesPassed = d.route.maxSilence, d.route.path, d.route.tracked, d.route.filesPassed
 	}
 	return w
 }
@@ -71,10 +69,7 @@ func Inherit(m hypervisor.Machine, left hypervisor.Inheritance) (_ hypervisor.Dr
 	}
 
 	if w.Disk != nil {
-		d.route = route{path: direct, tracked: w.Tracked, due: time.Now().Add(directDelay), maxSilence: w.MaxSilence, filesPassed: w.FilesPassed}
-		if w.Served {
-			d.route.path = served
-		}
+		d.route = route{path: w.Path, tracked: w.Tracked, maxSilence: w.MaxSilence, filesPassed: w.FilesPassed}
 		if d.disk, d.route.flusher, err = w.Disk.Inherit(m.GuestDirs, m.Spec.Guest.Disk, files); err != nil {
 			return nil, err
 		}

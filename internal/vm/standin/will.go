@@ -16,9 +16,6 @@ type will struct {
 	Commands, StealPage ipc.Slot
 }
 
-// AtRest is always true: a stand-in needs nothing of its keeper.
-func (d *driver) AtRest() bool { return true }
-
 func (d *driver) Bequeath(files *ipc.Descriptors) any {
 	return will{d.Will(files), files.Add(d.conn.Fd()), files.AddFile(d.stealPage)}
 }

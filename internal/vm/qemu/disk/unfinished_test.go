@@ -105,3 +105,13 @@ func TestANewKeeperRemovesTheLastOnesNote(t *testing.T) {
 		t.Errorf("the image still has the note %q", move)
 	}
 }
+
+// QEMU may have noted the image's length already.
+func TestAnImageDoesNotGrowUnderTheNextKeeperWhileQEMUOpensIt(t *testing.T) {
+	d, sector := openRaw(t, make([]byte, 1<<20), false)
+	must.Get(d.Serve(0, os.TempDir()))
+	d.writeLimit = 1 << 19
+	if err := inherit(t, d, d.fileSystem).write(0, sector, d.writeLimit); !errors.Is(err, errReturned) {
+		t.Errorf("a write beyond the end gave %v", err)
+	}
+}

@@ -10,14 +10,15 @@ import (
 )
 
 // A Will is a Disk whose copy has run, as the next keeper is told of it. Its locks belong to its
-// open files, and so never lapse. It must not be left while the image's size is fixed.
+// open files, and so never lapse.
 type Will struct {
 	Layers       []layerWill
 	LockFile     *fileWill // nil if that is the image
 	BackingLocks []fileWill
 	Identity     Identity
 	FileSystem   int64
-	Noted        bool // the image may have this copy's note: see unwritten.go
+	WriteLimit   int64 // see FixSize
+	Noted        bool  // the image may have this copy's note: see unwritten.go
 	Unfinished   ipc.Slot
 	Flusher      *ipc.Slot
 }
@@ -45,7 +46,7 @@ func (d *Disk) Bequeath(flusher *Flusher, files *ipc.Descriptors) *Will {
 	defer d.mu.Unlock()
 	leave := func(file *os.File) fileWill { return fileWill{file.Name(), files.AddFile(file)} }
 	c := d.chain
-	w := &Will{Identity: c.identity, FileSystem: d.fileSystem, Noted: d.unwritten.pinned.Load(), Unfinished: files.AddFile(d.unfinishedFile)}
+	w := &Will{Identity: c.identity, FileSystem: d.fileSystem, WriteLimit: d.writeLimit, Noted: d.unwritten.pinned.Load(), Unfinished: files.AddFile(d.unfinishedFile)}
 	for n, l := range d.layers {
 		w.Layers = append(w.Layers, layerWill{
 			File: leave(c.layers[n].file), Door: files.AddFile(d.doors[n].listener), Header: c.layers[n].header[:fixedHeader],
@@ -89,6 +90,7 @@ func (w *Will) Inherit(dirs guestfile.Dirs, path string, files ipc.Descriptors) 
 		return nil, nil, err
 	}
 	d.unwritten.pinned.Store(w.Noted)
+	d.writeLimit = w.WriteLimit
 	d.paused = true // as it may be, until Resumed
 	for n, l := range w.Layers {
 		d.doors[n].listener = files.File(l.Door, "listener")
