@@ -1,6 +1,6 @@
 # Bug 14: a keeper's death kills its VM
 
-**State:** fixed in part. A guest now outlives its keeper, but not while a move has a hold on it, nor while its agent is down.
+**State:** fixed in part. A guest outlives its keeper at every step of a move, in a shutdown, and while its agent is down. It does not if the keeper and whoever holds its will die together, nor in two rare states of its disk.
 
 **How it showed.** By reading. Any `kill` of a keeper ended its VM. Nothing steered the OOM killer, so a copy that was being staged could cost another tenant its running VM. And any error of a release or a
 resume had the source destroy its own copy, even if the keeper was alive.
@@ -17,33 +17,50 @@ resume had the source destroy its own copy, even if the keeper was alive.
   are still to take. It frees its spares first. Such a refusal comes as the move is staged, and a dry run does not show it. A source of 0.1.0 does not say, and is not refused.
   An independent review found that this refused libvirt's domains wrongly. Their reserved huge pages were asked of `MemAvailable`, which has none, and what had arrived of a staged domain was counted twice.
   Both hosts now go by the ordinary memory of the domain's QEMU. That has not been tested on real huge pages.
-- A guest that is *at rest* outlives its keeper: its gate is open, it is not throttled or shutting down, no pause is being prepared, and QEMU uses its disk directly.
+- A copy whose guest has run outlives its keeper.
 
 **How a guest outlives its keeper.** The keeper leaves a *will*: one message with its label and all its descriptors, unread in a socket that the agent holds too (`vm/keeper/will.go`). So no file
 is ever closed and no lock lapses. If the keeper dies, the agent starts another on the will, and repeats the request that was under way. Three rules keep that safe.
 
-1. The keeper takes its will back before it begins any request of a move. So a will always speaks of an open gate, and a new keeper never opens one. A staged, paused or released copy has none.
+1. A will says either that the guest may run, or that the copy is released. The keeper takes it back before that changes. A staged copy has none, since its source still has the VM.
 2. The hypervisor holds a pipe, its *lifeline*, and the kernel kills it when the other end is last closed. Only the keeper and the will have that end. So a guest whose keeper and will
    are both gone is dead, and the next agent may say so, as before. A power cut ends it too. The agent does not call a copy gone while there is a will, even if no keeper can be started.
-3. Each agent that connects gets a new socket, and the last one's is emptied. So only one agent can start a keeper.
+3. Each agent that connects gets a new socket, and the last one's is emptied. So only one process can start a keeper.
 
 The new keeper asks QEMU for its state, since the old one may have heard an event and not acted on it. It has QEMU repeat the system calls that the old one had taken and not answered.
 
-An independent review killed keepers about 2,000 times: under disk writes, at random steps of a pause, and in a lab's moves with agents frozen. No guest ran twice, lost a write, or ran after it was said to be gone.
-It found that no test failed without the first rule, or if a served or throttled guest had a will, or if an agent kept a replaced keeper's. Each now has one.
+| The keeper dies | What the next one does |
+| --- | --- |
+| as it serves the disk | QEMU dials a socket that is in the will, waits, and repeats the requests that had no answer (`disk/door.go`). The move goes on. |
+| as the disk changes its path | It keeps the image's size fixed, and asks QEMU which path it is on. |
+| under a throttle | It ends the stall. The agent's next order brings the throttle back. |
+| in a pause | It resumes the guest, as the watchdog would. The agent's release is refused, and the move pauses again. |
+| after the release | It leaves the copy paused, for the agent or an operator to decide on. |
+| in a shutdown | It presses the button again, and cuts the power at the same time as before. |
+| with no agent | A keeper whose agent has hung up starts a `ferry-deputy` after 1 s, which holds the will and becomes the next keeper (`vm/keeper/deputy.go`). |
 
-**What is left, and why the attempt stopped there.**
+An independent review killed keepers about 2,000 times, when only a guest in no move had a will: under disk writes, at random steps of a pause, and in a lab's moves with agents frozen. No guest ran twice, lost a write, or ran after it was said to be gone.
+It found that no test failed without the first rule, or if an agent kept a replaced keeper's will. Each now has one.
 
-- *While the keeper serves the disk,* which is from the start of a move until a second after its end, and the first second after a boot. QEMU waits for ever for an NBD request that a dead keeper had read. Hanging up
-  instead fails the request, but QEMU must flush a qcow2 image through that same socket before it can change to another. Left to try: give QEMU an address that it can dial again, and a `reconnect-delay`.
-- *In a pause, under a throttle, or in a shutdown.* The will would have to follow each step of the gate and of QEMU's migration, inside the pause. Left to try, after the disk.
-- *While no agent holds the will,* as during an agent's restart, or before a new agent has reached a stuck keeper. QEMU cannot hold it: a guest that broke out could read it, and take the port and the userfaultfd.
-  Left to try: systemd's store of descriptors, or a second small process for each VM.
+**A dead keeper's call could land late.** A later review found that the first fix could lose a write on NFS. The client lets a killed process end, and leaves its call with the server. So a dead keeper's discard could land
+after QEMU had repeated it, and zero what the guest wrote next. With Linux 6.1 as client and server, and the export frozen, a killed process's discard and its write each landed after a later read had been answered.
+A keeper now counts its calls in memory that the next one inherits (`disk/unfinished.go`). On local file systems, devices and FUSE, a process lasts until its calls have ended. On NFS the next keeper waits out
+the writes, by one read through the page cache, which the client holds back until they have ended. That was seen to work in the same experiment. The tests stand in for NFS.
+
+**What is left, and why.**
+
+- *The keeper dies together with the holder of its will.* That is within a second of its agent's end or of the last keeper's death, or while it is stuck and so has not noticed that end, or if both are killed.
+  A deputy for every VM at all times would close all but the last, for a process of some megabytes each. That was not tried. QEMU cannot hold the will: a guest that broke out could read it, and take the port and the userfaultfd.
+- *It dies in a discard on NFS, or in any write or discard on another network file system.* The next keeper ends the guest, and says why. The client has forgotten such a discard, so nothing shows when it is over.
+- *It dies after it has failed a read of one or two blocks,* before the disk is direct again. A pause fails the reads that it finds waiting, too. QEMU may be about to write what it did not read (`disk/unread.go`), so the next keeper
+  ends the guest. Left to try: keep the list of those blocks in the inherited memory.
+- *It dies between two wills:* as it releases its copy or resumes a released one, as an agent connects, or as a guest first runs. Each lasts as long as one step of the keeper's, and a resume as long as the hypervisor takes.
 
 **What it cost.** A keeper can be ended only by SIGKILL. The memory of a staged copy that dies is sent again. An agent has one more descriptor for each VM, and about ten more for each are in flight, which the kernel counts against
-root's limit on open files in any process that lacks CAP_SYS_ADMIN and CAP_SYS_RESOURCE. A keeper reads its will back before a pause, in one system call. A keeper that is replaced loses the console's
+root's limit on open files in any process that lacks CAP_SYS_ADMIN and CAP_SYS_RESOURCE. A keeper reads its will back in a release, in one system call, and makes another after it has answered.
+QEMU's end of a disk's socket has the kernel's usual buffer, and no longer 1 MiB, which may slow large writes in a move. A keeper that dies in a stall or a pause leaves its guest silent until the next has started. A keeper that is replaced loses the console's
 earlier output, perhaps one frame, and the knowledge of which signal later ends its hypervisor. Under systemd it gets a scope of its own, beside its hypervisor's; that has not been tested, nor has KVM.
 Keepers of 0.1.0 get none of this until their VMs move.
 
 **Tests.** In `internal/vm/keeper`: `TestNoStraySignalEndsAKeeper`, `TestTheOOMKillerTakesAStagedQEMUFirstAndNoKeeper`, and those of `will_test.go`, of which `TestAGuestOutlivesItsKeeperAtAnyTime` is expected to fail.
-`localvm.TestNoCopyIsStagedIntoMemoryThatTheHostLacks` and its neighbours, and `agent.TestAMoveOutlastsTheKeeperOfTheCopyThatRuns`. In `test`: `TestALinuxGuestOutlivesItsKeepersWhileItHasAnAgent`, `TestAGuestGoesOnWritingAfterItsKeepersDeath` and `TestAGuestThatWaitsForItsStorageOutlivesItsKeeper`.
+`localvm.TestNoCopyIsStagedIntoMemoryThatTheHostLacks` and its neighbours, and `agent.TestAMoveOutlastsTheKeeperOfTheCopyThatRuns`. `disk/unfinished_test.go`. In `test`: `TestAGuestLosesNoWriteToKeepersThatDieAsTheyServeItsDisk`, `TestAGuestOutlivesAKeeperThatDiesAsItsDiskChangesPath`, `TestALinuxGuestOutlivesItsKeepersWhileItHasAnAgent`, `TestAGuestGoesOnWritingAfterItsKeepersDeath` and `TestAGuestThatWaitsForItsStorageOutlivesItsKeeper`.
