@@ -52,8 +52,7 @@ the writes, by one read through the page cache, which the client holds back unti
 - *The keeper dies together with the holder of its will.* That is within a second of its agent's end or of the last keeper's death, or while it is stuck and so has not noticed that end, or if both are killed.
   A deputy for every VM at all times would close all but the last, for a process of some megabytes each. That was not tried. QEMU cannot hold the will: a guest that broke out could read it, and take the port and the userfaultfd.
 - *It dies in a discard on NFS, or in any write or discard on another network file system.* The next keeper ends the guest, and says why. The client has forgotten such a discard, so nothing shows when it is over.
-- *It dies after it has failed a read of one or two blocks,* before the disk is direct again. A pause fails the reads that it finds waiting, too. QEMU may be about to write what it did not read (`disk/unread.go`), so the next keeper
-  ends the guest. Left to try: keep the list of those blocks in the inherited memory.
+- *It dies after small reads of 500 different blocks have failed in one move.* QEMU may be about to write what it did not read (`disk/unread.go`), and the list that the next keeper inherits is full. That keeper ends the guest.
 - *It dies between two wills:* as it releases its copy or resumes a released one, as an agent connects, or as a guest first runs. Each lasts as long as one step of the keeper's, and a resume as long as the hypervisor takes.
 
 **What it cost.** A keeper can be ended only by SIGKILL. The memory of a staged copy that dies is sent again. An agent has one more descriptor for each VM, and about ten more for each are in flight, which the kernel counts against

@@ -169,8 +169,8 @@ func (d *Disk) read(layer int, data []byte, offset int64) error {
 	err := d.readOrRetry(layer, data, offset)
 	if layer == 0 {
 		d.unread.noteRead(offset, int64(len(data)), d.layers[0].alignment, err)
-		if len(d.unread) > 0 {
-			d.unfinished.readFailed.Store(true)
+		if err != nil {
+			d.unfinished.noteUnread(d.unread)
 		}
 	}
 	return err

@@ -33,6 +33,9 @@ const (
 	// the device state under a keeper's limit.
 	maxTable = 512 << 10
 
+	// maxUnread blocks fit in the page that a keeper leaves to the next. A pause can add two for each worker.
+	maxUnread = 500
+
 	// readRetryInterval is how often a read that fails in a pause is tried again.
 	readRetryInterval = 5 * time.Millisecond
 

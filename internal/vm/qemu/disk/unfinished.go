@@ -20,7 +20,25 @@ import (
 type unfinished struct {
 	writes      atomic.Int32
 	allocations atomic.Int32 // calls of fallocate
-	readFailed  atomic.Bool  // since the disk last took the direct path; see unread.go
+
+	// Each block that has been unread (see unread.go) since the disk last took the direct path. None is taken off the list
+	// before that, since QEMU repeats a write whose failure it has not heard of. More than fit are only counted.
+	unreadCount atomic.Int32
+	unread      [maxUnread]int64
+}
+
+// noteUnread is called one at a time.
+func (u *unfinished) noteUnread(blocks unreadBlocks) {
+	for block := range blocks {
+		switch n := u.unreadCount.Load(); {
+		case n >= maxUnread:
+			u.unreadCount.Store(maxUnread + 1)
+			return
+		case !slices.Contains(u.unread[:n], block):
+			u.unread[n] = block
+			u.unreadCount.Store(n + 1)
+		}
+	}
 }
 
 // mapUnfinished maps a file that newUnfinished has made.
@@ -48,15 +66,19 @@ func (d *Disk) callsEndFirst() bool {
 
 var (
 	errStrayCall = errors.New("its last keeper died in a call to the disk's storage, which could still land on top of a later write")
-	errUnread    = errors.New("its last keeper died after a read of the disk had failed, and only that keeper knew which write must fail with it")
+	errUnread    = errors.New("its last keeper died after many reads of the disk had failed, and only that keeper knew which writes must fail with them")
 )
 
 // TakeOver begins to serve an inherited disk. After an error the guest must write no more.
 func (d *Disk) TakeOver() error {
 	u := d.unfinished
-	switch {
-	case u.readFailed.Load():
+	if u.unreadCount.Load() > maxUnread {
 		return errUnread
+	}
+	for _, block := range u.unread[:u.unreadCount.Load()] {
+		d.unread[block] = errReturned
+	}
+	switch {
 	case d.callsEndFirst():
 		u.writes.Store(0)
 		u.allocations.Store(0)
@@ -112,5 +134,5 @@ func (d *Disk) WentDirect() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	clear(d.unread)
-	d.unfinished.readFailed.Store(false)
+	d.unfinished.unreadCount.Store(0)
 }

@@ -54,14 +54,27 @@ func TestNoGuestGoesOnWhileADeadKeepersDiscardCouldStillLand(t *testing.T) {
 	}
 }
 
-func TestNoGuestGoesOnWhoseDeadKeeperHadFailedItsRead(t *testing.T) {
-	d, sector := openRaw(t, make([]byte, 1<<20), false)
+// QEMU overlooks the failed read, and repeats the write if it has had no answer.
+func TestAWriteFailsWithItsReadUnderTheNextKeeperToo(t *testing.T) {
+	d, sector := openRaw(t, make([]byte, 4<<20), false)
 	must.Get(d.Serve(0, os.TempDir()))
-	if d.Return(func() error { return d.read(0, sector, 0) }) == nil {
-		t.Fatal("the read has not failed")
+	failRead := func(block int) {
+		if d.Return(func() error { return d.read(0, sector, int64(block*len(sector))) }) == nil {
+			t.Fatal("the read has not failed")
+		}
+	}
+	failRead(0)
+	next := inherit(t, d, d.fileSystem)
+	if d.write(0, sector, 0) == nil || next.TakeOver() != nil || next.write(0, sector, 0) == nil {
+		t.Error("the write has not failed under both keepers")
+	}
+	must.Do(t, next.write(0, sector, 0))
+
+	for block := range maxUnread + 1 {
+		failRead(block)
 	}
 	if err := inherit(t, d, d.fileSystem).TakeOver(); !errors.Is(err, errUnread) {
-		t.Errorf("taking over gave %v", err)
+		t.Errorf("after more failures than can be listed, taking over gave %v", err)
 	}
 	d.WentDirect()
 	must.Do(t, inherit(t, d, d.fileSystem).TakeOver())
