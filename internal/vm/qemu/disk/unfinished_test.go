@@ -3,6 +3,8 @@ package disk
 import (
 	"errors"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -127,4 +129,24 @@ func TestAnImageDoesNotGrowUnderTheNextKeeperWhileQEMUOpensIt(t *testing.T) {
 	if err := inherit(t, d, d.fileSystem).write(0, sector, d.writeLimit); !errors.Is(err, errReturned) {
 		t.Errorf("a write beyond the end gave %v", err)
 	}
+}
+
+func TestTheNextKeeperSeesAWriteThatIsUnderWayAndWaitsItOut(t *testing.T) {
+	d, sector := openRaw(t, make([]byte, 1<<20), false)
+	must.Get(d.Serve(0, os.TempDir()))
+	next := inherit(t, d, unix.NFS_SUPER_MAGIC)
+	var seen atomic.Bool
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		for !seen.Load() && !t.Failed() && d.write(0, sector, 0) == nil {
+		}
+	})
+	defer writing.Wait()
+	eventually(t, "a write is seen", func() bool { return next.unfinished.writes.Load() > 0 })
+	seen.Store(true)
+	writing.Wait()
+
+	d.unfinished.writes.Add(1)
+	must.Do(t, next.TakeOver())
+	eventually(t, "the last keeper's write is over", func() bool { return next.unfinished.writes.Load() == 0 })
 }
