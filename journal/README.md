@@ -215,6 +215,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 84: a late order keeps its turn, and moves its deadline](bug-84-late-orders.md) | Fixed. |
 | [Bug 85: a job's summary gives a VM's `max_slowdown` as 0](bug-85-a-policy-shown-as-zero.md) | Fixed. |
 | [Bug 88: a member of the store crashes as it leaves its cluster](bug-88-a-member-that-leaves.md) | Fixed. |
+| [Bug 90: `ferry doctor` passes a host that cannot find written pages](bug-90-tracking-that-was-not-tried.md) | Fixed. |
 
 ## Writing an entry
 

@@ -17,12 +17,15 @@ func Kernel() []Finding {
 		return []Finding{finding("user", "", errors.New("this command needs root, to create network devices and load eBPF programs\n  try: the same command under sudo"))}
 	}
 	return []Finding{
-		finding("write tracking", "the kernel finds a VM's dirty pages", memory.Supported()),
+		finding("write tracking", "the kernel finds a VM's dirty pages", tryTracking()),
 		hugePages(),
 		finding("TAP devices", "/dev/net/tun opens", openTun()),
 		finding("forwarding", "VXLAN works, and the eBPF programs load", tryForwarder()),
 	}
 }
+
+// tryTracking goes beyond what the kernel says that it can do, since a security policy may refuse some of that.
+func tryTracking() error { return memory.TestTracking() }
 
 // hugePages never fails: without them, guests are only slower.
 func hugePages() Finding {

@@ -12,6 +12,45 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
+// TestTracking returns nil only if this kernel has just been seen to find a written page.
+func TestTracking() error {
+	fd, err := unix.MemfdCreate("self-test", unix.MFD_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("memfd_create", err)
+	}
+	r := Region{File: os.NewFile(uintptr(fd), "self-test"), Pid: os.Getpid(), Size: fleet.PageSize}
+	defer r.File.Close()
+	if r.Faults, err = OpenFaults(); err != nil {
+		return err
+	}
+	defer r.Faults.Close()
+	if err := errors.Join(EnableTracking(r.Faults), r.File.Truncate(fleet.PageSize)); err != nil {
+		return err
+	}
+	ram, err := r.Map()
+	if err != nil {
+		return err
+	}
+	defer ram.Close()
+	r.Base = uintptr(unsafe.Pointer(&ram[0]))
+	tracker, err := Track(r)
+	if err != nil {
+		return err
+	}
+	defer tracker.Close()
+
+	page := Span{End: 1}
+	if err := tracker.Protect(page); err != nil {
+		return err
+	}
+	ram[0]++
+	written, err := tracker.Harvest(page, nil)
+	if err == nil && len(written) == 0 {
+		err = errors.New("the kernel has missed a write")
+	}
+	return err
+}
+
 // TestHugePages returns nil only if this kernel has just been seen to track writes to huge
 // pages exactly. Kernels differ in that, and a version number does not tell: fixes are
 // backported. It takes a few milliseconds.
