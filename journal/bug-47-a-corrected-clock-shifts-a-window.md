@@ -15,13 +15,23 @@ No controller has a clock that spans a time when none leads, or the age of a bac
 each agent the ledger's time at every poll, and the agent keeps it by the host's uptime, in a file that outlasts the agent. A new leader asks nine hosts at a time before it resumes any job,
 and takes the time on which at least two, and most of those that answer, agree (`controller/inventory/clock.go`). No one host can shift a deadline.
 
-**Still open.** If no two hosts answer a new leader within half a second, it goes by the last heartbeat and its own clock. It never asks again, and its polls overwrite the hosts' time.
-An independent review found that a fix is possible, since a move needs two hosts anyway: the leader could hold back running jobs, and tell no host the time, until two have answered.
-Asking again is not enough, because jobs that were resumed or ordered meanwhile have used the wrong clock. `TestALeaderTakesTheTimeFromHostsThatAnswerLate` shows the bug, and is expected to fail.
+A leader that no two hosts answer within half a second goes by a guess: the last heartbeat and its own clock. It tells no host that time, and starts no move and allows no pause for the jobs that it has
+taken over (`jobs/job/clock.go`). It asks again as soon as two hosts answer their polls, and then corrects those jobs' windows. A job that is ordered meanwhile is recorded as being by the guess, so whichever leader
+learns the time leaves its window as it is.
 
-**Cost.** A change of leader takes one more call, or half a second if most hosts do not answer. After a step, the history shows that leader's earlier jobs by the corrected clock.
+**Still open.** What is left has no fix, short of breaking another promise.
 
-**Tests.** `TestAClockThatIsPutBackWhileNobodyLeadsDelaysNoDeadline`, `TestNoOneHostDecidesTheTime` and `TestTheLedgersTimeOutlastsAnAgentButNotABoot`. The simulation's rule `window` now allows
+- A leader that hears from no two hosts cannot tell clocks that were put forward from time that has passed: all that it can read is the same. If a job's deadline seems to have passed, it ends the job,
+  since waiting would make every such answer late. No VM is paused outside its window by that. `TestAJobOutlastsClocksThatArePutForwardWhileNobodyCanTellTheTime` shows it, and is expected to fail.
+- A job that was ordered by a guess is tied to no host's clock until two answer. A step while none leads, before that, shifts it. So does the first step, if the leader that learns the time dies before it has
+  saved the job again. Only refusing every order while the hosts are silent would avoid that.
+- One host alone is never believed. If it is the only one that knows the time, the guess stands.
+
+**Cost.** A change of leader takes one more call, or half a second if most hosts do not answer. A job's record has the new field `by_guessed_clock`. While only one host answers a new leader, a move that it has taken over does not finish. If the first hosts to answer late do not agree, such jobs wait two seconds for more.
+After a step, the history shows that leader's earlier jobs by the corrected clock.
+
+**Tests.** `TestAClockThatIsPutBackWhileNobodyLeadsDelaysNoDeadline`, `TestALeaderTakesTheTimeFromHostsThatAnswerLate`, `TestNoVMMovesAfterADeadlineThatALeaderLearnsOfLate`,
+`TestAnOrderThatALeaderTakesWhileItGuessesTheTimeKeepsItsDeadline`, `TestNoOneHostDecidesTheTime` and `TestTheLedgersTimeOutlastsAnAgentButNotABoot`. The simulation's rule `window` now allows
 for a step only if the hosts could not have told the time.
 
 An independent review read the first part of the fix, and found the simulation's new rule stricter than the old.

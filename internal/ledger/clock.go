@@ -61,11 +61,13 @@ type aheadKey struct{}
 type offset struct {
 	ahead time.Duration
 	at    time.Time
+
+	correction time.Duration // by SetClock
 }
 
 func (c *clock) attach(term context.Context) context.Context {
 	current := new(atomic.Pointer[offset])
-	current.Store(&offset{c.ahead, time.Now()})
+	current.Store(&offset{ahead: c.ahead, at: time.Now()})
 	return context.WithValue(term, aheadKey{}, current)
 }
 
@@ -81,9 +83,17 @@ func Ahead(term context.Context) time.Duration {
 }
 
 // SetClock corrects the ledger's clock for a term of Lead, given how far witnesses have it ahead of
-// this machine's. Nothing may use the clock before that. It puts a difference within a lease down to slow calls.
+// this machine's. It puts a difference within a lease down to slow calls.
 func SetClock(term context.Context, ahead time.Duration) {
 	if current, found := term.Value(aheadKey{}).(*atomic.Pointer[offset]); found && (ahead-Ahead(term)).Abs() > lease {
-		current.Store(&offset{ahead, time.Now()})
+		current.Store(&offset{ahead, time.Now(), ahead - Ahead(term)})
 	}
+}
+
+// Correction is how far SetClock has put the term's clock forward.
+func Correction(term context.Context) time.Duration {
+	if current, found := term.Value(aheadKey{}).(*atomic.Pointer[offset]); found {
+		return current.Load().correction
+	}
+	return 0
 }

@@ -285,9 +285,11 @@ type Job struct {
 	// The schedules and the returns whose place it takes, by id.
 	Replaces []string `protobuf:"bytes,22,rep,name=replaces,proto3" json:"replaces,omitempty"`
 	// Of two jobs that run at the same time, the later has the higher serial, whatever the clocks said.
-	Serial        int64 `protobuf:"varint,30,opt,name=serial,proto3" json:"serial,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Serial int64 `protobuf:"varint,30,opt,name=serial,proto3" json:"serial,omitempty"`
+	// It was ordered before its leader had heard the time from the hosts, so its times are by that leader's guess.
+	ByGuessedClock bool `protobuf:"varint,31,opt,name=by_guessed_clock,json=byGuessedClock,proto3" json:"by_guessed_clock,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
@@ -479,6 +481,13 @@ func (x *Job) GetSerial() int64 {
 		return x.Serial
 	}
 	return 0
+}
+
+func (x *Job) GetByGuessedClock() bool {
+	if x != nil {
+		return x.ByGuessedClock
+	}
+	return false
 }
 
 // A Maintenance is one spell out of service of a rack or a host, from when it is first
@@ -1948,7 +1957,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06reason\x18\x0f \x01(\tR\x06reason\x12\x10\n" +
 	"\x03now\x18\x10 \x01(\bR\x03now\x12(\n" +
 	"\x06policy\x18\x11 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\x12'\n" +
-	"\x0fahead_bandwidth\x18\x18 \x01(\x01R\x0eaheadBandwidth\"\x9c\a\n" +
+	"\x0fahead_bandwidth\x18\x18 \x01(\x01R\x0eaheadBandwidth\"\xc6\a\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1973,7 +1982,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\bexcluded\x18\x14 \x03(\tR\bexcluded\x12 \n" +
 	"\vincarnation\x18\x15 \x01(\tR\vincarnation\x12\x1a\n" +
 	"\breplaces\x18\x16 \x03(\tR\breplaces\x12\x16\n" +
-	"\x06serial\x18\x1e \x01(\x03R\x06serial\"\x8a\x05\n" +
+	"\x06serial\x18\x1e \x01(\x03R\x06serial\x12(\n" +
+	"\x10by_guessed_clock\x18\x1f \x01(\bR\x0ebyGuessedClock\"\x8a\x05\n" +
 	"\vMaintenance\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +

@@ -11,48 +11,84 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 )
 
-// TakeOverClock sets a term's clock by the time that the hosts have kept, if some agree on it. For
-// the rest of the term, each host is told the time whenever it is asked for its report.
+// A Testimony is what the hosts have said of the ledger's time.
+type Testimony struct {
+	Hosts  int  // how many answered, if only that they do not know it
+	Agreed bool // on Ahead
+	Ahead  time.Duration
+}
+
+// TakeOverClock sets a term's clock by the time that the hosts have kept. If no two of them answer
+// at once, the term goes by a guess until its runner has called AskTimeAgain and AdoptClock.
 func (inv *Inventory) TakeOverClock(term context.Context) {
-	ctx, cancel := context.WithTimeout(term, clockTimeout)
-	defer cancel()
 	hosts := slices.DeleteFunc(inv.Hosts(""), func(h Host) bool { return !h.HasAgent() || h.Down })
-	rounds := (len(hosts) + clockWitnesses - 1) / clockWitnesses
-	var heard []time.Duration
-	for round := 0; round < rounds && ctx.Err() == nil; round++ {
-		answers := make(chan *time.Duration, clockWitnesses)
-		asked := 0
-		for i := round; i < len(hosts); i += rounds { // far apart, so that they are in different racks
-			asked++
-			go func() { answers <- inv.askTime(ctx, hosts[i].Name) }()
-		}
-		for awaited := asked - 1; awaited >= 0; awaited-- {
-			if answer := <-answers; answer != nil {
-				heard = append(heard, *answer)
-			}
-			if ahead, agreed := agreedTime(heard, awaited); agreed {
-				ledger.SetClock(term, ahead)
-				cancel()
-				break
-			}
-		}
+	if said := inv.askTime(term, hosts, clockTimeout); said.Hosts >= 2 {
+		inv.AdoptClock(term, said)
+	}
+}
+
+// AskTimeAgain asks the hosts that have answered their polls, if there are two.
+func (inv *Inventory) AskTimeAgain(term context.Context) Testimony {
+	hosts := slices.DeleteFunc(inv.Hosts(""), func(h Host) bool { return !h.Report.Answered() })
+	if len(hosts) < 2 {
+		return Testimony{}
+	}
+	return inv.askTime(term, hosts, statusTimeout)
+}
+
+// AdoptClock corrects the term's clock if the hosts have agreed. For the rest of the term, each
+// host is told the time whenever it is asked for its report.
+func (inv *Inventory) AdoptClock(term context.Context, said Testimony) {
+	if said.Agreed {
+		ledger.SetClock(term, said.Ahead)
 	}
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
 	inv.clockTerm = term
 }
 
-// askTime returns how far a host has the ledger's clock ahead of this machine's, or nil.
-func (inv *Inventory) askTime(ctx context.Context, name string) *time.Duration {
+// HasClock reports whether this controller leads, and has adopted a clock.
+func (inv *Inventory) HasClock() bool { return inv.ledgerTime() != 0 }
+
+func (inv *Inventory) askTime(ctx context.Context, hosts []Host, timeout time.Duration) (said Testimony) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	rounds := (len(hosts) + clockWitnesses - 1) / clockWitnesses
+	var heard []time.Duration
+	for round := 0; round < rounds && ctx.Err() == nil; round++ {
+		answers := make(chan *agentv1.StatusResponse, clockWitnesses)
+		asked := 0
+		for i := round; i < len(hosts); i += rounds { // far apart, so that they are in different racks
+			asked++
+			go func() { answers <- inv.askStatus(ctx, hosts[i].Name) }()
+		}
+		for awaited := asked - 1; awaited >= 0; awaited-- {
+			answer := <-answers
+			if answer != nil {
+				said.Hosts++
+			}
+			if at := answer.GetLedgerTimeNs(); at != 0 {
+				heard = append(heard, time.Until(time.Unix(0, at)))
+			}
+			if said.Ahead, said.Agreed = agreedTime(heard, awaited); said.Agreed {
+				return said
+			}
+		}
+	}
+	return said
+}
+
+// askStatus returns nil if the host does not answer.
+func (inv *Inventory) askStatus(ctx context.Context, name string) *agentv1.StatusResponse {
 	agent, err := inv.Agent(name)
 	if err != nil {
 		return nil
 	}
 	response, err := agent.Status(ctx, connect.NewRequest(&agentv1.StatusRequest{}))
-	if err != nil || response.Msg.LedgerTimeNs == 0 {
+	if err != nil {
 		return nil
 	}
-	return new(time.Until(time.Unix(0, response.Msg.LedgerTimeNs)))
+	return response.Msg
 }
 
 // agreedTime finds an answer on which two hosts or more agree, and which the others cannot outvote
@@ -68,7 +104,7 @@ func agreedTime(heard []time.Duration, awaited int) (ahead time.Duration, agreed
 	return 0, false
 }
 
-// ledgerTime is zero unless this controller leads, and has taken over the clock.
+// ledgerTime is zero unless this controller leads, and has adopted a clock.
 func (inv *Inventory) ledgerTime() int64 {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()

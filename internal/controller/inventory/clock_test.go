@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/storetest"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -73,8 +72,6 @@ func (w lateWitness) Status(ctx context.Context, req *connect.Request[agentv1.St
 
 func TestALeaderTakesTheTimeFromHostsThatAnswerLate(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 47, `every deadline is put off`)
-	defer bug.End()
 	store := storetest.Start(t).Client(pki.Controller, "c0")
 	var there atomic.Bool
 	inv := New(store, func(fleet.Host) agentv1.AgentServiceClient { return lateWitness{witness{ahead: time.Hour}, &there} })
@@ -82,7 +79,7 @@ func TestALeaderTakesTheTimeFromHostsThatAnswerLate(t *testing.T) {
 	for i, name := range names {
 		must.Do(t, store.RegisterHost(t.Context(), fleet.Host{Name: name, Rack: "r0", Addr: netip.AddrFrom4([4]byte{10, 0, 0, byte(i + 1)})}))
 	}
-	ctx, stop := context.WithCancel(t.Context())
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
 	go inv.Run(ctx)
 	must.Do(t, inv.Sync(ctx))
@@ -90,12 +87,23 @@ func TestALeaderTakesTheTimeFromHostsThatAnswerLate(t *testing.T) {
 		there.Store(false)
 		inv.TakeOverClock(term)
 		there.Store(true)
+		if inv.ledgerTime() != 0 {
+			t.Error("the hosts are told a time that is only a guess")
+		}
 		inv.Ask(term, names...)
+		said := inv.AskTimeAgain(term)
+		if !said.Agreed {
+			return // on a busy machine a term may end at any time, and the next one tries again
+		}
+		inv.AdoptClock(term, said)
 		if late := time.Hour - ledger.Ahead(term); late.Abs() > time.Minute {
-			bug.Errorf("every host has answered, and every deadline is put off by %v", late)
+			t.Errorf("every host has answered, and every deadline is put off by %v", late)
 		}
 		stop()
 	})
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		t.Error("no term has learnt the time")
+	}
 }
 
 func TestNoOneHostDecidesTheTime(t *testing.T) {

@@ -55,6 +55,7 @@ type stage struct {
 	dead     map[string]bool
 	learned  map[string][]fleet.MAC // by host: the routes that the controller has given it
 	deaf     string                 // a host that only the controller cannot reach
+	ahead    *time.Duration         // of the ledger's time as the hosts have it; nil if they have none
 	rebooted string                 // a host that has lost its routes
 	copies   map[string]string      // each VM's host
 	moves    map[string]*act
@@ -168,7 +169,10 @@ func (s *stage) elect() {
 	if s.depose != nil {
 		s.depose()
 	}
-	term, end := context.WithCancel(s.t.Context())
+	s.serveTerm(context.WithCancel(s.t.Context()))
+}
+
+func (s *stage) serveTerm(term context.Context, end func()) {
 	eventLog, err := events.Open(term, s.ledger, "controller0")
 	s.must(err)
 	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, eventLog, fastFabric{}, nil)
@@ -319,6 +323,9 @@ func (a actor) Status(ctx context.Context, _ *connect.Request[agentv1.StatusRequ
 	incarnation, err := a.ledger.Incarnation(ctx)
 	status := &agentv1.StatusResponse{Incarnation: incarnation}
 	a.with(func() {
+		if a.ahead != nil {
+			status.LedgerTimeNs = time.Now().Add(*a.ahead).UnixNano()
+		}
 		for vm, host := range a.copies {
 			if host == a.host {
 				status.Copies = append(status.Copies, &agentv1.Copy{Vm: vm})

@@ -191,6 +191,9 @@ func (r *records) load(term context.Context) ([]*ferryv1.Job, error) {
 	jobs := decode(documents)
 	for i, record := range jobs {
 		jobs[i] = shifted(record, -ledger.Ahead(term))
+		if record.ByGuessedClock { // the heartbeats have handed that guess on to this leader
+			jobs[i] = shifted(jobs[i], ledger.Correction(term))
+		}
 	}
 	return jobs, nil
 }

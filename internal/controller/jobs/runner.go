@@ -53,6 +53,8 @@ type Runner struct {
 	profiler *profiler
 	pacer    *pacer
 
+	clockPatience time.Duration // zero if no job waits for learnTime
+
 	changed    chan struct{}  // wakes the loop in Run
 	work       sync.WaitGroup // goroutines that end with the term
 	inProgress sync.Map       // the names that were given to startOnce
@@ -105,6 +107,13 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 		}
 		r.state.Resume(j, time.Now())
 	}
+	r.with(func(s *job.State, _ time.Time) {
+		if hosts.HasClock() {
+			s.LearnTime(0)
+		} else if s.GuessTime() {
+			r.clockPatience = clockPatience
+		}
+	})
 	if fromBackup {
 		r.records.clearRestoreMark()
 	}
@@ -189,6 +198,9 @@ func (r *Runner) wakeLoop() { wait.Wake(r.changed) }
 func (r *Runner) Run() {
 	defer r.work.Wait()
 	r.work.Go(func() { r.records.run(r.term) })
+	if !r.fleet.HasClock() {
+		r.work.Go(r.learnTime)
+	}
 	r.work.Go(func() { r.pacer.giveTurns(r.term) })
 	r.work.Go(func() { r.pacer.keepMeasuring(r.term) })
 	r.work.Go(func() { r.every(forecastInterval, r.forecast) })
@@ -215,6 +227,23 @@ func (r *Runner) Run() {
 		case <-r.term.Done():
 		}
 	}
+}
+
+// learnTime asks until two hosts answer. If they do not agree, it gives others a moment to come back too.
+func (r *Runner) learnTime() {
+	said := r.fleet.AskTimeAgain(r.term)
+	for until := time.Now().Add(r.clockPatience); said.Hosts < 2 || !said.Agreed && time.Now().Before(until); said = r.fleet.AskTimeAgain(r.term) {
+		if said.Hosts < 2 {
+			until = time.Now().Add(r.clockPatience)
+		}
+		if !wait.For(r.term, 2*tick) {
+			return
+		}
+	}
+	r.update(func(s *job.State, _ time.Time) {
+		r.fleet.AdoptClock(r.term, said) // under the lock, so that no job is saved by the one clock with the other's times
+		s.LearnTime(ledger.Correction(r.term))
+	})
 }
 
 // every calls do after each rest. The rest is longer if do is slow, as a forecast of

@@ -64,3 +64,7 @@ const (
 	forecastInterval           = time.Second            // of each job's end
 	pruneInterval              = 10 * time.Second       // of the history
 )
+
+// clockPatience is how long running jobs wait for more hosts, if the first that answer a new leader
+// do not agree on the time. It is a guess at how far apart hosts come back when a link does.
+const clockPatience = 2 * time.Second

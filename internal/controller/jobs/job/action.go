@@ -118,7 +118,7 @@ func (t *Task) Grant() control.Grant {
 	switch {
 	case t.Parent.Ahead || t.Parent.UntilWindow > 0: // the clock may have been put back since the moves began
 		g.Mode = control.Prepare
-	case t.Share.Finish:
+	case t.Share.Finish && !t.Parent.windowInDoubt:
 		g.Mode = control.Finish
 	case t.Prepared():
 		g.Mode = control.Prepare // a move that has been taken over stays as it was until its turn comes

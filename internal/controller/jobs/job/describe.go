@@ -20,7 +20,7 @@ func (j *Job) Summary(now time.Time) *ferryv1.Job {
 		Order: j.Order, User: j.User, Serial: j.serial, Started: byPresentClock(j.Started, now), Opens: byPresentClock(j.Opens, now), Due: byPresentClock(j.Due, now),
 		Outcome: string(j.Outcome), Plan: j.Plan, Progress: j.progress(now), Holdup: j.Holdup,
 		Bandwidth: float64(j.Limit), Paused: j.Paused && j.Outcome == "", Interventions: slices.Clip(j.Interventions),
-		CopiedAhead: j.copiedAhead, AtRisk: j.atRisk(), Excluded: j.excluded, Replaces: j.replaces,
+		CopiedAhead: j.copiedAhead, AtRisk: j.atRisk(), Excluded: j.excluded, Replaces: j.replaces, ByGuessedClock: j.byGuessedClock,
 	}
 	for _, m := range j.maintenances {
 		out.Maintenances = append(out.Maintenances, m.Name)
@@ -129,6 +129,7 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 		j.Due = record.Due.AsTime()
 	}
 	j.serial = record.Serial
+	j.byGuessedClock = record.ByGuessedClock
 	j.Plan = record.Plan
 	j.Expected = j.Opens.Add(record.Plan.GetEstimate().AsDuration())
 	j.Interventions = record.Interventions

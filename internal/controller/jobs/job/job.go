@@ -10,6 +10,7 @@
 //	schedule.go, rivals.go            the jobs that wait for their window
 //	holds.go, stage.go                what the jobs make of hosts and maintenances
 //	racks.go                          the hosts that join a rack which is held or excluded
+//	clock.go                          the windows of a leader that has yet to learn the time
 //	describe.go                       the API's messages, which are also what the ledger stores
 //
 // The package does no I/O, reads no clock and takes no lock. It returns actions, which
@@ -38,6 +39,10 @@ type Job struct {
 
 	// The job's window. A schedule's is by the wall clock, and any other by the monotonic one.
 	Opens, Due time.Time
+
+	// Until the hosts have told the leader the time (see clock.go), the window of a job that an
+	// earlier leader accepted is in doubt, and that of any other is recorded by a guess.
+	windowInDoubt, byGuessedClock bool
 
 	maintenances []*maintenance.Maintenance // none for a move
 	hosts        []string                   // of its places, in order

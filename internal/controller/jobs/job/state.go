@@ -19,6 +19,8 @@ type State struct {
 	waiting    []*Job // accepted, and not yet recorded in the ledger or not yet due to copy
 	lastSerial int64
 
+	guessesTime bool // see GuessTime
+
 	book    *maintenance.Book
 	lastEnd time.Time        // of any drain: a check that began before it may be out of date
 	moving  map[string]*Task // by VM: the tasks that have an attempt
@@ -43,6 +45,7 @@ func (s *State) Accept(j *Job, now time.Time) {
 		s.lastSerial++
 		j.serial = s.lastSerial
 	}
+	j.byGuessedClock = s.guessesTime && j.Order.At == nil
 	for _, m := range j.maintenances {
 		if earlier := s.jobOf(m); earlier != nil && j.Scheduled() && slices.Contains(s.running, earlier) && earlier.Ahead {
 			j.Preparation.Begins = now // or the copies that exist would be thrown away

@@ -115,7 +115,7 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 		s.failIfStuck(task, TaskAborted, vm.unprovenReason()+"; "+vm.unprovenCure(), t)
 		return
 	}
-	task.Held = !task.Profiled || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) || s.mightPauseWithItsGroup(task)
+	task.Held = !task.Profiled || task.Parent.windowInDoubt || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) || s.mightPauseWithItsGroup(task)
 	switch {
 	case !task.Blocked():
 	case task.To != "":

@@ -1,0 +1,115 @@
+package jobs_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
+)
+
+// lead is elect, for a term that has the ledger's clock.
+func (s *stage) lead() {
+	s.depose()
+	ctx, end := context.WithCancel(s.t.Context())
+	terms := make(chan context.Context)
+	go s.ledger.Lead(ctx, ledger.Leader{Name: "controller0"}, func(term context.Context) {
+		s.fleet.TakeOverClock(term)
+		terms <- term
+		<-term.Done()
+	})
+	s.serveTerm(<-terms, end)
+}
+
+// silenceAll makes every host fall silent, or answer again.
+func (s *stage) silenceAll(silent bool) {
+	s.with(func() {
+		for _, host := range hostNames {
+			s.dead[host] = silent
+		}
+	})
+}
+
+// putClocksBack does so as far as a controller could tell: the hosts have the ledger's time further ahead.
+func (s *stage) putClocksBack(by time.Duration) { s.with(func() { s.ahead = &by }) }
+
+func (s *stage) expectTimeLeft(id string, want time.Duration) {
+	s.t.Helper()
+	job, err := s.Get(id)
+	s.must(err)
+	if left := time.Until(job.Due.AsTime()); (left - want).Abs() > time.Minute {
+		s.t.Errorf("job %s has %v left, want %v", id, left, want)
+	}
+}
+
+func TestNoVMMovesAfterADeadlineThatALeaderLearnsOfLate(t *testing.T) {
+	for step, outcome := range map[time.Duration]string{time.Hour: ferryv1.Partial, 0: ferryv1.Drained} {
+		t.Run(step.String(), func(t *testing.T) {
+			onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+				s.await("the hosts have been asked the time", s.fleet.HasClock)
+				s.silenceAll(true)
+				s.with(func() { s.dead["r1h0"] = false })
+				time.Sleep(5 * time.Second)
+				s.submit(&ferryv1.Order{Id: "drain", Drain: "r0"})
+				s.putClocksBack(step)
+				s.lead()
+				time.Sleep(5 * time.Second)
+				s.silenceAll(false)
+				if job := s.expect("drain", outcome); step > 0 && job.Progress.Moved > 0 {
+					t.Errorf("%d VMs were moved an hour after the deadline", job.Progress.Moved)
+				}
+			})
+		})
+	}
+}
+
+func TestAnOrderThatALeaderTakesWhileItGuessesTheTimeKeepsItsDeadline(t *testing.T) {
+	for name, leaderChanges := range map[string]bool{"the same leader learns the time": false, "the next one does": true} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+				s.hold()
+				s.silenceAll(true)
+				s.with(func() { s.dead["r1h0"] = false })
+				time.Sleep(5 * time.Second)
+				s.putClocksBack(time.Hour)
+				s.lead()
+				s.submit(&ferryv1.Order{Id: "drain", Drain: "r0", Deadline: durationpb.New(2 * time.Hour)})
+				if leaderChanges {
+					s.depose()
+				}
+				s.silenceAll(false)
+				for range 2 {
+					time.Sleep(5 * time.Second)
+					s.lead()
+					s.expectTimeLeft("drain", 2*time.Hour)
+				}
+			})
+		})
+	}
+}
+
+// No leader could tell this from a deadline that has really passed, which it has to answer at once.
+func TestAJobOutlastsClocksThatArePutForwardWhileNobodyCanTellTheTime(t *testing.T) {
+	bug := knownbug.Expect(t, 47, `has ended .* although it has time left`)
+	defer bug.End()
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.hold()
+		s.await("the hosts have been asked the time", s.fleet.HasClock)
+		s.submit(&ferryv1.Order{Id: "drain", Drain: "r0"})
+		s.depose()
+		s.silenceAll(true)
+		time.Sleep(2 * time.Minute) // by the controllers' clocks, but not by the hosts'
+		s.putClocksBack(-2 * time.Minute)
+		s.lead()
+		time.Sleep(5 * time.Second)
+		s.silenceAll(false)
+		time.Sleep(5 * time.Second)
+		if job, _ := s.Get("drain"); job.Over() {
+			bug.Errorf("the job has ended %s although it has time left", job.Outcome)
+		}
+	})
+}

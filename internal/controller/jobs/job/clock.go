@@ -1,0 +1,47 @@
+package job
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// Only the hosts can tell a new leader how long it is since the last one led. Until two have, its
+// clock may be wrong by any step, so it pauses no VM for a job that it has taken over. That holds
+// up little, since a move needs two hosts anyway. A schedule goes by the wall clock, and is not concerned.
+
+// GuessTime is for a leader that has resumed the jobs before the hosts have told it the time. It
+// reports whether that holds any of them up.
+func (s *State) GuessTime() (holdsUp bool) {
+	s.guessesTime = true
+	for _, j := range s.Live() {
+		j.windowInDoubt = j.Order.At == nil && !j.byGuessedClock
+		holdsUp = holdsUp || j.windowInDoubt
+	}
+	return holdsUp
+}
+
+// LearnTime takes in how far the hosts have put the leader's clock forward since it read the jobs.
+func (s *State) LearnTime(correction time.Duration) {
+	s.guessesTime = false
+	for _, task := range fleet.InOrder(s.moving) {
+		if task.Parent.windowInDoubt {
+			s.out.add(InstructSource{task.Attempt})
+		}
+	}
+	for _, j := range s.Live() {
+		if j.windowInDoubt {
+			p := &j.Preparation
+			for _, t := range []*time.Time{&j.Started, &j.Opens, &j.Due, &p.Begins, &p.Ready, &p.Answered, &p.Expires} {
+				if !t.IsZero() {
+					*t = t.Add(-correction)
+				}
+			}
+		}
+		if j.byGuessedClock {
+			s.out.add(SaveJob{j})
+		}
+		j.windowInDoubt, j.byGuessedClock = false, false
+	}
+	s.PlaceAgain()
+}
