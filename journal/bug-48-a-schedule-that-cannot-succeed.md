@@ -22,4 +22,7 @@ Those in `jobs/estimate_test.go` cover earlier jobs. The first of them asked for
 
 An independent review tried windows just shorter and longer than a `max_silence`, with and without `--partial`. Only VMs that no source would have paused were refused.
 
-A second review read the rule of earlier jobs, and found that the mark refuses nothing. After only one earlier job, that one's fault can put a schedule at risk, until a second has run.
+A second review read the rule of earlier jobs, and found that the mark refuses nothing. But after only one earlier job, that one's fault put every schedule at risk. A job whose moves had to be made again
+now counts only beside another (`TestItTakesTwoJobsWithFaultsToPutAnotherAtRisk`). A lone job that was merely slow still counts, since nothing tells a slow link that has been mended from one that has not.
+
+A third found that only a schedule was marked for a silent source, and a plain dry run said nothing. Every dry run now says so, also of a source that has just failed to measure a VM (`TestADryRunSaysThatASourceDoesNotAnswer`).

@@ -341,7 +341,7 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 	}
 	replaced(w, job)
 	plannedDrain(w, job)
-	if job.Preparation == nil {
+	if job.Order.At == nil { // a schedule's is part of its plan
 		atRisk(w, job)
 	}
 	differences(w, slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Task) bool { return m.State == ferryv1.Refused }))

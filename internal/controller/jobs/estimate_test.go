@@ -9,6 +9,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
 func TestAnEstimateAllowsForWhatEarlierDrainsHaveShown(t *testing.T) {
@@ -53,4 +54,53 @@ func TestAScheduleIsAtRiskIfAVMCannotBePausedWhenItsCopyMayBeDone(t *testing.T) 
 			t.Errorf("the schedule is %q, with the risk %v", job.Outcome, job.AtRisk)
 		}
 	})
+}
+
+func TestItTakesTwoJobsWithFaultsToPutAnotherAtRisk(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		runWithFault := func(order *ferryv1.Order, outcome string) {
+			failed := false
+			s.with(func() {
+				s.fate = func(string, string) (abort *trace.Report) {
+					if !failed {
+						abort = &trace.Report{Outcome: trace.Aborted, Reason: "the destination froze"}
+					}
+					failed = true
+					return abort
+				}
+			})
+			time.AfterFunc(10*time.Second, s.hold())
+			s.run(order, outcome)
+		}
+		risk := func() *ferryv1.Blocker {
+			return s.submit(&ferryv1.Order{Move: []string{"a", "b"}, Deadline: durationpb.New(2 * time.Second), DryRun: true}).AtRisk
+		}
+		if runWithFault(&ferryv1.Order{Move: []string{"a", "b"}}, ferryv1.Committed); risk() != nil {
+			t.Errorf("one fault has put the next job at risk: %v", risk())
+		}
+		if runWithFault(&ferryv1.Order{Move: []string{"a", "b"}}, ferryv1.Committed); risk() == nil {
+			t.Error("two slow jobs in a row have put nothing at risk")
+		}
+	})
+}
+
+func TestADryRunSaysThatASourceDoesNotAnswer(t *testing.T) {
+	for _, silentFor := range []time.Duration{0, time.Minute} {
+		t.Run(silentFor.String(), func(t *testing.T) {
+			onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+				time.Sleep(time.Second / 2)
+				s.with(func() { s.dead["r0h1"] = true })
+				time.Sleep(silentFor)
+				for _, order := range []*ferryv1.Order{{Drain: "r0"}, {Drain: "r0", Prepare: true}, {Move: []string{"c"}}} {
+					order.DryRun = true
+					if job := s.submit(order); job.Outcome != ferryv1.Planned || job.AtRisk.GetSubject() != "r0h1" {
+						t.Errorf("%v is %s, with the risk %v", order, job.Outcome, job.AtRisk)
+					}
+				}
+				if job := s.submit(&ferryv1.Order{Drain: "r0h0", DryRun: true}); job.AtRisk != nil {
+					t.Errorf("another host's drain is at risk: %v", job.AtRisk)
+				}
+			})
+		})
+	}
 }

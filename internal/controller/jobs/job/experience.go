@@ -17,24 +17,36 @@ import (
 type overrun struct {
 	job            string
 	estimate, took time.Duration
+	hadFault       bool
 }
 
 // Experience is the overruns of the latest jobs.
 type Experience []overrun
 
 // ExperienceOf leaves out the jobs that an operator has steered, whose estimates were of something else.
+// A job that had a fault counts only beside another, since it may show nothing but that fault.
 func ExperienceOf(newestFirst []*Job) (e Experience) {
 	for _, j := range newestFirst {
 		if j.Outcome == "" || j.Ahead || len(j.Interventions) > 0 {
 			continue
 		}
-		if o := (overrun{j.ID(), j.Plan.GetEstimate().AsDuration(), j.busyTime()}); o.estimate > 0 && o.took > 0 {
+		if o := (overrun{j.ID(), j.Plan.GetEstimate().AsDuration(), j.busyTime(), j.hadFault()}); o.estimate > 0 && o.took > 0 {
 			if e = append(e, o); len(e) == jobsOfExperience {
 				break
 			}
 		}
 	}
+	if len(e) == 1 && e[0].hadFault {
+		return nil
+	}
 	return e
+}
+
+// hadFault reports whether any of the job's moves had to be made again, or lost track of its VM.
+func (j *Job) hadFault() bool {
+	return slices.ContainsFunc(j.Tasks, func(t *Task) bool {
+		return len(t.attempts) > 1 || t.State == TaskLost || t.State == TaskInDoubt || t.State == TaskUnknown
+	})
 }
 
 // busyTime is for how long a job that has ended had any move under way. So it leaves out a wait for a dead host.

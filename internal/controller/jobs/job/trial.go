@@ -39,7 +39,7 @@ type Trial struct {
 	tooSlow             map[*plan.Transfer]fleet.Rate // the best path of each move that its policy blocks
 
 	drainNow, drainOncePrepared plan.Drain       // if the draft copies ahead
-	risk                        *ferryv1.Blocker // of a schedule that is accepted all the same
+	risk                        *ferryv1.Blocker // of a schedule or a dry run that is accepted all the same
 }
 
 // NewTrial copies from the other jobs all that Plan needs, and changes none of them. The view
@@ -165,6 +165,9 @@ func (t *Trial) Plan() {
 		t.planSchedule()
 	} else {
 		t.admit()
+	}
+	if t.draft.Order.DryRun {
+		t.risk = cmp.Or(t.silentSource(), t.risk)
 	}
 	if t.draft.Ahead && !t.draft.Scheduled() {
 		t.forecastDrain()
@@ -305,6 +308,15 @@ func (t *Trial) silentSource() *ferryv1.Blocker {
 			return &ferryv1.Blocker{
 				Kind: ferryv1.BlockedByHost, Subject: m.From,
 				Reason: m.From + " does not answer, so its VMs cannot be moved", Cure: "start the agent on " + m.From + ", or repair its link to the controllers",
+			}
+		}
+	}
+	for _, m := range t.wanted { // a host that has only just fallen silent is not yet known to be
+		if t.draft.Order.DryRun && !t.draft.ByVM[m.VM.Name].Profiled {
+			return &ferryv1.Blocker{
+				Kind: ferryv1.BlockedByHost, Subject: m.From,
+				Reason: fmt.Sprintf("%s has not said how %s writes, and cannot move it until it has", m.From, m.VM.Name),
+				Detail: "this plan takes the VM to be idle", Cure: "check that the agent on " + m.From + " runs, and run ferry doctor there",
 			}
 		}
 	}
