@@ -216,6 +216,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 85: a job's summary gives a VM's `max_slowdown` as 0](bug-85-a-policy-shown-as-zero.md) | Fixed. |
 | [Bug 88: a member of the store crashes as it leaves its cluster](bug-88-a-member-that-leaves.md) | Fixed. |
 | [Bug 90: `ferry doctor` passes a host that cannot find written pages](bug-90-tracking-that-was-not-tried.md) | Fixed. |
+| [Bug 86: a command that got no answer does not say that it may have acted](bug-86-an-unanswered-command.md) | Fixed. |
+| [Bug 87: a dead move of a domain holds up its whole spread group](bug-87-a-dead-move-holds-up-its-group.md) | Fixed. |
 
 ## Writing an entry
 

@@ -30,6 +30,10 @@ A second review found two more, and mended them.
 - A backup that held an unfinished reboot booted its VM whenever it was restored, although the VM had been stopped or deleted since. Such a reboot is now dropped, with a warning in the log
   (`TestARebootFromABackupBootsNoVMThatHasBeenStoppedSince`). If its caller has gone too, the VM may stay stopped.
 
+A third review found that a reboot of a group started a VM which had been rebooted, and then stopped by another command while the rest of the group was still shutting down. The command took a stopped VM for
+the sign of a controller of 0.1.0, and now goes by the answer's `started_again`. A repeated call did the same, and now first asks whether it has rebooted that VM
+(`TestARebootDoesNotStartAVMThatWasStoppedAfterItsTurn`, `TestARepeatedRebootDoesNotStartAVMThatWasStoppedAfterItsFirstTry`).
+
 **Cost.** Some true refusals exit 1, when the call was repeated. A host that was cordoned during a reboot may keep that VM. If the start fails for 30 s, the VM stays stopped, and the command exits 1.
 A reboot makes three more writes, and leaves one small document until its VM is deleted. If a wipe or a restore loses that between two tries, the VM is rebooted twice.
 

@@ -58,19 +58,35 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 func (c *Client) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+		inDoubt := false
 		err = c.atLeader(ctx, func(ctx context.Context, _ func()) (err error) {
-			response, err = next(ctx, request)
-			if err != nil && !answered(err) && mayHaveActed(err) {
+			if response, err = next(ctx, request); mayHaveActed(err) {
 				request.Header().Set(ferryv1.RepeatedHeader, "true")
+				inDoubt = request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
 			}
 			return err
 		})
+		if inDoubt && !answered(err) {
+			err = &UnansweredError{Err: err}
+		}
 		return response, err
 	}
 }
 
-// mayHaveActed reports whether a controller may have acted on a call that it did not answer.
+// An UnansweredError is that of a call which was given up, and which a controller may have acted on or may still.
+type UnansweredError struct {
+	Err error
+	Job string // the id of the job that it may have begun, if it was an order
+}
+
+func (e *UnansweredError) Error() string { return e.Err.Error() }
+func (e *UnansweredError) Unwrap() error { return e.Err }
+
+// mayHaveActed reports whether a call got no answer, and a controller may have acted on it.
 func mayHaveActed(err error) bool {
+	if answered(err) {
+		return false
+	}
 	if network := new(net.OpError); errors.As(err, &network) && network.Op == "dial" {
 		return false
 	}

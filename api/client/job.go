@@ -28,13 +28,13 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 	order.Id = cmp.Or(order.Id, NewJobID())
 	f := follower{progress: progress, until: (*ferryv1.Job).Answered}
 	given, accepted := time.Now(), false
-	submit := c.submitter(order, given)
+	submitter := &submitter{client: c, order: order, given: given}
 	err := c.atLeader(ctx, func(ctx context.Context, answering func()) (err error) {
 		var job *ferryv1.Job
 		if accepted {
 			job, err = c.resubmit(ctx, order, given)
 		} else {
-			job, err = submit(ctx)
+			job, err = submitter.try(ctx)
 		}
 		if err != nil {
 			return err
@@ -49,6 +49,9 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 	if errors.Is(err, ErrJobLost) {
 		return nil, err
 	}
+	if !accepted {
+		err = submitter.qualify(err)
+	}
 	return f.job, err
 }
 
@@ -56,34 +59,45 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 func (c *Client) Submit(ctx context.Context, order *ferryv1.Order) (job *ferryv1.Job, err error) {
 	order = proto.CloneOf(order)
 	order.Id = cmp.Or(order.Id, NewJobID())
-	submit := c.submitter(order, time.Now())
+	submitter := &submitter{client: c, order: order, given: time.Now()}
 	err = c.atLeader(ctx, func(ctx context.Context, _ func()) (err error) {
-		job, err = submit(ctx)
+		job, err = submitter.try(ctx)
 		return err
 	})
+	return job, submitter.qualify(err)
+}
+
+// A submitter makes each try at submitting one order.
+type submitter struct {
+	client  *Client
+	order   *ferryv1.Order
+	given   time.Time
+	inDoubt bool // a try has got no answer, and may have begun the job
+}
+
+// try counts the order as accepted if an earlier try got no answer, and the store may have lost its
+// job since: VMs may have moved.
+func (s *submitter) try(ctx context.Context) (*ferryv1.Job, error) {
+	if s.inDoubt && s.order.At == nil {
+		_, err := s.client.direct.GetJob(ctx, &ferryv1.GetJobRequest{Id: s.order.Id})
+		if !answered(err) {
+			return nil, err
+		}
+		if unknown := new(connect.Error); errors.As(err, &unknown) && unknown.Meta().Get(ferryv1.MayBeLostHeader) != "" {
+			return s.client.resubmit(ctx, s.order, s.given)
+		}
+	}
+	job, err := s.client.submit(ctx, s.order, s.given)
+	s.inDoubt = s.inDoubt || mayHaveActed(err) && !s.order.DryRun
 	return job, err
 }
 
-// submitter returns a function that makes each try at submitting an order. If an earlier try got no
-// answer, and the store may have lost its job since, the order counts as accepted: VMs may have moved.
-func (c *Client) submitter(order *ferryv1.Order, given time.Time) func(context.Context) (*ferryv1.Job, error) {
-	mayHaveRun := false
-	return func(ctx context.Context) (*ferryv1.Job, error) {
-		if mayHaveRun {
-			_, err := c.direct.GetJob(ctx, &ferryv1.GetJobRequest{Id: order.Id})
-			if !answered(err) {
-				return nil, err
-			}
-			if unknown := new(connect.Error); errors.As(err, &unknown) && unknown.Meta().Get(ferryv1.MayBeLostHeader) != "" {
-				return c.resubmit(ctx, order, given)
-			}
-		}
-		job, err := c.submit(ctx, order, given)
-		if !answered(err) && mayHaveActed(err) && !order.DryRun && order.At == nil {
-			mayHaveRun = true
-		}
-		return job, err
+// qualify is for the error with which the tries have ended.
+func (s *submitter) qualify(err error) error {
+	if s.inDoubt && !answered(err) {
+		return &UnansweredError{Err: err, Job: s.order.Id}
 	}
+	return err
 }
 
 func (c *Client) submit(ctx context.Context, order *ferryv1.Order, given time.Time) (*ferryv1.Job, error) {

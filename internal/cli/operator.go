@@ -53,9 +53,24 @@ func asOperator(cmd *cobra.Command, kinds nameKinds, run func(ctx context.Contex
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			return badInput(fmt.Errorf("%w%s", plain(err), suggest(cmd, api, kinds, args)))
 		}
+		if unanswered, is := err.(*client.UnansweredError); is {
+			return explainUnanswered(cmd.Context(), unanswered)
+		}
 		return withExitCode(err)
 	}
 	return cmd
+}
+
+// explainUnanswered keeps an operator from taking a command that was given up for one that did nothing.
+func explainUnanswered(ctx context.Context, unanswered *client.UnansweredError) error {
+	err := plain(unanswered.Err)
+	if ctx.Err() != nil {
+		err = errors.New("interrupted")
+	}
+	if unanswered.Job != "" {
+		return fmt.Errorf("%w\n  the order may have been accepted as job %s, which then goes on without this command\n  try: ferry attach %[2]s to watch it, or ferry cancel %[2]s to stop it", err, unanswered.Job)
+	}
+	return fmt.Errorf("%w\n  the command got no answer, and may have done some or all of its work; what it has begun, such as a reboot, may go on\n  try: ferry events, to see what was done", err)
 }
 
 // asLocal is asOperator for a verb that does not use the controllers' API. Its

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -105,7 +104,7 @@ The controller finishes a reboot that it has begun, even if you interrupt this c
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(rebooted.Vms, func(vm *ferryv1.VM) bool { return vm.State == ferryv1.Stopped }) {
+		if rebooted.StartedAgain {
 			return c.printVMs(rebooted.Vms, show.VMs)
 		}
 		// A controller of release 0.1 leaves the start to its caller.

@@ -56,7 +56,7 @@ func (c *Controller) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (
 	if err == nil {
 		err = checkNoneHasGone(req.Sequences, vms)
 	}
-	return &ferryv1.StopVMsResponse{Vms: vms}, err
+	return &ferryv1.StopVMsResponse{Vms: vms, StartedAgain: req.ToStartAgain}, err
 }
 
 // StartVMs boots VMs that are stopped or lost.

@@ -101,13 +101,16 @@ func (c *Controller) stopAndStart(ctx context.Context, t *term, r storedReboot, 
 // checkMayReboot also says whether the VM has been rebooted since the first try of the same call.
 func (c *Controller) checkMayReboot(ctx context.Context, t *term, name string, sequence uint32) (vm inventory.VM, isDone bool, err error) {
 	vm, err = c.currentVM(ctx, name)
-	if err != nil || vm.Stopped {
+	if err != nil {
 		return vm, false, err
 	}
 	if isRepeated(ctx) && sequence > 0 && vm.State != ferryv1.Lost {
 		if isDone, err := c.wasRebootedSince(ctx, vm.VM, sequence); err != nil || isDone {
-			return vm, isDone, err
+			return vm, isDone, err // even if it has been stopped since
 		}
+	}
+	if vm.Stopped {
+		return vm, false, nil
 	}
 	if err := c.checkMayStop(ctx, vm); err != nil {
 		return vm, false, err

@@ -596,8 +596,10 @@ func (x *StopVMsRequest) GetSequences() map[string]uint32 {
 }
 
 type StopVMsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vms           []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vms   []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	// Each VM was started again, though one may have been stopped since. Release 0.1 leaves that start to its caller.
+	StartedAgain  bool `protobuf:"varint,2,opt,name=started_again,json=startedAgain,proto3" json:"started_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +639,13 @@ func (x *StopVMsResponse) GetVms() []*VM {
 		return x.Vms
 	}
 	return nil
+}
+
+func (x *StopVMsResponse) GetStartedAgain() bool {
+	if x != nil {
+		return x.StartedAgain
+	}
+	return false
 }
 
 type StartVMsRequest struct {
@@ -3209,9 +3218,10 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\tsequences\x18\x04 \x03(\v2'.ferry.v1.StopVMsRequest.SequencesEntryR\tsequences\x1a<\n" +
 	"\x0eSequencesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"1\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"V\n" +
 	"\x0fStopVMsResponse\x12\x1e\n" +
-	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"j\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\x12#\n" +
+	"\rstarted_again\x18\x02 \x01(\bR\fstartedAgain\"j\n" +
 	"\x0fStartVMsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\tR\x02at\x12\x16\n" +

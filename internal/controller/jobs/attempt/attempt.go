@@ -153,3 +153,7 @@ func (a *Attempt) CancelReason() string { return a.cancelReason }
 // Orphaned reports whether the last Review found the source gone and nothing at the
 // destination, although the ledger still has the move open. Such a move holds no memory.
 func (a *Attempt) Orphaned() bool { return a.orphaned }
+
+// Discarded reports whether the destination has destroyed its copy without its having run.
+// A source stages only one copy for a move, so the move will not pause its VM again.
+func (a *Attempt) Discarded() bool { return a.discarded }

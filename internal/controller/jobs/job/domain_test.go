@@ -1,6 +1,7 @@
 package job
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -62,5 +64,25 @@ func TestDomainsOfASpreadGroupMoveOneAtATime(t *testing.T) {
 	})
 	if r.job.Outcome != JobDrained {
 		t.Errorf("the drain ended %s", r.job.Outcome)
+	}
+}
+
+func TestADomainWhoseSourceHasDiedHoldsUpNoOtherOfItsGroup(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0"})
+	s.vm.Hypervisor, s.vm.Group, s.vm.Policy.Spread = fleet.Libvirt, "db", true
+	s.turn(0)
+	s.sends(fleet.Gbit, time.Second)
+	move := s.task.Attempt
+	other := s.job.Add(s.task.VM, "r0h1")
+	other.VM.Name = "b"
+	move.RecordEnd(nil, errors.New("no route to host"))
+
+	evidence := attempt.Evidence{Record: s.vm.VM, Cutoff: s.job.Cutoff(), Due: s.job.Due, Destination: attempt.Destination{PolledAt: s.now.Add(time.Second)}}
+	if move.Review(evidence, s.now); !s.mightPauseWithItsGroup(other) {
+		t.Error("b may move, although a's source may only be cut off, and has yet to stage its copy")
+	}
+	evidence.Destination.Discarded = []string{move.ID}
+	if move.Review(evidence, s.now); s.mightPauseWithItsGroup(other) {
+		t.Error("b waits for a move whose copy has been discarded")
 	}
 }

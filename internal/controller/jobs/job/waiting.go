@@ -135,7 +135,8 @@ func (s *State) mightPauseWithItsGroup(task *Task) bool {
 	for _, other := range s.moving { // any order
 		a, b := task.VM, other.VM
 		keptApart := a.Group == b.Group && a.Name != b.Name && (a.MustSpread() || b.MustSpread())
-		if keptApart && !other.Parent.Ahead && (a.Hypervisor.Abilities().PausesUnasked() || b.Hypervisor.Abilities().PausesUnasked()) {
+		isDead := other.Attempt.Orphaned() && (other.Attempt.Discarded() || other.State == TaskLost) // its record may stay open for days
+		if keptApart && !other.Parent.Ahead && !isDead && (a.Hypervisor.Abilities().PausesUnasked() || b.Hypervisor.Abilities().PausesUnasked()) {
 			return true
 		}
 	}

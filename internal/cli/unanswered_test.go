@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// runUntil runs a command that ctx interrupts.
+func (r *rig) runUntil(ctx context.Context, line string) result {
+	var stdout, stderr strings.Builder
+	root := Root()
+	root.SetOut(&stdout)
+	root.SetErr(&stderr)
+	code := execute(ctx, root, strings.Fields(line+" --config "+r.config))
+	return result{code, stdout.String(), stderr.String()}
+}
+
+func TestAnInterruptedRebootSaysThatItMayGoOn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	ctx, interrupt := context.WithCancel(t.Context())
+	ended, end := context.WithCancel(t.Context())
+	r.onShutDown.Store("db", func() {
+		interrupt()
+		<-ended.Done()
+	})
+	got := r.runUntil(ctx, "vm reboot db")
+	if end(); got.code != exitFailed || !strings.Contains(got.stderr, "interrupted") || !strings.Contains(got.stderr, "may go on") {
+		t.Errorf("the reboot ended with exit code %d\n%s", got.code, got.stderr)
+	}
+}
+
+func TestAnOrderThatIsInterruptedBeforeItsAnswerNamesItsJob(t *testing.T) {
+	t.Parallel()
+	for name, line := range map[string]string{"waiting": "move db --id mine", "detached": "move db --id mine --detach"} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.expect(0, "vm create db --at r0h0")
+			ctx, interrupt := context.WithCancel(t.Context())
+			ended, end := context.WithCancel(t.Context())
+			r.onProfile.Store(new(func() {
+				interrupt()
+				<-ended.Done()
+			}))
+			got := r.runUntil(ctx, line)
+			if end(); got.code != exitFailed || !strings.Contains(got.stderr, "ferry cancel mine") {
+				t.Errorf("the move ended with exit code %d\n%s", got.code, got.stderr)
+			}
+		})
+	}
+}
+
+func TestARebootDoesNotStartAVMThatWasStoppedAfterItsTurn(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --count 2 --at r0h0")
+	slowGuest, shutDown := context.WithCancel(t.Context())
+	defer shutDown()
+	r.onShutDown.Store("db-1", func() { <-slowGuest.Done() })
+	before := r.record("db-0").Sequence
+	reboot := make(chan result, 1)
+	go func() { reboot <- r.run("vm reboot db") }()
+	r.await("db-0 has been rebooted", func() bool {
+		vm := r.record("db-0")
+		return vm.Sequence > before && !vm.Stopped && len(r.storedReboot("db-0")) == 0
+	})
+	r.expect(0, "vm stop db-0")
+	shutDown()
+	if got := <-reboot; got.code != 0 {
+		t.Errorf("the reboot ended with exit code %d\n%s", got.code, got.stderr)
+	}
+	if (listAgent{rig: r, host: "r0h0"}).holds("db-0") {
+		t.Error("db-0 runs, although it was stopped after its reboot")
+	}
+}
+
+func TestARepeatedRebootDoesNotStartAVMThatWasStoppedAfterItsFirstTry(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	request := &ferryv1.StopVMsRequest{Names: []string{"db"}, ToStartAgain: true, Sequences: map[string]uint32{"db": r.record("db").Sequence}}
+	api := r.api(pki.Operator)
+	must.Get(api.StopVMs(t.Context(), request))
+	r.expect(0, "vm stop db")
+	ctx, call := connect.NewClientContext(t.Context())
+	call.RequestHeader().Set(ferryv1.RepeatedHeader, "true")
+	must.Get(api.StopVMs(ctx, request))
+	if (listAgent{rig: r, host: "r0h0"}).holds("db") {
+		t.Error("db runs, although it was stopped after its reboot")
+	}
+}
