@@ -11,6 +11,8 @@
 | A schedule in the year 9999 broke `history --json`. | Its window ended in 10000. A time after 9000 is refused. | `TestAFarScheduleLeavesTheHistoryReadable` |
 | A new time resumed a paused schedule. | The new plan dropped the pause, and now keeps it. | `TestANewTimeDoesNotResumeAPausedSchedule` |
 | Of several equal `vm create` commands at once, some exited 3 with "has no room". | The agent took one boot's reservation for a lack of room. Boots of one VM now take turns. | `TestSeveralBootsOfOneVMAtOnceAllSucceed` |
+| A job whose deadline passed while no controller led told the operator to run `ferry doctor` on healthy hosts. | The new leader had no profiles yet. It now gives the real reason. | `TestAJobThatHadNoLeaderAtItsDeadlineBlamesNoHost` |
+| `vm start --at` with a mistyped place exited 3 if the VM ran, and advised a move there. | The place is now looked up first. | `TestACommandDoesNotClaimAChangeThatNoAgentHasConfirmed` |
 | By reading, a job whose record was over 2 MB was acknowledged, and not stored. | Such an order, of about 20,000 VMs, is refused. | `TestAnOrderIsRefusedUnlessItsRecordFits` |
 
 **Cost.** The head of the event log has the new field `earlier`. A script may see events again that it has seen, which their ids show.

@@ -97,3 +97,14 @@ func TestARepeatedRebootDoesNotStartAVMThatWasStoppedAfterItsFirstTry(t *testing
 		t.Error("db runs, although it was stopped after its reboot")
 	}
 }
+
+func TestACommandDoesNotClaimAChangeThatNoAgentHasConfirmed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.expect(exitBadInput, "vm start db --at r9", "no host or rack is named")
+	r.setDead("r0h0", true)
+	if got := r.run("vm delete db"); got.code != exitFailed || !strings.Contains(got.stderr, "may have changed db") {
+		t.Errorf("db still runs, and its deletion ended with exit code %d\n%s", got.code, got.stderr)
+	}
+}

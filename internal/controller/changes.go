@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 
@@ -29,7 +30,8 @@ type changes struct {
 type recordChange struct {
 	first, last []byte
 	written     bool
-	actedOn     bool
+	actedOn     bool // by an agent
+	askedInVain bool // an agent failed or did not answer, and may have acted all the same
 }
 
 type changesKey struct{}
@@ -59,8 +61,13 @@ func isRepeated(ctx context.Context) bool { return changesOf(ctx) != nil && chan
 
 // noteAction notes that an agent was asked to boot or to stop a VM, unless its answer was a refusal.
 func noteAction(ctx context.Context, vm string, answer error) {
-	if ch := changesOf(ctx); ch != nil && !agentRefused(answer) {
+	ch := changesOf(ctx)
+	switch {
+	case ch == nil || agentRefused(answer):
+	case answer == nil:
 		ch.edit(ledgerv1.VMPrefix+vm, func(r *recordChange) { r.actedOn = true })
+	default:
+		ch.edit(ledgerv1.VMPrefix+vm, func(r *recordChange) { r.askedInVain = true })
 	}
 }
 
@@ -78,24 +85,33 @@ func (ch *changes) edit(key string, edit func(*recordChange)) {
 	edit(ch.records[key])
 }
 
-// subjects names the VMs, hosts and networks that are no longer as the call found them.
-func (ch *changes) subjects() (names []string) {
+// subjects names the VMs, hosts and networks that are no longer as the call found them, and the VMs that may not be.
+func (ch *changes) subjects() (changed, perhaps []string) {
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
 	for key, r := range fleet.InOrder(ch.records) {
-		changed := false
-		switch {
+		isVM := strings.HasPrefix(key, ledgerv1.VMPrefix)
+		isHostOrNetwork := strings.HasPrefix(key, ledgerv1.HostPrefix) || strings.HasPrefix(key, ledger.NetworkPrefix)
+		switch name := key[strings.LastIndex(key, "/")+1:]; {
 		case r.written && len(r.first)+len(r.last) == 0: // created, and deleted again
-		case strings.HasPrefix(key, ledgerv1.VMPrefix):
-			changed = r.actedOn || outwardly(r.first) != outwardly(r.last)
-		case strings.HasPrefix(key, ledgerv1.HostPrefix), strings.HasPrefix(key, ledger.NetworkPrefix):
-			changed = !bytes.Equal(r.first, r.last)
-		}
-		if changed {
-			names = append(names, key[strings.LastIndex(key, "/")+1:])
+		case isVM && (r.actedOn || outwardly(r.first) != outwardly(r.last)), isHostOrNetwork && !bytes.Equal(r.first, r.last):
+			changed = append(changed, name)
+		case r.askedInVain:
+			perhaps = append(perhaps, name)
 		}
 	}
-	return names
+	return changed, perhaps
+}
+
+// sentence is a line of an error that names the subjects, or empty if there are none.
+func sentence(verb string, names []string) string {
+	switch {
+	case len(names) > maxNamesInError:
+		return fmt.Sprintf("\n  This command %s %s and %d more.", verb, strings.Join(names[:maxNamesInError], ", "), len(names)-maxNamesInError)
+	case len(names) > 0:
+		return fmt.Sprintf("\n  This command %s %s.", verb, strings.Join(names, ", "))
+	}
+	return ""
 }
 
 // outwardly is a VM's record without Ferry's own bookkeeping, such as its permit.
@@ -115,11 +131,9 @@ func (ch *changes) qualify(err error) error {
 	if err == nil || code != connect.CodeAborted && !isRefusal(err) {
 		return err
 	}
-	switch names := ch.subjects(); {
-	case len(names) > maxNamesInError:
-		return errorf(connect.CodeAborted, "%s\n  This command did change %s and %d more.", messageOf(err), strings.Join(names[:maxNamesInError], ", "), len(names)-maxNamesInError)
-	case len(names) > 0:
-		return errorf(connect.CodeAborted, "%s\n  This command did change %s.", messageOf(err), strings.Join(names, ", "))
+	switch changed, perhaps := ch.subjects(); {
+	case len(changed)+len(perhaps) > 0:
+		return errorf(connect.CodeAborted, "%s%s%s", messageOf(err), sentence("did change", changed), sentence("may have changed", perhaps))
 	case ch.repeated && code != connect.CodeInvalidArgument:
 		return errorf(connect.CodeAborted, "%s\n  An earlier try of this command got no answer, and may have done some or all of the work.", messageOf(err))
 	}

@@ -36,7 +36,7 @@ func (c *Controller) guard(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		if again := new(connect.Error); errors.As(err, &again) && again.Code() == connect.CodeUnavailable {
 			again = connect.NewError(connect.CodeUnavailable, errors.New(again.Message()))
-			if len(changed.subjects()) == 0 {
+			if surely, perhaps := changed.subjects(); len(surely)+len(perhaps) == 0 {
 				again.Meta().Set(ferryv1.UnchangedHeader, "true")
 			}
 			return nil, again

@@ -68,6 +68,9 @@ func (c *Controller) StartVMs(ctx context.Context, req *ferryv1.StartVMsRequest)
 	if err := c.checkGroupsAreWhole(ctx, req.Names); err != nil {
 		return nil, err
 	}
+	if _, err := c.fleet.HostsOf(req.At); err != nil {
+		return nil, err
+	}
 	options := startOptions{at: req.At, fenced: req.Fenced, newDisk: req.NewDisk}
 	vms, err := c.eachVM(ctx, req.Names, func(name string) error { return c.startVM(ctx, t, name, options) })
 	return &ferryv1.StartVMsResponse{Vms: vms}, err

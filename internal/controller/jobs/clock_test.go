@@ -2,6 +2,7 @@ package jobs_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -110,6 +111,21 @@ func TestAJobOutlastsClocksThatArePutForwardWhileNobodyCanTellTheTime(t *testing
 		time.Sleep(5 * time.Second)
 		if job, _ := s.Get("drain"); job.Over() {
 			bug.Errorf("the job has ended %s although it has time left", job.Outcome)
+		}
+	})
+}
+
+func TestAJobThatHadNoLeaderAtItsDeadlineBlamesNoHost(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.with(func() { s.dead["r0h1"] = true })
+		time.Sleep(5 * time.Second)
+		s.submit(&ferryv1.Order{Id: "drain", Drain: "r0h1"})
+		s.depose()
+		s.with(func() { s.dead["r0h1"] = false })
+		time.Sleep(2 * time.Minute)
+		s.elect()
+		if m := s.expect("drain", ferryv1.Partial).Moves[0]; !strings.Contains(m.Reason, "no controller was leading") {
+			t.Errorf("%s stays: %s", m.Vm, m.Reason)
 		}
 	})
 }

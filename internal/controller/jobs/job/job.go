@@ -40,6 +40,8 @@ type Job struct {
 	// The job's window. A schedule's is by the wall clock, and any other by the monotonic one.
 	Opens, Due time.Time
 
+	resumed time.Time // when this leader took it over; zero if it accepted it
+
 	// Until the hosts have told the leader the time (see clock.go), the window of a job that an
 	// earlier leader accepted is in doubt, and that of any other is recorded by a guess.
 	windowInDoubt, byGuessedClock bool

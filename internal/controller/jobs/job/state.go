@@ -72,6 +72,7 @@ func (s *State) Resume(j *Job, now time.Time) {
 			*t = now.Add(t.Sub(now))
 		}
 	}
+	j.resumed = now
 	s.waiting = append(s.waiting, j)
 	s.Start(j, now)
 }
