@@ -48,6 +48,8 @@ type Copy struct {
 	mu    sync.Mutex
 	first reply  // to this agent
 	died  string // why the copy has ended
+
+	watched *ipc.Conn // to the keeper; nil while that is being replaced
 }
 
 // Take puts a domain that is running on this host behind an open gate. The guest does not notice,
@@ -243,7 +245,9 @@ func (c *Copy) spawnUnlessStarting(last <-chan struct{}) <-chan struct{} {
 func (c *Copy) watch(conn *ipc.Conn) {
 	r := reply{}
 	for err := error(nil); err == nil; conn, _, err = c.hold() {
+		c.setWatched(conn)
 		r, _, _ = c.receive(conn)
+		c.setWatched(nil)
 		conn.Close()
 		if r.Ended != "" {
 			break
@@ -255,6 +259,12 @@ func (c *Copy) watch(conn *ipc.Conn) {
 		c.mu.Unlock()
 		close(c.gone)
 	}
+}
+
+func (c *Copy) setWatched(conn *ipc.Conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.watched = conn
 }
 
 func (c *Copy) exchange(conn *ipc.Conn, q request, passed ...*os.File) (reply, []*os.File, error) {
@@ -280,10 +290,17 @@ func (c *Copy) receive(conn *ipc.Conn) (r reply, passed []*os.File, err error) {
 }
 
 // dial waits for a keeper that is being replaced.
-func (c *Copy) dial() (*ipc.Conn, error) {
-	for c.ctx.Err() == nil {
-		if conn, err := ipc.Dial(c.files.socket()); err == nil {
+func (c *Copy) dial() (*ipc.Conn, error) { return c.dialWithin(fleet.Forever) }
+
+// dialWithin gives up on a keeper that has been stuck for so long that its socket takes no more calls.
+func (c *Copy) dialWithin(patience time.Duration) (*ipc.Conn, error) {
+	for began := time.Now(); c.ctx.Err() == nil; {
+		conn, err := ipc.TryDial(c.files.socket())
+		if err == nil {
 			return conn, nil
+		}
+		if errors.Is(err, unix.EAGAIN) && time.Since(began) > patience {
+			return nil, keeper.ErrNoAnswer
 		}
 		select {
 		case <-c.gone:
@@ -298,7 +315,7 @@ func (c *Copy) dial() (*ipc.Conn, error) {
 func (c *Copy) call(q request, patience time.Duration) (r reply, err error) {
 	for err = errKeeperDied; errors.Is(err, errKeeperDied); {
 		var conn *ipc.Conn
-		if conn, err = c.dial(); err != nil {
+		if conn, err = c.dialWithin(patience); err != nil {
 			break
 		}
 		impatient := time.AfterFunc(patience, conn.Shutdown)
@@ -324,10 +341,11 @@ func (c *Copy) doWhileStaged(q request) error {
 	if _, err := c.call(q, stuckTimeout); !errors.Is(err, keeper.ErrNoAnswer) {
 		return err
 	}
-	if conn, err := c.dial(); err == nil {
-		killKeeper(conn)
-		conn.Close()
+	c.mu.Lock()
+	if c.watched != nil { // the keeper may take no new connection
+		killKeeper(c.watched)
 	}
+	c.mu.Unlock()
 	return c.do(q)
 }
 

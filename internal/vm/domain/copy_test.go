@@ -2,6 +2,7 @@ package domain
 
 import (
 	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
 // A keeper of this release, with a note that names no markers, stands for one of Ferry 0.1.
@@ -44,4 +46,36 @@ func TestAnOldKeeperThatWasInAMoveAtTheUpgradeMakesNoOther(t *testing.T) {
 	if markers := must.Get(c.files.read()).Config.Markers; markers != c.config.Markers {
 		t.Errorf("the keeper's markers are %q", markers)
 	}
+}
+
+// An agent asks each keeper for its state every few seconds, and the calls that it gives up stay queued on the socket.
+func TestAKeeperThatHasLongBeenStuckIsStillGivenUpAndReplaced(t *testing.T) {
+	t.Parallel()
+	dir := must.Get(os.MkdirTemp("", "domain"))
+	defer os.RemoveAll(dir)
+	c := must.Get(Stage(t.Context(), Config{Dir: dir}, fleet.Spec{Name: "db"}, nil))
+	keeperPid := func() int {
+		conn := must.Get(c.dial())
+		defer conn.Close()
+		return int(must.Get(unix.GetsockoptUcred(conn.Fd(), unix.SOL_SOCKET, unix.SO_PEERCRED)).Pid)
+	}
+	frozen := must.Get(unix.PidfdOpen(keeperPid(), 0))
+	defer unix.Close(frozen)
+	must.Do(t, unix.PidfdSendSignal(frozen, unix.SIGSTOP, nil, 0))
+	rescue := time.AfterFunc(time.Minute, func() { _ = unix.PidfdSendSignal(frozen, unix.SIGCONT, nil, 0) })
+
+	for range 100 { // the first few may come before the keeper has stopped
+		if _, err := c.call(request{Op: opState}, time.Millisecond); err != nil && !errors.Is(err, keeper.ErrNoAnswer) {
+			t.Error(err)
+		}
+	}
+	if err := c.Commit(nil, false); err != nil {
+		t.Error(err)
+	}
+	if !rescue.Stop() {
+		t.Error("the calls waited until the keeper was thawed")
+	}
+	last := keeperPid()
+	c.Close()
+	unix.Kill(last, unix.SIGKILL)
 }

@@ -66,8 +66,24 @@ func Accept(listener *os.File) (*Conn, error) {
 }
 
 // Dial connects to the listener at path.
-func Dial(path string) (*Conn, error) {
-	socket, err := socketAt("connect to", path, unix.Connect)
+func Dial(path string) (*Conn, error) { return dial(path, unix.Connect) }
+
+// TryDial is Dial, but fails with EAGAIN where that would wait: the listener's queue is full of
+// connections that it has not accepted, even if they have been closed since.
+func TryDial(path string) (*Conn, error) {
+	return dial(path, func(fd int, addr unix.Sockaddr) error {
+		if err := unix.SetNonblock(fd, true); err != nil {
+			return err
+		}
+		if err := unix.Connect(fd, addr); err != nil {
+			return err
+		}
+		return unix.SetNonblock(fd, false)
+	})
+}
+
+func dial(path string, connect func(int, unix.Sockaddr) error) (*Conn, error) {
+	socket, err := socketAt("connect to", path, connect)
 	if err != nil {
 		return nil, err
 	}
