@@ -32,7 +32,7 @@ func TestASourceCannotRunAProgramOnItsDestination(t *testing.T) {
 
 	// A source that lies says nothing of that in the dry run. So does one whose definition is this long.
 	here.sh("virsh desc db --live %s", strings.Repeat("x", 50_000))
-	moved := l.moveInVain(saying("devices/interface/script"))
+	moved := l.moveUntilRefused("devices/interface/script")
 	if user, err := there.attempt("cat /var/log/intruder"); err == nil {
 		t.Errorf("the source's program has run on the destination, as user %s. The move: %v", user, moved)
 	}
@@ -48,7 +48,7 @@ func TestASourceCannotReadAFileOfItsDestination(t *testing.T) {
 	there.sh("yes secret | head -c 1M >/var/lib/secret")
 	here.sh("qemu-img create -q -f qcow2 -o data_file=/var/lib/secret,data_file_raw=on %s/loot.qcow2 1M", l.shared)
 	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "") + diskXML(l.shared+"/loot.qcow2", "qcow2", "vdb", ""))
-	moved := l.moveInVain(saying("has opened"))
+	moved := l.moveUntilRefused("has opened")
 	if l.vm("db").Host != here.name || !strings.Contains(moved.String(), `has opened "/var/lib/secret"`) {
 		t.Errorf("the source's guest may now read the destination's file: %v", moved)
 	}
@@ -65,7 +65,7 @@ func TestASourceCannotReadAnotherGuestsMemory(t *testing.T) {
 	here.sh("qemu-img create -q -f qcow2 -o data_file=/var/lib/loot,data_file_raw=on %s/loot.qcow2 1M", l.shared)
 	here.start("db", inAFile.Replace(domainXML("db", diskXML(l.image("db.raw", 'A'), "raw", "vda", "")+diskXML(l.shared+"/loot.qcow2", "qcow2", "vdb", ""))))
 	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
-	moved := l.moveInVain(saying("has opened"))
+	moved := l.moveUntilRefused("has opened")
 	if l.vm("db").Host != here.name || !strings.Contains(moved.String(), `has opened "/memfd:`) {
 		t.Fatalf("the source's guest may now read another's memory: %v", moved)
 	}
