@@ -143,7 +143,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 12: a restore rolls back running VMs' settings](bug-12-restored-settings.md) | Fixed. |
 | [Bug 13: a late duplicate of a write undoes a later one](bug-13-late-duplicate.md) | Fixed. |
 | [Bug 14: a keeper's death kills its VM](bug-14-keeper-kills-vm.md) | Fixed in part. |
-| [Bug 15: a move commits a write that tracking has missed](bug-15-missed-write-committed.md) | Fixed in part. |
+| [Bug 15: a move commits a write that tracking has missed](bug-15-missed-write-committed.md) | Fixed. |
 | [Bug 16: a wipe loses stopped VMs](bug-16-wiped-stopped-vms.md) | Fixed in part. |
 | [Bug 17: `recover --resume` runs a domain beside one that libvirt has booted](bug-17-autostart-before-settling.md) | Fixed. |
 | [Bug 18: a `virsh` command in mid-copy runs on the sealed source](bug-18-commands-in-a-move.md) | Fixed. |
@@ -186,7 +186,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 55: one member with a bad disk keeps two sound ones from serving](bug-55-one-bad-disk.md) | Fixed. |
 | [Bug 56: routes take seconds, because turns outrun the reflectors](bug-56-late-routes.md) | Fixed in part. |
 | [Bug 57: an older sequence wins](bug-57-older-sequence.md) | Fixed. |
-| [Bug 58: silence before the pause is charged to no budget](bug-58-silence-before-the-pause.md) | Fixed in part. |
+| [Bug 58: silence before the pause is charged to no budget](bug-58-silence-before-the-pause.md) | Fixed. |
 | [Bug 59: the throttle exceeds `max_slowdown`](bug-59-throttle-past-policy.md) | Fixed. |
 | [Bug 60: one guest that no host can run keeps its rack's drain from beginning](bug-60-a-guest-that-no-host-can-run.md) | Fixed. |
 | [Bug 61: one oversized command stops every later command](bug-61-an-oversized-command.md) | Fixed. |

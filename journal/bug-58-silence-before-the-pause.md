@@ -1,6 +1,6 @@
 # Bug 58: silence before the pause is charged to no budget
 
-**State:** fixed in part. The hold is not in the forecast of a pause and its warm-up.
+**State:** fixed.
 
 **How it showed.** With one write stuck, the keeper held all of a guest's other disk requests for 9.9 s, as it waited to pause it. On steady storage with backing files,
 a switch of the disk's path silenced a guest for up to 825 ms, under a policy of 400 ms. With one stuck queue, a guest got no frame on its others for 3 s.
@@ -11,7 +11,7 @@ a switch of the disk's path silenced a guest for up to 825 ms, under a policy of
 
 - The holds of disk requests and of frames have one clock, in the keeper (`vm/qemu/hold.go`, `disk/trial.go`). Unless the pause has begun within half of `max_silence`, both are let go, ready or not, whatever has
   become of the agent. Another hold begins after a rest, and once the requests that the last one waited for have finished. The holds before a switch, and before a migration is cancelled, have the same limit.
-- The keeper tells the agent how long the hold has lasted. The pause's watchdog, and the time at which the handover is overdue, are their usual shares of what is left (`precopy.AfterHold`).
+- The keeper tells the agent how long the hold has lasted. The pause's watchdog, and the time at which the handover is overdue, are their usual shares of what is left (`precopy.LeftForPause`).
 - A pause that comes after its hold was let go is refused, where it used to hold again for seconds. It counts as one of the move's five late pauses. The agent begins no pass that the hold would not outlast.
 - Short holds alone failed: an emulated guest that had a quarter of a core never took its backlog in one, and most of its moves were aborted. So after a hold has been let go, a guest that is behind on every queue has only
   its frames held, until a queue runs empty. That delays nothing, since new frames would wait for the earlier ones anyway, so the clock starts only then. A guest that stays far behind on some queues, and not on others, cannot be moved until it has caught up or its `max_silence` is raised, since the hold would silence the others.
@@ -26,14 +26,22 @@ A guest that took a frame now and then could catch up until the move's deadline;
 A switch is expected to take as long as its rehearsal, and a warm-up as long as the upper quartile of its kind's.
 [The promises](../docs/promises.md) name both as exceptions.
 
-**Open.** The hold is charged to the pause's watchdog, but not to the warm-up. So a move that was admitted with 40 ms of 50 can be silent for 60. The fix left to try is to call off a pause whose hold and forecast together
-exceed `max_silence`, and to forecast the hold so that the dry run shows it. It has not been tried: it refuses moves by milliseconds, and needs a quiet machine to show that drains still finish.
-`TestAHoldLeavesRoomForTheWarmUp` is expected to fail.
+**The hold and the warm-up.** The hold was at first charged to the pause's watchdog, but not to the warm-up. So a move that was admitted with 40 ms of 50 could be silent for 60, and for 55 with no hold at all if its pause was slow. Now:
+
+- A guest is not paused if its hold, its expected pause and its warm-up together exceed `max_silence`. The keeper lets the hold go, and the move tries again. It is aborted after 15 such holds, which take about 10 s, and gives the three times.
+- The watchdog also leaves room for the warm-up.
+- The forecast of a guest that has a warm-up includes a hold of 2 ms, so the dry run refuses one that leaves no room for any. That figure is a guess. A guest whose holds are always longer, as on slow storage, is found out only by its move.
+
+Two emulated guests with the default policy, one of them with a disk, made eight moves of eight on three busy cores, with nine pauses. Their silences could not be judged there: they exceeded 50 ms without any move.
+
+**A later review** found that the agent took the hold of an earlier pause for one that was still on. It then made no pass while it waited for the destination to check its disk, so after one late pause, slow storage there made the next ones late too
+(`TestAnEarlierHoldDoesNotStopThePassesWhileTheDestinationChecksItsDisk`).
 
 **Cost.** A move aborts if its guest cannot once, within half of `max_silence`, finish its disk requests (tried for 10 s) and take its frames (30 s). A pause after a long hold has as little as a quarter of `max_silence`.
+A guest with a warm-up has less still: 20 ms and not 25, if it is emulated and has the default policy. It is refused if its forecast is within 2 ms of `max_silence`.
 A guest with one stuck queue is paused after about 6 s, and not 3. On slow storage, a disk with backing files stays on the served path more often. A keeper's request and its reply each have a new field. Older keepers hold as before.
 
 **Tests.** `TestOneStuckQueueDoesNotSilenceTheOthersBeforeAPause`, `TestAGuestThatIsAlwaysBehindIsNotTakenForDeaf`, `TestAGuestThatIsFarBehindCatchesUpBehindAHold`, `TestCatchingUpBeginsNoHoldThatItDoesNotReport`,
 `TestAQEMUGuestCannotCatchUpForEver`, `TestAQEMUGuestsMarkerDoesNotWindBackItsHold`, `TestAHoldEndsWithinHalfOfMaxSilenceHoweverOftenItIsRenewed`, `TestAHoldThatIsReadyIsLetGoUnlessItIsKept`,
-`TestAHoldIsChargedToItsPauseAndOneThatHasLapsedIsTriedAgain`, `TestWaitingForAPauseDoesNotStopTheGuestsOtherRequests`, `TestAHoldThatWaitsForAStuckRequestLetsTheOthersGo`, `TestHoldsThatNeverGetReadyAreGivenUp`,
+`TestAHoldIsChargedToItsPauseAndOneThatHasLapsedIsTriedAgain`, `TestAHoldLeavesRoomForTheWarmUp`, `TestWaitingForAPauseDoesNotStopTheGuestsOtherRequests`, `TestAHoldThatWaitsForAStuckRequestLetsTheOthersGo`, `TestHoldsThatNeverGetReadyAreGivenUp`,
 `TestAGuestOnSlowAndSteadyStorageCanBePaused` and `TestASwitchOnSteadyStorageKeepsThePolicy`.

@@ -105,8 +105,8 @@ var checksInTheWay = map[string][]plant{
 }
 
 var (
-	noCheckOfTracking = plant{"agent/source/check.go", "c.sender.CheckTracking(c.ctx)", "error(nil)"}
-	noCheckInThePause = plant{"agent/source/precopy.go", "c.checkInPause(c.stats.Pause.Stop + time.Since(began))", "error(nil)"}
+	noCheckOfTracking = plant{"agent/source/check.go", "c.sender.CheckTracking(ctx)", "context.Cause(ctx)"}
+	noCheckInThePause = plant{"agent/source/precopy.go", "c.checkInPause(watchdogEnds)", "error(nil)"}
 )
 
 const (

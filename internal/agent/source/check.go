@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/reread"
 	"github.com/tallowmere/ferry/internal/move/stream"
@@ -16,39 +18,70 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// checkTracking looks for a missed write while it can still do no harm: once in each move, before its
-// hot passes. A copy that has been compared while it waited for its drain needs no more.
+// checkTracking looks for a missed write while it can still do no harm: once in each move, before its hot
+// passes. That also shows how long the same check would take in a pause. A copy that has been compared
+// while it waited for its drain is read again only to learn that, and for no longer than a pause may last.
 func (c *copier) checkTracking() error {
-	if now, _ := c.progress.read(); c.trackingChecked || now.Comparisons > 0 {
+	if c.trackingChecked {
 		return nil
 	}
 	c.trackingChecked = true
+	allocated, err := c.region.Allocated()
+	if err != nil {
+		return err
+	}
+	c.checks = precopy.NewCheckRule(c.spec.Memory, allocated)
+	limit := fleet.Forever
+	if now, _ := c.progress.read(); now.Comparisons > 0 {
+		if !c.checks.WorthTiming(allocated, c.policy()) {
+			return nil
+		}
+		limit = precopy.Watchdog(c.policy())
+	}
+	if err := c.sender.WaitAcked(0); err != nil { // which is no part of the time
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(c.ctx, limit, errPauseRanLate)
+	defer cancel()
+
 	// Nothing is sent meanwhile. A move that seemed to be in its first pass would be taken for stuck.
 	shown := make(chan struct{})
 	slow := time.AfterFunc(superviseEvery, func() { defer close(shown); c.progress.enter(control.Copied) })
-	err := c.sender.CheckTracking(c.ctx)
+	began := time.Now()
+	if err = c.sender.CheckTracking(ctx); err == nil {
+		c.checks.Timed(time.Since(began))
+	}
 	if !slow.Stop() {
 		<-shown
+	}
+	if errors.Is(err, errPauseRanLate) {
+		return nil
 	}
 	return err
 }
 
-// checkInPause looks once more when the VM can write no more, if its policy has the time. A check that
-// runs out of that leaves the rest to the one after the commit.
-func (c *copier) checkInPause(pausedFor time.Duration) error {
-	limit := precopy.TimeToCheckInPause(c.spec.Memory, c.forecast, c.planned)
-	if limit = min(limit, precopy.Watchdog(c.planned)/2-pausedFor); limit <= 0 { // the handover needs the rest
+// checkInPause looks once more when the VM can write no more, if the pause was expected to have the time.
+// The pause is then called off unless the check ends before the watchdog does.
+func (c *copier) checkInPause(watchdogEnds time.Time) error {
+	if !c.checks.Fits(c.rehearsed, c.policyForCheck()) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeoutCause(c.ctx, limit, errCheckRanLate)
+	ctx, cancel := context.WithDeadlineCause(c.ctx, watchdogEnds, errPauseRanLate)
 	defer cancel()
-	if err := c.sender.CheckPaused(ctx); !errors.Is(err, errCheckRanLate) {
-		return err
+	began := time.Now()
+	err := c.sender.CheckPaused(ctx)
+	c.checkTook = time.Since(began)
+	if errors.Is(err, pages.ErrWrittenInPause) { // the next pause sends that page
+		return fmt.Errorf("%w: %w", errPauseRanLate, err)
 	}
-	return nil
+	return err
 }
 
-var errCheckRanLate = errors.New("the check of the paused VM's memory ran late")
+// policyForCheck leaves the hold out, so that one which is long by chance cannot cost the VM its check. It
+// counts the warm-up on both sides of the pause: one in four outlasts its forecast, and the check must not take that slack.
+func (c *copier) policyForCheck() fleet.Policy {
+	return precopy.LeftForPause(c.planned, c.warmUp, c.warmUp)
+}
 
 // A memoryCheck compares the whole memory of a released copy with the pages that
 // were sent. The digest before the commit cannot see a write that tracking

@@ -62,7 +62,13 @@ type copier struct {
 
 	restoreWeight func() // nil unless the agent has given up its weight for this move
 
+	warmUp    time.Duration // that the VM is expected to need after its pause
+	rehearsed time.Duration // how long the next pause should take, by the latest pass
+	longHolds int           // that have left no time for a pause
+
 	trackingChecked bool
+	checks          precopy.CheckRule
+	checkTook       time.Duration // in the latest pause
 
 	expectedPauseAt time.Time     // when expectPause last acted
 	lastPagesTook   time.Duration // in the latest pause
@@ -157,6 +163,7 @@ func (c *copier) planConvergence() {
 	c.planned = grant.PolicyFor(c.spec.Policy)
 	c.rule = precopy.NewStopRule(c.planned, cmp.Or(grant.Profile.Devices, keeper.Allowance(c.spec).Devices), grant.Path.Time(c.spec.Memory))
 	c.forecast = precopy.Estimate(grant.Profile, c.planned, grant.Path*precopy.Goodput)
+	c.warmUp = grant.Profile.WarmUp
 	c.mustThrottle = c.forecast.Slowdown > 0
 	if c.mustThrottle {
 		c.rule.Throttled()
@@ -182,15 +189,28 @@ func (c *copier) convergeAndPause() (lastPass, error) {
 		if !c.mayPause() {
 			continue // the grant changed while the VM's disk was awaited
 		}
-		last, err := c.pause()
-		if !errors.Is(err, errPauseRanLate) {
+		switch last, err := c.pause(); {
+		case errors.Is(err, errHeldTooLong) && c.longHolds < maxLongHolds:
+			wait.For(c.ctx, c.rule.PutOff()) // the keeper lets the hold go
+		case errors.Is(err, errPauseRanLate):
+			c.restAfterLatePause()
+		default:
 			return last, err
 		}
-		c.restAfterLatePause()
 	}
 }
 
-func (c *copier) restAfterLatePause() { wait.For(c.ctx, c.rule.CalledOff()) }
+// restAfterLatePause does not hold it against the move if the check of the memory may have made the pause late.
+func (c *copier) restAfterLatePause() {
+	if !c.checks.Blame(c.checkTook, c.policyForCheck()) {
+		wait.For(c.ctx, c.rule.CalledOff())
+		return
+	}
+	if c.checks.Dropped() {
+		c.log.Warn("the VM's memory cannot be read within a pause, so its last check will follow the commit", "took", c.checkTook)
+	}
+	wait.For(c.ctx, c.rule.PutOff())
+}
 
 // converge makes passes until the stop rule says that it is time to pause.
 func (c *copier) converge() error {
@@ -220,6 +240,7 @@ func (c *copier) converge() error {
 		switch verdict {
 		case precopy.Pause:
 			if c.mayPause() {
+				c.rehearsed = c.rule.Rehearsed()
 				return c.preparePause(took)
 			}
 			c.restUntilTurn()
@@ -289,14 +310,16 @@ func (c *copier) expectPause() {
 // works on the destination. The VM runs meanwhile, so a wait that is long beside the last pass needs another pass.
 func (c *copier) preparePause(took time.Duration) error {
 	for passEnded := time.Now(); ; {
+		var held time.Duration // Held is of an earlier pause, until PreparePause has been called
 		ready, err := c.disk.passedJustNow(c.ctx)
 		if ready {
 			ready, err = c.vm.PreparePause(c.planned.MaxSilence)
+			held = c.vm.Held()
 		}
 		if ready || err != nil {
 			return err
 		}
-		if time.Since(passEnded) < time.Duration(diskWaitPerPass*float64(took)) || !precopy.PassFitsHold(c.planned, c.vm.Held(), took) {
+		if time.Since(passEnded) < time.Duration(diskWaitPerPass*float64(took)) || !precopy.PassFitsHold(c.planned, held, took) {
 			continue
 		}
 		if took, err = c.round(c.sender.Hot); err != nil {
@@ -320,7 +343,23 @@ func (c *copier) round(pass func(context.Context) error) (time.Duration, error) 
 	return round.Took, err
 }
 
-var errPauseRanLate = errors.New("the pause ran late")
+var (
+	errPauseRanLate = errors.New("the pause ran late")
+	errHeldTooLong  = errors.New("the guest was not paused")
+)
+
+// checkHold fails if the pause and the warm-up would no longer fit in what the hold has left of max_silence.
+func (c *copier) checkHold(held time.Duration) error {
+	pause := min(c.forecast.Pause, c.rehearsed) // the move was admitted by the first, and may have proved it wrong
+	if c.warmUp == 0 || held+pause+c.warmUp <= c.planned.MaxSilence {
+		return nil
+	}
+	c.longHolds++
+	const tenth = 100 * time.Microsecond
+	return fmt.Errorf("%w in %d tries: its frames or disk requests had waited %v for the pause, which would take %v, and it needs %v to answer afterwards; "+
+		"its max_silence is %v; try again when the guest or its storage is less busy, or raise max_silence",
+		errHeldTooLong, c.longHolds, held.Round(tenth), pause.Round(tenth), c.warmUp.Round(tenth), c.planned.MaxSilence)
+}
 
 // pause stops the VM and sends what is left of it. If that fails or takes too
 // long, the pause is called off: the VM runs, and the move is still open.
@@ -329,9 +368,14 @@ func (c *copier) pause() (lastPass, error) {
 		return lastPass{}, errors.New("the move's deadline came before its pause")
 	}
 	c.leaveThrottle()
+	held := c.vm.Held()
+	if err := c.checkHold(held); err != nil {
+		return lastPass{}, err
+	}
 	c.disk.spend()
 	c.stats.Pauses++
-	policy := precopy.AfterHold(c.planned, c.vm.Held())
+	c.checkTook = 0
+	policy := precopy.LeftForPause(c.planned, held, c.warmUp)
 	began, before, watchdog := time.Now(), c.sender.Sent(), precopy.Watchdog(policy)
 	if err := c.vm.PausePrepared(watchdog); errors.Is(err, keeper.ErrHoldLapsed) {
 		c.stats.Pauses--
@@ -342,7 +386,7 @@ func (c *copier) pause() (lastPass, error) {
 	c.stats.Pause = trace.Pause{Stop: time.Since(began)}
 	c.reached(trace.Event{Phase: trace.Paused})
 
-	devices, err := c.sendLastPages()
+	devices, err := c.sendLastPages(began.Add(watchdog))
 	took := time.Since(began)
 	if err == nil && took > watchdog {
 		err = errPauseRanLate
@@ -364,13 +408,13 @@ func (c *copier) pause() (lastPass, error) {
 }
 
 // sendLastPages sends a paused VM's last pages, and saves its device state meanwhile.
-func (c *copier) sendLastPages() (devices []byte, err error) {
+func (c *copier) sendLastPages(watchdogEnds time.Time) (devices []byte, err error) {
 	var saving sync.WaitGroup
 	var unsaved error
 	saving.Go(func() { devices, unsaved = c.vm.SaveDevices() })
 	began := time.Now()
 	if err = c.sender.Last(c.ctx); err == nil {
-		err = c.checkInPause(c.stats.Pause.Stop + time.Since(began))
+		err = c.checkInPause(watchdogEnds)
 	}
 	c.lastPagesTook = time.Since(began)
 	saving.Wait()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -13,8 +14,8 @@ import (
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -59,7 +60,8 @@ type heldVM struct {
 	answer         error
 }
 
-func (vm *heldVM) Held() time.Duration { return vm.held }
+func (vm *heldVM) PreparePause(time.Duration) (bool, error) { return true, nil }
+func (vm *heldVM) Held() time.Duration                      { return vm.held }
 
 func (vm *heldVM) PausePrepared(watchdog time.Duration) error {
 	vm.watchdog = watchdog
@@ -77,19 +79,69 @@ func TestAHoldIsChargedToItsPauseAndOneThatHasLapsedIsTriedAgain(t *testing.T) {
 	}
 }
 
-// The move was admitted because its pause and its guest's warm-up fit, but they do not after this hold.
+// The move was admitted because its pause and its guest's warm-up fit, but they do not after every hold.
 func TestAHoldLeavesRoomForTheWarmUp(t *testing.T) {
-	bug := knownbug.Expect(t, 58, "was paused")
-	defer bug.End()
 	const ms = time.Millisecond
-	vm := &heldVM{held: 20 * ms, answer: keeper.ErrHoldLapsed}
-	c := &copier{
-		ctx: t.Context(), planned: fleet.Policy{MaxSilence: 50 * ms}, forecast: precopy.Forecast{Pause: 10 * ms, Silence: 40 * ms},
-		progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(time.Hour)}}},
-		vm:       vm, sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report),
+	tests := []struct {
+		story                     string
+		held, forecast, rehearsed time.Duration
+		watchdog                  time.Duration // zero unless the VM is paused
+	}{
+		{"a long hold", 20 * ms, 10 * ms, 10 * ms, 0},
+		{"a short one leaves the pause all that the warm-up does not need", 2 * ms, 10 * ms, 10 * ms, 18 * ms},
+		{"the passes have beaten their forecast", 2 * ms, 24 * ms, 10 * ms, 18 * ms},
+		{"a pass carries more than the pause will", 2 * ms, 10 * ms, 20 * ms, 18 * ms},
 	}
-	if _, _ = c.pause(); vm.watchdog > 0 {
-		bug.Errorf("the VM was paused for an expected silence of %v, and its max_silence is %v", vm.held+c.forecast.Silence, c.planned.MaxSilence)
+	for _, test := range tests {
+		vm := &heldVM{held: test.held, answer: keeper.ErrHoldLapsed}
+		c := &copier{
+			ctx: t.Context(), planned: fleet.Policy{MaxSilence: 50 * ms}, forecast: precopy.Forecast{Pause: test.forecast}, rehearsed: test.rehearsed, warmUp: 30 * ms,
+			progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(time.Hour)}}},
+			vm:       vm, sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report),
+		}
+		if _, err := c.pause(); vm.watchdog != test.watchdog || errors.Is(err, errHeldTooLong) != (test.watchdog == 0) {
+			t.Errorf("%s: the pause had %v, and gave %v", test.story, vm.watchdog, err)
+		}
+	}
+}
+
+// The destination's storage answers only once the source has made another pass.
+func TestAnEarlierHoldDoesNotStopThePassesWhileTheDestinationChecksItsDisk(t *testing.T) {
+	answers := make(chan stream.Message, 1)
+	c := &copier{
+		ctx: t.Context(), planned: fleet.Policy{MaxSilence: 50 * time.Millisecond}, progress: new(progress), disk: &diskCheck{link: &stream.Link{In: answers}},
+		vm: &heldVM{held: time.Minute}, sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report),
+	}
+	go func() {
+		_ = c.progress.await(t.Context(), func(p Progress) bool { return p.Round > 0 })
+		answers <- stream.Message{Disk: new(stream.DiskCheck)}
+	}()
+	if err := c.preparePause(0); err != nil {
+		t.Errorf("after %d passes: %v", c.sender.Passes(), err)
+	}
+}
+
+func TestAPauseWhoseCheckRunsLateIsCalledOffUntilTheCheckIsDropped(t *testing.T) {
+	region := memory.Region{File: must.Get(os.Create(filepath.Join(t.TempDir(), "memory"))), Size: fleet.MiB}
+	defer region.File.Close()
+	policy := fleet.Policy{MaxSilence: time.Millisecond}
+	c := &copier{
+		ctx: t.Context(), planned: policy, rule: precopy.NewStopRule(policy, 0, 0), log: slog.New(slog.DiscardHandler),
+		sender: pages.NewSender(region, nil, keyed.NewKeys(), make([]pages.Conn, 1)),
+	}
+	calledOff := 0
+	for ; calledOff < 10 && errors.Is(c.checkInPause(time.Now()), errPauseRanLate); calledOff++ {
+		c.checkTook = precopy.Watchdog(policy)
+		c.restAfterLatePause()
+	}
+	if calledOff != 3 {
+		t.Errorf("the check had %d pauses called off", calledOff)
+	}
+	for c.checkTook, calledOff = 0, 0; calledOff < 10 && c.rule.After(0) != precopy.GiveUp; calledOff++ {
+		c.restAfterLatePause()
+	}
+	if calledOff != 5 {
+		t.Errorf("the move then had %d pauses left", calledOff)
 	}
 }
 
@@ -99,6 +151,8 @@ type busyVM struct {
 	busyFor int
 	outcome error
 }
+
+func (*busyVM) Held() time.Duration { return 0 }
 
 func (vm *busyVM) PreparePause(time.Duration) (ready bool, err error) {
 	vm.busyFor--

@@ -44,6 +44,10 @@ const (
 	// new writes call for another pass, as a share of the last pass.
 	diskWaitPerPass = 1.0 / 4
 
+	// A move is given up after maxLongHolds that left no time for the pause and the warm-up. With the rests
+	// between them, that is about ten seconds.
+	maxLongHolds = 15
+
 	// shortPass is a pass so short that the pause may come next: a fifth of the
 	// default max_silence. The two agents are told so at most every expectPauseEvery,
 	// which is well within the time for which that raises their priority.

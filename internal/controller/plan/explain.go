@@ -186,7 +186,7 @@ func looserPolicy(m *Transfer, rate fleet.Rate, now precopy.Forecast) string {
 			return fmt.Sprintf("%sraise max_slowdown to %g", cure, policy.MaxSlowdown)
 		}
 	}
-	return fmt.Sprintf("%sraise max_silence to %v", cure, round(m.profile.WarmUp+scale(now.Rehearsal, 1+silenceMargin)))
+	return fmt.Sprintf("%sraise max_silence to %v", cure, round(m.profile.AroundPause()+scale(now.Rehearsal, 1+silenceMargin)))
 }
 
 // round keeps two or three digits of a time.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sort"
 	"sync"
@@ -18,6 +19,9 @@ import (
 // ErrMissedWrite is the ErrNotIdentical of a source whose VM changed a page without the
 // tracker's seeing it.
 var ErrMissedWrite = fmt.Errorf("%w: tracking missed a write", ErrNotIdentical)
+
+// ErrWrittenInPause means that a page was written after the last pass, as it is once a watchdog has resumed the VM.
+var ErrWrittenInPause = errors.New("the VM's memory has changed since its last pages were sent")
 
 // Compare reads a span of both hosts' memories while the VM runs. Every page of the
 // destination's must be what was sent, and so must every page of the source's that is
@@ -63,7 +67,7 @@ func (s *Sender) CheckTracking(ctx context.Context) error {
 // CheckPaused is CheckTracking after the last pass, when it leaves no write unseen. The VM waits for it.
 func (s *Sender) CheckPaused(ctx context.Context) error { return s.checkTracking(ctx, true) }
 
-func (s *Sender) checkTracking(ctx context.Context, urgent bool) error {
+func (s *Sender) checkTracking(ctx context.Context, paused bool) error {
 	allocated, err := s.region.AllocatedSpans()
 	if err != nil {
 		return err
@@ -72,14 +76,14 @@ func (s *Sender) checkTracking(ctx context.Context, urgent bool) error {
 	for channel := range s.channels {
 		group.Go(func() error {
 			var bulk priority.Bulk
-			if !urgent {
+			if !paused {
 				bulk.Begin()
 			}
 			defer bulk.End()
 			check := s.keys.Check.Hasher()
 			for stripe := range stripes(s.region.Pages(), channel, len(s.channels)) {
 				for piece := range stripe.Pieces(trackingCheckPages) {
-					if err := cmp.Or(context.Cause(ctx), s.checkPiece(check, piece, allocated)); err != nil {
+					if err := cmp.Or(context.Cause(ctx), s.checkPiece(check, piece, allocated, paused)); err != nil {
 						return err
 					}
 				}
@@ -91,7 +95,7 @@ func (s *Sender) checkTracking(ctx context.Context, urgent bool) error {
 }
 
 // checkPiece does not read a piece that is all holes.
-func (s *Sender) checkPiece(check *keyed.Hasher, piece memory.Span, allocated []memory.Span) error {
+func (s *Sender) checkPiece(check *keyed.Hasher, piece memory.Span, allocated []memory.Span, paused bool) error {
 	var changed []int
 	compare := func(index int, hash uint64) {
 		if hash != s.digest.hashes[index] {
@@ -106,7 +110,10 @@ func (s *Sender) checkPiece(check *keyed.Hasher, piece memory.Span, allocated []
 	} else if err := hashPages(check, s.region, piece, compare); err != nil {
 		return err
 	}
-	return s.checkTracked(piece, changed)
+	if err := s.checkTracked(piece, changed); err != nil || !paused || len(changed) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w, in page %d", ErrWrittenInPause, changed[0])
 }
 
 // checkTracked makes sure that pages which were seen to have changed are known to be

@@ -18,7 +18,7 @@ type Forecast struct {
 	Hot      fleet.Bytes   // sent after that, at a rate that must outrun the VM
 	Time     time.Duration // for both
 	Pause    time.Duration
-	Silence  time.Duration // the pause, and the warm-up after it
+	Silence  time.Duration // the pause, the hold before it, and the warm-up after it
 	Slowdown float64       // imposed during the hot passes; zero unless nothing else works
 
 	// Rehearsal is the pause that the stop rule will expect. It is Pause, unless the passes
@@ -82,6 +82,15 @@ func (p Profile) pauseFor(dirty fleet.Bytes, rate fleet.Rate) time.Duration {
 	return handoverCost + p.Devices + scale(scanCostPerGiB, perChannel) + rate.Time(dirty)
 }
 
+// AroundPause is the silence before and after a pause. The hold matters only beside a warm-up: by
+// itself it has the half of max_silence that no pause may take.
+func (p Profile) AroundPause() time.Duration {
+	if p.WarmUp == 0 {
+		return 0
+	}
+	return usualHold + p.WarmUp
+}
+
 // DevicesIn is the Devices with which pauseFor would have predicted a pause that has taken place,
 // given what finding and sending its last pages took. It is zero for a pause that outlasted the
 // watchdog: that is the work of a fault, since a slow hypervisor has its pause called off.
@@ -131,7 +140,7 @@ func simulate(p Profile, policy fleet.Policy, rate fleet.Rate, slowdown float64)
 		}
 		last := f.Pause
 		f.Pause = p.pauseFor(left, rate)
-		f.Silence = f.Pause + p.WarmUp
+		f.Silence = f.Pause + p.AroundPause()
 		f.Rehearsal = f.Pause
 		sent := f.Hot - sentBefore
 		if lastSent > 0 && float64(sent) >= stoppedShrinking*float64(lastSent) {

@@ -18,16 +18,6 @@ func (p Profile) CheckTime() time.Duration {
 // RereadTime is about how long a move that was not prepared takes to read the VM's memory again, before its hot passes.
 func (p Profile) RereadTime() time.Duration { return rereadRate.Time(p.NonZero) }
 
-// TimeToCheckInPause is how much of a pause may go to reading a VM's whole memory, or zero if that
-// would not be enough. The forecast must leave room for it too.
-func TimeToCheckInPause(memory fleet.Bytes, forecast Forecast, policy fleet.Policy) time.Duration {
-	limit := scale(policy.MaxSilence, pausedCheckShare)
-	if checkRatePerChannel.Time(memory) > limit || forecast.Pause+limit > pauseLimit(policy) || forecast.Silence+limit > policy.MaxSilence {
-		return 0
-	}
-	return limit
-}
-
 // An Outlook says how much longer a move under way will take at the least, so
 // that a hopeless one gives the link back early. It errs towards hope: the
 // deadline itself stops a move that it has misjudged.

@@ -52,9 +52,9 @@ func TestEstimate(t *testing.T) {
 
 func TestAWarmUpCountsAsSilenceAndNotAsPause(t *testing.T) {
 	p := even(fleet.GiB, fleet.GiB, 0)
-	for warmUp, fits := range map[time.Duration]bool{30 * time.Millisecond: true, 49 * time.Millisecond: false} {
+	for warmUp, fits := range map[time.Duration]bool{30 * time.Millisecond: true, 45 * time.Millisecond: false, 49 * time.Millisecond: false} {
 		p.WarmUp = warmUp
-		if f := Estimate(p, policy(0), link); f.Fits != fits || f.Silence != f.Pause+warmUp {
+		if f := Estimate(p, policy(0), link); f.Fits != fits || f.Silence != usualHold+f.Pause+warmUp {
 			t.Errorf("with a warm-up of %v: %+v", warmUp, f)
 		}
 	}
@@ -184,21 +184,26 @@ func TestAForecastFitsOnlyIfTheStopRuleWouldPause(t *testing.T) {
 }
 
 func TestAPauseChecksTheMemoryOnlyIfThePolicyHasTheTime(t *testing.T) {
-	const ms = time.Millisecond
+	const ms, untimed = time.Millisecond, fleet.Forever
 	tests := []struct {
-		story                string
-		memory               fleet.Bytes
-		pause, silence, most time.Duration
-		want                 time.Duration
+		story                      string
+		memory, allocated          fleet.Bytes
+		timed, pause, warmUp, most time.Duration
+		want                       bool
 	}{
-		{"an ordinary VM", fleet.GiB, 5 * ms, 5 * ms, 50 * ms, 0},
-		{"the same with a generous policy", fleet.GiB, 5 * ms, 5 * ms, 10 * time.Second, time.Second},
-		{"a tiny one", 8 * fleet.MiB, 5 * ms, 5 * ms, 50 * ms, 5 * ms},
-		{"whose last pages need the time", 8 * fleet.MiB, 22 * ms, 22 * ms, 50 * ms, 0},
-		{"or whose warm-up does", 8 * fleet.MiB, 15 * ms, 48 * ms, 50 * ms, 0},
+		{"an ordinary VM", fleet.GiB, fleet.GiB, 60 * ms, 5 * ms, 0, 50 * ms, false},
+		{"the same with a generous policy", fleet.GiB, fleet.GiB, untimed, 5 * ms, 0, 10 * time.Second, true},
+		{"or one that has just the time, as measured", fleet.GiB, fleet.GiB, 60 * ms, 5 * ms, 0, 130 * ms, true},
+		{"a large one that has touched little", 16 * fleet.GiB, 8 * fleet.MiB, untimed, 5 * ms, 0, 50 * ms, true},
+		{"a tiny one", 8 * fleet.MiB, 8 * fleet.MiB, untimed, 5 * ms, 0, 50 * ms, true},
+		{"whose host was busy when it was timed", 8 * fleet.MiB, 8 * fleet.MiB, time.Second, 5 * ms, 0, 50 * ms, true},
+		{"whose last pages need the time", 8 * fleet.MiB, 8 * fleet.MiB, untimed, 22 * ms, 0, 50 * ms, false},
+		{"or whose warm-up does", 8 * fleet.MiB, 8 * fleet.MiB, untimed, 15 * ms, 33 * ms, 50 * ms, false},
 	}
 	for _, test := range tests {
-		if got := TimeToCheckInPause(test.memory, Forecast{Pause: test.pause, Silence: test.silence}, fleet.Policy{MaxSilence: test.most}); got != test.want {
+		rule := NewCheckRule(test.memory, test.allocated)
+		rule.Timed(test.timed)
+		if got := rule.Fits(test.pause, LeftForPause(fleet.Policy{MaxSilence: test.most}, 0, test.warmUp)); got != test.want {
 			t.Errorf("%s: %v, want %v", test.story, got, test.want)
 		}
 	}

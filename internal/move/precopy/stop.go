@@ -2,6 +2,7 @@ package precopy
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -14,10 +15,11 @@ func Watchdog(policy fleet.Policy) time.Duration { return pauseLimit(policy) }
 // other.
 func Overdue(policy fleet.Policy) time.Duration { return scale(policy.MaxSilence, overdueShare) }
 
-// AfterHold is the policy that is left for a pause, when the VM's frames or disk requests have
-// been held for some time already. A keeper refuses the pause if that was over half of max_silence.
-func AfterHold(policy fleet.Policy, held time.Duration) fleet.Policy {
-	policy.MaxSilence -= min(held, policy.MaxSilence/2)
+// LeftForPause is the policy that is left for a pause, when the VM's frames or disk requests have been held for
+// some time already, and its warm-up is still to come. A keeper refuses the pause if the hold was over half of max_silence.
+func LeftForPause(policy fleet.Policy, held, warmUp time.Duration) fleet.Policy {
+	left := policy.MaxSilence - min(held, policy.MaxSilence/2)
+	policy.MaxSilence = min(left, scale(max(left-warmUp, 0), 1/pauseShare)) // a pause that is called off has no warm-up
 	return policy
 }
 
@@ -47,6 +49,7 @@ type StopRule struct {
 	copyTime  time.Duration // what starting again would cost
 	throttled bool
 	calledOff int
+	putOff    int
 
 	burstWaits int  // how often the move may still wait at the first sign of a burst
 	waited     bool // it has been stuck once, and has waited instead of giving up
@@ -140,11 +143,24 @@ func (r *StopRule) Throttled() { r.throttled, r.sinceBest, r.stale = true, 0, 0 
 // a client would see two pauses as one. Each wait is twice the last, so that the pauses
 // do not all fall into one bad spell of a host or a link.
 func (r *StopRule) CalledOff() (rest time.Duration) {
-	rest = min(r.policy.MaxSilence, longestRest) << r.calledOff
 	r.calledOff++
-	r.best, r.sinceBest, r.stale = fleet.Forever, 0, 0
-	return min(rest, longestRest)
+	return r.startOver(r.calledOff)
 }
+
+// PutOff is CalledOff for a pause that came to nothing through no fault of the passes. It brings the
+// rule no closer to giving up, so the caller must bound how often that happens.
+func (r *StopRule) PutOff() (rest time.Duration) {
+	r.putOff++
+	return r.startOver(r.putOff)
+}
+
+func (r *StopRule) startOver(times int) (rest time.Duration) {
+	r.best, r.sinceBest, r.stale = fleet.Forever, 0, 0
+	return min(scale(r.policy.MaxSilence, math.Exp2(float64(times-1))), longestRest)
+}
+
+// Rehearsed is how long a pause would take, by the latest pass.
+func (r *StopRule) Rehearsed() time.Duration { return r.fixed + r.latest }
 
 // HeldBack notes that the VM was not paused after all, because it was not the move's turn. It
 // returns how long to rest before the next pass. Each rest is twice the last, until that shows in
@@ -162,5 +178,5 @@ func (r *StopRule) Reason() error {
 		return fmt.Errorf("%d pauses in a row could not hand the VM over within %v, and were called off", r.calledOff, Watchdog(r.policy))
 	}
 	return fmt.Errorf("the VM writes as fast as the path carries: the pause would have taken %v, and its max_silence of %v allows %v",
-		(r.fixed + r.latest).Round(time.Millisecond), r.policy.MaxSilence, pauseLimit(r.policy))
+		r.Rehearsed().Round(time.Millisecond), r.policy.MaxSilence, pauseLimit(r.policy))
 }

@@ -29,6 +29,9 @@ const (
 	// the hosts' messages, resuming. Their medians add up to 3.3 ms (bottlenecks.md, 7).
 	handoverCost = 3 * time.Millisecond
 
+	// usualHold is how long a guest's frames wait before its pause, while it takes the earlier ones. It is a guess.
+	usualHold = 2 * time.Millisecond
+
 	// scanCostPerGiB is what finding the last dirty pages adds to a pause, on one
 	// channel. It was measured at about 0.6 ms (large-vms.md).
 	scanCostPerGiB = 680 * time.Microsecond
@@ -66,16 +69,15 @@ const (
 	maxDeltaCache          = 256 * fleet.MiB
 )
 
-// How a policy's max_silence is divided. Both shares are guesses; handover.md has
+// How a policy's max_silence is divided. The shares are guesses; handover.md has
 // the silences that follow from them when a handover fails.
 const (
 	// pauseShare is the longest pause that a move may plan for. The rest is for
 	// finding out that a handover has failed, and undoing it.
 	pauseShare = 0.5
 
-	// pausedCheckShare is the most that a pause may spend on reading the whole memory. A check that is
-	// slower than expected then still seldom makes the pause late.
-	pausedCheckShare = 0.1
+	// A check of the whole memory is blamed for a late pause if it took over blamedCheckShare.
+	blamedCheckShare = 0.1
 
 	// overdueShare is when the two hosts stop counting on each other. The rest is for
 	// a message through the ledger, and a resume.
@@ -108,6 +110,9 @@ const (
 	// move is given up after maxLatePauses. Both are guesses.
 	marginPerLatePause = 0.5
 	maxLatePauses      = 5
+
+	// A move does without the check in its pauses once that has made maxLateChecks of them late. It is a guess.
+	maxLateChecks = 3
 
 	// longestRestForTurn bounds the wait between the passes of a move that is ready to pause.
 	// It is a guess.

@@ -1,0 +1,46 @@
+package precopy
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A CheckRule decides which pauses of one move read the VM's whole memory, which alone can find
+// every write that tracking has missed. They all do, unless they do not have the time.
+type CheckRule struct {
+	takes time.Duration
+	late  int // pauses that the check has made late
+}
+
+// NewCheckRule returns the rule for a VM that has allocated so much of its memory. It expects the
+// check to be no slower than one cautious thread.
+func NewCheckRule(memory, allocated fleet.Bytes) CheckRule {
+	return CheckRule{takes: checkRatePerChannel.Time(allocated) + scale(scanCostPerGiB, float64(memory)/float64(fleet.GiB))}
+}
+
+// WorthTiming reports whether a measurement could change what the rule decides.
+func (r CheckRule) WorthTiming(allocated fleet.Bytes, policy fleet.Policy) bool {
+	return r.takes > scale(policy.MaxSilence, blamedCheckShare) && rereadRate.Time(allocated) < pauseLimit(policy)
+}
+
+// Timed takes how long the same reading took while the VM ran. A busy host slows that more than it
+// does a pause, so it only ever makes the rule more hopeful.
+func (r *CheckRule) Timed(took time.Duration) { r.takes = min(r.takes, took) }
+
+// Fits reports whether a pause has the time for the check, given how long it would take without.
+func (r CheckRule) Fits(pause time.Duration, policy fleet.Policy) bool {
+	return !r.Dropped() && pause+r.takes <= pauseLimit(policy)
+}
+
+// Blame takes how long the check took in a pause that was called off, and reports whether that may be why.
+func (r *CheckRule) Blame(took time.Duration, policy fleet.Policy) bool {
+	if took <= scale(policy.MaxSilence, blamedCheckShare) {
+		return false
+	}
+	r.late++
+	return true
+}
+
+// Dropped reports whether the pauses have shown that they do not have the time after all.
+func (r CheckRule) Dropped() bool { return r.late >= maxLateChecks }
