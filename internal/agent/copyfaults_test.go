@@ -129,8 +129,7 @@ func TestASourceThatRestartsOutbidsTheRouteThatItHadRedirectedBy(t *testing.T) {
 			struck.Store(true)
 		}
 	})
-	r.send()
-	r.await("the commit", struck.Load)
+	r.sendUntil("the commit", struck.Load)
 	r.ledger.edit(func() { r.ledger.down = true })
 	r.b.startAgent()
 	must.Do(t, unix.Kill(r.b.hypervisorPid(), unix.SIGKILL))
