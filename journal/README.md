@@ -218,6 +218,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 90: `ferry doctor` passes a host that cannot find written pages](bug-90-tracking-that-was-not-tried.md) | Fixed. |
 | [Bug 86: a command that got no answer does not say that it may have acted](bug-86-an-unanswered-command.md) | Fixed. |
 | [Bug 87: a dead move of a domain holds up its whole spread group](bug-87-a-dead-move-holds-up-its-group.md) | Fixed. |
+| [Bug 89: Raft obeys a revoked key that answers at a true member's address](bug-89-raft-dials-a-revoked-key.md) | Fixed. |
 
 ## Writing an entry
 

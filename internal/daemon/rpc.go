@@ -216,15 +216,25 @@ func ClientTLS(dial Dial, config *tls.Config) *http.Client {
 	return newClient(dial, config, func(context.Context, tls.ConnectionState) error { return nil })
 }
 
-// newClient closes each connection on which awaitRevocation returns an error. A
-// server that has been broken into would not hang up by itself.
 func newClient(dial Dial, config *tls.Config, awaitRevocation func(context.Context, tls.ConnectionState) error) *http.Client {
 	if dial == nil {
 		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
 	config = config.Clone()
 	config.NextProtos = append([]string{"h2"}, config.NextProtos...)
-	dialTLS := func(ctx context.Context, network, address string) (net.Conn, error) {
+	return &http.Client{Transport: versioned{&http.Transport{
+		DialTLSContext:     DialTLS(dial, config, awaitRevocation),
+		ForceAttemptHTTP2:  true,
+		DisableCompression: true,
+		MaxConnsPerHost:    1, // or a burst of first calls would each shake hands
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+	}}}
+}
+
+// DialTLS adds a handshake to dial. It closes each connection on which awaitRevocation
+// returns an error. A server that has been broken into would not hang up by itself.
+func DialTLS(dial Dial, config *tls.Config, awaitRevocation func(context.Context, tls.ConnectionState) error) Dial {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
@@ -244,13 +254,6 @@ func newClient(dial Dial, config *tls.Config, awaitRevocation func(context.Conte
 		}()
 		return conn, nil
 	}
-	return &http.Client{Transport: versioned{&http.Transport{
-		DialTLSContext:     dialTLS,
-		ForceAttemptHTTP2:  true,
-		DisableCompression: true,
-		MaxConnsPerHost:    1, // or a burst of first calls would each shake hands
-		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
-	}}}
 }
 
 // A watchedSocket calls closed when it is closed.

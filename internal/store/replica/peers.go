@@ -5,9 +5,11 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net"
+	"net/http"
 	"slices"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
@@ -36,7 +38,7 @@ func (r *Replica) servePeers(listener net.Listener, id *pki.Identity) (stop func
 	go func() {
 		defer close(done)
 		defer listener.Close()
-		if err := daemon.ServeTLS(ctx, listener, id, config, etcdhttp.NewPeerHandler(r.Logger(), r.EtcdServer)); err != nil {
+		if err := daemon.ServeTLS(ctx, listener, id, config, r.checkSeats(etcdhttp.NewPeerHandler(r.Logger(), r.EtcdServer))); err != nil {
 			r.HardStop() // the member notices, and takes a new seat
 		}
 	}()
@@ -44,4 +46,17 @@ func (r *Replica) servePeers(listener net.Listener, id *pki.Identity) (stop func
 		cancel()
 		<-done
 	}
+}
+
+// checkSeats refuses a peer that speaks under the id of another seat. An etcd that joins takes
+// its id from whoever answers at a peer's address, and does that before dialAs has been called.
+func (r *Replica) checkSeats(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		id, _ := types.IDFromString(req.Header.Get("X-Server-From")) // only Raft's own requests have one
+		if seated := r.EtcdServer.Cluster().Member(id); seated != nil && !slices.Contains(seated.PeerURLs, req.Header.Get("X-PeerURLs")) {
+			http.Error(w, "that id is another seat's", http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(w, req)
+	})
 }

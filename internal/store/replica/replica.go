@@ -49,6 +49,7 @@ type Replica struct {
 	etcd        *embed.Etcd
 	caughtUp    <-chan struct{}
 	stopServing func()
+	hangUp      func()
 	inUse       sync.RWMutex // see withDatabase
 
 	mark mark
@@ -115,13 +116,14 @@ func tuned() *embed.Config {
 	config.MaxRequestBytes = 2 * ledgerv1.MaxWriteBytes
 	config.QuotaBackendBytes = -1 // see checkRoomFor
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "1h"
+	return config
+}
 
-	// etcd warns of each failed try to reach a peer. Only its last words matter.
+// lastWords is etcd's log. It warns of each failed try to reach a peer, which does not matter.
+func lastWords() zapcore.Core {
 	encoder := zap.NewProductionEncoderConfig()
 	encoder.TimeKey, encoder.EncodeTime, encoder.EncodeLevel = "time", zapcore.RFC3339NanoTimeEncoder, zapcore.CapitalLevelEncoder
-	core := zapcore.NewCore(zapcore.NewJSONEncoder(encoder), os.Stderr, zap.DPanicLevel)
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(core).Named("etcd"))
-	return config
+	return zapcore.NewCore(zapcore.NewJSONEncoder(encoder), os.Stderr, zap.DPanicLevel)
 }
 
 // peerURL carries the seat's ticket. A joining etcd finds its id by its URL, so
@@ -144,12 +146,15 @@ func (d Disk) start(config *embed.Config, cluster roster.Cluster) (*Replica, err
 	if err != nil {
 		return nil, fmt.Errorf("open Raft's port: %w", err)
 	}
+	ready := make(chan struct{})
+	defer close(ready)
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(zapcore.NewTee(lastWords(), holdDials(ready))).Named("etcd"))
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		listener.Close()
 		return nil, fmt.Errorf("start etcd in %s: %w", config.Dir, err)
 	}
-	r := &Replica{EtcdServer: etcd.Server, Cluster: cluster, etcd: etcd}
+	r := &Replica{EtcdServer: etcd.Server, Cluster: cluster, etcd: etcd, hangUp: dialAs(d.Identity, etcd.Server)}
 	r.GoAttach(func() { // etcd waits for this before it closes its database
 		<-r.StoppingNotify()
 		r.inUse.Lock()
@@ -180,6 +185,7 @@ func (r *Replica) Stop() {
 func (r *Replica) Close() {
 	r.etcd.Close()
 	r.stopServing()
+	r.hangUp()
 }
 
 // CaughtUp reports whether the replica has applied all that was written before

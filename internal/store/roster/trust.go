@@ -3,8 +3,8 @@ package roster
 import "slices"
 
 // Trust keeps a member out of any cluster that seats a revoked member. Raft's port
-// turns such a member away, but etcd also dials its peers, and does not check for
-// revoked certificates when it does.
+// turns such a member away, but its seat still counts, and a member of an earlier
+// release does not check for revoked certificates when it dials its peers.
 //
 // A seat does not record whose certificate it was taken with. So after each
 // revocation of a member, every other seat must answer a poll, which does check. The
