@@ -73,5 +73,6 @@ Two bad disks of three can lose writes.
 - `TestShrinkingTheStoreLosesNoConfirmedWrite`, `TestAShorterListMakesNoSecondStore` and `TestARestoreHoldsIfTheOtherMembersStartFirst`.
 - `TestAMinorityOfBadDisksLosesNoWrite` plays the roster against a model with writes, stale polls and random clocks. It fails if a majority may found, or if epochs are not noted.
 - `TestHistories` plays real members. Each history leaves writes on a bare majority, spoils one of its disks and hides the rest. 200 of them, with
-  584 incarnations, lost nothing (`-histories 200 -seed 1000`). With a majority allowed to found, 2 of 2 lost writes.
+  584 incarnations, lost nothing (`-histories 200 -seed 1000`). With a majority allowed to found, 2 of 2 lost writes. The same 200 were played again after the mends above and bugs 76, 88 and 89,
+  on three overloaded cores: 595 incarnations, and nothing lost.
 - Four stories of `TestRecovery` expected a majority to go on. Each now checks that the store waits, and then what both ways on lead to.
