@@ -18,7 +18,8 @@ func TestTheListOfHostsOutlastsTheAgent(t *testing.T) {
 		t.Errorf("a new host reports the edition %v", edition)
 	}
 	list := &agentv1.HostList{Edition: &agentv1.Edition{Founded: 1, Number: 2}, Body: []byte("hosts"), Signature: []byte("signed")}
-	must.Do(t, first.keep(list))
+	must.Do(t, first.keep(t.Context(), list))
+	must.Do(t, first.keep(t.Context(), &agentv1.HostList{Edition: &agentv1.Edition{Founded: 1, Number: 1}})) // which is late
 	if kept := openHostList(path, slog.Default()).saved.Load(); !proto.Equal(kept, list) {
 		t.Errorf("the next agent has %v", kept)
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -281,28 +280,4 @@ func TestAnOlderStandbyDoesNotMakeTheStoreLookForgetful(t *testing.T) {
 		return json.Marshal(fields)
 	}))
 	r.expect(0, "vm create db --at r1h0")
-}
-
-// The controller's disk goes back too, to before the move. Its source lies, and its destination is silent.
-func TestAMoveIsNotForgottenIfTheControllersGoBackWithTheStore(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, 34, `the liar's claim can be moved`)
-	defer bug.End()
-	r := newRig(t)
-	r.expect(0, "vm create web --at r0h1")
-	r.stopController()
-	before, disk, census := r.record("web"), must.Get(os.ReadFile(r.disk)), must.Get(r.ledger.Document(t.Context(), "census"))
-	r.afterLeaderRestarts()
-	r.moveToR0h0("web")
-	r.afterPowerCut(func() {
-		must.Do(t, r.ledger.PutDocument(t.Context(), "census", census))
-		must.Do(t, os.WriteFile(r.disk, disk, 0o600))
-		r.hostLists.Clear() // a starved leader may have begun an edition late, which would give the loss away
-		r.store.Restart()
-		before.Incarnation, before.Reclaimed = must.Get(r.ledger.Incarnation(t.Context())), true
-		r.editRecord("web", func(vm *fleet.VM) { *vm = before })
-	})
-	if eventually(time.Minute, func() bool { return r.run("move web --to r1h0 --dry-run").code == 0 }) {
-		bug.Error("the liar's claim can be moved")
-	}
 }

@@ -65,6 +65,10 @@ type Controller struct {
 
 	sharedHostList   atomic.Pointer[fleet.Edition] // see shareHostListNow
 	stalledHostLists sync.Map                      // has the hosts that have failed to show their lists
+	slowKeepers      sync.Map                      // has those that did not take the last list in time
+
+	newPermits     chan newPermit // see heraldPermit
+	heraldedSerial atomic.Int64   // this term has told the heralds of the serials up to it
 
 	checks atomic.Int32 // how many calls are waiting for a place to be safe to power off
 
@@ -91,7 +95,7 @@ type term struct {
 func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
 	hosts := inventory.New(store, agents)
 	confirmed := &confirmations{routes: routes, inventory: hosts}
-	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, census: census.NewTaker(self.Name, store, hosts), confirmed: confirmed, authority: authority}
+	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, census: census.NewTaker(self.Name, store, hosts), confirmed: confirmed, authority: authority, newPermits: make(chan newPermit)}
 	connects := func(ctx context.Context, h fleet.Host) bool { return c.Connects != nil && c.Connects(ctx, h) }
 	c.reach = &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts, confirmed, connects}}
 	return c
@@ -136,6 +140,8 @@ func (c *Controller) lead(ctx context.Context) {
 	background.Go(func() { c.keepCompletingCensus(ctx) })
 	background.Go(func() { c.keepSharingHostList(ctx) })
 	background.Go(func() { c.keepCountingMoves(ctx) })
+	background.Go(func() { c.keepHeraldingPermits(ctx) })
+	background.Go(func() { c.hearHeralds(ctx) })
 
 	eventLog, err := events.Open(ctx, c.ledger, c.self.Name)
 	if err != nil {
@@ -144,7 +150,7 @@ func (c *Controller) lead(ctx context.Context) {
 	}
 	background.Go(func() { eventLog.Run(c.fleet.VM, c.Webhooks) })
 
-	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority, eventLog, c.routes, c.reassign)
+	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority, c.heraldPermit, eventLog, c.routes, c.reassign)
 	if err != nil {
 		slog.Warn("this controller was elected, but could not take over", "error", err)
 		return

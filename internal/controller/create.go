@@ -242,7 +242,7 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 		if !vm.existed {
 			vms[i].Spec = c.signSettings(ctx, vm.Spec)
 			vms[i].Sequence = max(vm.Sequence, floor.Sequence+1)
-			vms[i].Permit = c.authority.PermitToRun(vms[i].VM)
+			vms[i].Permit = c.authority.PermitToRun(c.fleet.AboveForgottenPermits(vms[i].VM))
 			records = append(records, vms[i].VM)
 		}
 	}

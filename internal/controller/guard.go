@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -81,7 +82,10 @@ func (c *Controller) giveOut(call context.Context, write func(context.Context) e
 	ctx := t.detach(call)
 	t.heralded.Store(true)
 	errWrite := write(ctx)
-	_, errCount := c.census.Update(ctx, (*census.Census).NoteGivenOut) // which also brings the inventory up to date
+	_, errCount := c.census.Update(ctx, func(next *census.Census) { // which also brings the inventory up to date
+		next.NoteGivenOut()
+		next.Reserve(max(time.Now().UnixMicro(), next.ReservedBefore+1)) // for the permits of new VMs
+	})
 	if errors.Is(errWrite, ledger.ErrUnavailable) || errCount != nil {
 		t.resign()
 	} else if err := c.shareHostListNow(ctx); err != nil {

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -107,6 +108,11 @@ func (c *Controller) giveHostList(ctx context.Context, host string, list *agentv
 	if err == nil {
 		_, err = agent.KeepHostList(ctx, connect.NewRequest(&agentv1.KeepHostListRequest{List: list}))
 	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		c.slowKeepers.Store(host, nil)
+	} else if err == nil {
+		c.slowKeepers.Delete(host)
+	}
 	if err != nil {
 		slog.Debug("a host has not taken the list of hosts", "host", host, "error", err)
 		return
@@ -140,6 +146,10 @@ func (c *Controller) giveHostLists(ctx context.Context, list census.List, hosts 
 	var calls errgroup.Group
 	calls.SetLimit(hostListsGivenAtOnce)
 	for _, h := range hosts {
+		if _, slow := c.slowKeepers.Load(h.Name); slow { // or else one host's disk would delay every move
+			go c.giveHostList(ctx, h.Name, signed)
+			continue
+		}
 		calls.Go(func() error {
 			c.giveHostList(ctx, h.Name, signed)
 			return nil
@@ -148,7 +158,7 @@ func (c *Controller) giveHostLists(ctx context.Context, list census.List, hosts 
 	return calls.Wait()
 }
 
-// heralds are the few hosts that hear of each creation. They depend only on the list of hosts, so
+// heralds are the few hosts that hear of each creation and move. They depend only on the list of hosts, so
 // a leader whose disk has gone back with the store's asks the ones that were told.
 func heralds(hosts []inventory.Host) (few []inventory.Host) {
 	hosts = slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.HasAgent() })
@@ -156,6 +166,11 @@ func heralds(hosts []inventory.Host) (few []inventory.Host) {
 		few = append(few, hosts[i*len(hosts)/n]) // they are in order of rack
 	}
 	return few
+}
+
+func (c *Controller) askHeraldsNotYetAsked(ctx context.Context) {
+	unasked := slices.DeleteFunc(heralds(c.fleet.Hosts("")), func(h inventory.Host) bool { return h.Down || !h.Report.Asked.IsZero() })
+	c.fleet.Ask(ctx, hostNames(unasked)...)
 }
 
 // unheardHeralds names the heralds that do not answer, if they are so many that all who know of a
@@ -175,8 +190,7 @@ func (c *Controller) unheardHeralds() []string {
 // shareHostListNow gives a new edition to more than half of the heralds, or else to every host that
 // answers, before anything relies on it. It waits only once for each edition.
 func (c *Controller) shareHostListNow(ctx context.Context) error {
-	unasked := slices.DeleteFunc(heralds(c.fleet.Hosts("")), func(h inventory.Host) bool { return h.Down || !h.Report.Asked.IsZero() })
-	c.fleet.Ask(ctx, hostNames(unasked)...)
+	c.askHeraldsNotYetAsked(ctx)
 	list, lacking, err := c.publishHostList(ctx)
 	shared := cmp.Or(c.sharedHostList.Load(), new(fleet.Edition))
 	if err != nil || len(lacking) == 0 || *shared == list.Edition {

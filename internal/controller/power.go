@@ -407,7 +407,10 @@ func (c *Controller) renew(ctx context.Context, vm fleet.VM, edit func(next *fle
 	if next.Signed.Serial == 0 {
 		next.Spec = c.signSettings(ctx, next.Spec)
 	}
-	next.Permit = c.authority.PermitToRun(next)
+	var err error
+	if next.Permit, err = c.permitToRun(ctx, next); err != nil {
+		return vm, err
+	}
 	return c.replace(ctx, vm, next)
 }
 

@@ -150,7 +150,10 @@ func (c *Controller) takeFromRevokedHost(ctx context.Context, name string, entry
 	if err != nil {
 		return "", err
 	}
-	return c.rewrite(ctx, entry, c.vouchFor(vm))
+	if vm, err = c.vouchFor(ctx, vm); err != nil {
+		return "", err
+	}
+	return c.rewrite(ctx, entry, vm)
 }
 
 // raise puts a VM's sequence above the one given, so that its route replaces any other.
@@ -173,17 +176,19 @@ func (c *Controller) raise(ctx context.Context, name string, above uint32) (done
 	}
 	// The route that is outbid may be the true one, of a host that has yet to claim the VM.
 	if vm.Hypervisor == fleet.External || c.checkRunsNowhereElse(ctx, vm, false) == nil {
-		vm = c.vouchFor(vm)
+		if vm, err = c.vouchFor(ctx, vm); err != nil {
+			return "", err
+		}
 	}
 	return c.rewrite(ctx, entry, vm)
 }
 
 // vouchFor gives a record a new permit, after which no other host can overrule it.
-func (c *Controller) vouchFor(vm fleet.VM) fleet.VM {
+func (c *Controller) vouchFor(ctx context.Context, vm fleet.VM) (_ fleet.VM, err error) {
 	vm.Reclaimed = false
 	vm.AbortPresumed = false
-	vm.Permit = c.authority.PermitToRun(vm)
-	return vm
+	vm.Permit, err = c.permitToRun(ctx, vm)
+	return vm, err
 }
 
 // rewrite replaces a record by vm, and tells its host.

@@ -122,7 +122,7 @@ const (
 const (
 	hostListTimeout = time.Second
 
-	// maxHeralds is how many hosts hear of each creation. Controllers must agree on it.
+	// maxHeralds is how many hosts hear of each creation and move. Controllers must agree on it.
 	maxHeralds = 16
 
 	// The others get it at the pace at which they are polled.

@@ -68,7 +68,7 @@ func (c *Controller) raiseCount(ctx context.Context) error {
 func (c *Controller) keepCountingMoves(ctx context.Context) {
 	for counted := c.fleet.MoveChanges(); wait.For(ctx, countMovesInterval); {
 		if changes := c.fleet.MoveChanges(); changes != counted {
-			if _, err := c.census.Update(ctx, func(next *census.Census) { next.Moves++ }); err == nil {
+			if _, err := c.census.Update(ctx, func(next *census.Census) { next.NoteMoves(c.fleet.VM) }); err == nil {
 				counted = changes
 			}
 		}

@@ -22,7 +22,7 @@ type Census struct {
 	Count       int64  `json:"count"`
 	CountFound  int64  `json:"count_found"` // when the incarnation began
 
-	// Moves rises soon after VMs have moved. A store that has the count and has lost only moves is found
+	// Moves rises before VMs move, and soon after. A store that has the count and has lost only moves is found
 	// out by it. Unlike the count, a controller may have missed its last rise and still confirm.
 	Moves      int64 `json:"moves,omitzero"`
 	MovesFound int64 `json:"moves_found,omitzero"`
@@ -40,6 +40,15 @@ type Census struct {
 
 	// Searched means that the hosts' routes have shown no forgotten VM, under this incarnation.
 	Searched bool `json:"searched,omitzero"`
+
+	// Heard means that the heralds' lists have been taken in, under this incarnation.
+	Heard bool `json:"heard,omitzero"`
+
+	// No permit has a serial above Reserved, and none of an earlier incarnation one above ReservedBefore.
+	Reserved       int64 `json:"reserved,omitzero"`
+	ReservedBefore int64 `json:"reserved_before,omitzero"`
+
+	Permitted []inventory.Permitted `json:"permitted,omitempty"`
 
 	// Edition is the last list of hosts that was given to the hosts, or taken in from one.
 	Edition       fleet.Edition `json:"edition,omitzero"`
@@ -71,7 +80,8 @@ type memory struct {
 	EditionDigest string        `json:"edition_digest,omitzero"`
 	EditionSince  int64         `json:"edition_since,omitzero"`
 
-	Moves int64 `json:"moves,omitzero"`
+	Moves    int64 `json:"moves,omitzero"`
+	Reserved int64 `json:"reserved,omitzero"`
 
 	Networks []fleet.TenantNetwork `json:"networks,omitempty"`
 }
@@ -98,6 +108,11 @@ func (c *Census) Raise() { c.Count++ }
 // case the controllers' disks go back together with the store's.
 func (c *Census) NoteGivenOut() {
 	c.Raise()
+	c.BeginEdition()
+}
+
+// BeginEdition leaves the first to Publish.
+func (c *Census) BeginEdition() {
 	if c.Edition.Number > 0 {
 		c.Edition.Number++
 	}
@@ -116,7 +131,7 @@ func (c *Census) Overrule(host string) {
 func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 	*c = Census{
 		Incarnation: incarnation, Count: c.Count, CountFound: c.Count, Missing: c.Missing, Controllers: c.Controllers, Edition: c.Edition, EditionDigest: c.EditionDigest,
-		EditionSince: c.EditionSince, Moves: c.Moves, MovesFound: c.Moves,
+		EditionSince: c.EditionSince, Moves: c.Moves, MovesFound: c.Moves, Reserved: c.Reserved, ReservedBefore: c.Reserved, Permitted: c.Permitted,
 		Short: fromBackup || c.Count > 0 && !c.IsWhole(), Forgot: fromBackup,
 	}
 	if c.Count == 0 {
@@ -128,6 +143,7 @@ func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 // add takes in what a controller remembers from an earlier incarnation. The newest memory
 // decides a host's address, so an older one adds only hosts of which nothing else is known.
 func (c *Census) add(m memory, isRecorded func(host string) bool) {
+	c.noteReserved(m.Reserved)
 	switch {
 	case m.Count > c.CountFound, m.Count == c.CountFound && m.Moves > c.MovesFound:
 		c.noteLoss(m.Count)

@@ -21,6 +21,8 @@ type List struct {
 	Count   int64         `json:"count"`
 	Hosts   []fleet.Host  `json:"hosts"`
 
+	Reserved int64 `json:"reserved,omitzero"` // see Census
+
 	since int64 // the first edition that had these hosts
 }
 
@@ -77,6 +79,7 @@ func (c *Census) Learn(l List, isRecorded func(host string) bool) {
 		return
 	}
 	c.noteLoss(l.Count)
+	c.noteReserved(l.Reserved)
 	c.Remembered = max(c.Remembered, l.Count)
 	c.expect(l.Hosts, true, isRecorded)
 	c.noteEdition(l.Edition)

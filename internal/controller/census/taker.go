@@ -147,7 +147,7 @@ func (t *Taker) Learn(ctx context.Context, l List) (Census, error) {
 // Publish returns the list that the hosts are to keep. The ledger has its edition before any host does.
 func (t *Taker) Publish(ctx context.Context, authority *pki.Authority) (List, error) {
 	census, hosts, err := t.update(ctx, nil)
-	list := List{census.Edition, census.Count, hosts, census.EditionSince}
+	list := List{census.Edition, census.Count, hosts, census.Reserved, census.EditionSince}
 	digest := list.Digest(authority)
 	if err != nil || digest == census.EditionDigest {
 		return list, err
@@ -200,12 +200,15 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 		return Census{}, nil, ledger.ErrDeposed
 	}
 	own, _ := t.fleet.Recollect(incarnation, nil)
-	t.fleet.NoteCensus(incarnation, census.IsWhole(), census.allRecall(own.Digest))
+	t.fleet.NoteCensus(incarnation, inventory.Findings{
+		Whole: census.IsWhole(), Heard: census.Heard, Agreed: census.allRecall(own.Digest), Witnessed: len(census.Recalled) > 0,
+		ReservedBefore: census.ReservedBefore, Permitted: census.Permitted,
+	})
 	networks, err := t.networksAt(ctx, census)
 	if err != nil {
 		return Census{}, nil, err
 	}
-	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.EditionDigest, census.EditionSince, census.Moves, networks})
+	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.EditionDigest, census.EditionSince, census.Moves, census.Reserved, networks})
 	return census, hosts, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -52,16 +53,25 @@ type Recollection struct {
 type history struct {
 	formers map[string]Former // nil unless this process has seen a whole ledger end
 	own     Recollection
+	Findings
+}
 
-	whole  bool // the census says that the store has forgotten nothing
-	agreed bool // every controller has the same formers
+// Findings are what the census says of this incarnation.
+type Findings struct {
+	Whole     bool // the store has forgotten nothing
+	Heard     bool // the heralds have had their say on that
+	Agreed    bool // every controller has the same formers
+	Witnessed bool // some controller has kept running since the last incarnation
+
+	ReservedBefore int64 // no earlier incarnation's permit has a higher serial
+	Permitted      []Permitted
 }
 
 // rememberRecords is called when an incarnation has ended, and before its records are dropped.
 func (inv *Inventory) rememberRecords() {
 	before := inv.history
 	formers := before.formers
-	if before.whole {
+	if before.Whole {
 		formers = make(map[string]Former, len(inv.vms))
 	}
 	inv.history = history{formers: formers}
@@ -72,7 +82,7 @@ func (inv *Inventory) rememberRecords() {
 		switch f, known := before.formers[name]; {
 		case inv.isUnproven(vm) && known && !f.bearsOut(vm):
 			formers[name] = f
-		case before.whole || !inv.isUnproven(vm):
+		case before.Whole || !inv.isUnproven(vm):
 			formers[name] = formerOf(vm)
 		}
 	}
@@ -119,12 +129,12 @@ func (inv *Inventory) Recollect(incarnation string, byController map[string]Reco
 	return h.own, true
 }
 
-// NoteCensus says whether the ledger is whole, and whether all the controllers recall the same.
-func (inv *Inventory) NoteCensus(incarnation string, whole, agreed bool) {
+// NoteCensus takes in the findings, unless the store has begun again.
+func (inv *Inventory) NoteCensus(incarnation string, found Findings) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
-	if h := &inv.history; incarnation == inv.incarnation && (h.whole != whole || h.agreed != agreed) {
-		h.whole, h.agreed = whole, agreed
+	if h := &inv.history; incarnation == inv.incarnation && !reflect.DeepEqual(h.Findings, found) {
+		h.Findings = found
 		inv.notify()
 	}
 }
@@ -138,7 +148,7 @@ func (inv *Inventory) needsEveryReport(vm fleet.VM) bool {
 	case known && !f.bearsOut(vm):
 		return true
 	}
-	return !inv.history.whole && !(known && inv.history.agreed)
+	return !(inv.history.Whole && inv.history.Heard) && !(known && inv.history.Agreed)
 }
 
 // HasAllOfGroup reports whether the ledger is known to have again each VM that a group had before
@@ -154,7 +164,7 @@ func (inv *Inventory) HasAllOfGroup(group string) (found bool) {
 			return false
 		}
 	}
-	return found && inv.history.agreed
+	return found && inv.history.Agreed
 }
 
 // MoveChanges counts how often a move has been seen to open or to end.

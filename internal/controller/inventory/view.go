@@ -46,6 +46,8 @@ func (inv *Inventory) View(scope job.Scope) *job.View {
 			described := inv.describe(vm)
 			if inv.needsEveryReport(vm) {
 				described.MayRunOn = unheard().Name
+			} else {
+				described.MayRunOn = inv.unheardDestination(vm)
 			}
 			v.VMs[name] = described
 		}

@@ -22,7 +22,7 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 	switch a := action.(type) {
 	case job.StartMove:
 		record, _ := r.fleet.VM(a.Task.VM.Name) // if it has just been deleted, the source refuses
-		permit := r.permits.PermitToMove(record, a.Attempt.Move)
+		permit := r.permits.PermitToMove(r.fleet.AboveForgottenPermits(record), a.Attempt.Move)
 		a.Attempt.PermitSerial = permit.Serial
 		r.follow(a.Task, a.Attempt, &start{a.Grant, permit})
 	case job.AttachToMove:
@@ -106,7 +106,9 @@ func (r *Runner) revokePermit(a job.RevokePermit) {
 	if vm := entry.VM; err == nil && entry.Exists && vm.Incarnation == entry.Incarnation && !vm.Move.UnderWay() && vm.Permit.Serial < a.Serial {
 		vm.Permit.Serial = a.Serial // which the new one exceeds, whatever this controller's clock says
 		vm.Permit = r.permits.PermitToRun(vm)
-		_, _, err = r.ledger.Swap(r.term, entry, vm)
+		if err = r.herald(r.term, vm.Name, vm.Permit); err == nil {
+			_, _, err = r.ledger.Swap(r.term, entry, vm)
+		}
 	}
 	if wait.For(r.term, tick) && err != nil { // the next turn will ask again
 		slog.Warn("could not revoke the permit of a move whose source is silent, and will try again", "vm", a.VM, "error", err)

@@ -175,7 +175,8 @@ func (s *stage) elect() {
 func (s *stage) serveTerm(term context.Context, end func()) {
 	eventLog, err := events.Open(term, s.ledger, "controller0")
 	s.must(err)
-	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, eventLog, fastFabric{}, nil)
+	noHeralds := func(context.Context, string, fleet.Permit) error { return nil }
+	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, noHeralds, eventLog, fastFabric{}, nil)
 	s.must(err)
 	s.events = eventLog
 	var running sync.WaitGroup

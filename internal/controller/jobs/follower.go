@@ -68,6 +68,11 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 	if (first != nil || f.runner.events.Owes(notice)) && f.runner.events.Announce(ctx, notice) != nil {
 		return
 	}
+	for first != nil && f.runner.herald(ctx, f.vm, first.permit) != nil {
+		if !wait.For(ctx, tick) {
+			return
+		}
+	}
 	for {
 		heard := false
 		report, err := listen(ctx, f.runner.fleet, f.attempt.From, f.request(first), func(message *agentv1.Progress) {

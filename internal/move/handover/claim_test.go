@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 func TestAStrayCopyOnADestinationCannotClaimTheRecord(t *testing.T) {
@@ -86,25 +85,5 @@ func TestACopyClaimsItsRecordFromANewerBackupThanItWasBootedFrom(t *testing.T) {
 	label := Label{Sequence: booted.Sequence, Incarnation: "2", Permit: fleet.Permit{Serial: 11, Sequence: booted.Sequence, Host: "a"}}
 	if _, err := Claim(Record{VM: newer, Exists: true, Incarnation: "3"}, spec, label, "a"); err != nil {
 		t.Error(err)
-	}
-}
-
-// A move raises the sequence by less than a boot, and even a boot's jump has a bound.
-func TestASlowClocksPermitOutranksAnyNewerBackup(t *testing.T) {
-	spec := fleet.Spec{Name: "db", NIC: fleet.NIC{VNI: 1}}
-	older := fleet.VM{Spec: spec, Host: "a", Sequence: 1, Incarnation: "1", Permit: fleet.Permit{Serial: 10, Sequence: 1, Host: "a"}}
-	for name, c := range map[string]struct{ copy, backup uint32 }{
-		"moved":  {older.Sequence + restoreJump + 1, 5},
-		"booted": {Reboot(Record{VM: older, Exists: true, Incarnation: "2"}).Sequence, bootJump},
-	} {
-		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Expect(t, 34, `the ledger gives it to b`)
-			defer bug.End()
-			newer := fleet.VM{Spec: spec, Host: "b", Sequence: c.backup, Incarnation: "1", Permit: fleet.Permit{Serial: 60, Sequence: c.backup, Host: "b"}}
-			label := Label{Sequence: c.copy, Incarnation: "2", Permit: fleet.Permit{Serial: 11, Sequence: c.copy, Host: "c"}}
-			if _, err := Claim(Record{VM: newer, Exists: true, Incarnation: "3"}, spec, label, "c"); err != nil {
-				bug.Error(err)
-			}
-		})
 	}
 }

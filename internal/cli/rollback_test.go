@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// snapshot returns what puts a VM's record, the census and the controller's disk back to now, and
+// restarts the store. No job outlasts that.
+func (r *rig) snapshot(vm string) (rollBack func()) {
+	record, disk, census := r.record(vm), must.Get(os.ReadFile(r.disk)), must.Get(r.ledger.Document(r.Context(), "census"))
+	return func() {
+		r.editRecord(vm, func(vm *fleet.VM) { *vm = record })
+		must.Do(r, r.ledger.PutDocument(r.Context(), "census", census))
+		must.Do(r, os.WriteFile(r.disk, disk, 0o600))
+		for _, prefix := range []string{"jobs/", "events/draft/"} {
+			for _, d := range must.Get(r.ledger.Documents(r.Context(), prefix)) {
+				must.Do(r, r.ledger.PutDocument(r.Context(), d.Key, nil))
+			}
+		}
+		r.store.Restart()
+	}
+}
+
+// permitMove returns once the VM's host has been told to move it. It calls then before the host answers.
+func (r *rig) permitMove(vm, to string, then func()) (permit fleet.Permit) {
+	r.Helper()
+	var first sync.Once
+	var sent atomic.Bool
+	r.onSend.Store(vm, func(p fleet.Permit) {
+		first.Do(func() {
+			permit = p
+			then()
+			sent.Store(true)
+		})
+	})
+	r.await("the move is accepted", func() bool { return r.run("move "+vm+" --detach --id the-move --to "+to).code == 0 })
+	r.await("the source has its permit", sent.Load)
+	return permit
+}
+
+// claim has the VM's host say that it still runs the VM, whether or not that is true.
+func (r *rig) claim(name string) {
+	entry := must.Get(r.ledger.VM(r.Context(), name))
+	vm := entry.VM
+	claimed := must.Get(handover.Claim(handover.Record(entry), vm.Spec, handover.Label{Sequence: vm.Sequence, Permit: vm.Permit}, vm.Host))
+	r.editRecord(name, func(vm *fleet.VM) { *vm = claimed })
+}
+
+// The source lies, and the destination is silent.
+func TestAMoveIsNotForgottenIfTheControllersGoBackWithTheStore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h1")
+	rollBack := r.snapshot("web")
+	r.permitMove("web", "r0h0", func() { // the heralds hear nothing later
+		r.setDead("r0h1", true)
+		r.setDead("r1h0", true)
+	})
+	r.afterPowerCut(func() {
+		r.setDead("r0h1", false)
+		r.setDead("r1h0", false)
+		rollBack()
+		r.claim("web")
+	})
+	r.expect(3, "move web --to r1h0 --dry-run --deadline 3s", "may be running on r0h0")
+	r.expect(0, "host down r0h0 --fenced")
+	r.expect(0, "move web --to r1h0 --dry-run")
+}
+
+// The heralds know no more than the census, so this looks like a plain restart.
+func TestAVMWaitsForItsDestinationIfAllHaveGoneBackToTheMiddleOfItsMove(t *testing.T) {
+	t.Parallel()
+	for name, opened := range map[string]bool{"permitted": false, "opened": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			r.expect(0, "vm create web --at r0h1")
+			r.expect(0, "vm create other --at r0h1")
+			var rollBack func()
+			permit := r.permitMove("web", "r0h0", func() { rollBack = r.snapshot("web") })
+			r.afterPowerCut(func() {
+				r.hostLists.Clear()
+				rollBack()
+				if opened {
+					r.editRecord("web", func(vm *fleet.VM) { vm.Permit, vm.Move = permit, permit.Move() })
+				}
+				r.claim("web")
+				r.claim("other")
+			})
+			r.await("the other VM can be moved", func() bool { return r.run("move other --to r1h0 --dry-run").code == 0 })
+			r.expect(3, "move web --to r1h0 --dry-run --deadline 3s", "may be running on r0h0")
+		})
+	}
+}
+
+func TestADeadDestinationHoldsUpNoVMIfAControllerHasOutlivedTheStoresRestart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h1")
+	r.setDead("r0h0", true)
+	r.store.Restart()
+	incarnation := must.Get(r.ledger.Incarnation(t.Context()))
+	r.editRecord("web", func(vm *fleet.VM) {
+		vm.Incarnation, vm.Reclaimed, vm.AbortPresumed = incarnation, true, true
+		vm.Move = fleet.Move{ID: "m", From: "r0h1", To: "r0h0", State: fleet.Aborted}
+	})
+	r.await("web can be moved", func() bool { return r.run("move web --to r1h0 --dry-run").code == 0 })
+}
+
+// The clock was a day ahead of the present one when the newer backup's permit was issued.
+func TestASlowClocksPermitOutranksAnyNewerBackup(t *testing.T) {
+	t.Parallel()
+	for _, witness := range []string{"controller", "heralds"} {
+		t.Run(witness, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			r.expect(0, "vm create web --at r0h1")
+			rollBack := r.snapshot("web")
+			r.editRecord("web", func(vm *fleet.VM) { vm.Permit.Serial += (24 * time.Hour).Microseconds() })
+			r.expect(0, "vm reboot web")
+			newer := r.record("web")
+			r.stopController()
+			disk := must.Get(os.ReadFile(r.disk))
+			rollBack()
+			if witness == "controller" {
+				must.Do(t, os.WriteFile(r.disk, disk, 0o600))
+				r.hostLists.Clear()
+			}
+			r.claim("web")
+			r.afterLeaderRestarts()
+
+			if moved := r.permitMove("web", "r1h0", func() {}); moved.Serial <= newer.Permit.Serial {
+				t.Errorf("the move's permit has the serial %d, and the newer backup's %d", moved.Serial, newer.Permit.Serial)
+			}
+		})
+	}
+	t.Run("boot", func(t *testing.T) {
+		t.Parallel()
+		r := newRig(t)
+		r.expect(0, "vm create web --at r0h1")
+		rollBack := r.snapshot("web")
+		r.editRecord("web", func(vm *fleet.VM) { vm.Permit.Serial += (24 * time.Hour).Microseconds() })
+		r.expect(0, "vm reboot web")
+		newer := r.record("web")
+		r.stopController()
+		r.hold("r0h1", "web", nil)
+		rollBack()
+		r.afterLeaderRestarts()
+		r.await("web starts", func() bool { return r.run("vm start web --at r1h0").code == 0 })
+
+		booted := r.record("web")
+		newer.Sequence = booted.Sequence // which leaves only the serials to tell
+		restored := handover.Record{VM: newer, Exists: true, Incarnation: "third"}
+		if _, err := handover.Claim(restored, booted.Spec, handover.Label{Sequence: booted.Sequence, Permit: booted.Permit}, "r1h0"); err != nil {
+			t.Error(err)
+		}
+	})
+}

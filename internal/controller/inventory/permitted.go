@@ -1,0 +1,51 @@
+package inventory
+
+import (
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A Permitted is a move whose permit may have gone to its source, and that the record does not show yet.
+type Permitted struct {
+	VM     string `json:"vm"`
+	To     string `json:"to"`
+	Serial int64  `json:"serial"`
+}
+
+// AboveForgottenPermits returns the record for which to issue a permit, so that this outranks those
+// of every earlier incarnation.
+func (inv *Inventory) AboveForgottenPermits(vm fleet.VM) fleet.VM {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	vm.Permit.Serial = max(vm.Permit.Serial, inv.history.ReservedBefore)
+	return vm
+}
+
+// HeraldsAreHeard reports whether the census has been compared with the heralds' lists, under this incarnation.
+func (inv *Inventory) HeraldsAreHeard() bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.history.Heard
+}
+
+// unheardDestination names a host that has not vouched, and to which the VM was about to move when
+// the store and every controller stopped. If all have gone back to that moment, only the source
+// says that the move came to nothing.
+func (inv *Inventory) unheardDestination(vm fleet.VM) string {
+	if !vm.Reclaimed || inv.history.Witnessed {
+		return ""
+	}
+	unheard := func(name string) bool {
+		h := inv.hosts[name]
+		return h != nil && h.HasAgent() && !inv.hasVouchedToAnyLeader(h)
+	}
+	if vm.AbortPresumed && unheard(vm.Move.To) {
+		return vm.Move.To
+	}
+	all := inv.history.Permitted
+	if i := slices.IndexFunc(all, func(p Permitted) bool { return p.VM == vm.Name && p.Serial > vm.Permit.Serial && unheard(p.To) }); i >= 0 {
+		return all[i].To
+	}
+	return ""
+}
