@@ -85,7 +85,7 @@ func (a *api) Start(ctx context.Context, req *connect.Request[agentv1.StartReque
 func (a *api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest]) (*connect.Response[agentv1.StopResponse], error) {
 	vm, err := a.vms.Find(req.Msg.Vm)
 	if vm == nil {
-		a.vms.ForgetStopped(req.Msg.Vm)
+		a.vms.Forget(req.Msg.Vm)
 		return reply(&agentv1.StopResponse{}, err)
 	}
 	now := vm.State()
@@ -97,6 +97,7 @@ func (a *api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest
 	}
 	if err == nil {
 		<-vm.Removed()
+		a.vms.Forget(req.Msg.Vm)
 	}
 	return reply(&agentv1.StopResponse{}, err)
 }
@@ -374,6 +375,9 @@ func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverR
 }
 
 func (a *api) Reassert(ctx context.Context, req *connect.Request[agentv1.ReassertRequest]) (*connect.Response[agentv1.ReassertResponse], error) {
+	if err := a.vms.CheckKept(ctx, req.Msg.Vm); err != nil {
+		return reply[agentv1.ReassertResponse](nil, err)
+	}
 	vm, err := a.find(req.Msg.Vm)
 	if err != nil {
 		return reply[agentv1.ReassertResponse](nil, err)

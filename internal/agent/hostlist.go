@@ -17,7 +17,7 @@ import (
 // their disks with the store's. The agent itself makes no use of it.
 type hostList struct {
 	path   string
-	saving chan struct{} // holds a token meanwhile
+	saving chan struct{}                    // holds a token meanwhile
 	saved  atomic.Pointer[agentv1.HostList] // so that a slow disk holds up no report
 }
 

@@ -3,15 +3,19 @@ package agent
 import (
 	"context"
 	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
@@ -140,8 +144,6 @@ func TestAHostPutsBackAStoppedVMThatTheStoreHasLost(t *testing.T) {
 
 func TestAHostPutsBackAVMThatHadDiedBeforeTheStoreLostIt(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 16, `the lost VM is gone`)
-	defer bug.End()
 	r := newRig(t)
 	r.a.killAgent()
 	r.a.killVMs()
@@ -149,7 +151,61 @@ func TestAHostPutsBackAVMThatHadDiedBeforeTheStoreLostIt(t *testing.T) {
 	r.a.startAgent()
 	must.Do(t, r.a.mover().vms.RecordStops(t.Context()))
 	if !r.ledger.read().Exists {
-		bug.Error("after the wipe the lost VM is gone")
+		t.Error("after the wipe the lost VM is gone")
+	}
+}
+
+func TestOnlyAMovesDestinationPutsBackAVMThatHasDiedSince(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.report(r.send())
+	kept := func(h *host) bool {
+		_, err := os.Stat(filepath.Join(h.keepers, vmName+".record"))
+		return err == nil
+	}
+	r.await("the record to follow the VM", func() bool { return kept(r.b) && !kept(r.a) })
+	r.b.killAgent()
+	r.b.killVMs()
+	r.ledger.edit(func() { r.ledger.entry = wiped })
+	r.b.startAgent()
+	must.Do(t, r.b.mover().vms.RecordStops(t.Context()))
+	if vm := r.ledger.read().VM; vm.Host != "B" || !vm.Stopped {
+		t.Errorf("after the wipe the record is %+v", vm)
+	}
+}
+
+// A record that said "stopped" would let the VM be started elsewhere.
+func TestAVMThatRunsOrIsListedAsLostIsNotPutBackAsStopped(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.await("the first claim", func() bool { return r.a.copy().State().Claimed })
+	r.ledger.edit(func() { r.ledger.entry = wiped })
+	must.Do(t, r.a.mover().vms.CheckKept(t.Context(), vmName))
+	if r.ledger.read().VM.Stopped {
+		t.Error("a running VM was put back as stopped")
+	}
+	must.Get(r.a.copy().Reassert(t.Context()))
+
+	r.a.killAgent()
+	r.a.killVMs()
+	r.ledger.edit(func() { r.ledger.entry.Incarnation = "third" })
+	r.a.startAgent()
+	must.Do(t, r.a.mover().vms.RecordStops(t.Context()))
+	if r.ledger.read().VM.Stopped {
+		t.Error("a restart of the store has made a lost VM a stopped one")
+	}
+}
+
+func TestAWipeDoesNotBringBackAVMThatWasDeletedWhileItRan(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	agent := &api{vms: r.a.mover().vms, sender: r.a.mover().sender}
+	must.Get(agent.Stop(t.Context(), connect.NewRequest(&agentv1.StopRequest{Vm: vmName})))
+	must.Do(t, agent.vms.CheckKept(t.Context(), vmName)) // before the controller has deleted the record
+	r.ledger.edit(func() { r.ledger.entry = wiped })
+	must.Do(t, agent.vms.CheckKept(t.Context(), vmName))
+	if r.ledger.read().Exists {
+		t.Error("the deleted VM has come back")
 	}
 }
 

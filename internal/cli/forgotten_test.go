@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -211,7 +211,13 @@ func comesBack(t *testing.T, beginAgain func(*rig)) bool {
 	r.expect(0, "host down r0h0")
 	r.expect(0, "vm delete db")
 	r.afterPowerCut(func() { beginAgain(r) })
+	r.putBack(kept)
+	return must.Get(r.ledger.VM(t.Context(), "db")).Exists
+}
 
+// putBack does what r0h0 would with a record that it has kept.
+func (r *rig) putBack(kept handover.Record) {
+	t := r.T
 	host := r.store.Client(pki.Host, "r0h0")
 	found := must.Get(host.VM(t.Context(), "db"))
 	if next, needed := handover.PutBack(handover.Record(found), kept, "r0h0"); needed {
@@ -219,7 +225,6 @@ func comesBack(t *testing.T, beginAgain func(*rig)) bool {
 			must.Do(t, err)
 		}
 	}
-	return must.Get(r.ledger.VM(t.Context(), "db")).Exists
 }
 
 func TestAVMThatWasDeletedWhileItsHostWasAwayStaysDeletedThroughARestart(t *testing.T) {
@@ -231,9 +236,35 @@ func TestAVMThatWasDeletedWhileItsHostWasAwayStaysDeletedThroughARestart(t *test
 
 func TestAVMThatWasDeletedWhileItsHostWasAwayStaysDeletedThroughAWipe(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 16, `has come back`)
-	defer bug.End()
 	if comesBack(t, func(r *rig) { r.store.Wipe() }) {
-		bug.Error("the deleted VM has come back")
+		t.Error("the deleted VM has come back")
 	}
+}
+
+// The host is back before the controller, and after a second wipe.
+func TestAVMThatWasTakenFromAnAbsentHostAndThenDeletedStaysDeleted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	kept := handover.Record(must.Get(r.ledger.VM(t.Context(), "db")))
+	r.setDead("r0h0", true)
+	r.hold("r0h0", "db", nil)
+	r.expect(0, "host down r0h0")
+	r.expect(0, "vm start db --at r1h0 --fenced")
+	r.expect(0, "vm delete db")
+	r.afterPowerCut(r.store.Wipe)
+	r.afterPowerCut(func() {
+		r.store.Wipe()
+		r.putBack(kept)
+		if !r.record("db").Stopped {
+			t.Fatal("the host has put nothing back")
+		}
+	})
+	if must.Get(r.ledger.VM(t.Context(), "db")).Exists {
+		t.Error("the deleted VM has come back")
+	}
+
+	r.setDead("r0h0", false)
+	r.register(rigHost("r0h0", 1))
+	r.await("the deletion is forgotten", func() bool { return len(must.Get(census.Absences(t.Context(), r.ledger))) == 0 })
 }

@@ -142,6 +142,7 @@ func (c *Controller) lead(ctx context.Context) {
 	background.Go(func() { c.keepCountingMoves(ctx) })
 	background.Go(func() { c.keepHeraldingPermits(ctx) })
 	background.Go(func() { c.hearHeralds(ctx) })
+	background.Go(func() { c.keepEndingAbsences(ctx) })
 
 	eventLog, err := events.Open(ctx, c.ledger, c.self.Name)
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/audit"
+	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -381,8 +382,12 @@ func (c *Controller) reassign(ctx context.Context, vm fleet.VM, to string) error
 // confirmAbsent is step 2, for a record that says "stopped".
 func (c *Controller) confirmAbsent(ctx context.Context, vm fleet.VM) error {
 	host, registered := c.fleet.Host(vm.Host)
-	if !registered || host.Down && host.Report.Silent() {
+	if !registered {
 		return nil
+	}
+	if host.Down && host.Report.Silent() {
+		_, err := census.NoteAbsence(ctx, c.ledger, census.Absence{VM: vm.Name, Hosts: []string{vm.Host}})
+		return err
 	}
 	agent, err := c.fleet.Agent(vm.Host)
 	if err == nil {

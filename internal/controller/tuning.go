@@ -80,6 +80,9 @@ const (
 	// countMovesInterval is how soon after a move the controllers' disks show it. It is a guess.
 	countMovesInterval = time.Second
 
+	// endAbsencesInterval is how soon a host that is back hears of the VMs that it has lost meanwhile. It is a guess.
+	endAbsencesInterval = 5 * time.Second
+
 	// A command waits reportsTimeout for hosts that have yet to report, and looks every reportsInterval.
 	// Both are guesses. A few hosts need about a second.
 	reportsTimeout  = 5 * time.Second

@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -72,10 +74,12 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 		return nil, err
 	}
 	var addresses audit.Addresses
+	var someUnheard atomic.Bool
 	var deletes errgroup.Group
 	deletes.SetLimit(maxParallelVMs)
 	for _, name := range req.Names {
-		if vm, known := c.fleet.VM(name); known {
+		vm, known := c.fleet.VM(name)
+		if known {
 			addresses.Add(vm)
 		}
 		deletes.Go(func() error {
@@ -83,10 +87,20 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 			if err := c.delete(ctx, name, req.Fenced); err != nil {
 				return err
 			}
+			if known {
+				unheard, err := c.noteDeletion(ctx, vm)
+				if err != nil {
+					return err
+				}
+				someUnheard.CompareAndSwap(false, unheard)
+			}
 			return c.forgetReboots(ctx, name)
 		})
 	}
 	err = deletes.Wait()
+	if someUnheard.Load() {
+		err = cmp.Or(err, c.raiseCount(ctx))
+	}
 	c.raiseSurvivors(ctx, &addresses)
 	return &ferryv1.DeleteVMsResponse{}, err
 }

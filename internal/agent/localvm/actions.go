@@ -58,6 +58,7 @@ func (c *Copy) Apply(ctx context.Context, action handover.Action, results Inbox)
 	case handover.Advertise:
 		c.advertise(action.Sequence)
 	case handover.Destroy:
+		c.keepRecord(c.spec.Name, handover.Record{}) // the VM is another host's
 		return c.Destroy()
 	}
 	return nil

@@ -62,6 +62,7 @@ func (c *Copy) agree(record handover.Record) error {
 	}
 	c.update(func(s *State) { s.Label, s.Claimed = label, true })
 	c.advertise(label.Sequence)
+	c.keepRecord(c.spec.Name, record)
 	c.host.Agreed(c, record.VM.Move)
 	return c.port.Allow(label.Virtual)
 }

@@ -37,6 +37,7 @@ type Copy struct {
 	log    *slog.Logger
 
 	allowances *allowances // the host's
+	keepRecord func(vm string, record handover.Record) (awaitDisk func())
 
 	// opening is the swap that opens the copy's move, until the store has answered it.
 	opening *handover.Swap
@@ -116,7 +117,7 @@ func (l Label) bytes() []byte {
 
 func (h *Host) newCopy(spec fleet.Spec, held holder, port Port, gate fleet.Gate, label Label) *Copy {
 	c := &Copy{
-		spec: spec, holder: held, port: port, host: &h.config, allowances: &h.allowances, log: h.config.Log.With("vm", spec.Name),
+		spec: spec, holder: held, port: port, host: &h.config, allowances: &h.allowances, keepRecord: h.keepRecord, log: h.config.Log.With("vm", spec.Name),
 		tasks: make(chan func()), recheck: make(chan struct{}, 1), removed: make(chan struct{}),
 		state: State{Gate: gate, Label: label},
 	}

@@ -168,6 +168,7 @@ func (h *Host) Boot(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	defer h.keepRecord(name, record)()
 	return h.Start(c, nil)
 }
 
@@ -283,7 +284,7 @@ func (h *Host) Start(c *Copy, finishMove func()) (err error) {
 		c.advertise(now.Label.Sequence)
 	}
 	h.room.occupy(c)
-	h.ForgetStopped(c.spec.Name)
+	h.forgetStop(c.spec.Name)
 	go h.watchDisk(c)
 	go h.watchDomain(c)
 	go func() {
@@ -317,6 +318,7 @@ func (h *Host) remove(c *Copy) {
 	case <-c.holder.Gone():
 	case <-h.ctx.Done():
 	}
+	h.doubtKept(c.spec.Name) // a copy that has died in a move may leave the VM on another host
 	wait.Wake(h.keeperEnded)
 	c.holder.Close()
 	freed()

@@ -64,6 +64,7 @@ func (h *Host) ConfirmAbsent(ctx context.Context, vm string) error {
 		c.Recheck() // which puts the record right
 		return fmt.Errorf("%s runs on %s", vm, h.config.Self.Name)
 	}
+	h.doubtKept(vm) // the VM may be about to go to another host
 	return h.whileAbsent(ctx, vm, func() error { return nil })
 }
 
@@ -137,7 +138,8 @@ func (h *Host) recordStop(ctx context.Context, vm string) error {
 	for err == nil {
 		next, needed := handover.Stop(record, label.applyTo(note.Spec), label.Label, h.config.Self.Name)
 		if !needed {
-			h.followStopped(vm, record)
+			kept, _ := h.stopped.get(vm)
+			h.followKept(vm, kept, record)
 			return notes.Remove(vm)
 		}
 		if next.Stopped {

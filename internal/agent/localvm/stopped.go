@@ -19,12 +19,12 @@ import (
 
 const keptRecordSuffix = ".record"
 
-// stoppedVMs are the records of the VMs that are shut down on this host. Such a VM has no copy that
-// could put its record back, so the host keeps that on its disk, beside the keepers' stop notes.
+// stoppedVMs are the records of the VMs that are shut down on this host, or could die here. Such a VM has no
+// copy that could put its record back, so the host keeps that on its disk, beside the keepers' stop notes.
 type stoppedVMs struct {
 	dir string // if it is empty, nothing outlasts the agent
 
-	writing sync.Mutex // held from a change of kept until the disk has it
+	writing sync.Mutex // held from reading kept until the disk has the same
 
 	mu      sync.Mutex
 	kept    map[string]handover.Record // by VM, as last read
@@ -60,35 +60,31 @@ func (s *stoppedVMs) get(vm string) (record handover.Record, found bool) {
 	return record, found
 }
 
-func (s *stoppedVMs) keep(record handover.Record) error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
+// edit replaces a VM's record, and reports whether that is a change. The zero record stands for none.
+func (s *stoppedVMs) edit(vm string, replace func(old handover.Record) handover.Record) (changed bool) {
 	s.mu.Lock()
-	s.kept[record.VM.Name] = record
-	s.mu.Unlock()
-	text, err := json.Marshal(record)
-	if err != nil || s.dir == "" {
-		return err
+	defer s.mu.Unlock()
+	old := s.kept[vm]
+	next := replace(old)
+	if s.kept[vm] = next; !next.Exists {
+		delete(s.kept, vm)
 	}
-	if err := os.MkdirAll(s.dir, 0o700); err != nil {
-		return err
-	}
-	return durable.WriteFile(s.path(record.VM.Name), text)
+	return next != old
 }
 
-func (s *stoppedVMs) forget(vm string) error {
-	if _, found := s.get(vm); !found {
-		return nil
-	}
+// save makes the disk agree with what is kept of a VM.
+func (s *stoppedVMs) save(vm string) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	s.mu.Lock()
-	delete(s.kept, vm)
-	s.mu.Unlock()
-	if _, err := os.Lstat(s.path(vm)); err != nil || s.dir == "" {
-		return nil
+	record, found := s.get(vm)
+	if !found {
+		return durable.Remove(s.path(vm))
 	}
-	return os.Remove(s.path(vm))
+	text, err := json.Marshal(record)
+	if err := errors.Join(err, os.MkdirAll(s.dir, 0o700)); err != nil {
+		return err
+	}
+	return durable.WriteFile(s.path(vm), text)
 }
 
 func (s *stoppedVMs) doubt(vm string) {
@@ -139,23 +135,67 @@ func (h *Host) ExpectStopped(digests map[string]uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(digests)), maps.Keys(s.kept)) {
-		if s.kept[name].VM.Digest() != digests[name] {
+		kept := s.kept[name].VM
+		if _, listed := digests[name]; (listed || kept.Stopped || kept.Move.UnderWay()) && kept.Digest() != digests[name] {
 			s.doubted[name] = true
 			wait.Wake(h.stopsChanged)
 		}
 	}
 }
 
-// ForgetStopped is for a VM that has a copy here, or is being deleted.
-func (h *Host) ForgetStopped(vm string) {
-	if err := h.stopped.forget(vm); err != nil {
-		h.config.Log.Warn("cannot remove the record of a VM that is no longer stopped here", "vm", vm, "error", err)
+// editKept changes what is kept of a VM at once, and saves that in the background. The function
+// that it returns waits for the disk, unless that is too slow.
+func (h *Host) editKept(vm string, replace func(old handover.Record) handover.Record) (awaitDisk func()) {
+	if !h.stopped.edit(vm, replace) || h.stopped.dir == "" || h.ctx.Err() != nil {
+		return func() {}
+	}
+	saving, saved := context.WithCancel(context.Background())
+	go func() {
+		defer saved()
+		if err := h.stopped.save(vm); err != nil {
+			h.config.Log.Warn("cannot save a VM's record, so a wipe of the store could lose the VM or undo its deletion", "vm", vm, "error", err)
+		}
+	}()
+	return func() { wait.For(saving, keepRecordTimeout) }
+}
+
+// keepRecord is editKept for the record of a running copy, or with the zero record for a VM that has gone.
+func (h *Host) keepRecord(vm string, record handover.Record) (awaitDisk func()) {
+	if !record.VM.Hypervisor.Abilities().Boots {
+		record = handover.Record{}
+	}
+	return h.editKept(vm, func(handover.Record) handover.Record { return record })
+}
+
+// Forget is for a VM that is being deleted.
+func (h *Host) Forget(vm string) { h.keepRecord(vm, handover.Record{})() }
+
+// forgetStop is for a VM that has a copy here.
+func (h *Host) forgetStop(vm string) {
+	h.editKept(vm, func(old handover.Record) handover.Record {
+		if old.VM.Stopped {
+			return handover.Record{}
+		}
+		return old
+	})
+}
+
+// doubtKept has the host read a VM's record again soon, if it keeps one.
+func (h *Host) doubtKept(vm string) {
+	if _, found := h.stopped.get(vm); found {
+		h.stopped.doubt(vm)
+		wait.Wake(h.stopsChanged)
 	}
 }
 
-// checkStopped puts back a stopped VM's record if the store has lost it, and then keeps what the ledger says.
-func (h *Host) checkStopped(ctx context.Context, vm string) error {
+// CheckKept puts back the record of a VM that has no copy here, if the store has lost it, and then
+// keeps what the ledger says.
+func (h *Host) CheckKept(ctx context.Context, vm string) error {
+	c, unadopted := h.Find(vm)
 	kept, found := h.stopped.get(vm)
+	if _, noted := h.config.Keepers.StopNotes.Read(vm); c != nil || unadopted != nil || noted && !kept.VM.Stopped {
+		return nil // the copy, or its note, knows better
+	}
 	record, err := h.config.Records.Read(ctx, vm)
 	for err == nil && found {
 		next, needed := handover.PutBack(record, kept, h.config.Self.Name)
@@ -169,23 +209,27 @@ func (h *Host) checkStopped(ctx context.Context, vm string) error {
 	} else if err != nil {
 		return err
 	}
-	h.followStopped(vm, record)
+	h.followKept(vm, kept, record)
 	return nil
 }
 
-// followStopped keeps a record if that has its VM shut down here, and otherwise forgets the VM.
-func (h *Host) followStopped(vm string, record handover.Record) {
-	if !record.VM.IsShutDown() || record.VM.Host != h.config.Self.Name {
-		h.ForgetStopped(vm)
-	} else if err := h.stopped.keep(record); err != nil {
-		h.config.Log.Warn("cannot save the record of a stopped VM, which would not outlast both this agent and the store", "vm", vm, "error", err)
+// followKept replaces kept by a later reading, unless a boot or a deletion has come between.
+func (h *Host) followKept(vm string, kept, record handover.Record) {
+	if record.VM.Host != h.config.Self.Name || !kept.Exists && !record.VM.IsShutDown() {
+		record = handover.Record{}
 	}
+	h.editKept(vm, func(now handover.Record) handover.Record {
+		if now != kept {
+			return now
+		}
+		return record
+	})()
 }
 
 // checkDoubtedStops leaves in doubt those that it cannot check.
 func (h *Host) checkDoubtedStops(ctx context.Context, names []string) (err error) {
 	for _, vm := range names {
-		if errCheck := h.checkStopped(ctx, vm); errCheck != nil {
+		if errCheck := h.CheckKept(ctx, vm); errCheck != nil {
 			h.stopped.doubt(vm)
 			err = errors.Join(err, errCheck)
 		}

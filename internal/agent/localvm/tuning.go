@@ -123,3 +123,6 @@ const stoppedDomainRounds = 60
 
 // keptFree is memory that no staged copy may count on. It is a guess at what a keeper and a QEMU take for themselves.
 const keptFree = 256 * fleet.MiB
+
+// keepRecordTimeout is how long a boot, a stop or a deletion waits for the host's disk to take the VM's record. It is a guess.
+const keepRecordTimeout = 2 * time.Second

@@ -84,6 +84,7 @@ type memory struct {
 	Reserved int64 `json:"reserved,omitzero"`
 
 	Networks []fleet.TenantNetwork `json:"networks,omitempty"`
+	Absences []Absence             `json:"absences,omitempty"`
 }
 
 // IsWhole reports whether the ledger is known to have the name, the addresses and the device of

@@ -1,6 +1,7 @@
 package census
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -9,14 +10,16 @@ import (
 
 // No host knows of a network that has no VM, so the controllers remember the networks too.
 
-// networksAt returns the networks to remember with a census. Each change of them raises its count.
-func (t *Taker) networksAt(ctx context.Context, census Census) ([]fleet.TenantNetwork, error) {
-	if t.networksRead && census.Count == t.memory.Count {
-		return t.memory.Networks, nil
+// recordsAt returns the networks and the absences to remember with a census. Each change that matters raises its count.
+func (t *Taker) recordsAt(ctx context.Context, census Census) ([]fleet.TenantNetwork, []Absence, error) {
+	if t.recordsRead && census.Count == t.memory.Count {
+		return t.memory.Networks, t.memory.Absences, nil
 	}
-	networks, err := t.ledger.Networks(ctx)
-	t.networksRead = err == nil
-	return networks, err
+	networks, errNetworks := t.ledger.Networks(ctx)
+	absences, errAbsences := Absences(ctx, t.ledger)
+	err := cmp.Or(errNetworks, errAbsences)
+	t.recordsRead = err == nil
+	return networks, absences, err
 }
 
 // putBackNetworks is for a census that has yet to take in this controller's memory. It does nothing

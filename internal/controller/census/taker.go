@@ -99,7 +99,7 @@ type Taker struct {
 	memory  memory
 	unsaved bool
 
-	networksRead bool // from the ledger, by this process
+	recordsRead bool // from the ledger, by this process
 }
 
 // NewTaker returns a taker that remembers nothing.
@@ -204,11 +204,11 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 		Whole: census.IsWhole(), Heard: census.Heard, Agreed: census.allRecall(own.Digest), Witnessed: len(census.Recalled) > 0,
 		ReservedBefore: census.ReservedBefore, Permitted: census.Permitted,
 	})
-	networks, err := t.networksAt(ctx, census)
+	networks, absences, err := t.recordsAt(ctx, census)
 	if err != nil {
 		return Census{}, nil, err
 	}
-	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.EditionDigest, census.EditionSince, census.Moves, census.Reserved, networks})
+	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.EditionDigest, census.EditionSince, census.Moves, census.Reserved, networks, absences})
 	return census, hosts, nil
 }
 
@@ -222,6 +222,9 @@ func (t *Taker) catchUp(ctx context.Context, census *Census, incarnation string)
 	}
 	if t.memory.Incarnation != incarnation {
 		if err := t.putBackNetworks(ctx, *census); err != nil {
+			return err
+		}
+		if err := t.putBackAbsences(ctx, *census); err != nil {
 			return err
 		}
 		census.add(t.memory, t.isRecorded)

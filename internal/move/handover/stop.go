@@ -19,8 +19,9 @@ func Stop(r Record, spec fleet.Spec, label Label, host string) (next fleet.VM, n
 	return next, err == nil
 }
 
-// PutBack returns the record that host must swap in, given that the VM's record had it shut down there when
-// host last read it, as kept. It returns false unless the store has forgotten some of that.
+// PutBack returns the record that host must swap in, given that it has no copy of the VM, and was its owner when
+// it last read the record, as kept. It returns false unless the store has forgotten some of that.
+// A VM that had died comes back stopped, since only a running copy may claim a route.
 //
 // The VM may have been started elsewhere while host was away. So the record stays stale, like one from
 // a backup: it changes no route, yields to any later permit, and no VM boots on its word alone.
@@ -33,7 +34,7 @@ func PutBack(r, kept Record, host string) (next fleet.VM, needed bool) {
 		next = putBack(rebuilt(spec, kept.VM.Permit), host, kept.VM.Incarnation, sequence)
 		next.DiskGeneration = kept.VM.DiskGeneration
 		return next, true
-	case !r.stale() || !r.mayBeReclaimedBy(host) || r.VM.Permit != kept.VM.Permit:
+	case !kept.VM.IsShutDown() || !r.stale() || !r.mayBeReclaimedBy(host) || r.VM.Permit != kept.VM.Permit:
 		return r.VM, false
 	}
 	next = r.VM

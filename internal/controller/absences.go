@@ -1,0 +1,64 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/controller/census"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// noteDeletion reports whether a host that is away may keep a record of the VM, which has been deleted.
+// The caller must then raise the count. See census.Absence.
+func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM) (unheard bool, err error) {
+	if !vm.Hypervisor.Abilities().Boots {
+		return false, nil
+	}
+	absence := census.Absence{VM: vm.Name}
+	absence.Hosts = slices.DeleteFunc([]string{vm.Host, vm.Move.From, vm.Move.To}, func(name string) bool {
+		h, _ := c.fleet.Host(name)
+		return !h.HasAgent() || !h.Down && !h.Report.Silent()
+	})
+	for _, nic := range vm.Identities() {
+		absence.Tombstones = append(absence.Tombstones, ledger.Tombstone{Name: vm.Name, NIC: nic, Sequence: vm.Sequence + 1, PermitSerial: vm.Permit.Serial})
+	}
+	return census.NoteAbsence(ctx, c.ledger, absence)
+}
+
+// keepEndingAbsences has the hosts that are back read what they have missed. It returns when the term ends.
+func (c *Controller) keepEndingAbsences(ctx context.Context) {
+	for wait.For(ctx, endAbsencesInterval) {
+		absences, err := census.Absences(ctx, c.ledger)
+		for _, a := range absences {
+			for _, host := range a.Hosts {
+				if err == nil && c.hasHeardOf(ctx, a.VM, host) {
+					err = census.EndAbsence(ctx, c.ledger, a.VM, host)
+				}
+			}
+		}
+		if err != nil {
+			slog.Debug("cannot tell the hosts that are back of the VMs that they have lost", "error", err)
+		}
+	}
+}
+
+// hasHeardOf reports whether a host is known to keep no old record of a VM.
+func (c *Controller) hasHeardOf(ctx context.Context, name, hostName string) bool {
+	host, known := c.fleet.Host(hostName)
+	switch vm, _ := c.fleet.VM(name); {
+	case !known:
+		return true // an operator has removed it
+	case !host.Report.Answered() || host.Down:
+		return false
+	case host.Report.CopyOf(name) != nil:
+		return vm.Host == hostName
+	}
+	ctx, cancel := context.WithTimeout(ctx, reassertTimeout)
+	defer cancel()
+	return connect.CodeOf(c.haveRecordRead(ctx, fleet.VM{Spec: fleet.Spec{Name: name}, Host: hostName})) == connect.CodeNotFound
+}
