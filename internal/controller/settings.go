@@ -6,6 +6,11 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
+// MaySignSettings reports whether every agent can read signed settings. A standby can say so too.
+func (c *Controller) MaySignSettings(ctx context.Context) bool {
+	return c.fleet.Sync(ctx) == nil && c.fleet.MaySignSettings(ctx)
+}
+
 // signSettings returns the spec with its policy and virtual IPs signed as the VM's latest, unless
 // some agents are too old for that.
 func (c *Controller) signSettings(ctx context.Context, spec fleet.Spec) fleet.Spec {

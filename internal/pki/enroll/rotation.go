@@ -158,7 +158,7 @@ func (s Server) probe(ctx context.Context, addr netip.AddrPort, d *enrollv1.Daem
 // keepPermitsCurrent has the newest authority sign every VM's permit, for as long as a rotation
 // lasts. A host needs its VMs' permits to put their records back into a store that has lost them.
 func (s Server) keepPermitsCurrent(ctx context.Context) {
-	if len(s.Identity.Authorities()) == 1 || s.Authority.Name() != s.Identity.NewestAuthority() {
+	if len(s.Identity.Authorities()) == 1 {
 		return
 	}
 	rests := wait.Backoff{First: firstRenewalCheck, Last: lastRenewalCheck}
@@ -171,8 +171,19 @@ func (s Server) keepPermitsCurrent(ctx context.Context) {
 
 // countersignPermits changes only signatures. A permit keeps its serial, so it outranks just
 // what it did before. A host reads the new signature when its agent next starts.
+//
+// A permit of release 0.1 is good with any settings, so it is bound to the record's. That begins
+// before the controllers switch, so that the new authority signs no such permit for a move.
 func (s Server) countersignPermits(ctx context.Context) error {
-	names, err := s.vmsWithOldPermits(ctx)
+	switched := s.Authority.Name() == s.Identity.NewestAuthority()
+	binds := s.MaySignSettings != nil && s.MaySignSettings(ctx)
+	find := s.vmsWithUnboundPermits
+	if switched {
+		find = s.vmsWithOldPermits
+	} else if !binds {
+		return nil
+	}
+	names, err := find(ctx)
 	if err != nil {
 		return err
 	}
@@ -186,15 +197,41 @@ func (s Server) countersignPermits(ctx context.Context) error {
 		if !entry.Exists || vm.Move.UnderWay() || s.Identity.VerifyPermit(vm) != nil {
 			continue
 		}
-		vm.Permit = s.Authority.Countersign(vm)
 		if s.Identity.VerifySettings(vm.Spec) == nil {
 			vm.Spec = s.Authority.CountersignSettings(vm.Spec)
 		}
+		if binds && isUnbound(vm) {
+			vm = s.bindSettings(vm)
+		}
+		vm.Permit = s.Authority.Countersign(vm)
 		if _, _, err := s.Ledger.Swap(ctx, entry, vm); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// isUnbound reports whether a VM's permit is good with unsigned settings.
+func isUnbound(vm fleet.VM) bool { return vm.Permit.Serial > 0 && vm.Permit.SettingsSerial == 0 }
+
+// bindSettings signs with the lowest serial, since the record may be from a backup, and the VM's host have a later change.
+func (s Server) bindSettings(vm fleet.VM) fleet.VM {
+	if vm.Signed.Serial == 0 {
+		vm.Signed.Serial = 1
+		vm.Spec = s.Authority.CountersignSettings(vm.Spec)
+	}
+	vm.Permit.SettingsSerial, vm.Permit.SettingsDigest = vm.Signed.Serial, vm.SettingsDigest()
+	return vm
+}
+
+func (s Server) vmsWithUnboundPermits(ctx context.Context) (names []string, err error) {
+	vms, err := s.Ledger.VMs(ctx)
+	for _, vm := range vms {
+		if isUnbound(vm) {
+			names = append(names, vm.Name)
+		}
+	}
+	return names, err
 }
 
 // vmsWithOldPermits names the VMs whose permits would not outlast the retirement of old authorities.

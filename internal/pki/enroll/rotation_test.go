@@ -1,11 +1,13 @@
 package enroll
 
 import (
+	"context"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll/enrollv1"
 	"github.com/tallowmere/ferry/internal/store/storetest"
@@ -70,5 +72,44 @@ func TestOnlyTheTruePermitsOfVMsAtRestAreCountersigned(t *testing.T) {
 		if vm.Name == "resting" && (server.Identity.HasOldPermit(now) || server.Identity.VerifySettings(now.Spec) != nil) {
 			t.Error("the new authority has not signed the settings of the resting VM")
 		}
+	}
+}
+
+func TestAfterARotationNoPermitOfRelease01IsGoodWithOtherSettings(t *testing.T) {
+	t.Parallel()
+	store, dir, next := storetest.Start(t), t.TempDir(), filepath.Join(t.TempDir(), "next")
+	must.Do(t, store.Authority.Issue(dir, pki.Controller, "c0"))
+	successor := must.Get(must.Get(pki.Load(dir)).NewSuccessor(next))
+	must.Do(t, pki.Trust(dir, filepath.Join(next, pki.AuthorityFile)))
+	upgraded := false
+	server := Server{Authority: store.Authority, Identity: must.Get(pki.Load(dir)), Ledger: store.Client(pki.Operator, "dana")}
+	server.MaySignSettings = func(context.Context) bool { return upgraded }
+	old := fleet.VM{Spec: fleet.Spec{Name: "db", NIC: fleet.NIC{VNI: 1}}, Host: "a", Sequence: 1, Incarnation: must.Get(server.Ledger.Incarnation(t.Context()))}
+	old.Permit = store.Authority.PermitToRun(old)
+	must.Do(t, server.Ledger.Create(t.Context(), old))
+	countersigned := func() fleet.VM {
+		must.Do(t, server.countersignPermits(t.Context()))
+		return must.Get(server.Ledger.VM(t.Context(), "db")).VM
+	}
+
+	if countersigned() != old {
+		t.Error("the record has changed, although some agent could not read it")
+	}
+	upgraded = true
+	if countersigned().Permit.SettingsSerial == 0 {
+		t.Error("the new authority could permit a move with unsigned settings")
+	}
+	server.Authority = successor
+	now := countersigned()
+	must.Do(t, successor.VerifyPermit(now))
+	must.Do(t, server.Identity.VerifySettings(now.Spec))
+
+	putBack := func(spec fleet.Spec) error {
+		wiped := handover.Record{Incarnation: "second"}
+		return handover.CheckWrite("a", wiped, must.Get(handover.Claim(wiped, spec, handover.Label{Sequence: 1, Permit: now.Permit}, "a")))
+	}
+	must.Do(t, putBack(now.Spec))
+	if putBack(now.WithSettings(fleet.Settings{Policy: fleet.Policy{MaxSlowdown: 1}})) == nil {
+		t.Error("the host can put back another policy")
 	}
 }
