@@ -268,3 +268,17 @@ func TestAVMThatWasTakenFromAnAbsentHostAndThenDeletedStaysDeleted(t *testing.T)
 	r.register(rigHost("r0h0", 1))
 	r.await("the deletion is forgotten", func() bool { return len(must.Get(census.Absences(t.Context(), r.ledger))) == 0 })
 }
+
+func TestAReturnThatFindsNoVMSaysIfTheHomesMayHaveBeenLost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	const note = "may have lost the homes"
+	r.expect(0, "vm create db --at r0h1")
+	r.afterPowerCut(r.store.Restart)
+	if got := r.run("undrain r1 --return"); got.code != 0 || strings.Contains(got.stderr, note) {
+		t.Errorf("after a restart the return ends with %d\n%s", got.code, got.stderr)
+	}
+	r.afterPowerCut(r.store.Wipe)
+	r.afterPowerCut(r.store.Restart)
+	r.expect(0, "undrain r1 --return", "no VM was brought back", note)
+}

@@ -147,6 +147,7 @@ func (c *console) conclude(ctx context.Context, job *ferryv1.Job) error {
 	if !c.json {
 		show.Outcome(c.out, job)
 	}
+	c.explainEmptyReturn(ctx, job)
 	homes := c.hostsAfterReturn(ctx, job)
 	if !c.json && len(homes) > 0 {
 		show.Reopened(c.out, "back in service", job.Order.ReturnTo, homes)
@@ -198,6 +199,17 @@ func (c *console) hostsAfterReturn(ctx context.Context, job *ferryv1.Job) []*fer
 	}
 	list, _ := c.ListHosts(ctx, &ferryv1.ListHostsRequest{At: place})
 	return list.GetHosts()
+}
+
+// explainEmptyReturn says why a return may have found no VM, although some were drained.
+func (c *console) explainEmptyReturn(ctx context.Context, job *ferryv1.Job) {
+	place := job.Order.ReturnTo
+	if place == "" || len(job.Moves) > 0 || job.Outcome == ferryv1.Refused {
+		return
+	}
+	if list, _ := c.ListMaintenances(ctx, &ferryv1.ListMaintenancesRequest{}); list.GetSomeMayBeLost() {
+		fmt.Fprintf(c.status, "Ferry knows of no VM that is away from a home in %s, but the store has been wiped or restored, and may have lost the homes from a drain before that\n  try: ferry move VM --to %[1]s, for each VM that belongs there\n", place)
+	}
 }
 
 // isInMaintenance reports whether a maintenance of exactly that place holds any of the hosts.

@@ -18,7 +18,7 @@ func (c *Controller) ListMaintenances(context.Context, *ferryv1.ListMaintenances
 	if err != nil {
 		return nil, err
 	}
-	return &ferryv1.ListMaintenancesResponse{Maintenances: t.jobs.Maintenances()}, nil
+	return &ferryv1.ListMaintenancesResponse{Maintenances: t.jobs.Maintenances(), SomeMayBeLost: c.fleet.StoreHasEverForgotten()}, nil
 }
 
 // Undrain ends the maintenances that hold a place.

@@ -2100,8 +2100,10 @@ func (*ListMaintenancesRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListMaintenancesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Maintenances  []*Maintenance         `protobuf:"bytes,1,rep,name=maintenances,proto3" json:"maintenances,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Maintenances []*Maintenance         `protobuf:"bytes,1,rep,name=maintenances,proto3" json:"maintenances,omitempty"`
+	// The store has been wiped or restored at some time, which may have lost maintenances and their VMs' homes.
+	SomeMayBeLost bool `protobuf:"varint,2,opt,name=some_may_be_lost,json=someMayBeLost,proto3" json:"some_may_be_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2141,6 +2143,13 @@ func (x *ListMaintenancesResponse) GetMaintenances() []*Maintenance {
 		return x.Maintenances
 	}
 	return nil
+}
+
+func (x *ListMaintenancesResponse) GetSomeMayBeLost() bool {
+	if x != nil {
+		return x.SomeMayBeLost
+	}
+	return false
 }
 
 type CheckPowerOffRequest struct {
@@ -3302,9 +3311,10 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x0fUndrainResponse\x12$\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\x12\x16\n" +
 	"\x06lifted\x18\x02 \x03(\tR\x06lifted\"\x19\n" +
-	"\x17ListMaintenancesRequest\"U\n" +
+	"\x17ListMaintenancesRequest\"~\n" +
 	"\x18ListMaintenancesResponse\x129\n" +
-	"\fmaintenances\x18\x01 \x03(\v2\x15.ferry.v1.MaintenanceR\fmaintenances\"]\n" +
+	"\fmaintenances\x18\x01 \x03(\v2\x15.ferry.v1.MaintenanceR\fmaintenances\x12'\n" +
+	"\x10some_may_be_lost\x18\x02 \x01(\bR\rsomeMayBeLost\"]\n" +
 	"\x14CheckPowerOffRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12-\n" +
 	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"v\n" +

@@ -33,7 +33,8 @@ type Census struct {
 	Short     bool `json:"short,omitzero"`
 
 	// Forgot means that this incarnation began from a backup, or with less than a controller remembers.
-	Forgot bool `json:"forgot,omitzero"`
+	Forgot        bool `json:"forgot,omitzero"`
+	ForgotEarlier bool `json:"forgot_earlier,omitzero"` // so did an earlier one
 
 	// Remembered is the highest count that any controller has brought into this incarnation.
 	Remembered int64 `json:"remembered,omitzero"`
@@ -133,7 +134,7 @@ func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 	*c = Census{
 		Incarnation: incarnation, Count: c.Count, CountFound: c.Count, Missing: c.Missing, Controllers: c.Controllers, Edition: c.Edition, EditionDigest: c.EditionDigest,
 		EditionSince: c.EditionSince, Moves: c.Moves, MovesFound: c.Moves, Reserved: c.Reserved, ReservedBefore: c.Reserved, Permitted: c.Permitted,
-		Short: fromBackup || c.Count > 0 && !c.IsWhole(), Forgot: fromBackup,
+		Short: fromBackup || c.Count > 0 && !c.IsWhole(), Forgot: fromBackup, ForgotEarlier: c.Forgot || c.ForgotEarlier,
 	}
 	if c.Count == 0 {
 		// A count from before a wipe must not pass for a later one, even if no controller remembers it.

@@ -63,6 +63,7 @@ type Findings struct {
 	Agreed    bool // every controller has the same formers
 	Witnessed bool // some controller has kept running since the last incarnation
 
+	EverForgot     bool  // the store has been wiped or restored, under this incarnation or an earlier one
 	ReservedBefore int64 // no earlier incarnation's permit has a higher serial
 	Permitted      []Permitted
 }
@@ -137,6 +138,13 @@ func (inv *Inventory) NoteCensus(incarnation string, found Findings) {
 		h.Findings = found
 		inv.notify()
 	}
+}
+
+// StoreHasEverForgotten reports whether the store is known to have been wiped or restored.
+func (inv *Inventory) StoreHasEverForgotten() bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.history.EverForgot
 }
 
 // needsEveryReport reports whether the VM may be moved only once every host has vouched.
