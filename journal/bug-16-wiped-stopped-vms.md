@@ -15,24 +15,26 @@ A disk image that had been rolled back still passed for the VM's own.
 - Each controller keeps the networks on its disk, beside the list of hosts (`controller/census/networks.go`).
 - A shutdown raises a generation in an attribute of the image, and the stop records it. No VM boots from an earlier one without `--new-disk`.
 
-**What no fix can cover.** Each of these leaves no witness.
-
-- A stopped VM is lost if its host is fenced as well as the store wiped, and a network with no VM if the controllers lose their disks too. So is a stopped VM that a drain has just given to
-  another host, if the wipe comes before that host's next poll.
-- Old bytes that are copied into an image look like any other edit that an operator makes while the VM is stopped. A guest that crashed has marked nothing, so a rollback within its last run
-  is not noticed. Nor can a device, or a file system without extended attributes, be marked.
+**What no fix can cover.** Old bytes that are copied into an image look like any other edit that an operator makes while the VM is stopped. A guest that crashed has marked nothing, so a rollback within its last run
+looks like writes that the crash lost. Nor can a device, or a file system without extended attributes, be marked. A network with no VM is lost if the controllers lose their disks with the store's, since no copy of it is then left.
 
 **An independent review found** that a host could not put a stop back over a restored record whose unsigned settings differed from its own, and then dropped its copy. That is mended.
 It found no way to a second copy, on real processes too, nor by reading to an invented VM: a record that is put back needs a controller's permit, and no VM boots from it until every host has reported.
 
-**Still open.** The review also found two parts for which a fix is possible, and has not been tried. Each has a test that is expected to fail.
+**Three more parts** have been fixed since.
 
-- A VM that was deleted while its host was away comes back stopped, if the store is wiped before that host returns. The controllers could keep such a tombstone on their disks until the host has heard of it.
-  See `TestAVMThatWasDeletedWhileItsHostWasAwayStaysDeletedThroughAWipe`.
-- A VM that is `lost` has neither a copy nor a kept record, so a wipe forgets it. Its host could keep the record of every VM that it owns. See `TestAHostPutsBackAVMThatHadDiedBeforeTheStoreLostIt`.
+- A wipe forgot a VM that was `lost`. A host now keeps the record of every VM that Ferry runs there, until the VM leaves or is deleted. One that has died comes back `stopped`: only a running copy may claim a route.
+  A libvirt domain that does not run has to be adopted again.
+- A VM that was deleted while its host was away came back after a wipe. The ledger now notes each host that is away when a VM is taken from it or deleted (`controller/census/absences.go`). The controllers
+  keep that VM's tombstones on their disks, and put them back, until the host has heard. A copy that still runs there is then a stray, as it would be without the wipe.
+- A stopped VM that a drain had just given to another host was on no host's disk until the next poll. The old host now keeps it until the new one has been told to.
 
-**Cost.** One synced file for each stop, and a digest for each stopped VM in each poll. Booting from a rolled-back snapshot needs `--new-disk`. A VM that release 0.1 booted gets generations from its next boot on.
+**Still open.** A VM that does not run is forgotten if the store is wiped and its host never returns with its disk. This entry once said that no fix is possible, but the controllers could be a third witness.
+That has not been tried: their one file is rewritten for each batch of moves, and 120,000 records would need a store of its own. See `TestAStoppedVMOutlastsAWipeAndTheLossOfItsHost`.
+
+**Cost.** One synced file for each stop and boot, and in the background for each move and claim. A digest for each stopped VM in each poll. One more read of the store for each deletion. Booting from a rolled-back snapshot needs `--new-disk`. A VM that release 0.1 booted gets generations from its next boot on.
 
 **Tests.** `TestAHostPutsBackAStoppedVMThatTheStoreHasLost`, `TestAStoppedVMsRecordFollowsItToAnotherHostAndEndsWithIt`, `TestAStoppedVMIsPutBackUnlessTheStoreKnowsBetter`,
-`TestANetworkWithNoVMOutlastsAWipeUnlessItWasDeleted`, `TestADiskThatWasRolledBackIsRefused`, and on real processes `TestAStoppedVMOutlastsADrainAndAWipe`
+`TestAHostPutsBackAVMThatHadDiedBeforeTheStoreLostIt` and the three after it, `TestAVMThatWasDeletedWhileItsHostWasAwayStaysDeletedThroughAWipe`, `TestAVMThatWasTakenFromAnAbsentHostAndThenDeletedStaysDeleted`,
+`TestADrainedHostKeepsAStoppedVMsRecordUntilTheNextHostHasIt`, `TestANetworkWithNoVMOutlastsAWipeUnlessItWasDeleted`, `TestADiskThatWasRolledBackIsRefused`, and on real processes `TestAStoppedVMOutlastsADrainAndAWipe`
 and `TestAVMDoesNotBootFromAnImageThatWasRolledBack`.

@@ -1,6 +1,6 @@
 # Bug 33: a host can choose a VM's policy
 
-**State.** Fixed, except for the VMs that release 0.1 has booted.
+**State.** Fixed, except for the VMs that release 0.1 has booted, until the authority has been rotated.
 
 ## How it showed
 
@@ -30,12 +30,17 @@ If the store has lost a change, the VM's host is its only witness. One that with
 Release 0.1 signed no settings. Under one of its permits the store refuses only a policy that no operator could have set, and any change
 to a record that it has not forgotten. The VM gets a better permit at its next boot, or at its first move after a change of settings.
 
-An independent review found that a fix is possible. Once every agent is new, the leader could sign each VM's settings and give it a new permit. A rotation of the authority would then void the old ones.
-That has not been tried. `TestAHostCannotChangeAForgottenPolicyOfAVMFromBeforeTheUpgrade` shows the bug, and is expected to fail.
+A new permit is not enough, since the host keeps the old one. Only a [rotation of the authority](../docs/rotation.md) voids that. So a rotation, once every agent is new, signs each such VM's settings and
+binds its permit to them (`pki/enroll/rotation.go`). It begins before the controllers switch, so that the new authority signs no unbound permit for a move. It misses a VM that is in a move until the switch, and moves
+again at once. The cost is that no agent can then go back to release 0.1.
+
+Without a rotation the bug stays. A wiped store cannot tell a liar from an honest host that has been away since the upgrade, and to refuse both would lose running VMs. The fix left to try is for the controllers
+to keep those VMs' settings on their disks, and put them back. That needs the same store of records as [bug 16](bug-16-wiped-stopped-vms.md).
+`TestAHostCannotChangeAForgottenPolicyOfAVMFromBeforeTheUpgrade` shows the bug, and is expected to fail.
 
 ## Tests
 
 `TestAHostCannotHangThePlannerWithAPolicy`, `TestAHostCannotChangeAPolicyThatTheStoreKnows` and `TestAHostCannotPutBackAnImpossiblePolicy`.
-`TestAHostCannotChangeAPolicyThatTheStoreHasForgotten` and `TestAHostPutsBackOnlyTheLatestSettingsThatAControllerHasSigned` cover the signature.
+`TestAHostCannotChangeAPolicyThatTheStoreHasForgotten` and `TestAHostPutsBackOnlyTheLatestSettingsThatAControllerHasSigned` cover the signature, and `TestAfterARotationNoPermitOfRelease01IsGoodWithOtherSettings` the rotation.
 
 An independent review took out each of the store's two refusals of unsigned settings, and saw its test fail.

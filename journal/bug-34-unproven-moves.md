@@ -1,6 +1,6 @@
 # Bug 34: a former host can have an unproven record moved
 
-**State:** fixed in part.
+**State:** fixed.
 
 **How it showed.** By reading, and in the exploration.
 
@@ -19,19 +19,25 @@
 2. A host claims no more than its permit allows. If its copy is higher, it has the record but does not yet use it (`handover.ErrDrifted`). The leader's repair of routes raises the record above the copy, and gives it a new permit once all hosts have reported.
 3. A boot from an unproven record raises the sequence by 64,000, and not 1,000. Its permit then outranks any backup that is up to 63,000 sequences, or some sixty restores, ahead.
 
-**An independent review found** that two cases stay open.
+**An independent review found** two more cases, which are mended (`controller/permits.go`).
 
-1. The store and every controller restart from disks that are older than a move, and no VM has been created since. That looks like a plain restart, so the lying source's claim can be moved while the destination is silent.
-   The count follows a move, so the store's disks alone will do if the controllers stop within that second. The fix left to try is to tell the heralds of [bug 4](bug-04-forgotten-vms.md) before each move is permitted,
-   and to hold back any VM that the ledger shows in a move with a silent host.
-2. After a restore, a VM is moved under a clock that is behind a newer backup's permit, and that backup is then restored. The VM runs on, but its host cannot claim the record. A boot meets this only if the backup is over 63,000 sequences ahead.
-   The fix left to try is to keep the highest serial with the controllers and the heralds, and to issue none below it.
+1. The store and every controller restarted from disks that were older than a move. That looked like a plain restart, so the lying source's claim could be moved while the destination was silent.
+   Now no source gets its permit until the census names the move, and the heralds of [bug 4](bug-04-forgotten-vms.md) have that edition. Moves that begin together share one.
+   - If the disks go back to before that edition, the heralds give it away. So a restart counts as plain, for moves, only once each herald has been asked and at least half have answered.
+   - If they go back to after it, the census or the record names the destination. That one VM then waits for that one host, unless the leader has kept running since before the restart.
+2. After a restore, a VM was moved or booted under a clock that was behind a newer backup's permit, and that backup was then restored. The VM's host could not claim the record.
+   Now the census, the controllers' disks and the heralds hold a serial that no permit exceeds, and a later incarnation issues only higher ones. Serials are reserved ten seconds ahead, so few boots need an edition.
+
+**What cannot be fixed.** If every machine that heard of the move is silent, lies or has gone back, those that answer are in the state of a plain restart, after which one dead host must not stop a drain.
+That includes a leader which kept running, but was cut off during the move, if the store goes back to the middle of it.
 
 **Cost.** If the store has forgotten something, and a controller has also restarted or is gone, one dead host stops all moves until `ferry host down HOST --fenced`. A plain restart of the store stops none,
 unless every controller loses its disk at the same time.
-After the store has begun again, each controller keeps about 100 bytes for each VM. While VMs move, it writes its disk once a second.
+After the store has begun again, each controller keeps about 100 bytes for each VM. While VMs move, it writes its disk about twice a second.
+Each batch of moves begins later, by a write to the store, one to the leader's disk, and one to the disks of 16 hosts. A herald that is frozen, or whose disk is, adds a second once, and is then not waited for.
+The first batch after a host has joined waits until all have the new list. If the store and the leader restart together, a VM whose move was open to a host that has died waits until that host is fenced.
 
 **Tests.** `TestAVMThatMayRunOnAnUnheardHostIsNotMoved`, `TestAfterAWipeADeadHostHoldsUpOnlyTheVMsThatItMayRun`, `TestAStoreThatHasForgottenOnlyAMoveIsFoundOut`, `TestOneControllersMemoryLetsNoVMMoveAfterAWipe`, `TestADeadHostHoldsUpNoMoveIfTheStoreHasOnlyRestarted` and
 `TestADrainWaitsForAHostThatMayRunItsVM`; `TestALiarThatUsesUpTheDriftLocksTheTrueHostOutAfterAnotherWipe` and `TestADriftedRecordRisesAboveItsCopy`; `TestACopyClaimsItsRecordFromANewerBackupThanItWasBootedFrom`.
 The exploration no longer steps around the second case.
-For what is open, `TestAMoveIsNotForgottenIfTheControllersGoBackWithTheStore` and `TestASlowClocksPermitOutranksAnyNewerBackup`.
+Those in `cli/rollback_test.go` cover the review's cases. Two of them replace tests that were expected to fail: those wrote the move or the slow permit by hand, so no fix in the controller could have reached them.

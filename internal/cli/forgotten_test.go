@@ -5,14 +5,17 @@ import (
 	"net/netip"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -281,4 +284,43 @@ func TestAReturnThatFindsNoVMSaysIfTheHomesMayHaveBeenLost(t *testing.T) {
 	r.afterPowerCut(r.store.Wipe)
 	r.afterPowerCut(r.store.Restart)
 	r.expect(0, "undrain r1 --return", "no VM was brought back", note)
+}
+
+func TestADrainedHostKeepsAStoppedVMsRecordUntilTheNextHostHasIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.expect(0, "vm stop db")
+	digest := r.record("db").Digest()
+	var polls, toldToKeep atomic.Int32
+	r.onPoll.Store("r0h0", func(req *agentv1.StatusRequest) {
+		if req.Stopped.GetDigests()["db"] == digest {
+			toldToKeep.Add(1)
+		}
+		polls.Add(1)
+	})
+	var keptMeanwhile atomic.Bool
+	r.onReassert.Store("r1h0", func() {
+		before := toldToKeep.Load()
+		keptMeanwhile.Store(eventually(time.Minute, func() bool { return toldToKeep.Load() >= before+2 }))
+	})
+	r.expect(0, "drain r0h0 --exclude r0h1")
+	r.await("r0h0 has kept the record while r1h0 was reading it", keptMeanwhile.Load)
+	kept, asked := toldToKeep.Load(), polls.Load()
+	r.await("r0h0 may forget it", func() bool { return polls.Load()-asked > toldToKeep.Load()-kept+1 })
+}
+
+func TestAStoppedVMOutlastsAWipeAndTheLossOfItsHost(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 16, `the stopped VM is gone`)
+	defer bug.End()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.expect(0, "vm stop db")
+	r.afterPowerCut(r.store.Wipe)
+	r.expect(0, "host down r0h0 --fenced")
+	r.expect(0, "vm create web")
+	if !r.record("db").Stopped {
+		bug.Error("the stopped VM is gone")
+	}
 }

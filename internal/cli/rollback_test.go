@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -163,4 +165,22 @@ func TestASlowClocksPermitOutranksAnyNewerBackup(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+// Such a host answers its polls, and lets every call to keep a list run out of time.
+func TestAHeraldWhoseDiskIsFrozenIsNotWaitedForAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	var calls atomic.Int32
+	r.onKeepList.Store("r0h0", func(call context.Context) {
+		if <-call.Done(); calls.Add(1) > 3 {
+			<-t.Context().Done() // so a caller that still waited would do so for ever
+		}
+	})
+	for i := 0; calls.Load() < 5; i++ {
+		r.expect(0, fmt.Sprint("network create acme", i, " --subnet 10.1.0.0/24"))
+		time.Sleep(100 * time.Millisecond)
+	}
+	r.expect(0, "vm create web --at r0h1")
+	r.permitMove("web", "r1h0", func() {})
 }

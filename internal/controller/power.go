@@ -372,10 +372,16 @@ func (c *Controller) reassign(ctx context.Context, vm fleet.VM, to string) error
 	if err := c.confirmAbsent(ctx, vm); err != nil {
 		return err
 	}
-	_, err := c.renew(ctx, vm, func(next *fleet.VM) {
+	defer c.fleet.HandingOver(vm)()
+	next, err := c.renew(ctx, vm, func(next *fleet.VM) {
 		next.Host = to
 		next.Stopped = true
 	})
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, reassertTimeout)
+		defer cancel()
+		_ = c.haveRecordRead(ctx, next) // or else its next poll tells that host to keep the record
+	}
 	return err
 }
 

@@ -119,7 +119,11 @@ func (c *Controller) blameUnvouched(subject string) (mayPass bool, err error) {
 	if len(hosts) > 1 {
 		others = fmt.Sprintf(", like %d more", len(hosts)-1)
 	}
-	return !h.Down, errorf(connect.CodeFailedPrecondition, "the store has been wiped or restored, and may have forgotten a VM that has %s: %s has not reported since%s\n  try: start the agent of %[2]s; or confirm that it is powered off, and run ferry host down %[2]s --fenced; then repeat this command", subject, h.Name, others)
+	cure := "start the agent of " + h.Name
+	if h.Report.Answered() {
+		cure = fmt.Sprintf("run ferry audit, since %s answers, and may hold a copy that the ledger refuses", h.Name)
+	}
+	return !h.Down, errorf(connect.CodeFailedPrecondition, "the store has been wiped or restored, and may have forgotten a VM that has %s: %s has not reported since%s\n  try: %s; or confirm that it is powered off, and run ferry host down %[2]s --fenced; then repeat this command", subject, h.Name, others, cure)
 }
 
 func (c *Controller) isUnvouched(host string) bool {

@@ -180,9 +180,9 @@ func (h *Host) forgetStop(vm string) {
 	})
 }
 
-// doubtKept has the host read a VM's record again soon, if it keeps one.
+// doubtKept has the host read a VM's record again soon, if it keeps one. The polls see to those of stopped VMs.
 func (h *Host) doubtKept(vm string) {
-	if _, found := h.stopped.get(vm); found {
+	if kept, found := h.stopped.get(vm); found && !kept.VM.Stopped {
 		h.stopped.doubt(vm)
 		wait.Wake(h.stopsChanged)
 	}

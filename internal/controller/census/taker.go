@@ -201,7 +201,7 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 	}
 	own, _ := t.fleet.Recollect(incarnation, nil)
 	t.fleet.NoteCensus(incarnation, inventory.Findings{
-		Whole: census.IsWhole(), Heard: census.Heard, Agreed: census.allRecall(own.Digest), Witnessed: len(census.Recalled) > 0,
+		Whole: census.IsWhole(), Heard: census.Heard, Agreed: census.allRecall(own.Digest),
 		EverForgot: census.Forgot || census.ForgotEarlier, ReservedBefore: census.ReservedBefore, Permitted: census.Permitted,
 	})
 	networks, absences, err := t.recordsAt(ctx, census)

@@ -221,7 +221,25 @@ func (inv *Inventory) stoppedOn(name string) *agentv1.StoppedVMs {
 			stopped.Digests[name] = vm.Digest()
 		}
 	}
+	for vm := range inv.handingOver { // any order
+		if vm.Host == name {
+			stopped.Digests[vm.Name] = vm.Digest()
+		}
+	}
 	return stopped
+}
+
+// HandingOver has a stopped VM's host keep this record until done is called, so that some host always has one.
+func (inv *Inventory) HandingOver(vm fleet.VM) (done func()) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	inv.handingOver[&vm] = true
+	return func() {
+		inv.mu.Lock()
+		defer inv.mu.Unlock()
+		delete(inv.handingOver, &vm)
+		inv.host(vm.Host).stopsChanged = time.Now()
+	}
 }
 
 // AskAt asks for a host's copies at an address that is not yet its own, and keeps nothing of the answer.

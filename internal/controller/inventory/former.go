@@ -58,10 +58,9 @@ type history struct {
 
 // Findings are what the census says of this incarnation.
 type Findings struct {
-	Whole     bool // the store has forgotten nothing
-	Heard     bool // the heralds have had their say on that
-	Agreed    bool // every controller has the same formers
-	Witnessed bool // some controller has kept running since the last incarnation
+	Whole  bool // the store has forgotten nothing
+	Heard  bool // the heralds have had their say on that
+	Agreed bool // every controller has the same formers
 
 	EverForgot     bool  // the store has been wiped or restored, under this incarnation or an earlier one
 	ReservedBefore int64 // no earlier incarnation's permit has a higher serial

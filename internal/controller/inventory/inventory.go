@@ -41,6 +41,7 @@ type Inventory struct {
 	booting     map[string]int  // how many calls are starting each VM
 	unbooted    map[string]bool // VMs whose records allow a boot that their hosts have not confirmed
 	rebooting   map[string]int  // how many are between a VM's stop and its start
+	handingOver map[*fleet.VM]bool
 	hosts       map[string]*host
 	spread      map[string]spreadCount // by group
 	tenants     map[uint32]*tenant     // by VNI
@@ -93,7 +94,7 @@ func New(store *ledger.Client, dial Dial) *Inventory {
 	inv := &Inventory{
 		dial: dial, changed: make(chan struct{}, 1),
 		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, ahead: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, unbooted: map[string]bool{}, hosts: map[string]*host{},
-		spread: map[string]spreadCount{}, tenants: map[uint32]*tenant{},
+		spread: map[string]spreadCount{}, tenants: map[uint32]*tenant{}, handingOver: map[*fleet.VM]bool{},
 	}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv

@@ -30,10 +30,10 @@ func (inv *Inventory) HeraldsAreHeard() bool {
 }
 
 // unheardDestination names a host that has not vouched, and to which the VM was about to move when
-// the store and every controller stopped. If all have gone back to that moment, only the source
+// the store and this controller stopped. If both have gone back to that moment, only the source
 // says that the move came to nothing.
 func (inv *Inventory) unheardDestination(vm fleet.VM) string {
-	if !vm.Reclaimed || inv.history.Witnessed {
+	if !vm.Reclaimed || inv.history.formers != nil {
 		return ""
 	}
 	unheard := func(name string) bool {
