@@ -77,6 +77,29 @@ func TestAMoveIsNotForgottenIfTheControllersGoBackWithTheStore(t *testing.T) {
 	r.expect(0, "move web --to r1h0 --dry-run")
 }
 
+// Any of the silent heralds may have heard of a move.
+func TestNoReclaimedVMMovesAfterAPowerCutUntilHalfOfTheHeraldsAnswer(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	setRackDead := func(dead bool) {
+		for i := range 15 {
+			r.setDead(fmt.Sprint("r2h", i), dead)
+		}
+	}
+	for i := range 15 {
+		r.register(rigHost(fmt.Sprint("r2h", i), byte(10+i)))
+	}
+	r.expect(0, "vm create web --at r0h1")
+	r.afterPowerCut(func() {
+		setRackDead(true)
+		r.store.Restart()
+		r.claim("web")
+	})
+	r.expect(3, "move web --to r1h0 --dry-run --deadline 3s", "may be running on r0h0")
+	setRackDead(false)
+	r.await("web can be moved, though r0h0 is dead", func() bool { return r.run("move web --to r1h0 --dry-run").code == 0 })
+}
+
 // The heralds know no more than the census, so this looks like a plain restart.
 func TestAVMWaitsForItsDestinationIfAllHaveGoneBackToTheMiddleOfItsMove(t *testing.T) {
 	t.Parallel()

@@ -108,10 +108,10 @@ func (c *Controller) giveHostList(ctx context.Context, host string, list *agentv
 	if err == nil {
 		_, err = agent.KeepHostList(ctx, connect.NewRequest(&agentv1.KeepHostListRequest{List: list}))
 	}
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		c.slowKeepers.Store(host, nil)
-	} else if err == nil {
+	if err == nil {
 		c.slowKeepers.Delete(host)
+	} else if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		c.slowKeepers.Store(host, nil)
 	}
 	if err != nil {
 		slog.Debug("a host has not taken the list of hosts", "host", host, "error", err)
