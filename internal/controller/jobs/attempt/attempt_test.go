@@ -277,3 +277,25 @@ func TestTheWaitToBeStagedDoesNotCountAgainstThePath(t *testing.T) {
 		t.Error("a move that has only just begun to copy is to be restarted")
 	}
 }
+
+func TestTheGapsBetweenFramesOnASmallShareAreNoCrawl(t *testing.T) {
+	const frame, share, step = 256 * fleet.KiB, fleet.MBps / 10, 100 * time.Millisecond
+	a, now := New(move, start), start
+	var lagRate fleet.Rate
+	report := func(sent fleet.Bytes) (restart bool) {
+		now = now.Add(step)
+		a.RecordProgress(Progress{Stage: control.Copying, Sent: sent, Rate: (sent - a.Progress.Sent).Per(step), Left: fleet.GiB}, now)
+		lagRate = a.Measure(share, now)
+		return a.WorthRestarting(fleet.Gbit, now)
+	}
+	for now.Sub(start) < time.Minute {
+		if report((share.In(now.Sub(start))/frame+1)*frame) || lagRate > 0 {
+			t.Fatalf("after %v, a move that keeps to its share is taken to lag or crawl", now.Sub(start))
+		}
+	}
+	for !report(a.Progress.Sent) {
+		if now.Sub(start) > 2*time.Minute {
+			t.Fatal("a move that has stood still for a minute is left alone")
+		}
+	}
+}

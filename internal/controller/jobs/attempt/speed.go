@@ -16,7 +16,9 @@ func (a *Attempt) Measure(share fleet.Rate, now time.Time) (lagRate fleet.Rate) 
 	p := a.Progress
 	// Only the first pass always has pages to send, so only its rate says anything about the path.
 	firstPass := p.Stage < control.Copied && p.Stage != control.Staged && p.Stage != control.Comparing
-	measurable := firstPass && share > 0 && now.Sub(a.shareRaisedAt) > rampUpTime
+	// A source sends a whole frame, and then nothing until its share has paid for that.
+	betweenFrames := share > 0 && p.Sent > 0 && p.Rate == 0 && now.Sub(a.lastSentAt) < share.Time(largestFrame)
+	measurable := firstPass && share > 0 && !betweenFrames && now.Sub(a.shareRaisedAt) > rampUpTime
 
 	crawlsBelow := crawlFraction * share
 	lagsBelow := lagFraction * share

@@ -1,6 +1,10 @@
 package attempt
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
 
 // Tuning: no promise depends on these numbers.
 
@@ -18,6 +22,9 @@ const (
 	// A move is not measured for rampUpTime after its share has grown by the factor notableRaise.
 	rampUpTime   = 250 * time.Millisecond
 	notableRaise = 1.25
+
+	// largestFrame is the most that a source sends at once: compress.MaxFrame.
+	largestFrame = 512 * fleet.KiB
 
 	// A move is restarted elsewhere only if it has crawled for minCrawlTime, and never
 	// once it has sent nearlyDoneRatio times what it has left.
