@@ -7,7 +7,8 @@
 # This must be the directory `moving` in the agent's data directory.
 markers='/var/lib/ferry/agent/moving'
 
-uuid() { sed -n 's|^  <uuid>\([0-9a-f-]*\)</uuid>$|\1|p'; }
+# The first is the domain's own. Its metadata may have others.
+uuid() { sed -n '0,/^  <uuid>/s|^  <uuid>\([0-9a-f-]*\)</uuid>$|\1|p'; }
 
 # A domain that was in a move when this host last knew of it may be running on another host.
 refuse_if_moving() {

@@ -72,6 +72,9 @@ var valueRules = map[string]func(*checker, string) error{
 	"sysinfo/chassis/entry": anyText, "sysinfo/oemStrings/entry": anyText, "sysinfo/entry": oneOption, "sysinfo/entry@name": oneOption,
 	"devices/graphics@passwd": anyText, "devices/disk/source@name": anyText, "blkiotune/device/path": anyText,
 
+	// libvirt chooses a dynamic label anew on each host. That of SELinux has a comma.
+	"seclabel/label": matching(`[\w:.,+-]*`), "seclabel/imagelabel": matching(`[\w:.,+-]*`),
+
 	"resource/partition":           matching(`/machine(/[\w-][\w.-]*)*`),
 	"devices/interface/target@dev": (*checker).tap,
 	"devices/emulator":             (*checker).emulator,

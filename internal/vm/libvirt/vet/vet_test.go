@@ -178,6 +178,8 @@ func TestWhatOrdinaryDomainsHave(t *testing.T) {
 		`<title>a/b</title><metadata><app:x xmlns:app='http://example.org/'><app:script path='/bin/sh'/></app:x></metadata>`,
 		`<clock offset='timezone' timezone='Europe/Paris'/><sysinfo type='smbios'><bios><entry name='date'>01/02/2026</entry></bios></sysinfo>`,
 		`<seclabel type='dynamic' model='apparmor'><label>libvirt-1234</label></seclabel><seclabel type='none' model='none'/>`,
+		`<seclabel type='dynamic' model='selinux' relabel='yes'><label>system_u:system_r:svirt_t:s0:c392,c662</label>
+			<imagelabel>system_u:object_r:svirt_image_t:s0:c392,c662</imagelabel></seclabel>`,
 		`<os><loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE.fd</loader>
 			<nvram template='/usr/share/OVMF/OVMF_VARS.fd'>/var/lib/libvirt/qemu/nvram/db_VARS.fd</nvram>
 			<kernel>/guests/vmlinuz</kernel><cmdline>root=/dev/vda</cmdline><boot dev='hd'/><boot dev='cdrom'/></os>`,
