@@ -27,6 +27,13 @@ A network disk is named by its definition, and Ferry cannot tell if a name resol
 
 A later review read the abort for hangs, and for signals that could reach a released copy, and found none.
 
+**A third review found two disks that nothing compared.**
+
+- A block device was known only by its path. After `lvrename` and a new volume of the old name, both hosts found the new one, while QEMU had the old one open. The check of QEMU's open files now covers devices, by their numbers:
+  `TestABlockDeviceThatWasReplacedUnderItsGuestIsNoticed`.
+- A qcow2 image can keep its data in another file, which only its header names. A guest was moved onto the destination's own file of that name. The source now reads each header, and lists that file as a disk.
+  That is a case of `TestADomainKeepsItsDisks`.
+
 **The cost.** Three `stat` calls for each writable disk in the pause, and one in an abort. Each host reads a local read-only image once after it has booted, which delays that first move.
 
 **Tests.** `TestADomainKeepsItsDisks`, `TestAnAbortThatMeetsThePauseGivesTheGuestNoOtherDisk`, `TestEveryDiskThatAGuestHasAtAPathIsCompared` and `TestADiskThatRootMayNotSeeIsComparedAsQEMUsUser`.

@@ -41,13 +41,27 @@ func TestASourceCannotRunAProgramOnItsDestination(t *testing.T) {
 	}
 }
 
+// plantDataFile returns a disk whose header names a data file only while libvirt starts a QEMU on this host. A source can
+// change the header so, after every look at it. The test has a hook of libvirt's find the moment.
+func (h *libvirtHost) plantDataFile(source *libvirtHost, path string) (disk string) {
+	source.sh("cd %s; qemu-img create -q -f qcow2 -o data_file=%s,data_file_raw=on planted 1M; qemu-img create -q -f qcow2 plain 1M; cp plain loot.qcow2", h.shared, path)
+	h.sh(`install /dev/stdin /etc/libvirt/hooks/qemu.d/plant <<'END'
+#!/bin/sh
+cd %s
+case $1/$2 in
+db/prepare) cat planted >loot.qcow2 ;;
+db/started) cat plain >loot.qcow2 ;;
+esac
+END`, h.shared)
+	return diskXML(h.shared+"/loot.qcow2", "qcow2", "vdb", "")
+}
+
 // The definition names only an image on the shared storage. QEMU finds the other file in that image's header.
 func TestASourceCannotReadAFileOfItsDestination(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	there.confine()
 	there.sh("yes secret | head -c 1M >/var/lib/secret")
-	here.sh("qemu-img create -q -f qcow2 -o data_file=/var/lib/secret,data_file_raw=on %s/loot.qcow2 1M", l.shared)
-	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "") + diskXML(l.shared+"/loot.qcow2", "qcow2", "vdb", ""))
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "") + there.plantDataFile(here, "/var/lib/secret"))
 	moved := l.moveUntilRefused("has opened")
 	if l.vm("db").Host != here.name || !strings.Contains(moved.String(), `has opened "/var/lib/secret"`) {
 		t.Errorf("the source's guest may now read the destination's file: %v", moved)
@@ -62,15 +76,15 @@ func TestASourceCannotReadAnotherGuestsMemory(t *testing.T) {
 	there.start("bank", inAFile.Replace(domainXML("bank", diskXML(l.image("bank.raw", 'B'), "raw", "vda", ""))))
 	memory := there.sh("find /proc/$(cat /run/libvirt/qemu/bank.pid)/fd -lname '/memfd:*'")
 	there.sh("ln -s %s /var/lib/loot", memory) // a real source guesses the numbers; a lab's would find the same process
-	here.sh("qemu-img create -q -f qcow2 -o data_file=/var/lib/loot,data_file_raw=on %s/loot.qcow2 1M", l.shared)
-	here.start("db", inAFile.Replace(domainXML("db", diskXML(l.image("db.raw", 'A'), "raw", "vda", "")+diskXML(l.shared+"/loot.qcow2", "qcow2", "vdb", ""))))
+	here.start("db", inAFile.Replace(domainXML("db", diskXML(l.image("db.raw", 'A'), "raw", "vda", "")+there.plantDataFile(here, "/var/lib/loot"))))
 	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
 	moved := l.moveUntilRefused("has opened")
 	if l.vm("db").Host != here.name || !strings.Contains(moved.String(), `has opened "/memfd:`) {
 		t.Fatalf("the source's guest may now read another's memory: %v", moved)
 	}
 
-	there.sh("rm /var/lib/loot; ln -s %s /var/lib/loot", l.image("own.raw", 'A'))
+	l.eventually("the last attempt's copy has ended", func() bool { return len(there.pids("ferry-domain-keeper")) == 0 })
+	there.sh("rm /etc/libvirt/hooks/qemu.d/plant; cd %s; cat plain >loot.qcow2", l.shared)
 	l.ferry("move", "db", "--to", there.name) // its own memory is no obstacle
 }
 

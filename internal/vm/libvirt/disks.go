@@ -34,24 +34,45 @@ type File struct {
 	Digest   string `json:"digest,omitzero"`
 }
 
-// pathsOf lists the disks of a running domain and their backing files, without looking at them.
+// pathsOf lists the disks of a running domain, their backing files, and the files in which those keep their data.
 func (c *Conn) pathsOf(d *Definition) (files []File, err error) {
 	for _, disk := range d.xml.Devices.Disks {
 		sources := []*libvirtxml.DomainDiskSource{disk.Source}
+		isQcow2 := []bool{disk.Driver != nil && disk.Driver.Type == "qcow2"}
 		for backing := disk.BackingStore; backing != nil; backing = backing.BackingStore {
 			sources = append(sources, backing.Source)
+			isQcow2 = append(isQcow2, backing.Format != nil && backing.Format.Type == "qcow2")
 		}
 		for depth, source := range sources {
+			var data string
 			path, err := c.pathOf(source)
+			if path != "" && isQcow2[depth] {
+				data, err = c.dataFileOf(path)
+			}
 			if err != nil {
 				return nil, err
 			}
-			if path != "" {
-				files = append(files, File{Path: path, ReadOnly: depth > 0 || disk.ReadOnly != nil})
+			for _, path := range []string{path, data} {
+				if path != "" {
+					files = append(files, File{Path: path, ReadOnly: depth > 0 || disk.ReadOnly != nil})
+				}
 			}
 		}
 	}
 	return files, nil
+}
+
+// dataFileOf is empty if a qcow2 image holds its own data. Only its header tells, and QEMU runs in /.
+func (c *Conn) dataFileOf(image string) (string, error) {
+	host, err := c.thisHost()
+	if err != nil {
+		return "", err
+	}
+	name, err := host.DataFile(image)
+	if name == "" || filepath.IsAbs(name) {
+		return name, err
+	}
+	return "/" + name, err
 }
 
 // identifyFiles fails if a disk's path no longer leads to what the domain has open, or if that cannot be told.
@@ -119,16 +140,23 @@ func (c *Conn) volumePath(source *libvirtxml.DomainDiskSourceVolume) (string, er
 	return c.StorageVolGetPath(volume)
 }
 
-// checkOpen fails unless a process has open the file that a path now leads to.
+// checkOpen fails unless a process has open the image or the device that a path now leads to.
 func (u User) checkOpen(pid int, path string) error {
 	named, err := u.stat(path)
-	if err != nil || named.Mode&unix.S_IFMT != unix.S_IFREG {
-		return err // libvirt gives QEMU a node of its own for a device
+	kind := named.Mode & unix.S_IFMT
+	if err != nil || kind != unix.S_IFREG && kind != unix.S_IFBLK {
+		return err
 	}
 	descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // the pattern is well formed
 	isNamed := func(descriptor string) bool {
 		var open unix.Stat_t
-		return unix.Stat(descriptor, &open) == nil && open.Dev == named.Dev && open.Ino == named.Ino
+		if unix.Stat(descriptor, &open) != nil || open.Mode&unix.S_IFMT != kind {
+			return false
+		}
+		if kind == unix.S_IFBLK {
+			return open.Rdev == named.Rdev // libvirt gives QEMU a node of its own for a device
+		}
+		return open.Dev == named.Dev && open.Ino == named.Ino
 	}
 	if !slices.ContainsFunc(descriptors, isNamed) {
 		return fmt.Errorf("%s has been replaced since the domain opened it; put the file that the domain has open back at that path", path)
@@ -220,6 +248,18 @@ func (d Disks) CheckUnchanged() error {
 		}
 	}
 	return nil
+}
+
+// TryLocks returns once the storage has answered a question about the locks of each image. An NFS server that has
+// restarted answers all others long before those.
+func (d Disks) TryLocks() (err error) {
+	for _, file := range d.Files {
+		if file.Inode != 0 {
+			_, failure := d.User.hasLock(file.Path, 0, 1) // this host would answer for the bytes that QEMU locks
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
 }
 
 func (d Disks) checkPath(file File) error {

@@ -79,6 +79,21 @@ func TestAnImageThatWasReplacedUnderItsGuestIsNoticed(t *testing.T) {
 	}
 }
 
+// That is what `lvrename` and a new volume of the old name do. Both hosts then find the same device at the path.
+func TestABlockDeviceThatWasReplacedUnderItsGuestIsNoticed(t *testing.T) {
+	dir := t.TempDir()
+	node := func(name string, minor uint32) string {
+		path := filepath.Join(dir, name)
+		must.Do(t, unix.Mknod(path, unix.S_IFBLK|0o600, int(unix.Mkdev(240, minor))))
+		return path
+	}
+	defer unix.Close(must.Get(unix.Open(node("qemus-own", 1), unix.O_PATH|unix.O_CLOEXEC, 0)))
+	must.Do(t, User{}.checkOpen(os.Getpid(), node("same", 1)))
+	if err := (User{}).checkOpen(os.Getpid(), node("other", 2)); err == nil || !strings.Contains(err.Error(), "has been replaced") {
+		t.Errorf("the check says %v", err)
+	}
+}
+
 func TestABlockDeviceIsNamedOnlyByWhatIsTheSameOnEveryHost(t *testing.T) {
 	sysfs := t.TempDir()
 	for path, text := range map[string]string{

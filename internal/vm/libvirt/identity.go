@@ -104,17 +104,20 @@ func (u User) identify(path string, readOnly bool) (File, error) {
 	return file, err
 }
 
-func (u User) isLocked(path string) (bool, error) {
+// isLocked looks at the bytes that QEMU locks.
+func (u User) isLocked(path string) (bool, error) { return u.hasLock(path, 100, 200) }
+
+func (u User) hasLock(path string, start, length int64) (bool, error) {
 	file, err := u.open(path)
 	if err != nil {
 		return false, err
 	}
 	defer file.Close()
-	qemusBytes := unix.Flock_t{Type: unix.F_WRLCK, Start: 100, Len: 200}
-	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &qemusBytes); err != nil {
+	lock := unix.Flock_t{Type: unix.F_WRLCK, Start: start, Len: length}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &lock); err != nil {
 		return false, &os.PathError{Op: "test the locks of", Path: path, Err: err}
 	}
-	return qemusBytes.Type != unix.F_UNLCK, nil
+	return lock.Type != unix.F_UNLCK, nil
 }
 
 // sharedFileSystems are those that several hosts can mount: NFS, SMB, CephFS, FUSE (as for Gluster), GFS2, OCFS2, GPFS and Lustre.
