@@ -18,7 +18,8 @@ import (
 // A Backlog is the frames that a guest has not received when it leaves its host. It is safe for
 // concurrent use.
 type Backlog struct {
-	queues     []int // QEMU's own descriptors of the TAP
+	index      int   // of the TAP
+	queues     []int // QEMU's own descriptors of it
 	numbers    []int // that they have in QEMU
 	headerSize int   // of the virtio header before each frame there
 
@@ -29,7 +30,7 @@ type Backlog struct {
 
 // Borrow takes a share in the queues of the TAP, which the process pid has open.
 func (t TAP) Borrow(pid int) (*Backlog, error) {
-	b := new(Backlog)
+	b := &Backlog{index: t.Index}
 	if err := b.borrowQueues(pid, t.Name); err != nil {
 		b.Close()
 		return nil, fmt.Errorf("%w; if the interface %s has been unplugged, release the domain and adopt it again", err, t.MAC)
@@ -89,20 +90,49 @@ func (t TAP) Watch(pid int) (*Backlog, error) {
 func (b *Backlog) HandOver() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	var errs []error
+	for _, frame := range b.takeFrames() {
+		_, err := unix.Write(b.queues[0], frame)
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
+}
+
+// PutBack is HandOver for a guest that is to run on here: it queues the swallowed frames again, ahead of those
+// that wait. It does nothing unless QEMU is known to have read some, and will drop them as it starts vhost-net.
+func (b *Backlog) PutBack() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !slices.ContainsFunc(b.reads, (*readCounter).hasSwallowed) {
+		return nil
+	}
+	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { go unix.Close(fd) }() // which takes milliseconds
+	if err := unix.SetsockoptInt(fd, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1); err != nil {
+		return err
+	}
+	var errs []error
+	for _, frame := range b.takeFrames() {
+		header := make([]byte, captureHeader)
+		copy(header, frame[:b.headerSize])
+		errs = append(errs, unix.Sendto(fd, append(header, frame[b.headerSize:]...), unix.MSG_DONTWAIT, &unix.SockaddrLinklayer{Ifindex: b.index}))
+	}
+	return errors.Join(errs...)
+}
+
+// takeFrames empties the queues. The first time, it also returns what QEMU has swallowed. The caller holds the lock.
+func (b *Backlog) takeFrames() [][]byte {
 	counts := make([]int, len(b.reads))
 	for i, counter := range b.reads {
 		counts[i] = counter.swallowed()
 	}
 	histories := b.endCaptures()
 	waiting := b.readQueues()
-	var errs []error
-	for _, frame := range append(swallowed(histories, waiting, counts, b.headerSize), slices.Concat(waiting...)...) {
-		if !isDecoy(frame[b.headerSize:]) {
-			_, err := unix.Write(b.queues[0], frame)
-			errs = append(errs, err)
-		}
-	}
-	return errors.Join(errs...)
+	frames := append(swallowed(histories, waiting, counts, b.headerSize), slices.Concat(waiting...)...)
+	return slices.DeleteFunc(frames, func(frame []byte) bool { return isDecoy(frame[b.headerSize:]) })
 }
 
 // readQueues empties the queues, and returns the frames of each.

@@ -2,6 +2,7 @@ package tap
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -11,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/system/namespace"
 )
@@ -38,27 +38,42 @@ func TestEveryFrameIsHandedOverOrDeliveredOnce(t *testing.T) {
 }
 
 func TestAPauseThatIsCalledOffLosesNoFrame(t *testing.T) {
-	bug := knownbug.Expect(t, 27, "of 141 frames")
-	defer bug.End()
-	if err := namespace.Fresh(func() error { return pause(1, 1, true) }); err != nil {
-		bug.Error(err)
+	for _, queues := range []int{1, 4} {
+		for _, beforeDecoys := range []int{0, 1, 50} {
+			t.Run(fmt.Sprint(queues, " queues, ", beforeDecoys, " frames before the decoys"), func(t *testing.T) {
+				must.Do(t, namespace.Fresh(func() error { return pause(queues, beforeDecoys, true) }))
+			})
+		}
 	}
 }
 
-func pause(queues, beforeDecoys int, calledOff bool) error {
+// oneRead stands in for the counter of a QEMU that uses vhost-net.
+func oneRead() *readCounter {
+	event, kernel, _ := os.Pipe()
+	defer kernel.Close()
+	for range 2 {
+		kernel.Write(binary.NativeEndian.AppendUint64(nil, 1))
+	}
+	return &readCounter{event}
+}
+
+// newDevice is called in a namespace of the test's own.
+func newDevice(queues int) (*netlink.Tuntap, error) {
 	device := &netlink.Tuntap{
 		LinkAttrs: netlink.LinkAttrs{Name: "vnet0"}, Mode: netlink.TUNTAP_MODE_TAP, NonPersist: true,
 		Queues: queues, Flags: netlink.TUNTAP_MULTI_QUEUE | netlink.TUNTAP_NO_PI | netlink.TUNTAP_VNET_HDR,
 	}
 	if err := netlink.LinkAdd(device); err != nil {
-		return err
-	}
-	for _, queue := range device.Fds {
-		defer queue.Close()
+		return nil, err
 	}
 	_ = os.WriteFile("/proc/sys/net/ipv6/conf/vnet0/disable_ipv6", []byte("1"), 0) // the kernel may have no IPv6
-	if err := netlink.LinkSetUp(device); err != nil {
-		return err
+	return device, netlink.LinkSetUp(device)
+}
+
+func pause(queues, beforeDecoys int, calledOff bool) error {
+	device := must.Get(newDevice(queues))
+	for _, queue := range device.Fds {
+		defer queue.Close()
 	}
 	tap := must.Get(Find("vnet0", fleet.MAC{}, queues))
 	backlog := must.Get(tap.Watch(os.Getpid()))
@@ -98,20 +113,23 @@ func pause(queues, beforeDecoys int, calledOff bool) error {
 	}
 	send(40)
 
-	if err := unix.Bind(host, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: tap.Index}); err != nil {
-		return err
-	}
 	if calledOff {
-		backlog.Close()
-		for queue := int(device.Fds[0].Fd()); take(queue, backlog.headerSize); {
-			if isDecoy(buffer[backlog.headerSize:][:len(decoy(0))]) {
-				arrived = arrived[:len(arrived)-1]
+		for i := range backlog.reads {
+			backlog.reads[i] = oneRead()
+		}
+		if err := backlog.PutBack(); err != nil {
+			return err
+		}
+		for _, queue := range device.Fds {
+			for take(int(queue.Fd()), backlog.headerSize) {
 			}
 		}
-	} else if err := backlog.HandOver(); err != nil {
-		return err
-	}
-	for take(host, 0) {
+	} else {
+		if err := errors.Join(unix.Bind(host, &unix.SockaddrLinklayer{Protocol: everyProtocol, Ifindex: tap.Index}), backlog.HandOver()); err != nil {
+			return err
+		}
+		for take(host, 0) {
+		}
 	}
 	slices.SortStableFunc(arrived, func(a, b int) int { return a%flows - b%flows })
 	var want []int

@@ -79,14 +79,28 @@ func tracepoint(name string) (uint64, error) {
 // swallowed is how many frames QEMU has read since its guest stopped. That is one, unless a frame came in
 // the midst of the stop: QEMU throws that one away, and reads another. If in doubt it says one.
 func (c *readCounter) swallowed() int {
+	if c.count() == 2 {
+		return 2
+	}
+	return 1
+}
+
+// hasSwallowed has no doubt. More reads than two mean that vhost-net has not been serving the guest.
+func (c *readCounter) hasSwallowed() bool {
+	count := c.count()
+	return count == 1 || count == 2
+}
+
+// count is zero if that is not known.
+func (c *readCounter) count() uint64 {
 	var count [8]byte
 	if c == nil {
-		return 1
+		return 0
 	}
-	if _, err := c.event.Read(count[:]); err != nil || binary.NativeEndian.Uint64(count[:]) != 2 {
-		return 1
+	if _, err := c.event.Read(count[:]); err != nil {
+		return 0
 	}
-	return 2
+	return binary.NativeEndian.Uint64(count[:])
 }
 
 func (c *readCounter) close() {

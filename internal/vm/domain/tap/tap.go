@@ -58,6 +58,9 @@ func (t TAP) Take() error {
 	if err == nil && link.Attrs().MasterIndex != 0 {
 		err = netlink.LinkSetNoMaster(link)
 	}
+	if err == nil && link.Attrs().GSOMaxSize > largestUncut {
+		err = netlink.LinkSetGSOMaxSize(link, largestUncut)
+	}
 	if err == nil && link.Attrs().TxQLen < queueFrames {
 		err = netlink.LinkSetTxQLen(link, queueFrames)
 	}
@@ -87,7 +90,9 @@ func (t TAP) GiveBack() error {
 	if err := netlink.QdiscDel(hook); err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EINVAL) {
 		return fmt.Errorf("take the forwarder off %s: %w", t.Name, err)
 	}
-	if err := errors.Join(netlink.LinkSetTxQLen(link, t.Queue), netlink.LinkSetMTU(link, t.MTU)); err != nil || t.Bridge == "" {
+	const kernelsLargestUncut = 64 << 10 // which libvirt never changes
+	err = errors.Join(netlink.LinkSetTxQLen(link, t.Queue), netlink.LinkSetMTU(link, t.MTU), netlink.LinkSetGSOMaxSize(link, kernelsLargestUncut))
+	if err != nil || t.Bridge == "" {
 		return err
 	}
 	bridge, err := netlink.LinkByName(t.Bridge)

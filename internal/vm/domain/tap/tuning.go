@@ -4,6 +4,10 @@ const (
 	// queueFrames is how many frames wait for a paused guest, as in the TAP of one of Ferry's own.
 	queueFrames = 16384
 
+	// largestUncut is the size from which the kernel cuts a frame into segments before it queues that. So a full
+	// queue holds 64 MiB, or as many frames of a larger MTU. Frames of 64 KiB would make that 1 GiB.
+	largestUncut = 4 << 10
+
 	// decoysPerQueue makes it all but certain that each of a TAP's queues, which are chosen by a hash, gets
 	// one: a queue gets none once in ten million times.
 	decoysPerQueue = 16
