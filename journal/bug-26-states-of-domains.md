@@ -14,17 +14,22 @@ Such a stop aborts the attempt, and the keeper notes that it owes a suspend.
 **What cannot be closed** without a change to libvirt. It resumes a guest after any failed migration, within the job, so the guest runs for a moment before the keeper suspends it again. A suspend that comes in the move's own pause
 succeeds and does nothing: libvirt sends QEMU no command, and nobody an event.
 
-**What is open.** An independent review showed two things, for which a fix may exist.
+**A suspend was undone if the keeper or libvirtd died** before the pass had ended, since only a living keeper hears QEMU's events. Now somebody asks QEMU's `query-status` before libvirt can resume the guest.
+A new keeper does so through libvirt, and the agent keeps the stream whole for up to 2 s until it has. A keeper whose libvirtd has died asks at QEMU's monitor, ahead of the next libvirtd.
+A keeper first notes that it owes a resume whenever it stops a guest itself, so it takes no stop of its own for an operator's.
 
-- Only a living keeper hears QEMU's events, and it knows a stop for an operator's only when the pass has ended. So a suspend is undone if the keeper or libvirtd dies before then.
-  The fix left to try is to keep the stream whole and stalled until a keeper has asked QEMU's `query-status`, at the monitor itself if libvirtd has gone.
+**What is open.**
+
+- A suspend is still undone if nobody can ask in time: if the keeper dies together with the agent or libvirtd, if QEMU has sent the rest by then, or if the suspend meets an abort that is under way. Once QEMU has come to its own pause,
+  it reports the same status whoever had stopped the guest.
 - A `virsh resume` that follows the suspend waits for the job, and so comes in the moment in which libvirt runs the guest. It fails with "already running", and the keeper then suspends the guest.
-  The fix brought this; it is kept because that command reports a failure, whereas the undone suspend had reported success. The fix left to try is to let QEMU finish sending, and to
-  close the job's connection, after which libvirt leaves the guest paused. The disks must then be made active before any other command, as in [bug 71](bug-71-a-command-after-libvirtd-restarts.md).
+  The first fix brought this; it is kept because that command reports a failure, whereas the undone suspend had reported success.
+
+RESUME
 
 **The cost.** Each copy begins 150 ms later, since QEMU announces no last pass in its first 100 ms. libvirt marks a domain as tainted if the keeper has had to ask. Programs that read a VM's state can meet `suspended`. A QEMU that exits while libvirtd is away counts as crashed.
 
 **An independent review found** that a dead QEMU was still listed as `stopped` if libvirt needed over two seconds to notice it. The keeper now waits for that: `TestADomainWhoseQEMUDiesIsLostAlthoughLibvirtIsLate`.
 
-**Tests.** `TestADomainWhoseQEMUDiesIsLost`, `TestADomainThatDoesNotRunIsNotListedAsRunning` and `TestASuspendedDomainStaysSuspended`.
-`TestASuspendOutlastsTheKeepersDeath` and `TestAResumeEndsASuspendThatCameDuringAMove` are marked as expected to fail.
+**Tests.** `TestADomainWhoseQEMUDiesIsLost`, `TestADomainThatDoesNotRunIsNotListedAsRunning`, `TestASuspendedDomainStaysSuspended`, `TestASuspendOutlastsTheDeathOfTheKeeperOrOfLibvirt`
+and `TestTheNextKeeperMayAskQEMUBeforeTheAgentCutsTheStream`. `TestASuspendOutlastsAKeeperThatMissesTheRestOfTheCopy` and `TestAResumeEndsASuspendThatCameDuringAMove` are marked as expected to fail.

@@ -4,12 +4,27 @@
 
 **Fixed.** The dry run missed a domain of the same name on the destination. It now names that, and one of the same UUID. `TestTheDryRunNamesAClashOfNames` shows it. It costs nothing.
 
-**Open: a domain that reads no frames can hold 1 GiB in each queue.** Its TAP's queues have room for the 16,384 frames of a pause at all times.
-Widening them only for a move was tried on a bare TAP, and given up: the kernel stops a device while it changes the length, and 20 changes lost 3,005 of 133,394 frames, against none without.
-Every move would then lose packets. The fix left to try is for the forwarder to bound the bytes that wait outside a move. `TestADeafDomainHoldsLittleOfItsHostsMemory` expects the bug.
+**Fixed: a domain that read no frames could hold 1 GiB in each queue.** Its TAP's queues have room for the 16,384 frames of a pause at all times, and a frame could have 64 KiB.
+The keeper now lowers the TAP's `gso_max_size`, so the kernel cuts larger frames than 4 KiB to the MTU before it queues them. A full queue holds at most 64 MiB, or 16,384 frames of a larger MTU.
+`TestADeafDomainHoldsLittleOfItsHostsMemory` fills a real TAP, and counts.
 
-**Open: storage that stalls stretches the pause,** to a minute when an NFS server restarts. QEMU changes its locks in the pause, and hears nobody meanwhile. No full fix is known.
-It could be narrowed by testing a lock after each pass, and holding the stream back while that test hangs. `TestStorageThatStallsKeepsNoDomainPaused` expects the bug.
+Widening the queues only for a move was tried first, and given up: the kernel stops a device while it changes the length, and 20 changes lost 3,005 of 133,394 frames, against none without.
+The forwarder cannot bound the bytes, since it never learns that a guest has read a frame.
 
-**Open: a pause that is called off loses the frames that QEMU has swallowed,** one or two of each queue, and nothing counts them. Since [bug 18](bug-18-commands-in-a-move.md) the keeper itself calls off a pause that
-has been sent whole, so it could first queue those frames again. That has not been tried. `TestAPauseThatIsCalledOffLosesNoFrame` expects the bug.
+It costs speed. A domain on a tenant's network gets up to 45 frames where it got one, so it can receive less; that has not been measured under KVM. And a pause has room for 16,384 frames of the MTU in each queue,
+as for Ferry's own guests, and no longer for as many large ones.
+
+**Fixed: a pause that was called off lost the frames that QEMU had swallowed,** one or two of each queue. Before it lets the guest run again, the keeper now empties the queues, and fills them again with those frames first
+(`Backlog.PutBack`). It does so only if it has counted QEMU's reads, and so only with vhost-net. A frame that arrives in that moment can overtake those that wait.
+`TestAPauseThatIsCalledOffLosesNoFrame` shows it on a real TAP. The test plays QEMU and its counter, and no test has tried it with vhost-net.
+Those frames are still lost if the keeper dies in the pause, since only it had a copy, or if QEMU resumes the guest by itself.
+
+**Narrowed: storage that stalls stretches the pause,** to a minute when an NFS server restarts. QEMU flushes its disks and changes their locks in the pause, and hears nobody meanwhile.
+The agent now tests a lock of each writable image ten times a second, and reads nothing of QEMU's stream once a test has waited for 200 ms (`vm/domain/stall.go`). So QEMU does not come to the pause, the guest runs on, and
+no copying is lost. `TestADomainIsNotPausedWhileItsStorageIsStalled` and `TestTheStreamWaitsForStalledStorageUntilThePause` show it, though not on NFS. It costs those tests, and the first comes before any of the stream.
+
+**Open: a stall that begins after the last test.** No fix is possible without a change to QEMU. It waits for the storage in a system call while it holds its main lock, so it obeys no command, and
+no vCPU can run. Nothing can foresee a stall. Block devices and network disks are not tested at all. `TestStorageThatStallsInThePauseKeepsNoDomainPaused` expects the bug.
+
+**Open: a libvirtd that dies or freezes in the pause** keeps the guest paused too. One that is frozen holds QEMU's only monitor, so nobody else can command QEMU. If it has died, the keeper could resume the guest at that monitor.
+It does not, because libvirt gives up a paused domain's leases in `virtlockd` or sanlock, and only libvirt takes them again. Doing so on hosts that have no lock manager has not been tried, and has no test.

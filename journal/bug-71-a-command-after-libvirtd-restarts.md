@@ -16,8 +16,12 @@ An independent review found that this alone fails if the keeper dies too, and li
 It found two more gaps. Nothing noticed a missing link, or an older hook that an upgrade had kept: the doctor and the dry run now refuse both. And each of libvirt's modular daemons calls the hook
 when it starts, which changed the file of a job that `virtqemud` still had open: only libvirtd and `virtqemud` now do.
 
-It also restarted libvirtd, the keeper and the agent of a released source, and the copy stayed sealed. Only a SIGCONT by hand then let libvirt resume it, until the keeper paused it again. That is root undoing the seal,
-as root can also command QEMU's monitor, and [the first promise](../docs/promises.md#libvirts-domains) says so.
+It also restarted libvirtd, the keeper and the agent of a released source, and the copy stayed sealed. Only a SIGCONT by hand then let libvirt resume it, until the keeper paused it again. So the keeper now also freezes a released copy, by the cgroup that libvirt has
+made for QEMU's main thread (`vm/domain/freezer.go`). No signal undoes that, and SIGKILL still ends the copy. It comes just after the release, and so adds nothing to the pause. `TestSIGCONTRunsNoReleasedCopy` shows it,
+in a cgroup that the test has made as libvirt would.
+
+Root can thaw that cgroup too, as it can command QEMU's monitor, and no fix is possible against that. A host whose libvirt uses no cgroups, or those of version 1, has only SIGSTOP: a process that version 1 has frozen
+cannot be killed until it has been thawed. [The first promise](../docs/promises.md#libvirts-domains) says so.
 
 **The cost.** The hook edits a file of libvirt's, whose form libvirt keeps for its own upgrades. A keeper that is frozen when libvirtd restarts keeps it from that one domain.
 

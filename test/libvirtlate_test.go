@@ -11,15 +11,13 @@ import (
 
 // In these tests libvirt answers late.
 
+// isSending is a shell's test of whether the QEMU of db has begun to send. libvirt connects to the stream before that.
+const isSending = "grep -qs -e live_migration -e mig/src/main /proc/$(cat /run/libvirt/qemu/db.pid)/task/*/comm"
+
 // QEMU hears no abort while it waits for its disk, so libvirt's job outlasts the keeper's patience.
 func TestADomainRunsAgainAfterItsStorageHasStalledAnAbort(t *testing.T) {
 	l, here, _ := newLibvirtLab(t)
-	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""), "--max-silence", "2s")
-	paused := make(chan struct{})
-	l.at(trace.Copying, func() { syscall.Kill(l.server, syscall.SIGSTOP) })
-	l.at(trace.Paused, func() { close(paused) })
-	defer syscall.Kill(l.server, syscall.SIGCONT)
-	l.moveUntil(paused)
+	here.stallInThePause(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
 	l.try("cancel", "struck")
 	time.Sleep(13 * time.Second)
 	syscall.Kill(l.server, syscall.SIGCONT)
@@ -48,8 +46,7 @@ func TestAnAbortThatMeetsThePauseGivesTheGuestNoOtherDisk(t *testing.T) {
 	daemon := here.pids("libvirtd")[0]
 	frozen := make(chan struct{})
 	l.at(trace.Copying, func() {
-		// libvirt connects to the stream before it tells QEMU to send.
-		here.sh("until grep -qs -e live_migration -e mig/src/main /proc/$(cat /run/libvirt/qemu/db.pid)/task/*/comm; do sleep 0.05; done")
+		here.sh("until %s; do sleep 0.05; done", isSending)
 		syscall.Kill(daemon, syscall.SIGSTOP)
 		close(frozen)
 	})

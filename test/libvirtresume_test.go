@@ -1,11 +1,18 @@
 package test
 
 import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/cgroup"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // The destination loses power after the commit. Its guest writes at every tick, if it has run.
@@ -53,4 +60,53 @@ func TestRecoveryDoesNotSayThatADomainRunsBeforeLibvirtHasResumedIt(t *testing.T
 	}
 	here.startLibvirt()
 	here.awaitTicks("db")
+}
+
+// A libvirtd that has restarted tells a released copy to run, and only the seal keeps that from hearing. The test
+// gives QEMU the cgroup that libvirt would on a real host. The disk is read-only, so that no lock protects it.
+func TestSIGCONTRunsNoReleasedCopy(t *testing.T) {
+	root := must.Get(cgroup.Dir("/"))
+	group := filepath.Join(root, "ferry-test-"+rand.Text(), "emulator")
+	must.Do(t, os.MkdirAll(group, 0o755))
+	t.Cleanup(func() { // after the lab's
+		soon(func() bool { return os.Remove(group) == nil })
+		os.Remove(filepath.Dir(group))
+	})
+	l, here, there := newLibvirtLab(t)
+	here.sh("mount -t tmpfs tmpfs /sys/fs/cgroup; mkdir -p %s; mount -t cgroup2 none %[1]s", root)
+	here.start("db", domainXML("db", diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>")))
+	qemu := here.pids(qemuProgram)[0]
+	must.Do(t, os.WriteFile(filepath.Join(group, "cgroup.procs"), []byte(strconv.Itoa(qemu)), 0))
+	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
+	isFrozen := func() bool { return here.succeeds("grep -q 1 %s/cgroup.freeze", group) }
+	cut := make(chan struct{})
+	l.at(trace.Committed, func() {
+		there.cutPower()
+		close(cut)
+	})
+	l.moveUntil(cut)
+	l.try("cancel", "struck") // or the job would move the domain once it is recovered
+	l.eventually("the domain is in doubt", func() bool { return l.vm("db").State == "in-doubt" })
+	soon(isFrozen)
+
+	here.kill(here.pids("libvirtd", "ferry-domain-keeper", l.bin)...)
+	here.startLibvirt()
+	l.eventually("libvirt waits at QEMU's monitor", func() bool { return here.succeeds("ss -xl | grep monitor.sock | grep 'LISTEN *[1-9]'") })
+	before := here.console("db")
+	syscall.Kill(qemu, syscall.SIGCONT)
+	if here.ticks("db"); here.console("db") != before {
+		t.Fatal("the released copy has run")
+	}
+
+	// A frozen copy can be recovered, and can be ended.
+	here.startAgent()
+	there.boot()
+	l.eventually("the domain is recovered", func() bool {
+		l.try("recover", "db", "--resume", "--fenced")
+		return l.vm("db").State == "running"
+	})
+	here.awaitTicks("db")
+	l.at(trace.Committed, func() { soon(isFrozen) })
+	l.ferry("move", "db", "--to", there.name)
+	l.eventually("the source has given the domain up", func() bool { return len(here.pids(qemuProgram, "ferry-domain-keeper")) == 0 && here.state("db") == "" })
 }

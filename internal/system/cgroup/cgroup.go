@@ -110,6 +110,15 @@ func pathOf(pid int) (string, error) {
 	return "", nil
 }
 
+// DirOf returns the directory of the cgroup of a process's first thread.
+func DirOf(pid int) (string, error) {
+	path, err := pathOf(pid)
+	if err != nil {
+		return "", err
+	}
+	return Dir(path)
+}
+
 // Dir returns the directory of the cgroup with that path.
 func Dir(path string) (string, error) {
 	mounts, err := procfs.GetMounts()

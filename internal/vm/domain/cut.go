@@ -36,6 +36,11 @@ func (k *domainKeeper) cutStream(s *sending, n note) {
 	defer s.stream.Close()
 	defer shutDown(s.stream) // a QEMU that is stuck on it would not hear libvirt
 	k.askWhoStopped(s, n)
+	k.update(func() {
+		if s.halted {
+			k.putFramesBack()
+		}
+	})
 	var looking, asking sync.Mutex // or calls would pile up at storage or a libvirt that is late
 	check := func() error {
 		if !looking.TryLock() {

@@ -48,6 +48,7 @@ type domainKeeper struct {
 
 	qemu     int  // a pidfd, or -1
 	qemuGone bool // it has exited
+	freezer  freezer
 
 	suspended bool                               // libvirt last said that the guest is paused
 	lastStop  *virt.DomainEventStoppedDetailType // why libvirt has stopped the domain, once it has said so
@@ -60,6 +61,7 @@ type domainKeeper struct {
 	inbound   *os.File                   // the stream, while a staged copy is being loaded
 	staging   bool                       // a request is filling the staged copy
 
+	unasked    bool      // the last keeper has died in a move, and may have missed a suspend; see suspend.go
 	abortBegan time.Time // when tend, whose own this is, first found libvirt still sending after a failure
 
 	ended   string         // why, once the copy has
@@ -79,6 +81,7 @@ func keep(f files) error {
 	if err := k.watchQEMU(); err != nil {
 		return err
 	}
+	k.unasked = k.note.Owed.Abort && k.note.Gate == fleet.Running
 	priority.SetLowLatency()
 	k.update(func() { err = k.listen() })
 	if err != nil {
@@ -89,6 +92,7 @@ func keep(f files) error {
 
 	why := k.tend()
 	k.closeJob()
+	_ = k.freezer.set(false) // libvirt may leave the cgroup behind, and use it again
 	var last note
 	k.update(func() { last, k.listening = k.note, false })
 	if !last.leavesMarker() {
@@ -166,7 +170,7 @@ func (k *domainKeeper) watchQEMU() error {
 	if err != nil {
 		return err
 	}
-	k.qemu = handle
+	k.qemu, k.freezer = handle, freezerOf(k.note.QEMU)
 	go func() {
 		for !ipc.Await(handle, time.Now().Add(time.Hour)) {
 		}
@@ -278,6 +282,9 @@ func (k *domainKeeper) answer(q request) reply {
 	case opDestroy:
 		k.abortSending(errors.New("the copy is given up"))
 		return replyOf(k.edit(func(n *note) { n.Ending = true }))
+	case opAwaitAsked:
+		k.await(replyTimeout, func() bool { return !k.unasked })
+		return reply{}
 	case opHandOver:
 		return replyOf(k.handOver(q.MAC))
 	}

@@ -68,7 +68,10 @@ func (k *domainKeeper) activateDisks(n note) {
 	for status == "finish-migrate" {
 		status = ask("query-status")
 	}
-	if status == "postmigrate" && n.Disks.CheckUnchanged() == nil {
+	switch {
+	case status == "paused":
+		k.noteStoppedByCommand()
+	case status == "postmigrate" && n.Disks.CheckUnchanged() == nil && k.lockAndEdit(func(n *note) { n.Owed.Resume = true }) == nil:
 		ask("cont")
 		ask("stop")
 	}

@@ -36,6 +36,8 @@ const (
 	opHandOver op = "hand over the frames of"
 	opSend     op = "send"
 	opReceive  op = "receive"
+
+	opAwaitAsked op = "learn who has paused"
 )
 
 type request struct {

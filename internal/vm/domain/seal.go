@@ -18,7 +18,7 @@ import (
 // libvirt's job is its lock on the domain: a command that comes during a move waits for the job's end,
 // and would then act on the paused copy. So the job stays open until the guest runs again or the copy has
 // ended. But a libvirt that restarts with a job open resumes the guest, as Ferry's hook sees to. So the copy is released only
-// once it is sealed: its QEMU's process is stopped, and obeys nobody.
+// once it is sealed: its QEMU's process is stopped, and obeys nobody. After the release it is frozen as well, which no signal undoes.
 
 // seal stops QEMU's process, and then checks that libvirt has left the guest paused. That is asked on
 // the job's connection, so libvirt has not restarted meanwhile.
@@ -56,22 +56,33 @@ func (k *domainKeeper) signal(signal unix.Signal) error {
 	return unix.PidfdSendSignal(k.qemu, signal, nil, 0)
 }
 
+// isSealed holds even after somebody else's SIGCONT, if there is a freezer.
+func (now situation) isSealed() bool { return now.QEMU.isStopped() || now.freezer.isFrozen() }
+
 // callOff ends the job of a move that has failed. libvirt resumes the guest in that job, and so before it
 // obeys any command that has been waiting.
 func (k *domainKeeper) callOff(now situation) error {
 	phase := now.Config.Daemon.Phase(now.Spec.Name)
-	if phase == libvirt.Performed || now.QEMU.isStopped() {
+	sealed := now.isSealed()
+	if phase == libvirt.Performed || sealed {
 		// QEMU would open its disks again by their paths. The guest stays paused until those are right.
 		if err := now.Disks.CheckUnchanged(); err != nil {
 			return errors.Join(err, k.signal(unix.SIGSTOP)) // or a libvirt that restarts would resume it
 		}
 	}
 	libvirt.AllowEdits(now.Spec.Name)
+	if phase == libvirt.Performed && sealed {
+		k.update(k.putFramesBack)
+	}
+	if err := now.freezer.set(false); err != nil {
+		return err
+	}
 	_ = k.signal(unix.SIGCONT) // fails only if QEMU has ended
 	k.activateDisks(now.note)
 	if now.daemon == nil {
 		return libvirt.ErrNoAnswer
 	}
+	k.askForLastKeeper(now, phase)
 	switch phase {
 	case libvirt.Performing:
 		return errors.Join(errors.New("libvirt has yet to stop sending"), k.hastenAbort(now))

@@ -16,10 +16,14 @@ import (
 // A Sending is the agent's end of one attempt to send a guest. Its methods are for one goroutine,
 // except SetLimits and Close.
 type Sending struct {
+	ctx     context.Context
 	copy    *Copy
 	keeper  *ipc.Conn
 	closing sync.Once
 	reading sync.Mutex
+
+	copying    context.Context // ends with the pause, or with the attempt
+	endCopying context.CancelFunc
 }
 
 // Send opens libvirt's job for a running domain. The attempt is aborted when ctx ends or it is
@@ -29,7 +33,8 @@ func (c *Copy) Send(ctx context.Context, limits Limits) (s *Sending, offer libvi
 	if err != nil {
 		return nil, offer, err
 	}
-	s = &Sending{copy: c, keeper: conn}
+	s = &Sending{ctx: ctx, copy: c, keeper: conn}
+	s.copying, s.endCopying = context.WithCancel(ctx)
 	context.AfterFunc(ctx, conn.Shutdown)
 	_, passed, err := c.exchange(conn, request{Op: opSend, Limits: limits})
 	if err == nil {
@@ -54,7 +59,12 @@ func (s *Sending) Start(cookie []byte) (net.Conn, error) {
 		return nil, err
 	}
 	time.Sleep(firstMeasure)
-	return streamIn(passed)
+	stream, err := streamIn(passed)
+	if err != nil {
+		return nil, err
+	}
+	n, _ := s.copy.files.read() // after an error, the stream waits for no disk
+	return &heldStream{Conn: stream, copying: s.copying, tryStorage: n.Disks.TryLocks}, nil
 }
 
 // Next waits for news. The error is keeper.ErrNotPaused if the watchdog has ended the attempt.
@@ -62,6 +72,13 @@ func (s *Sending) Next() (News, error) {
 	s.reading.Lock()
 	defer s.reading.Unlock()
 	r, _, err := s.copy.receive(s.keeper)
+	if !r.News.PausedAt.IsZero() || err != nil {
+		s.endCopying()
+	}
+	if errors.Is(err, errKeeperDied) && s.ctx.Err() == nil {
+		// The caller is about to cut the stream, and libvirt would then resume even a guest that was suspended.
+		hasSucceeded(inBackground(func() error { return s.copy.do(request{Op: opAwaitAsked}) }), replyTimeout)
+	}
 	return r.News, err
 }
 
@@ -71,6 +88,7 @@ func (s *Sending) SetLimits(limits Limits) { _ = s.keeper.Send(request{Limits: l
 // Close aborts the attempt, unless the copy has been released.
 func (s *Sending) Close() {
 	s.closing.Do(func() {
+		s.endCopying()
 		s.keeper.Shutdown()
 		s.reading.Lock()
 		defer s.reading.Unlock()

@@ -15,6 +15,9 @@ import (
 // libvirt reports that as the move's own pause, so the keeper listens to QEMU. QEMU's own stop is followed at once
 // by the switchover. A stop that is followed by another pass is somebody else's. It ends the attempt. libvirt then
 // resumes the guest, as after any failure, and the keeper suspends it again.
+//
+// A keeper that has missed the events asks QEMU, before libvirt can resume the guest. That is a new keeper, for
+// which the agent keeps the stream whole, or one whose libvirt has died: see monitor.go.
 
 var errSuspended = errors.New("the domain was suspended during its move")
 
@@ -73,4 +76,23 @@ func (k *domainKeeper) keepSuspended(s *sending) {
 	if k.sending == s {
 		k.abortSending(errSuspended)
 	}
+}
+
+// askForLastKeeper is for a QEMU that is not stopped. One that has sent the whole guest no longer says who paused it.
+func (k *domainKeeper) askForLastKeeper(now situation, phase libvirt.Phase) {
+	if !k.unasked { // which only tend changes
+		return
+	}
+	defer k.update(func() { k.unasked = false })
+	if status, _ := now.daemon.Status(now.handle()); status != libvirt.PausedForMove || phase == libvirt.Performed {
+		return
+	}
+	if stopped, _ := now.daemon.IsStoppedByCommand(now.handle()); stopped { // after an error, the guest runs again
+		k.noteStoppedByCommand()
+	}
+}
+
+// noteStoppedByCommand takes the command for an operator's, since a keeper that gives one first notes that it owes a resume.
+func (k *domainKeeper) noteStoppedByCommand() {
+	_ = k.lockAndEdit(func(n *note) { n.Owed.Suspend = n.Owed.Suspend || !n.Owed.Resume }) // if that fails, the guest runs again
 }

@@ -83,7 +83,7 @@ func (k *domainKeeper) tend() (why string) {
 	backoff := wait.Backoff{First: retryInterval, Last: redialInterval}
 	for {
 		k.mu.Lock()
-		now := situation{note: k.note, daemon: k.daemon, qemuGone: k.qemuGone, busy: k.sending != nil || k.cutting != nil || k.staging}
+		now := situation{note: k.note, daemon: k.daemon, freezer: k.freezer, qemuGone: k.qemuGone, busy: k.sending != nil || k.cutting != nil || k.staging}
 		changed := k.changed.Next()
 		if now.Ending && k.inbound != nil {
 			shutDown(k.inbound)
@@ -111,6 +111,7 @@ func (k *domainKeeper) tend() (why string) {
 type situation struct {
 	note
 	daemon   *libvirt.Conn
+	freezer  freezer
 	qemuGone bool
 	busy     bool // a request is sending or receiving the guest
 }
@@ -149,6 +150,9 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 // keepPaused undoes a `virsh resume` of a copy whose gate is shut. libvirt's job lets that through only for a committed
 // copy, which is unharmed by it, or for one that an older keeper has staged, which may have run twice and is ended.
 func (k *domainKeeper) keepPaused(now situation) error {
+	if now.Gate == fleet.Released && now.QEMU.isStopped() {
+		_ = now.freezer.set(true) // not in the pause, since the kernel can take long; the stop seals the copy without it
+	}
 	if now.daemon == nil {
 		return nil
 	}
@@ -172,6 +176,9 @@ func (k *domainKeeper) pay(now situation) error {
 		if err := k.callOff(now); err != nil {
 			return err
 		}
+		k.mu.Lock()
+		now.Owed = k.note.Owed // callOff may have learned who has paused the guest
+		k.mu.Unlock()
 	}
 	switch {
 	case daemon == nil:
@@ -219,11 +226,11 @@ func (k *domainKeeper) allowBoot(now situation) error {
 // makeRun ends what is left of Ferry's job, and resumes the guest if the move has paused it, unless an operator has too.
 func makeRun(daemon *libvirt.Conn, n note) error {
 	if n.Owed.Abort {
-		hasJob, err := daemon.HasJob(n.handle())
+		sending, err := daemon.IsSending(n.handle()) // any other job is an operator's, such as a backup
 		if err != nil {
 			return err
 		}
-		if hasJob {
+		if sending {
 			return errors.Join(errors.New("libvirt's job has yet to end"), daemon.DomainAbortJob(n.handle()))
 		}
 	}
@@ -239,6 +246,13 @@ func makeRun(daemon *libvirt.Conn, n note) error {
 		return daemon.DomainResume(n.handle())
 	}
 	return nil
+}
+
+// putFramesBack is for a guest that is paused, and is about to run again. The caller holds the lock.
+func (k *domainKeeper) putFramesBack() {
+	for _, backlog := range k.backlogs {
+		_ = backlog.PutBack() // the guest must not wait for another try
+	}
 }
 
 func (k *domainKeeper) closeBacklogs() {
@@ -326,7 +340,7 @@ func (k *domainKeeper) endCopy(now situation) error {
 // libvirt that restarts then would resume the guest. The other copy's locks on those files refuse that,
 // and the keeper does not wait to see: once the job may be open, any failure has QEMU killed.
 func (k *domainKeeper) endQEMU(now situation) error {
-	if now.Gate == fleet.Released && now.QEMU.isStopped() {
+	if now.Gate == fleet.Released && now.isSealed() {
 		return k.endSealed(now)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), libvirt.CallTimeout)

@@ -28,6 +28,9 @@ const (
 	// diskCheckInterval is how often the paths of a domain's disks are looked at while it is copied.
 	diskCheckInterval = 100 * time.Millisecond
 
+	// stalledAfter is how long the storage may take to test a lock, before the copy waits for it.
+	stalledAfter = 200 * time.Millisecond
+
 	// abortAfter and suspendAfter are how long libvirt may go on sending after a failure, before it is told to
 	// stop, and before its guest is paused to make it.
 	abortAfter   = time.Second

@@ -109,6 +109,20 @@ func (c *Conn) HasJob(domain virt.Domain) (bool, error) {
 	return virt.DomainJobType(kind) != virt.DomainJobNone, err
 }
 
+// IsSending reports whether that job is a migration to another host. It errs towards yes.
+func (c *Conn) IsSending(domain virt.Domain) (bool, error) {
+	kind, stats, err := c.DomainGetJobStats(domain, 0)
+	for _, stat := range stats {
+		if operation, is := stat.Value.I.(int32); is && stat.Field == virt.DomainJobOperationStr {
+			known := virt.DomainJobOperation(operation)
+			if known != virt.DomainJobOperationStrUnknown && known != virt.DomainJobOperationStrMigrationOut {
+				return false, err
+			}
+		}
+	}
+	return virt.DomainJobType(kind) != virt.DomainJobNone, err
+}
+
 // Undefine removes a domain's definition, if it has one, and keeps all its files.
 func (c *Conn) Undefine(domain virt.Domain) error {
 	persistent, err := c.DomainIsPersistent(domain)

@@ -1,0 +1,41 @@
+package domain
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/tallowmere/ferry/internal/system/cgroup"
+)
+
+// A freezer is the file that stops QEMU's main thread, whatever signals it gets. SIGKILL still ends it. It is
+// empty unless libvirt has given that thread a cgroup of version 2, and then does nothing.
+type freezer string
+
+// freezerOf takes only the cgroup that libvirt makes for one domain. Any other may hold libvirtd too.
+func freezerOf(qemu process) freezer {
+	dir, err := cgroup.DirOf(qemu.Pid)
+	if err != nil || filepath.Base(dir) != "emulator" {
+		return ""
+	}
+	return freezer(filepath.Join(dir, "cgroup.freeze"))
+}
+
+func (f freezer) isFrozen() bool {
+	state, _ := os.ReadFile(string(f)) // the cgroup goes with its QEMU
+	return string(state) == "1\n"
+}
+
+func (f freezer) set(frozen bool) error {
+	if f == "" || f.isFrozen() == frozen {
+		return nil
+	}
+	state := "0"
+	if frozen {
+		state = "1"
+	}
+	if err := os.WriteFile(string(f), []byte(state), 0); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package domain
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// This file keeps QEMU from pausing a guest while its storage is stalled. QEMU flushes its disks and changes their
+// locks in the pause, and hears nobody meanwhile. It cannot get that far while nobody reads its stream.
+
+// A heldStream is QEMU's stream, which is not read while the storage keeps a question waiting.
+type heldStream struct {
+	net.Conn
+	copying    context.Context // once that has ended, nothing is held
+	tryStorage func() error    // whose error is an answer too
+
+	first sync.Once
+	held  sync.Mutex
+}
+
+func (s *heldStream) Read(into []byte) (int, error) {
+	s.first.Do(func() {
+		s.await(inBackground(s.tryStorage))
+		go s.watchStorage()
+	})
+	s.held.Lock()
+	conn := s.Conn
+	s.held.Unlock()
+	return conn.Read(into)
+}
+
+func (s *heldStream) watchStorage() {
+	for wait.For(s.copying, diskCheckInterval) {
+		answer := inBackground(s.tryStorage)
+		select {
+		case <-answer:
+		case <-time.After(stalledAfter):
+			s.await(answer)
+		}
+	}
+}
+
+func (s *heldStream) await(answer <-chan error) {
+	s.held.Lock()
+	defer s.held.Unlock()
+	select {
+	case <-answer:
+	case <-s.copying.Done():
+	}
+}
