@@ -99,7 +99,7 @@ func TestSIGCONTRunsNoReleasedCopy(t *testing.T) {
 	}
 
 	// A frozen copy can be recovered, and can be ended.
-	here.startAgent()
+	here.daemon("agent", here.agent...)
 	there.boot()
 	l.eventually("the domain is recovered", func() bool {
 		l.try("recover", "db", "--resume", "--fenced")
