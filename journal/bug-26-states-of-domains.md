@@ -25,7 +25,12 @@ A keeper first notes that it owes a resume whenever it stops a guest itself, so 
 - A `virsh resume` that follows the suspend waits for the job, and so comes in the moment in which libvirt runs the guest. It fails with "already running", and the keeper then suspends the guest.
   The first fix brought this; it is kept because that command reports a failure, whereas the undone suspend had reported success.
 
-RESUME
+Both come from libvirt's resume after a failure, so a way round that was tried on a lab's libvirt. Begin without change protection, and then a Perform that fails, make libvirt forget that the guest was running. A second Perform opens
+the job, and resumes nothing when it fails. The suspend then held with no keeper at all, and a resume worked. But libvirt has no job between Begin and that Perform, and a `virsh blockresize` got through there, after the
+definition had been taken for the destination. Nor would libvirt resume a guest that has been sent ahead of the commands that wait. That is [bug 18](bug-18-commands-in-a-move.md) again, which is worse, so it was not kept.
+It could still be made to work, by checking the domain again inside the job and making its disks active at QEMU's monitor.
+
+Letting QEMU finish and then closing the job's connection was only considered. The resume would wait for the rest of the copy, and libvirt fails it after 30 s.
 
 **The cost.** Each copy begins 150 ms later, since QEMU announces no last pass in its first 100 ms. libvirt marks a domain as tainted if the keeper has had to ask. Programs that read a VM's state can meet `suspended`. A QEMU that exits while libvirtd is away counts as crashed.
 

@@ -24,7 +24,7 @@ The agent now tests a lock of each writable image ten times a second, and reads 
 no copying is lost. `TestADomainIsNotPausedWhileItsStorageIsStalled` and `TestTheStreamWaitsForStalledStorageUntilThePause` show it, though not on NFS. It costs those tests, and the first comes before any of the stream.
 
 **Open: a stall that begins after the last test.** No fix is possible without a change to QEMU. It waits for the storage in a system call while it holds its main lock, so it obeys no command, and
-no vCPU can run. Nothing can foresee a stall. Block devices and network disks are not tested at all. `TestStorageThatStallsInThePauseKeepsNoDomainPaused` expects the bug.
+no vCPU can run. Ferry's own last look at the paths, for [bug 19](bug-19-a-domains-disks.md), waits for the storage too. Nothing can foresee a stall. Block devices and network disks are not tested at all. `TestStorageThatStallsInThePauseKeepsNoDomainPaused` expects the bug.
 
 **Open: a libvirtd that dies or freezes in the pause** keeps the guest paused too. One that is frozen holds QEMU's only monitor, so nobody else can command QEMU. If it has died, the keeper could resume the guest at that monitor.
 It does not, because libvirt gives up a paused domain's leases in `virtlockd` or sanlock, and only libvirt takes them again. Doing so on hosts that have no lock manager has not been tried, and has no test.
