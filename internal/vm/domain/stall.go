@@ -16,7 +16,7 @@ import (
 type heldStream struct {
 	net.Conn
 	copying    context.Context // once that has ended, nothing is held
-	tryStorage func() error    // whose error is an answer too
+	tryStorage func() error
 
 	first sync.Once
 	held  sync.Mutex
@@ -24,7 +24,7 @@ type heldStream struct {
 
 func (s *heldStream) Read(into []byte) (int, error) {
 	s.first.Do(func() {
-		s.await(inBackground(s.tryStorage))
+		s.await(s.ask())
 		go s.watchStorage()
 	})
 	s.held.Lock()
@@ -35,7 +35,7 @@ func (s *heldStream) Read(into []byte) (int, error) {
 
 func (s *heldStream) watchStorage() {
 	for wait.For(s.copying, diskCheckInterval) {
-		answer := inBackground(s.tryStorage)
+		answer := s.ask()
 		select {
 		case <-answer:
 		case <-time.After(stalledAfter):
@@ -44,7 +44,17 @@ func (s *heldStream) watchStorage() {
 	}
 }
 
-func (s *heldStream) await(answer <-chan error) {
+// ask returns a channel that is closed when the storage has answered.
+func (s *heldStream) ask() <-chan struct{} {
+	answer := make(chan struct{})
+	go func() {
+		defer close(answer)
+		_ = s.tryStorage() // an error is an answer too
+	}()
+	return answer
+}
+
+func (s *heldStream) await(answer <-chan struct{}) {
 	s.held.Lock()
 	defer s.held.Unlock()
 	select {
