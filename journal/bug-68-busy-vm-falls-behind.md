@@ -1,13 +1,13 @@
 # Bug 68: a busy VM falls behind during its move
 
-**State:** fixed in part. The case that first showed it still loses requests.
+**State:** fixed in part. The case that first showed it loses no request now: its cause was in the lab. A move still does not watch whether its VM keeps up.
 
 **How it showed.** A stand-in of 4 GiB took 45,000 requests a second on 32 quiet cores, and lost 66,000 to 91,000 of them in two moves, because its port was full. There was no fault, and the VM was not
 throttled. The report gave a silence of 25 ms, since it measured only the gaps between replies.
 
 **Cause.** Nothing in a move watches whether its VM keeps up with its traffic. The stand-in has one serving thread, and three quarters of its time goes to the reply's way through the lab's network, which the kernel does inside its write.
 On a shared machine a request took it 22 to 29 µs, so 45,000 a second filled its core, and it lost requests before any move had begun. On a quiet one it has little to spare.
-A profile of that thread during a copy at 0.5 Gb/s was the same as before it, but for 0.5% spent on the copy's own packets. What a copy at 10 Gb/s adds was not traced, because four cores cannot copy so fast. The throttle was a second cause: it stalled a VM whatever its traffic.
+What a copy adds is traced below. The throttle was a second cause: it stalled a VM whatever its traffic.
 
 **What is fixed.** A keeper puts off the next stall once frames have been waiting for 10 ms, until the guest has taken them all. The judge holds each request of each client to `max_silence`, and reports the longest wait.
 
@@ -18,15 +18,39 @@ A profile of that thread during a copy at 0.5 Gb/s was the same as before it, bu
 | Release 0.1.0 | 64,189, 57,939 and 95,390 | 4.7 s |
 | With a copy that gives way | 100,288, 58,705 and 117,438 | 6.0 to 7.4 s |
 
-The VM still came to its pause with a full port. An independent review also found that a VM could slow its copy fourteen times, and that the controller could take giving way for a slow path. So the attempt was undone.
+The VM still came to its pause with a full port. By reading, that is because a VM with so little to spare needs more than a second to catch up, and the copy then went on at full speed. An independent review also found that a VM could slow its copy fourteen times, and that the controller could take giving way for a slow path. So the attempt was undone.
 
 **The move is the cause.** In one run each on another quiet machine, after that was undone: with no move the VM lost nothing, and its longest wait was 33 ms. With the two moves it lost nothing either,
 but requests waited for up to 282 ms. At 30,000 requests a second they still waited for up to 402 ms. In both runs that wait began early in a move, and not near its pause.
 
-**The fix left to try.** Find what the move takes from the VM, by profiling its serving thread on a quiet machine. Tracking its writes goes on however slowly the copy runs, so that is the first suspect.
-Then pause no VM whose port is full, and abort a move during which the port drops frames, with that reason. To play the case, give one stand-in of 4 GiB `dirty: {rate: 300MB/s, pattern: zipf, working_set: 0.1}` and that traffic, and move it there and back.
+**What the move took from the VM.** We sampled the serving thread with `perf record -g -e cpu-clock`, at 30,000 requests a second. Tracking its writes was not the cause: page faults were under 0.1% of its time. The lab's links were:
+
+1. **A shaper is run by whoever sends.** Once the copy fills a link, each reply sets the shaper's timer again, which moves that to the VM's CPU. That CPU then sends the pages on.
+2. **Pages were steered to CPUs by flow,** and so at times to the VM's. One such second took a quarter of that CPU.
+
+| Two runs each, on five cores | The thread's time, over that before the move | Longest wait |
+| --- | --- | --- |
+| The copy fills links of 4 Gb/s | +21%, +22% | 92 and 264 ms |
+| A faster copy, which cannot fill links of 40 Gb/s | +3%, +3% | 35 and 25 ms |
+
+No real switch takes time from a VM's core. So in a scenario with such a VM, tenants' packets now have a lane beside each shaper, and pages are delivered by the CPU that sent them (`topology/lane.go`).
+[The scenario format](../docs/scenarios.md) says when. No scenario in `scenarios/` has lanes, so their links are as before. The VM, its traffic and the judge are unchanged. On eight cores of a shared machine:
+
+| Requests a second | Lost before | Lost now | Longest wait before | Longest wait now |
+| --- | --- | --- | --- | --- |
+| 45,000 | 90,281, 51,452 and 88,059 | 0 in five runs | 621 to 721 ms | 61 to 131 ms |
+| 30,000 | 0 in two runs | 0 in two runs | 199 and 391 ms | 5 and 9 ms |
+
+At 45,000 the waits are still over `max_silence`. The thread then uses 80 to 95% of its core before any move, and with no move the longest waits were 15 and 19 ms.
+
+Three smaller changes did not do. With tenants' packets in the shaper's direct queue, the thread still did a quarter more work in a move. With pages in larger packets, its CPU still had the timer. With every packet steered by flow, some were still lost on five cores.
+
+**Open.** A real host also spends time on a copy's packets, and may do so on a VM's core. A VM with nothing to spare can then fall behind, and the move does not notice. The fix left to try is to count the port's drops in the move's
+outcome, and to slow the copy by a bounded share while they rise. Refusing to pause a VM whose port is full was not tried, since a hung guest with traffic would then hold up every drain.
+To play the case, give one stand-in of 4 GiB `dirty: {rate: 300MB/s, pattern: zipf, working_set: 0.1}` and that traffic, and move it there and back.
 
 **What it cost.** A VM that can converge only by falling behind its traffic is no longer moved. Nor is a guest throttled that has stopped taking its frames. Keepers of 0.1.0 throttle as before.
+A link with lanes can carry 1% more than its rate.
 
 **Tests.** `backlog_test.go` in `internal/vm/keeper`, and `TestAVMThatFallsBehindInItsMoveBreaksItsMaxSilence` in `internal/lab/judge`. In the former, `TestAMoveWaitsForAVMThatIsLosingFrames` is expected to fail.
-It shows that a move goes on with a full port. What fills the port shows only on a quiet machine.
+It shows that a move goes on with a full port. For the lanes: `topology.TestOnlyTenantsPacketsInLanesPassTheShapers` and `scenario.TestOnlyABusyVMsLightTrafficHasLanes`. No test shows the steering of pages.
