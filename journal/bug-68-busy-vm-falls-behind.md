@@ -38,10 +38,10 @@ No real switch takes time from a VM's core. So in a scenario with such a VM, ten
 
 | Requests a second | Lost before | Lost now | Longest wait before | Longest wait now |
 | --- | --- | --- | --- | --- |
-| 45,000 | 90,281, 51,452 and 88,059 | 0 in five runs | 621 to 721 ms | 61 to 131 ms |
+| 45,000 | 90,281, 51,452 and 88,059 | 0 in eight runs | 621 to 721 ms | 27 to 131 ms |
 | 30,000 | 0 in two runs | 0 in two runs | 199 and 391 ms | 5 and 9 ms |
 
-At 45,000 the waits are still over `max_silence`. The thread then uses 80 to 95% of its core before any move, and with no move the longest waits were 15 and 19 ms.
+At 45,000 the longest wait was still over `max_silence` in six of those runs. The thread then uses 80 to 95% of its core before any move, and with no move the longest waits were 15 and 19 ms.
 
 Three smaller changes did not do. With tenants' packets in the shaper's direct queue, the thread still did a quarter more work in a move. With pages in larger packets, its CPU still had the timer. With every packet steered by flow, some were still lost on five cores.
 
