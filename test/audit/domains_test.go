@@ -209,6 +209,19 @@ func (s *shift) startByHand(v *tenantVM, f func()) {
 	s.write(func(*record.Record) { c.To = now() })
 }
 
+// otherDefinitions lists the hosts, beside its own, whose libvirt knows a VM.
+func (v *tenantVM) otherDefinitions(own string) (hosts []string) {
+	if v.domain == nil {
+		return nil
+	}
+	for _, n := range v.domain.hosts {
+		if known, _ := n.virsh("list", "--all", "--name"); n.name != own && slices.Contains(strings.Fields(known), v.name) {
+			hosts = append(hosts, n.name)
+		}
+	}
+	return hosts
+}
+
 // reviveDomain follows libvirt.md.
 func (s *shift) reviveDomain(v *tenantVM, state string) {
 	switch host := s.nodes[s.listed(v.name).Host]; {

@@ -290,6 +290,9 @@ func (s *shift) tendVMs(since time.Time, waited record.Time) (unrest []string) {
 		} else if err := v.answers(since); err != nil {
 			unrest = append(unrest, err.Error())
 		}
+		if left := v.otherDefinitions(row.Host); left != nil {
+			unrest = append(unrest, fmt.Sprintf("%s is on %s, and is defined on %v", v.name, row.Host, left))
+		}
 		switch {
 		case row.State == "running":
 			for _, n := range s.agents {
