@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -224,5 +225,42 @@ func stallAGuestsStorage(s *shift) {
 		s.require("P79", s.answers(v), "%s does not go on with its storage", v.name)
 		sleep(3) // for the requests that have waited
 	})
+	s.moveEveryVM()
+}
+
+// killAGuestsKeepersInItsMoves kills the keeper at each end in each phase, and then one whose agent is dead (bug 14).
+// Only a destination's copy that has been committed and has not run may leave the guest in doubt.
+func killAGuestsKeepersInItsMoves(s *shift) {
+	v := s.vms[0]
+	outlives := func(what string, allowed ...string) {
+		var state string
+		since := time.Now()
+		kept := eventually(30, func() bool {
+			state = s.listed(v.name).State
+			return state == "running" && v.answers(since) == nil || slices.Contains(allowed, state)
+		})
+		if s.require("B4", kept, "%s is %s, or silent, after its keeper was killed %s", v.name, state, what); !s.comesToRest() {
+			s.t.FailNow()
+		}
+	}
+	for _, phase := range phases[:len(phases)-1] {
+		for _, end := range []string{"source", "destination"} {
+			s.moveUnder(blow{kind: "kill-keeper", vm: v.name}, end, phase, 0)
+			if end == "destination" && phase == "committed" {
+				outlives("at the destination, when committed", "in-doubt")
+			} else {
+				outlives("at the " + end + ", when " + phase)
+			}
+		}
+	}
+	host := s.hostOf(v)
+	restart := s.inflict(blow{kind: "kill", on: host})
+	for range 2 {
+		sleep(4) // for its deputy
+		s.inflict(blow{kind: "kill-keeper", on: host, vm: v.name})()
+	}
+	sleep(3)
+	restart()
+	outlives("while its agent was dead")
 	s.moveEveryVM()
 }

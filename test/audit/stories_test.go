@@ -101,6 +101,7 @@ var stories = map[string]story{
 	"security-expiry":           {play: letCertificatesAge, standIns: 1},
 	"guests-keeper-killed":      {play: killAGuestsKeeper, guests: 1},
 	"guests-storage-stalls":     {play: stallAGuestsStorage, guests: 1},
+	"guests-keepers-in-moves":   {play: killAGuestsKeepersInItsMoves, guests: 1},
 
 	"limits-slowdown":   {play: throttleWithinPolicies, unheld: true},
 	"limits-silence":    {play: moveWithTheDefaultSilence, standIns: 2, unheld: true},
