@@ -84,6 +84,8 @@ func (j *judge) checkPause(p Phase, notice Event) {
 	for _, r := range j.Runs[p.VM] { // the hypervisor's word is earlier than the agent's
 		if r.Paused && r.Host == p.From && r.To <= p.At+0.01 && r.To > p.At-20 {
 			at = r.To
+		} else if r.Host != p.From && r.To <= p.At { // the VM has been away since, so that was another pause
+			at = p.At
 		}
 	}
 	if notice.ID == "" {

@@ -48,6 +48,20 @@ func (r *Record) reboots() {
 	r.Runs["db"] = append(r.Runs["db"], &Run{Span: Span{160, 201}, Host: "r1h0", Copy: "third"})
 }
 
+// pausesAgain has db come back to r0h0, where a job with a window pauses it at second 120.
+// Its keeper dies then, so that the run does not end in a pause.
+func (r *Record) pausesAgain(opens Time) {
+	r.Runs["db"][1].To, r.Runs["db"][1].Paused = 115, true
+	r.Runs["db"] = append(r.Runs["db"], &Run{Span: Span{115.01, 201}, Host: "r0h0", Copy: "third"})
+	r.Phases = append(r.Phases, Phase{At: 115, VM: "db", Name: "transferred", Move: "back", From: "r1h0", To: "r0h0"},
+		Phase{At: 120, VM: "db", Name: "paused", Move: "again", From: "r0h0", To: "r1h0"})
+	r.Routes = append(r.Routes, Route{At: 115.02, Endpoint: "r2h0", VM: "db", Host: "r0h0", Sequence: 3})
+	details := map[string]string{"move": "again", "job": "later"}
+	r.Events = append(r.Events, Event{ID: "3", Kind: "move.notice", Time: Time(119).Std(), Subjects: []string{"db"}, Details: details},
+		Event{ID: "4", Kind: "move.outcome", Outcome: "aborted", Time: Time(121).Std(), Details: details})
+	r.Followed, r.Jobs = r.Events, map[string]Job{"later": {Opens: opens.Std(), Due: Time(150).Std()}}
+}
+
 // rebootsLate has a reboot of db end with an exit code at second 150. The VM boots at second 182,
 // and until second 170 no controller runs.
 func (r *Record) rebootsLate(exit int) {
@@ -111,6 +125,8 @@ func TestEachCheckCanFail(t *testing.T) {
 		}},
 		{"or is on record so", "P69", func(r *Record) { r.Events[1].Outcome = "aborted" }},
 		{"a VM is paused after a cancel", "P58", func(r *Record) { r.answers(105, "cancel j", 0, "") }},
+		{"a VM that has come back is paused in its window", "", func(r *Record) { r.pausesAgain(118) }},
+		{"or before it", "P57", func(r *Record) { r.pausesAgain(121) }},
 		{"a change leaves no event", "P68", func(r *Record) { r.answers(130, "cordon r2", 0, "") }},
 		{"a cordon stays", "", func(r *Record) { r.cordons(`[{"name": "r2h0", "holds": [{"place": "r2"}]}]`) }},
 		{"a cordon is forgotten", "P55", func(r *Record) { r.cordons(`[{"name": "r2h0"}]`) }},
