@@ -220,6 +220,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 87: a dead move of a domain holds up its whole spread group](bug-87-a-dead-move-holds-up-its-group.md) | Fixed. |
 | [Bug 89: Raft obeys a revoked key that answers at a true member's address](bug-89-raft-dials-a-revoked-key.md) | Fixed. |
 | [Bug 91: a move with a small share is aborted, and its path blamed](bug-91-a-small-share-taken-for-a-crawl.md) | Fixed. |
+| [Bug 94: a refusal's numbers are within the policy](bug-94-a-refusal-that-does-not-add-up.md) | Fixed. |
 
 ## Writing an entry
 

@@ -73,6 +73,9 @@ func TestAdmit(t *testing.T) {
 		{name: "a suggested max_silence has room for a whole pass", world: newWorld(2, 1, 8*gib, 0), ask: func(w *world) {
 			w.drain(w.run(kind{"fierce", gib, 3000 * fleet.MBps, 1, fleet.Policy{MaxSilence: time.Millisecond}}, 1, "r0h0")) // a pass takes 0.78s
 		}, blocked: "policy", says: "raise max_silence to 1.9"},
+		{name: "a pause within max_silence is refused for its share of that", world: newWorld(2, 1, 8*gib, 0), ask: func(w *world) {
+			w.drain(w.run(kind{"fierce", gib, 3000 * fleet.MBps, 1, fleet.Policy{MaxSilence: time.Second}}, 1, "r0h0"))
+		}, blocked: "policy", says: "may plan for only half of its max_silence of 1s"},
 		{name: "a hot VM stays in its rack if the uplink is thin", world: newWorld(2, 2, 8*gib, 2*fleet.Gbit), ask: func(w *world) {
 			w.run(quiet("old", 7*gib), 1, "r0h1")
 			w.move(w.run(writer, 1, "r0h0"), "")

@@ -167,8 +167,11 @@ func (p *placer) tooHot(m *Transfer, hosts []*node) Blocker {
 	if best == p.limit(m.Job) {
 		cure = "raise --bandwidth"
 	}
-	return Blocker{Policy, m,
-		fmt.Sprintf("%s would be silent for about %v, and its max_silence is %v", m.VM.Name, round(forecast.Silence), policy.MaxSilence),
+	reason := fmt.Sprintf("%s would be silent for about %v, and its max_silence is %v", m.VM.Name, round(forecast.Silence), policy.MaxSilence)
+	if forecast.Silence <= policy.MaxSilence {
+		reason = fmt.Sprintf("%s would need a pause of up to %v, and a move may plan for only half of its max_silence of %v", m.VM.Name, round(forecast.Rehearsal), policy.MaxSilence)
+	}
+	return Blocker{Policy, m, reason,
 		fmt.Sprintf("%s; the path to %s carries %v, limited by %v", detail, to.Name, best.rate, best),
 		cure}
 }
