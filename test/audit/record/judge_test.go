@@ -108,6 +108,11 @@ func TestEachCheckCanFail(t *testing.T) {
 			r.rebootsLate(1)
 			r.Runs["db"] = slices.Insert(r.Runs["db"], 2, &Run{Span: Span{151, 152}, Host: "r1h0", Copy: "between"})
 		}},
+		{"a reboot fails only after the boot", "P4", func(r *Record) {
+			r.rebootsLate(1)
+			r.Faults[0].To = 160
+			r.answers(190, "vm reboot db", 1, "")
+		}},
 		{"a second of requests is lost", "P28 P29", func(r *Record) { r.loses(130, 131) }},
 		{"while the host is cut off", "", func(r *Record) {
 			r.loses(130, 131)

@@ -215,7 +215,7 @@ func (r *Record) unfinishedReboot(vm string, replaced *Run, booted Time) *Comman
 		faults = append(faults, f.Span)
 	}
 	for _, c := range r.Commands {
-		if c.Verb() != "vm reboot" || !c.Has(vm) || !c.failed() || replaced.From > c.From {
+		if c.Verb() != "vm reboot" || !c.Has(vm) || !c.failed() || replaced.From > c.From || c.From > booted {
 			continue
 		}
 		calledOff := slices.ContainsFunc(r.Commands, func(later *Command) bool {
