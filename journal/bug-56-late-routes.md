@@ -38,3 +38,6 @@ For a very thin link: `TestMovesAreNoCloserThanAVeryLowPaceAllows`, `TestAtAVery
 [thin-reflectors-killed](../scenarios/thin-reflectors-killed.yaml). In `reflector`, `TestASweepDoesNotWaitWhileEveryWayBackIsSlow`, `TestARouteDoesNotWaitForAReflectorsThinLink` and
 `TestARouteDoesNotWaitForItsHostsWayToTheReflectors` are expected to fail.
 The tests on real sockets take off the time for which the machine stopped their process, if that was over 100 ms.
+
+An independent review found that the wait for the first turn began again with each answer that followed a missed one. If every other answer was late, a drain on a very thin link got one turn and no more.
+A miss no longer counts (`turns.TestTurnsGoOnWhileAVeryLowPaceIsHeardOnlyNowAndThen`). It also checked that 200 goroutines which spin in the test's own process are not taken for a stall of the machine.

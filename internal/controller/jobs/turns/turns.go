@@ -112,7 +112,8 @@ func (q *Queue) UsualPace() float64 {
 
 // SetPace takes in the reflectors' answer. If none has answered, which is zero, the last pace stands.
 func (q *Queue) SetPace(pace float64, now time.Time) {
-	wasKnownLow := q.isOneAtATime() && now.Sub(q.measuredAt) <= paceLifetime
+	// A missed answer in between does not count, or each would put off the next turn again.
+	wasKnownLow := q.pace < oneAtATimeBelow && len(q.recent) > 0 && now.Sub(q.recent[len(q.recent)-1].at) <= paceLifetime
 	q.measuredAt = now
 	if q.unanswered = pace <= 0; q.unanswered {
 		q.nextTurn = earlier(q.nextTurn, now.Add(maxBlindSpacing))
