@@ -10,3 +10,5 @@ the process ended. That is most likely when a member is revoked and the others l
 **The fix.** Such a read fails once the replica has stopped, and etcd closes its database only after the reads that had begun. It cost nothing.
 
 **The test:** `replica.TestAReplicaThatHasStoppedCanStillBeAsked`.
+
+An independent review reproduced the same panic in a caller's read, if the replica stopped after Raft had let that go on. Such a read now keeps the database open too (`replica.TestAReplicaMayStopInTheMiddleOfARead`).

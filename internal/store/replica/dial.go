@@ -15,7 +15,7 @@ import (
 
 // etcd dials each peer, and obeys the Raft messages that come back. Its dialers know nothing of revoked
 // certificates, and it has no setting for others. So this file relies on two of etcd's private details,
-// which TestAReplicaObeysNoRevokedKeyThatItHasDialled checks.
+// which TestAReplicaObeysNoRevokedKeyThatItHasDialled and TestEtcdDialsNoPeerWhileItsLogHoldsIt check.
 
 // dialAs has all of Raft's later requests check for revocations. hangUp closes the idle connections.
 func dialAs(id *pki.Identity, server *etcdserver.EtcdServer) (hangUp func()) {

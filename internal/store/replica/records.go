@@ -28,7 +28,7 @@ func (r *Replica) Read(ctx context.Context, keys []string) (*ledgerv1.ReadRespon
 		err := r.LinearizableReadNotify(ctx)
 		return &ledgerv1.ReadResponse{Incarnation: r.Cluster.Incarnation, Revision: r.KV().Rev()}, err
 	}
-	resp, err := r.Txn(ctx, &pb.TxnRequest{Success: getOps(keys)})
+	resp, err := r.transact(ctx, &pb.TxnRequest{Success: getOps(keys)})
 	if err != nil {
 		return nil, err
 	}
@@ -52,11 +52,30 @@ func (r *Replica) Write(ctx context.Context, changes []*ledgerv1.Change) (*ledge
 	if slices.ContainsFunc(changes, deletes) {
 		txn.Success = append(txn.Success, putOp(deletionKey, []byte("-")))
 	}
-	resp, err := r.Txn(ctx, txn)
+	resp, err := r.transact(ctx, txn)
 	if err != nil || resp.Succeeded {
 		return nil, err
 	}
 	return r.found(keys, resp), nil
+}
+
+// transact is Txn, but keeps the database open for a request that only reads. etcd serves
+// that in the caller's goroutine, and may stop between Raft's leave to read and the read.
+func (r *Replica) transact(ctx context.Context, req *pb.TxnRequest) (resp *pb.TxnResponse, err error) {
+	if !txn.IsTxnReadonly(req) {
+		return r.Txn(ctx, req)
+	}
+	if err := r.LinearizableReadNotify(ctx); err != nil {
+		return nil, err
+	}
+	for _, op := range slices.Concat(req.Success, req.Failure) {
+		op.GetRequestRange().Serializable = true // or etcd would ask Raft again
+	}
+	err = r.withDatabase(func() error {
+		resp, err = r.Txn(ctx, req)
+		return err
+	})
+	return resp, err
 }
 
 func deletes(change *ledgerv1.Change) bool {

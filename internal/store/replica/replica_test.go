@@ -167,6 +167,37 @@ func TestAReplicaThatHasStoppedCanStillBeAsked(t *testing.T) {
 	}
 }
 
+// A heldContext holds up whoever waits on it, as a busy machine may.
+type heldContext struct {
+	context.Context
+	hold func()
+}
+
+func (c heldContext) Done() <-chan struct{} {
+	c.hold()
+	return c.Context.Done()
+}
+
+// Raft has let the reads go on, and they wake up only after the database has been closed.
+func TestAReplicaMayStopInTheMiddleOfARead(t *testing.T) {
+	r := soleMember(t).found(1, "a=1")
+	ctx := heldContext{t.Context(), sync.OnceFunc(func() {
+		time.Sleep(200 * time.Millisecond)
+		r.stop()
+	})}
+	var readers sync.WaitGroup
+	for range 20 {
+		readers.Go(func() {
+			if resp, err := r.Read(ctx, []string{"a"}); err == nil {
+				t.Errorf("it gave %v", resp.Records)
+			}
+		})
+	}
+	readers.Wait()
+	r.KV().Rev() // as a watch does
+	r.KV().FirstRev()
+}
+
 func TestFoundingLoadsMoreThanFitsInOneWrite(t *testing.T) {
 	large := strings.Repeat("x", ledgerv1.MaxWriteBytes/6)
 	r := soleMember(t).found(1, "a="+large, "b="+large, "c="+large)
