@@ -221,6 +221,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 89: Raft obeys a revoked key that answers at a true member's address](bug-89-raft-dials-a-revoked-key.md) | Fixed. |
 | [Bug 91: a move with a small share is aborted, and its path blamed](bug-91-a-small-share-taken-for-a-crawl.md) | Fixed. |
 | [Bug 94: a refusal's numbers are within the policy](bug-94-a-refusal-that-does-not-add-up.md) | Fixed. |
+| [Bug 92: a backup of more than 2 GiB cannot be restored](bug-92-a-large-backup.md) | Fixed. |
+| [Bug 93: a restore is ignored if its machine's clock is behind an earlier restore](bug-93-a-restore-by-a-slow-clock.md) | Open. |
 
 ## Writing an entry
 

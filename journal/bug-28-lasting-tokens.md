@@ -23,3 +23,5 @@ See `TestARestoreLetsNoTokenTakeTheNameOfAHostThatJoinedLater` and `cli.TestATok
 **The cost.** The upgrade ends all open tokens, and the cases above need a new `ferry token`. Each refusal says so.
 
 **The tests,** in `pki/enroll`: `TestARevokedHolderCannotJoinAgainWithAnOldToken`, `TestNoTokenOutlastsARotation` and `TestWhatEndsAToken`.
+
+An independent review read the changes to restores and to forgotten hosts' names, and found no fault in them.

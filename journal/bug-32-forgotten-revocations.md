@@ -30,3 +30,5 @@ says how to remove it.
 **The tests,** in `pki/enroll`: `TestARevocationOutlastsTheStoresDisks`, `TestRevokeHoldsAfterTheStoreHasForgottenAnEarlierOne`,
 `TestAMemberRemembersARevocationThroughAWipeWithNoController`, `TestARestartedControllerGivesItsRevocationsToAStoreOnNewMachines`,
 `TestANewDaemonKnowsTheRevocationsBeforeItReachesTheStore`, `TestRevokeHoldsThoughEverybodyHasForgottenAnEarlierOne` and `TestNoCertificateIsIssuedThatCouldNotBeRevoked`.
+
+An independent review read the change to the `ferry store` commands, and found no fault in it.

@@ -56,3 +56,5 @@ says nothing of a store that drops history by size. It now lowers the step, writ
 `TestNoRequestStopsTheController -api-calls 150` makes the random calls.
 
 An independent review took out the trimming of history and the bound on a viewer's reads, and saw their tests fail.
+
+An independent review read the limits on joins and on viewers' watches, and found no fault in them.

@@ -1,13 +1,16 @@
 package ledger
 
 import (
+	"bufio"
 	"bytes"
 	"compress/gzip"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
@@ -16,8 +19,10 @@ import (
 
 // A backup is a ReadResponse with every record, in gzip, whose checksum covers it.
 const (
-	backupName     = "ferry-ledger-1"
-	maxBackupBytes = 1 << 31 // protobuf's own limit, and fifty times a full fleet
+	backupName = "ferry-ledger-1"
+
+	recordsField  = 3                          // of a ReadResponse
+	maxFieldBytes = 4 * ledgerv1.MaxWriteBytes // more than any record
 )
 
 // Backup writes all that the ledger held at one instant, and counts the records.
@@ -47,13 +52,38 @@ func ParseBackup(file []byte, id *pki.Identity) ([]*ledgerv1.Record, error) {
 	if zip.Comment != "" && zip.Comment != clusterOf(id) { // older backups do not name their cluster
 		return nil, errors.New("the file is a backup of another cluster, which has another certificate authority; nothing was restored")
 	}
-	var backup ledgerv1.ReadResponse
-	body, err := io.ReadAll(io.LimitReader(zip, maxBackupBytes))
-	if err == nil {
-		err = proto.Unmarshal(body, &backup)
-	}
+	records, err := readRecords(bufio.NewReader(zip))
 	if err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %w; use an earlier one", err)
 	}
-	return backup.Records, nil
+	return records, nil
+}
+
+// readRecords decodes a ReadResponse one field at a time, since it can be as large as the store.
+func readRecords(body *bufio.Reader) (records []*ledgerv1.Record, err error) {
+	for {
+		tag, err := binary.ReadUvarint(body)
+		if errors.Is(err, io.EOF) { // which gzip gives only if the checksum is right
+			return records, nil
+		} else if err != nil {
+			return nil, err
+		}
+		size, err := binary.ReadUvarint(body)
+		switch field, kind := protowire.DecodeTag(tag); {
+		case err != nil, kind == protowire.VarintType: // then that was the whole value
+		case kind != protowire.BytesType || size > maxFieldBytes:
+			err = fmt.Errorf("its field %d cannot be read", field)
+		case field != recordsField:
+			_, err = body.Discard(int(size))
+		default:
+			record, text := new(ledgerv1.Record), make([]byte, size)
+			if _, err = io.ReadFull(body, text); err == nil {
+				err = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(text, record)
+			}
+			records = append(records, record)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 }
