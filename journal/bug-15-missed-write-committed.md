@@ -1,6 +1,6 @@
 # Bug 15: a move commits a write that tracking has missed
 
-**State:** fixed. For a large VM no fix is possible, which is an exception under [the second promise](../docs/promises.md#2-identical-memory).
+**State:** fixed in part. For a large VM no fix is possible, which is an exception under [the second promise](../docs/promises.md#2-identical-memory). Some smaller ones are still open.
 
 **How it showed.** A test wrote to a VM's memory through its file, which tracking cannot see, seconds before the pause. The move committed, and the source deleted the only right copy. Its event said a plain `committed`, and the VM could be moved again.
 No natural way to miss a write is known.
@@ -10,7 +10,7 @@ No natural way to miss a write is known.
 **The fix.** A page that has changed and is not known to be dirty aborts the move, and marks the VM so that it is not moved again. The source reads its whole memory for such pages:
 
 1. after the cold pass, while the VM runs, unless a prepared copy has been compared already (`pages.Sender.CheckTracking`);
-2. in the pause, after the last pages, whenever the pause has the time (`precopy.CheckRule`). This leaves no write unseen;
+2. in the pause, after the last pages, if the pause is expected to have the time (`precopy.CheckRule`). This leaves no write unseen;
 3. after the commit, as before. If that check fails, the source tells the destination, which marks its copy. The source tries that for 5 s. The event `move.outcome` has a reason, and the detail `memory=damaged`.
 
 **Why no fix is possible for a larger VM.** A missed write leaves no trace but its bytes, and can be in any page. So whatever finds it must read every allocated page, after the last moment at which the page could be written, which is the pause.
@@ -21,9 +21,24 @@ a host that does nothing else. To check each page only when the guest first touc
 
 - The check is expected to take as long as the first reading did, or as one thread needs for the allocated memory at 2 GB/s if that is less. A prepared copy is read for that purpose, unless the answer is plain.
 - A pause makes the check if that time and its rehearsal fit in the half of `max_silence` that any pause has. A guest's warm-up counts twice there, since it often outlasts its forecast.
-- A check that runs late has its pause called off. Three late pauses whose check took over a tenth of `max_silence` show that this host cannot read this memory in a pause. The source logs that, and goes on without the check.
+- A check that runs late has its pause called off. After three late pauses whose check took over a tenth of `max_silence`, the source logs a warning, and goes on without the check.
   They do not count among the move's five, so the check makes no VM unmovable. To abort instead would keep a VM on a busy host for good, for a fault that has never been seen.
 - The check used to excuse a changed page that tracking had seen, although no pass follows the last. That now calls the pause off too.
+
+**An independent review of that rule** found two faults in it, which are fixed.
+
+- A long check lost packets, since a port holds only 16,384 frames. A VM of 8 GiB with a `max_silence` of 6 s was paused for 1.6 s, and lost 19,252 requests. Now a check that has lasted 40 ms is cut short once its host has
+  delivered 4,096 frames, to any VM, and the source logs that. The same move then lost nothing (`source.TestALongCheckEndsBeforeTheVMsPortIsFull`).
+- The check hid the saving of the devices, which goes on beside it. So a checked guest taught the fleet too short a pause for others of its kind (`source.TestACheckDoesNotHideTheTimeThatTheDevicesTook`).
+
+**What is left.** The proof does not cover these cases, in which a missed write is still committed, and found just afterwards.
+
+- Three pauses ran late, for whatever reason. A check that ended in good time is blamed even if it was the destination that stalled.
+- The first reading, or the last pass, was slow because the host was busy. On three crowded cores, only 2 of 52 moves of VMs of 72 to 112 MiB made the check. Nothing is logged then.
+- The check would fit if the guest's warm-up counted once. An emulated guest with the default policy is never checked.
+- The check was cut short for frames that were meant for other VMs.
+
+Left to try: count each port's frames; time a first reading that was slow again, at a pause's priority; and abort, where the check is now dropped, in all but a move's last attempt.
 
 **What it cost.** One more reading of the allocated memory on the source, during which the move sends nothing. For a VM of 2 GiB on four overloaded cores, the time from the end of the cold pass to the pause went from
 0.1 to 0.4 s to 0.5 to 1.2 s (four moves each). Forecasts count that reading at 30 GB/s, which is about the measured rate. The cautious rate of the check after the commit was tried first: it added an eighth to the estimate for a large VM, and
@@ -34,6 +49,9 @@ is most of the lab's. Those pauses used to take about 4 ms. The scenarios that l
 On three busy cores, a drain of 24 VMs of 32 to 128 MiB had a median silence of 11.0 and 11.9 ms, and 6.9 ms before this change. The worst was 23 and 32 ms, and 17 ms before. Each VM moved with its first pause.
 A prepared drain may be slower by the timed reading: `prepared-faults` took 1.8 to 3.0 s in three runs, and 1.4 and 2.8 s before.
 
+A pause still ends, or is called off, by the same shares of `max_silence`. But one that is checked may leave only half of it for a stall in the commit, where a quiet VM used to leave nine tenths.
+A generous policy is now used: that VM of 8 GiB was silent for 1.4 s under less traffic, and for 12 ms without the check. The lab's judge then also failed it for a slowdown of 1.00, in a second that lay within the pause.
+
 **Tests.** `TestAWriteThatWasMissedBeforeTheHotPassesStopsAnOrdinaryMove`, `TestAWriteThatWasMissedAfterTheLastCheckStopsTheMove`, `TestAMissedWriteStopsAMoveWhosePauseHasTheTimeToFindIt` and
 `TestAVMThatHasMovedWithAMissedWriteIsMarkedOnItsNewHost` in `internal/agent`; `source.TestAPauseWhoseCheckRunsLateIsCalledOffUntilTheCheckIsDropped`, `pages.TestTheCheckInAPauseExcusesNoWrite` and
-`precopy.TestAPauseChecksTheMemoryOnlyIfThePolicyHasTheTime`. Two of the judge's planted bugs take the first two checks out too, so that they still reach the judge.
+`precopy.TestAPauseChecksTheMemoryOnlyIfThePolicyHasTheTime`. `source.TestLateHandoversDoNotCostAVMItsCheck` is expected to fail. Two of the judge's planted bugs take the first two checks out too, so that they still reach the judge.

@@ -34,6 +34,8 @@ A switch is expected to take as long as its rehearsal, and a warm-up as long as 
 
 Two emulated guests with the default policy, one of them with a disk, made eight moves of eight on three busy cores, with nine pauses. Their silences could not be judged there: they exceeded 50 ms without any move.
 
+An independent review moved two such guests twelve times each, on three crowded cores. Every move committed at its first attempt, with 30 pauses in all, and with 29 before this change.
+
 **A later review** found that the agent took the hold of an earlier pause for one that was still on. It then made no pass while it waited for the destination to check its disk, so after one late pause, slow storage there made the next ones late too
 (`TestAnEarlierHoldDoesNotStopThePassesWhileTheDestinationChecksItsDisk`).
 

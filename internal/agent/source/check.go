@@ -69,12 +69,34 @@ func (c *copier) checkInPause(watchdogEnds time.Time) error {
 	ctx, cancel := context.WithDeadlineCause(c.ctx, watchdogEnds, errPauseRanLate)
 	defer cancel()
 	began := time.Now()
-	err := c.sender.CheckPaused(ctx)
+	err := c.whilePortHasRoom(ctx, c.sender.CheckPaused)
 	c.checkTook = time.Since(began)
 	if errors.Is(err, pages.ErrWrittenInPause) { // the next pause sends that page
 		return fmt.Errorf("%w: %w", errPauseRanLate, err)
 	}
 	return err
+}
+
+var errPortMayFill = errors.New("the VM's port may fill")
+
+// whilePortHasRoom makes a check, but leaves the rest of it undone before the frames that wait for
+// the paused VM can be lost. A generous max_silence allows a long wait, and no more loss than any other.
+func (c *copier) whilePortHasRoom(ctx context.Context, check func(context.Context) error) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	before := c.delivered()
+	go func() {
+		for rest := harmlessCheck; wait.For(ctx, rest); rest = watchPortEvery {
+			if c.delivered()-before > mostFramesInCheck {
+				stop(errPortMayFill)
+			}
+		}
+	}()
+	if err := check(ctx); !errors.Is(err, errPortMayFill) {
+		return err
+	}
+	c.log.Warn("frames could be lost if the pause read all the VM's memory, so its last check will follow the commit")
+	return nil
 }
 
 // policyForCheck leaves the hold out, so that one which is long by chance cannot cost the VM its check. It

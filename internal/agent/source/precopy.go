@@ -38,6 +38,7 @@ type copier struct {
 
 	vm           pausableVM
 	callOffPause func() error
+	delivered    func() uint64 // frames, to all the VMs of this host
 	region       memory.Region
 	tracker      *memory.Tracker
 	link         *stream.Link
@@ -95,7 +96,8 @@ func (m *Outbound) newCopier(conns []*stream.Conn) (_ transfer, err error) {
 	}
 	c := &copier{
 		ctx: m.copying, giveUp: m.giveUp, spec: m.spec,
-		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause, disk: disk, endTracking: m.endDiskTracking, reused: m.peer.reused,
+		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause, delivered: m.vm.Port().DeliveredOnHost,
+		disk: disk, endTracking: m.endDiskTracking, reused: m.peer.reused,
 		region: region, tracker: tracker, link: m.peer.link, sender: pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns),
 		progress: &m.progress, profiler: &m.profiler, stats: &m.stats, reached: m.reached, log: m.log,
 	}
@@ -207,7 +209,7 @@ func (c *copier) restAfterLatePause() {
 		return
 	}
 	if c.checks.Dropped() {
-		c.log.Warn("the VM's memory cannot be read within a pause, so its last check will follow the commit", "took", c.checkTook)
+		c.log.Warn("the pauses that read the VM's memory have run late, so its last check will follow the commit", "took", c.checkTook)
 	}
 	wait.For(c.ctx, c.rule.PutOff())
 }
@@ -411,13 +413,20 @@ func (c *copier) pause() (lastPass, error) {
 func (c *copier) sendLastPages(watchdogEnds time.Time) (devices []byte, err error) {
 	var saving sync.WaitGroup
 	var unsaved error
-	saving.Go(func() { devices, unsaved = c.vm.SaveDevices() })
+	var saved time.Duration
 	began := time.Now()
-	if err = c.sender.Last(c.ctx); err == nil {
+	saving.Go(func() {
+		devices, unsaved = c.vm.SaveDevices()
+		saved = time.Since(began)
+	})
+	err = c.sender.Last(c.ctx)
+	sent := time.Since(began)
+	if err == nil {
 		err = c.checkInPause(watchdogEnds)
 	}
-	c.lastPagesTook = time.Since(began)
+	checked := time.Since(began)
 	saving.Wait()
+	c.lastPagesTook = spentOnMemory(sent, checked, saved)
 	switch {
 	case err != nil:
 		return nil, err
@@ -427,6 +436,12 @@ func (c *copier) sendLastPages(watchdogEnds time.Time) (devices []byte, err erro
 		return nil, fmt.Errorf("the hypervisor could not save the VM's device state: %w", unsaved)
 	}
 	return devices, nil
+}
+
+// spentOnMemory takes how far into a pause its pages were sent, its check was made, and its devices were saved. The rest of
+// the pause forecasts other guests' devices, so the check counts only for what it has added, or it would hide their saving.
+func spentOnMemory(sent, checked, saved time.Duration) time.Duration {
+	return sent + max(checked-max(sent, saved), 0)
 }
 
 // awaitGrant waits until the move is allowed enough to go on. If it must wait, it does so at

@@ -1,12 +1,14 @@
 package source
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -16,7 +18,9 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -42,7 +46,7 @@ func TestAFailureToSaveDevicesIsNotTakenForALatePause(t *testing.T) {
 	for _, test := range tests {
 		resumed, policy := false, fleet.Policy{MaxSilence: time.Hour}
 		c := &copier{
-			ctx: t.Context(), spec: fleet.Spec{Name: "db-0", Policy: policy}, planned: policy, progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(2 * time.Hour)}}},
+			ctx: t.Context(), spec: fleet.Spec{Name: "db-0", Policy: policy}, planned: policy, progress: &progress{now: Progress{Grant: control.Grant{Deadline: time.Now().Add(2 * time.Hour)}}}, delivered: func() uint64 { return 0 },
 			vm: unsavableVM{failure: test.failure}, callOffPause: func() error { resumed = true; return nil },
 			sender: pages.NewSender(memory.Region{}, nil, keyed.NewKeys(), nil), stats: new(trace.Report), reached: func(trace.Event) {}, log: slog.New(slog.DiscardHandler),
 		}
@@ -121,14 +125,74 @@ func TestAnEarlierHoldDoesNotStopThePassesWhileTheDestinationChecksItsDisk(t *te
 	}
 }
 
-func TestAPauseWhoseCheckRunsLateIsCalledOffUntilTheCheckIsDropped(t *testing.T) {
+// newChecker is a copier that can do no more than check an empty memory.
+func newChecker(t *testing.T, policy fleet.Policy) *copier {
 	region := memory.Region{File: must.Get(os.Create(filepath.Join(t.TempDir(), "memory"))), Size: fleet.MiB}
-	defer region.File.Close()
-	policy := fleet.Policy{MaxSilence: time.Millisecond}
-	c := &copier{
+	t.Cleanup(func() { region.File.Close() })
+	return &copier{
 		ctx: t.Context(), planned: policy, rule: precopy.NewStopRule(policy, 0, 0), log: slog.New(slog.DiscardHandler),
-		sender: pages.NewSender(region, nil, keyed.NewKeys(), make([]pages.Conn, 1)),
+		sender: pages.NewSender(region, nil, keyed.NewKeys(), make([]pages.Conn, 1)), delivered: func() uint64 { return 0 },
 	}
+}
+
+func TestALongCheckEndsBeforeTheVMsPortIsFull(t *testing.T) {
+	const portFrames = 16384
+	tests := []struct {
+		story     string
+		perSecond float64
+		takes     time.Duration
+		made      bool
+	}{
+		{"a quiet host", 100, 5 * time.Second, true},
+		{"a busy VM", 20_000, 5 * time.Second, false},
+		{"a very busy one", 300_000, 5 * time.Second, false},
+		{"a short check on the busiest host", 10_000_000, 25 * time.Millisecond, true},
+	}
+	for _, test := range tests {
+		synctest.Test(t, func(t *testing.T) {
+			c, began, made := newChecker(t, fleet.Policy{}), time.Now(), false
+			c.delivered = func() uint64 { return 1e9 + uint64(test.perSecond*time.Since(began).Seconds()) }
+			err := c.whilePortHasRoom(t.Context(), func(ctx context.Context) error {
+				made = wait.For(ctx, test.takes)
+				return context.Cause(ctx)
+			})
+			if frames := c.delivered() - 1e9; err != nil || made != test.made || !made && frames > portFrames {
+				t.Errorf("%s: the check gave %v after %d frames, and whether it was made is %v", test.story, err, frames, made)
+			}
+		})
+	}
+}
+
+func TestACheckDoesNotHideTheTimeThatTheDevicesTook(t *testing.T) {
+	const sent, saved, loaded = time.Millisecond, 6 * time.Millisecond, 10 * time.Millisecond
+	devices := func(checked time.Duration) time.Duration {
+		return precopy.DevicesIn(max(checked, saved)+loaded, spentOnMemory(sent, checked, saved), fleet.Policy{MaxSilence: time.Second})
+	}
+	for _, checked := range []time.Duration{saved / 2, 10 * saved} {
+		if devices(checked) != devices(sent) {
+			t.Errorf("the devices seem to take %v after a check of %v, and %v without one", devices(checked), checked, devices(sent))
+		}
+	}
+}
+
+// The check ends in good time, and it is the destination that makes three pauses late.
+func TestLateHandoversDoNotCostAVMItsCheck(t *testing.T) {
+	bug := knownbug.Expect(t, 15, "does not read the memory")
+	defer bug.End()
+	policy := fleet.Policy{MaxSilence: time.Millisecond}
+	c := newChecker(t, policy)
+	for range 3 {
+		c.checkTook = precopy.Watchdog(policy) / 2
+		c.restAfterLatePause()
+	}
+	if c.checkInPause(time.Now()) == nil { // a check would find that it has no time
+		bug.Errorf("the next pause does not read the memory, so it would commit a missed write")
+	}
+}
+
+func TestAPauseWhoseCheckRunsLateIsCalledOffUntilTheCheckIsDropped(t *testing.T) {
+	policy := fleet.Policy{MaxSilence: time.Millisecond}
+	c := newChecker(t, policy)
 	calledOff := 0
 	for ; calledOff < 10 && errors.Is(c.checkInPause(time.Now()), errPauseRanLate); calledOff++ {
 		c.checkTook = precopy.Watchdog(policy)

@@ -48,6 +48,12 @@ const (
 	// between them, that is about ten seconds.
 	maxLongHolds = 15
 
+	// A check in a pause is cut short once its host has delivered mostFramesInCheck, which is a quarter of what
+	// one port holds. One that is shorter than harmlessCheck cannot lose the 50 ms of traffic that a move may not.
+	mostFramesInCheck = 4096
+	harmlessCheck     = 40 * time.Millisecond
+	watchPortEvery    = 5 * time.Millisecond
+
 	// shortPass is a pass so short that the pause may come next: a fifth of the
 	// default max_silence. The two agents are told so at most every expectPauseEvery,
 	// which is well within the time for which that raises their priority.

@@ -65,3 +65,13 @@ func (f *Forwarder) Counters() (map[string]uint64, error) {
 	counters[counterNames[kernelCounterDROP_TUNNEL]] += stats.RxErrors + stats.RxDropped + stats.TxErrors + stats.TxDropped
 	return counters, nil
 }
+
+// DeliveredOnHost counts the frames that all ports have been given, since no port has a count of its own.
+func (p *Port) DeliveredOnHost() (frames uint64) {
+	var perCPU []uint64
+	_ = p.f.kernel.Totals.Lookup(uint32(kernelCounterDELIVERED), &perCPU) // fails only once the forwarder is closed
+	for _, n := range perCPU {
+		frames += n
+	}
+	return frames
+}

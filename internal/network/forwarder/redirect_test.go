@@ -26,6 +26,9 @@ func TestWaitingFramesFollowTheVMInOrder(t *testing.T) {
 
 	send(500)
 	a.expectCount("delivered", 500)
+	if counted := source.DeliveredOnHost(); counted != 500 {
+		t.Errorf("the port says that its host has delivered %d frames", counted)
+	}
 	must.Do(t, a.Install(location.At(vm, b.addr, 2)))
 	must.Do(t, source.Redirect())
 	send(500) // c has not heard of the move

@@ -8,7 +8,7 @@ import (
 
 const (
 	// tapFrames is how many frames wait for a paused VM: 0.8s at 20,000 a second,
-	// which is far beyond any max_silence. More are dropped and counted.
+	// which is far beyond any usual pause. More are dropped and counted.
 	tapFrames = 16384
 
 	// After a redirect, the old TAP is checked for late frames at intervals that double
