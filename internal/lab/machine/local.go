@@ -84,10 +84,9 @@ func (m *Local) Build(authority *pki.Authority) error {
 func (m *Local) buildNetwork() (err error) {
 	l := m.layout
 	plan := topology.Plan{
-		Parts:       m.Parts(),
-		OneQueue:    !l.Scenario.Fleet.Priorities,
-		TenantLanes: len(l.Peers) <= 1 && l.Scenario.NeedsLanes(),
-		Switch:      func(name string) *exec.Cmd { return sandbox.Self(topology.SwitchVerb, name) },
+		Parts:    m.Parts(),
+		OneQueue: !l.Scenario.Fleet.Priorities,
+		Switch:   func(name string) *exec.Cmd { return sandbox.Self(topology.SwitchVerb, name) },
 	}
 	for _, rack := range l.Scenario.Fleet.RackNames() {
 		plan.Racks = append(plan.Racks, topology.Rack{Name: rack, Uplink: l.Scenario.Fleet.RackUplink})

@@ -67,15 +67,15 @@ func (b *box) startSwitch(process *exec.Cmd) (err error) {
 }
 
 // plugIn joins b to the switch above it.
-func (b *box) plugIn(mtu int, plan Plan) error {
+func (b *box) plugIn(mtu int, oneQueue bool) error {
 	// A cable without a rate has no queue. To steer its packets would only cost an
 	// interrupt for each, which was a third of a reflector's time.
 	steer := b.planned > 0
-	c, err := connect(b.ns, b.above.ns, fmt.Sprint("port", b.number), mtu, steer, steer && plan.TenantLanes)
+	c, err := connect(b.ns, b.above.ns, fmt.Sprint("port", b.number), mtu, steer)
 	if err != nil {
 		return err
 	}
-	b.cable, c.oneQueue = c, plan.OneQueue
+	b.cable, c.oneQueue = c, oneQueue
 	if b.node != nil {
 		if err := errors.Join(c.below.assign(*b.node), c.below.followSenders(usableCPUs())); err != nil {
 			return err

@@ -35,8 +35,6 @@ var everywhere = netip.MustParsePrefix("0.0.0.0/0")
 type port struct {
 	ns   *Namespace
 	link netlink.Link
-
-	shaperParent uint32 // zero unless the port has a lane
 }
 
 // A cable joins a node or a rack's switch, below, to the switch above it.
@@ -46,7 +44,7 @@ type cable struct {
 }
 
 // connect lays an unshaped cable from below's NIC to a new port of above.
-func connect(below, above *Namespace, portName string, mtu int, steer, lanes bool) (*cable, error) {
+func connect(below, above *Namespace, portName string, mtu int, steer bool) (*cable, error) {
 	steering := "core/rps_default_mask=0"
 	if steer {
 		steering = "core/rps_default_mask=" + cpuMask(usableCPUs())
@@ -57,9 +55,6 @@ func connect(below, above *Namespace, portName string, mtu int, steer, lanes boo
 	veth := &netlink.Veth{
 		LinkAttrs: netlink.LinkAttrs{Name: portName, MTU: mtu, HardwareAddr: cableMAC, TxQLen: queuePackets, NumTxQueues: 1, NumRxQueues: 1},
 		PeerName:  nicName, PeerHardwareAddr: cableMAC, PeerTxQLen: queuePackets, PeerNamespace: netlink.NsFd(below.file.Fd()),
-	}
-	if lanes {
-		veth.NumTxQueues = laneQueue
 	}
 	if err := above.netlink.LinkAdd(veth); err != nil {
 		return nil, fmt.Errorf("make a veth pair: %w", err)
@@ -72,10 +67,7 @@ func connect(below, above *Namespace, portName string, mtu int, steer, lanes boo
 	var errBelow, errAbove error
 	c.below, errBelow = openPort(below, nicName)
 	c.above, errAbove = openPort(above, portName)
-	if err := errors.Join(errBelow, errAbove); err != nil || !lanes {
-		return &c, err
-	}
-	return &c, c.openLanes()
+	return &c, errors.Join(errBelow, errAbove)
 }
 
 func openPort(ns *Namespace, name string) (port, error) {
@@ -86,7 +78,7 @@ func openPort(ns *Namespace, name string) (port, error) {
 	if err := ns.netlink.LinkSetARPOff(link); err != nil {
 		return port{}, fmt.Errorf("turn off ARP on %s: %w", name, err)
 	}
-	return port{ns: ns, link: link}, ns.bringUp(link)
+	return port{ns, link}, ns.bringUp(link)
 }
 
 // bringUp starts link without IPv6, whose chatter would count as traffic.

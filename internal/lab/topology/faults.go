@@ -83,7 +83,7 @@ func (n *Network) start(b *box) (err error) {
 	if err := n.start(b.above); err != nil {
 		return err
 	}
-	return b.plugIn(n.mtu, n.plan)
+	return b.plugIn(n.mtu, n.plan.OneQueue)
 }
 
 // A cut is a set of rules at switches. Its id is their priority, which keeps

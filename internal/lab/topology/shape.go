@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -51,7 +50,7 @@ func (c *cable) setRate(old, rate fleet.Rate) error {
 }
 
 func (p port) setRate(old, rate fleet.Rate, oneQueue bool) error {
-	root := netlink.NewHtb(netlink.QdiscAttrs{LinkIndex: p.link.Attrs().Index, Handle: shaper, Parent: cmp.Or(p.shaperParent, netlink.HANDLE_ROOT)})
+	root := netlink.NewHtb(netlink.QdiscAttrs{LinkIndex: p.link.Attrs().Index, Handle: shaper, Parent: netlink.HANDLE_ROOT})
 	root.Defcls = firstQueue
 	switch {
 	case rate == old:

@@ -1,7 +1,6 @@
 package topology
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -21,9 +20,6 @@ import (
 // stamps each with the one that picks the CPU which sent it. Only pages are
 // steered by flow: they wait in queues, and are sent from whichever CPU hears an
 // acknowledgement.
-//
-// With lanes (lane.go) no tenant's write can carry pages, so those follow their senders too. That may
-// reorder a few. Steered by flow, they could land on a busy VM's CPU.
 
 // usableCPUs lists those that the lab may use, or none if there are too many to list.
 func usableCPUs() (cpus []int) {
@@ -58,26 +54,14 @@ func cpuMask(cpus []int) string {
 
 // followSenders stamps the packets that leave by p.
 func (p port) followSenders(cpus []int) error {
-	byFlow := int32(dscpBits)
-	if p.hasLane() {
-		byFlow = 0
-	}
-	return p.runOnEgress("follow_sender", stamp(cpus, byFlow))
-}
-
-// carryOn is TC_ACT_UNSPEC, with which a program leaves a packet to the next.
-const carryOn = -1
-
-// runOnEgress adds a program to those that see the packets which leave by p.
-func (p port) runOnEgress(name string, instructions asm.Instructions) error {
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: name, Type: ebpf.SchedCLS, Instructions: instructions})
+	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: "follow_sender", Type: ebpf.SchedCLS, Instructions: stamp(cpus)})
 	if err != nil {
-		return fmt.Errorf("load the program %s, which steers packets: %w", name, err)
+		return fmt.Errorf("load the program that steers packets: %w", err)
 	}
 	defer program.Close()
 	index := p.link.Attrs().Index
-	err = p.ns.netlink.QdiscAdd(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_CLSACT}})
-	if err == nil || errors.Is(err, unix.EEXIST) {
+	err = p.ns.netlink.QdiscReplace(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_CLSACT}})
+	if err == nil {
 		err = p.ns.netlink.FilterAdd(&netlink.BpfFilter{
 			FilterAttrs: netlink.FilterAttrs{LinkIndex: index, Parent: netlink.HANDLE_MIN_EGRESS, Priority: 1, Protocol: unix.ETH_P_IP},
 			Fd:          program.FD(), DirectAction: true,
@@ -90,13 +74,13 @@ func (p port) runOnEgress(name string, instructions asm.Instructions) error {
 }
 
 // stamp is the program. The kernel cuts the range of hashes into equal parts, one
-// for each CPU of the mask. A packet whose TOS has any bit of byFlow keeps its own hash.
-func stamp(cpus []int, byFlow int32) asm.Instructions {
-	const tos = 14 + 1 // its place in a frame
+// for each CPU of the mask.
+func stamp(cpus []int) asm.Instructions {
+	const tos, carryOn = 14 + 1, -1 // its place in a frame; TC_ACT_UNSPEC
 	program := asm.Instructions{
 		asm.Mov.Reg(asm.R6, asm.R1),
 		asm.LoadAbs(tos, asm.Byte),
-		asm.And.Imm(asm.R0, byFlow),
+		asm.And.Imm(asm.R0, dscpBits),
 		asm.JNE.Imm(asm.R0, 0, "done"),
 		asm.FnGetSmpProcessorId.Call(),
 	}

@@ -43,9 +43,6 @@ type Plan struct {
 	// switch that ignores DSCP does.
 	OneQueue bool
 
-	// TenantLanes lets tenants' packets pass the links' shapers, uncounted. See lane.go.
-	TenantLanes bool
-
 	// Switch gives the command for a switch's process, which has only to wait
 	// until its standard input ends.
 	Switch func(name string) *exec.Cmd

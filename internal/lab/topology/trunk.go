@@ -122,7 +122,7 @@ func (b *box) routeOverTrunk(to piece, machine netip.Addr, prefixes []netip.Pref
 			LinkIndex: index, State: unix.NUD_PERMANENT, Family: unix.AF_BRIDGE, Flags: unix.NTF_SELF,
 			HardwareAddr: to.mac(), IP: machine.AsSlice(), VNI: to.vni(),
 		}),
-		port{ns: b.ns, link: b.trunk}.routeVia(to.nextHop(), prefixes),
+		port{b.ns, b.trunk}.routeVia(to.nextHop(), prefixes),
 	)
 	if err != nil {
 		return fmt.Errorf("route to part %d at %s: %w", to.part, machine, err)
