@@ -20,6 +20,9 @@ Those four failed because a fault took the replies to requests that had been sen
 behind it count as too slow in two cases: if an equal wait would have ended in the fault, or if the VM's counter proves that it carried them out, and its replies stopped only for the fault.
 Nothing more is excused. The promise is still reported as broken, and only a run that is judged for safety alone passes, as the soak's rounds are. The soak's default is now one lab for six cores, and not for four.
 
+An independent review found that the first case passed a real loss. One request was answered 1.5 s late, those behind it never reached the VM, and a cut followed. That case no longer holds if the same copy ran on, and
+its counter shows that it never had the requests that were sent before the fault (`TestAFaultDoesNotExplainRequestsThatWereNeverInTheQueue`). If the copy died or paused in the fault, nothing can show what was in its queue.
+
 This has been tested on made-up runs, and not on the records of those four rounds.
 
 **Cost.** A step in the record has a new field.

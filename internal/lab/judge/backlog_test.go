@@ -45,6 +45,12 @@ func TestAFaultExplainsOnlyTheRepliesThatItTookFromAVMThatWasBehind(t *testing.T
 			answered := ms + int(s.behind(ms).Milliseconds())
 			return cutAt <= answered && answered < mendedAt || test.lostFrom <= ms && ms < test.lostTo
 		}
+		s.counter = func(ms int, value uint64) uint64 { // the cut took only the replies
+			if answered := ms + int(s.behind(ms).Milliseconds()); cutAt <= answered && answered < mendedAt {
+				return value + uint64(len(s.Clients))
+			}
+			return value
+		}
 		if report := s.judge(Options{SafetyOnly: true}); report.Passed() != test.passes {
 			t.Errorf("%s: the judge finds %q, and passing should be %t", test.name, findings(report), test.passes)
 		} else if test.behind > 0 && report.Promises[Loss] != Broken {
@@ -71,5 +77,21 @@ func TestOnlyItsCounterShowsThatAVMWasCatchingUpInAFault(t *testing.T) {
 		if report := s.judge(Options{SafetyOnly: true}); report.Passed() != carriedOut {
 			t.Errorf("with the requests carried out %t, the judge finds %v", carriedOut, report.Failures)
 		}
+	}
+}
+
+// One request is answered 1.5 s late, and those behind it never reach the VM. A cut follows that reply.
+func TestAFaultDoesNotExplainRequestsThatWereNeverInTheQueue(t *testing.T) {
+	s := newStory(t)
+	s.fault(4510, 5500, "cut r1h0")
+	s.behind = func(ms int) time.Duration {
+		if ms == 3000 {
+			return 1500 * time.Millisecond
+		}
+		return 0
+	}
+	s.drop(3001, 5500)
+	if s.judge(Options{SafetyOnly: true}).Passed() {
+		t.Error("1.5 s of requests were lost before the cut, and the run passes")
 	}
 }
