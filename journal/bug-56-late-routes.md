@@ -14,6 +14,8 @@ Independent reviews found five ways in which a route took longer than 500 ms, an
 | `TestRoutesKeepThePromiseWhileAReflectorHasFewEndpoints` failed in CI, with six routes of up to 751 ms, and then in one run of 12 on 32 cores. | A probe read the pace as 2.4 to 19 where it is 5.6, and one reading stands for a second. A worker that was held up after a write put it in the window behind later ones. Its acknowledgement then vouched for writes that were still queued. | Fixed. Writes take their place by when they began. The next 120 probes read 5.4 to 5.8. |
 | With a queue of 250 ms on *every* rack's way back, routes to 200 endpoints took up to 3.2 s. | The reflector's window opens on acknowledgements, and cannot tell a queue on the way back from one on its own link. | **Open,** and not attempted. Measure the delay of a write that enters an empty window, and widen the window by what the link carries in that time. A wrong measurement would flood a thin link, so that needs a quiet machine to test. |
 
+A reflector sends a peer at most 16 KiB of those datagrams every 100 ms. An independent review found that it passed over the rest, which then waited for TCP. The rest now goes next (`TestWhatIsTooMuchForOneBypassGoesInTheNext`).
+
 Those datagrams, and the controller's routes (bug 54), can overtake a session. An independent review found that a deleted VM's late route then took its successor's IP address, and its tombstone left nobody answering for that.
 The forwarder now gives the address back (`TestALateRouteOfADeletedVMDoesNotTakeItsSuccessorsAddresses`). That costs one more lookup for each new address, and one more reading of the routes as an agent starts.
 

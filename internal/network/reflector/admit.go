@@ -120,19 +120,29 @@ func (p *peer) bypassIfHeldUp(via *net.UDPConn) {
 		p.left = sent
 		return
 	}
-	heldUp, clear := p.IsHeldUp()
-	if heldUp {
-		messages, _ := p.r.log.Load().between(p.left, sent)
-		for updates := evpn.Cut(updatesIn(messages), maxBypass); len(updates) > 0; {
+	switch heldUp, clear := p.IsHeldUp(); {
+	case clear:
+		p.left = sent
+	case heldUp:
+		var updates []byte
+		updates, p.left = nextBypass(p.r.log.Load(), p.left, sent)
+		for len(updates) > 0 {
 			_, first, _ := evpn.Next(updates)
 			some := evpn.Cut(updates, max(bypassSize, first))
 			p.Bypass(via, fleet.RoutePort, some)
 			updates = updates[len(some):]
 		}
 	}
-	if heldUp || clear {
-		p.left = sent
+}
+
+// nextBypass returns as many of the updates between two places as may be sent at once, and the place of the rest.
+func nextBypass(log *updateLog, from, to uint64) (updates []byte, rest uint64) {
+	messages, kept := log.between(from, to)
+	if !kept {
+		return nil, to
 	}
+	messages = evpn.Cut(messages, maxBypass)
+	return updatesIn(messages), from + uint64(len(messages))
 }
 
 // updatesIn leaves the probes out of a part of the log.
