@@ -31,6 +31,9 @@ A later review found two flaws.
 - **Each change of the list held up routes.** With 20,000 rights, a reflector spent 5.8 s of CPU on comparing lists for 4,000 peers, and each host 130 ms on reading its list back. A reflector now
   compares them once, and a host takes 2 ms (`TestAChangeOfRightsIsWorkedOutOnceForAllPeers`, `TestAChangeOfRightsDoesNotReadTheOthersBack`).
 
+A third review broadcast on every device of a host, and reached no VM through the tunnel, the checksum link or a gateway's port. It found that a domain which libvirt boots was outside the group
+until the agent had taken it, which is when it asks for its lease. libvirt's hook now puts it there (`TestATenantsDomainThatStartsAgainIsNeverOnItsOldBridge`).
+
 **Cost.** Hosts need `nf_tables`. There is one new BGP message, which older endpoints ignore. Until a host has heard from an upgraded reflector, it checks only routed addresses. A true router's
 IPv4 redirects no longer reach other hosts, so guests go on sending by way of it. Each frame from the tunnel has its headers read once more; that has not been measured.
 Every new session is sent the whole list, at 26 bytes for each right.

@@ -45,6 +45,7 @@ fail_sent_moves() {
 
 # libvirt has put the domain's TAPs into their bridges, and has yet to start QEMU. Those that are on a tenant's
 # network leave again, and lose the frames that they have been sent. A macvlan keeps each from being put back.
+# The agent's firewall keeps the host's processes from sending into the group 4789.
 leave_bridges() {
 	definition=$(cat)
 	joined=${markers%/*}/joined/$(printf '%s\n' "$definition" | uuid)
@@ -56,7 +57,7 @@ leave_bridges() {
 				mac=$value
 			elif grep -qiF "\"$mac\"" "$joined" && [ -d "/sys/class/net/$value/brport" ]; then
 				length=$(cat "/sys/class/net/$value/tx_queue_len")
-				ip link set dev "$value" nomaster && ip link set dev "$value" txqueuelen 0 && ip link set dev "$value" txqueuelen "$length" || exit 1
+				ip link set dev "$value" group 4789 nomaster && ip link set dev "$value" txqueuelen 0 && ip link set dev "$value" txqueuelen "$length" || exit 1
 				ip link add link "$value" name "fpin$(cat "/sys/class/net/$value/ifindex")" type macvlan || true
 			fi
 		done

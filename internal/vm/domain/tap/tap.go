@@ -76,7 +76,7 @@ func (t TAP) pin() *netlink.Macvlan {
 	return &netlink.Macvlan{LinkAttrs: netlink.LinkAttrs{Name: fmt.Sprint("fpin", t.Index), ParentIndex: t.Index}}
 }
 
-// GiveBack undoes Take, and takes the forwarder's program off the device.
+// GiveBack undoes what Take or libvirt's hook did, and takes the forwarder's program off the device.
 func (t TAP) GiveBack() error {
 	link, err := netlink.LinkByIndex(t.Index)
 	if errors.As(err, new(netlink.LinkNotFoundError)) {
@@ -91,7 +91,8 @@ func (t TAP) GiveBack() error {
 		return fmt.Errorf("take the forwarder off %s: %w", t.Name, err)
 	}
 	const kernelsLargestUncut = 64 << 10 // which libvirt never changes
-	err = errors.Join(netlink.LinkSetTxQLen(link, t.Queue), netlink.LinkSetMTU(link, t.MTU), netlink.LinkSetGSOMaxSize(link, kernelsLargestUncut))
+	err = errors.Join(netlink.LinkSetTxQLen(link, t.Queue), netlink.LinkSetMTU(link, t.MTU), netlink.LinkSetGSOMaxSize(link, kernelsLargestUncut),
+		netlink.LinkSetGroup(link, 0))
 	if err != nil || t.Bridge == "" {
 		return err
 	}
