@@ -207,3 +207,22 @@ func TestAHeraldWhoseDiskIsFrozenIsNotWaitedForAgain(t *testing.T) {
 	r.expect(0, "vm create web --at r0h1")
 	r.permitMove("web", "r1h0", func() {})
 }
+
+// The serials that were reserved are a day ahead of the clock, so it orders no permits.
+func TestANewVMsPermitOutranksADeletedOnesWhileTheClockIsBehind(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create other --at r0h1")
+	r.editRecord("other", func(vm *fleet.VM) { vm.Permit.Serial += (24 * time.Hour).Microseconds() })
+	r.expect(0, "vm reboot other")
+	r.afterPowerCut(r.store.Restart)
+
+	r.expect(0, "vm create web --at r0h1")
+	r.expect(0, "vm reboot web")
+	deleted := r.record("web").Permit
+	r.expect(0, "vm delete web")
+	r.expect(0, "vm create web --at r1h0")
+	if created := r.record("web").Permit; created.Serial <= deleted.Serial {
+		t.Errorf("the new VM's permit has the serial %d, and the deleted one's %d", created.Serial, deleted.Serial)
+	}
+}

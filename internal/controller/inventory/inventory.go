@@ -48,6 +48,7 @@ type Inventory struct {
 	trueAddrs   map[string]netip.Addr  // by host: see ExpectHosts
 	hostList    fleet.Edition          // the last list of hosts that the census has taken in
 	moveChanges int                    // see MoveChanges
+	serialFloor int64                  // see AboveForgottenPermits
 	history     history
 	inherited   Vouched // from an earlier leader
 

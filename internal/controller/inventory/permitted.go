@@ -14,11 +14,18 @@ type Permitted struct {
 }
 
 // AboveForgottenPermits returns the record for which to issue a permit, so that this outranks those
-// of every earlier incarnation.
+// of every earlier incarnation. While the clock is behind those, it also has to outrank the permits
+// that the record does not show: one that a source never used, or a deleted VM's of the same name.
 func (inv *Inventory) AboveForgottenPermits(vm fleet.VM) fleet.VM {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	vm.Permit.Serial = max(vm.Permit.Serial, inv.history.ReservedBefore)
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	inv.serialFloor = max(inv.serialFloor+1, inv.history.ReservedBefore)
+	vm.Permit.Serial = max(vm.Permit.Serial, inv.serialFloor)
+	for _, p := range inv.history.Permitted { // perhaps by an earlier leader
+		if p.VM == vm.Name {
+			vm.Permit.Serial = max(vm.Permit.Serial, p.Serial)
+		}
+	}
 	return vm
 }
 
