@@ -324,3 +324,16 @@ func TestAStoppedVMOutlastsAWipeAndTheLossOfItsHost(t *testing.T) {
 		bug.Error("the stopped VM is gone")
 	}
 }
+
+// Its host cannot vouch until the copy has gone, and until then nothing can be created.
+func TestADeletedVMsCopyCanBeDiscardedAfterAWipe(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	stray := runningCopy(r.record("db"))
+	r.expect(0, "vm delete db")
+	r.afterPowerCut(r.store.Wipe)
+	r.register(rigHost(contradictedHost, 9))
+	r.hold(contradictedHost, "db", stray)
+	r.expect(0, "vm discard db "+contradictedHost, "discarded")
+}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -71,6 +73,11 @@ func TestAMoveIsNotForgottenIfTheControllersGoBackWithTheStore(t *testing.T) {
 		r.setDead("r1h0", false)
 		rollBack()
 		r.claim("web")
+	})
+	r.await("the heralds have been heard", func() bool { // before that, no reclaimed VM moves anyway
+		var now census.Census
+		must.Do(t, json.Unmarshal(must.Get(r.ledger.Document(t.Context(), "census")), &now))
+		return now.Heard && now.Incarnation == r.record("web").Incarnation
 	})
 	r.expect(3, "move web --to r1h0 --dry-run --deadline 3s", "may be running on r0h0")
 	r.expect(0, "host down r0h0 --fenced")

@@ -9,6 +9,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/audit"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
 )
 
 // DiscardCopy stops a stray copy: one that runs on a host to which the ledger does not
@@ -63,7 +64,8 @@ func (c *Controller) DiscardCopy(ctx context.Context, req *ferryv1.DiscardCopyRe
 // agree with the ledger, so that cannot be waited for.
 func (c *Controller) claimIsRefused(ctx context.Context, vm, host string) bool {
 	err := c.reassert(ctx, vm, host)
-	return connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition
+	// The host finds most contradictions itself. Only the store finds a deleted VM's tombstone.
+	return connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition || ledger.Denied(err)
 }
 
 // strayCure is the advice for a copy that runs on a host to which the ledger does not give it.

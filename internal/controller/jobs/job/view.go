@@ -75,7 +75,7 @@ type VM struct {
 }
 
 func (vm VM) unprovenReason() string {
-	return fmt.Sprintf("%s may be running on %s, which has not reported since the store was wiped or restored", vm.Name, vm.MayRunOn)
+	return fmt.Sprintf("%s may be running on %s, which has not reported since the store was restarted, wiped or restored", vm.Name, vm.MayRunOn)
 }
 
 func (vm VM) unprovenCure() string {
