@@ -43,4 +43,4 @@ to keep those VMs' settings on their disks, and put them back. That needs the sa
 `TestAHostCannotHangThePlannerWithAPolicy`, `TestAHostCannotChangeAPolicyThatTheStoreKnows` and `TestAHostCannotPutBackAnImpossiblePolicy`.
 `TestAHostCannotChangeAPolicyThatTheStoreHasForgotten` and `TestAHostPutsBackOnlyTheLatestSettingsThatAControllerHasSigned` cover the signature, and `TestAfterARotationNoPermitOfRelease01IsGoodWithOtherSettings` the rotation.
 
-An independent review took out each of the store's two refusals of unsigned settings, and saw its test fail.
+An independent review took out each of the store's two refusals of unsigned settings, and saw its test fail. A second did the same for the rotation, and by reading found no way for that to strand a running VM.

@@ -28,13 +28,18 @@
 2. After a restore, a VM was moved or booted under a clock that was behind a newer backup's permit, and that backup was then restored. The VM's host could not claim the record.
    Now the census, the controllers' disks and the heralds hold a serial that no permit exceeds, and a later incarnation issues only higher ones. Serials are reserved ten seconds ahead, so few boots need an edition.
 
+**A second review** found that the reserve undid the order of permits: while the clock was behind it, as it is for up to ten seconds after any restart of the store, a permit got the serial of one that its source had never used,
+and a new VM a lower one than a deleted VM of its name. Serials now keep rising, and exceed the permits that the census names (`TestAPermitOutranksOneThatTheRecordNeverShowed`, `TestANewVMsPermitOutranksADeletedOnesWhileTheClockIsBehind`).
+On real processes, drains finished beside heralds that were dead, frozen, cut off or of release 0.1, and with a herald's or the leader's disk full or stalled, at most two seconds later.
+
 **What cannot be fixed.** If every machine that heard of the move is silent, lies or has gone back, those that answer are in the state of a plain restart, after which one dead host must not stop a drain.
 That includes a leader which kept running, but was cut off during the move, if the store goes back to the middle of it.
 
 **Cost.** If the store has forgotten something, and a controller has also restarted or is gone, one dead host stops all moves until `ferry host down HOST --fenced`. A plain restart of the store stops none,
-unless every controller loses its disk at the same time.
+unless every controller loses its disk at the same time, or the leader restarts too while more than half of the heralds are silent.
 After the store has begun again, each controller keeps about 100 bytes for each VM. While VMs move, it writes its disk about twice a second.
 Each batch of moves begins later, by a write to the store, one to the leader's disk, and one to the disks of 16 hosts. A herald that is frozen, or whose disk is, adds a second once, and is then not waited for.
+Among 4,000 simulated hosts a batch took 0.2 s, and 1.5 s while most heralds were dead, since every host is then told. A herald that lies or is slow can add a second or two to each batch.
 The first batch after a host has joined waits until all have the new list. If the store and the leader restart together, a VM whose move was open to a host that has died waits until that host is fenced.
 
 **Tests.** `TestAVMThatMayRunOnAnUnheardHostIsNotMoved`, `TestAfterAWipeADeadHostHoldsUpOnlyTheVMsThatItMayRun`, `TestAStoreThatHasForgottenOnlyAMoveIsFoundOut`, `TestOneControllersMemoryLetsNoVMMoveAfterAWipe`, `TestADeadHostHoldsUpNoMoveIfTheStoreHasOnlyRestarted` and
