@@ -93,7 +93,7 @@ func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 		return nil, err
 	}
 	orders.Close()
-	t, g, shared, err := awaitGreeting(ctx, cmd.Process, conn)
+	t, g, shared, err := awaitGreeting(ctx, cmd.Process, conn, false)
 	if err != nil {
 		return nil, err
 	}
@@ -128,10 +128,12 @@ func spawn(ctx context.Context, cmd *exec.Cmd, o order, files ...*os.File) (orde
 }
 
 // awaitGreeting is receiveGreeting for a keeper that has just been spawned. It kills one that fails, or is too late.
-func awaitGreeting(ctx context.Context, keeper *os.Process, conn *ipc.Conn) (t tie, g greeting, shared []*os.File, err error) {
+//
+// A successor that has greeted is tied to even then. It may have changed its disk's path since, which only its own will says.
+func awaitGreeting(ctx context.Context, keeper *os.Process, conn *ipc.Conn, isSuccessor bool) (t tie, g greeting, shared []*os.File, err error) {
 	spare := context.AfterFunc(ctx, func() { keeper.Kill() })
 	t, g, shared, err = receiveGreeting(conn)
-	if !spare() {
+	if !spare() && (err != nil || !isSuccessor) {
 		err = context.Cause(ctx)
 	}
 	if err != nil {

@@ -108,7 +108,7 @@ func (c *Copy) replaceKeeper() (err error) {
 	if err != nil {
 		return fmt.Errorf("start a keeper: %w", err)
 	}
-	next, _, shared, err := awaitGreeting(ctx, cmd.Process, conn)
+	next, _, shared, err := awaitGreeting(ctx, cmd.Process, conn, true)
 	if err != nil {
 		return err
 	}

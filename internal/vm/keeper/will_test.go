@@ -1,12 +1,14 @@
 package keeper
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -116,6 +118,36 @@ func TestAGuestOutlivesSuccessorsThatDie(t *testing.T) {
 	must.Do(t, r.Relabel([]byte("later")))
 	r.wantRunning()
 	r.wantNotGone()
+}
+
+// The agent was frozen for longer than successorTimeout. The first keeper's will may by then say that a disk
+// is served which is not, and a move would not track what that disk writes to memory.
+func TestAnAgentThatHearsASuccessorLateKeepsThatOnesWill(t *testing.T) {
+	r := start(t, small, false)
+	r.mu.Lock()
+	thaw := sync.OnceFunc(r.mu.Unlock)
+	defer thaw()
+	r.signalKeeper(unix.SIGKILL)
+	if !ipc.AwaitFor(ipc.Descriptor(r.keeper), testTimeout) {
+		t.Fatal("the keeper is still there")
+	}
+	cmd := hypervisor.Self(processName, small.Name)
+	conn := must.Get(spawn(t.Context(), cmd, order{Inherit: true}, r.will))
+	r.eventually("the successor has greeted", func() bool { return ipc.Await(conn.Fd(), time.Now()) })
+
+	over, end := context.WithCancel(t.Context())
+	end()
+	next, _, shared, err := awaitGreeting(over, cmd.Process, conn, true)
+	must.Do(t, err)
+	ipc.CloseAll(shared)
+	r.tie.Close()
+	r.tieTo(next)
+	if !ipc.AwaitFor(ipc.Descriptor(next.keeper), testTimeout) || !must.Get(next.hasWill()) {
+		t.Error("the successor has not ended, or has left no will")
+	}
+	thaw()
+	r.wantGate(fleet.Running, "launched")
+	r.wantRunning()
 }
 
 func TestQEMUOutlivesItsKeeperAndMovesOn(t *testing.T) {
