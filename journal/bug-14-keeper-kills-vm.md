@@ -42,6 +42,10 @@ The new keeper asks QEMU for its state, since the old one may have heard an even
 An independent review killed keepers about 2,000 times, when only a guest in no move had a will: under disk writes, at random steps of a pause, and in a lab's moves with agents frozen. No guest ran twice, lost a write, or ran after it was said to be gone.
 It found that no test failed without the first rule, or if an agent kept a replaced keeper's will. Each now has one.
 
+A second review killed keepers 136 times at random under a busy qcow2 disk, in throttles, pauses and moves, 300 times as an agent connected while a deputy had the will, and at each phase of a lab's moves. No guest ran twice or lost a write.
+Two died between two wills. By reading, it found that an agent which had been frozen for 30 s killed a successor that had already greeted, and went back to the older will, which could name the wrong path of the disk. It now keeps
+the newer (`TestAnAgentThatHearsASuccessorLateKeepsThatOnesWill`). The smaller buffer slowed single writes of 1 MiB by about 15%, and neither eight at a time nor small ones.
+
 **A dead keeper's call could land late.** A later review found that the first fix could lose a write on NFS. The client lets a killed process end, and leaves its call with the server. So a dead keeper's discard could land
 after QEMU had repeated it, and zero what the guest wrote next. With Linux 6.1 as client and server, and the export frozen, a killed process's discard and its write each landed after a later read had been answered.
 A keeper now counts its calls in memory that the next one inherits (`disk/unfinished.go`). On local file systems, devices and FUSE, a process lasts until its calls have ended. On NFS the next keeper waits out

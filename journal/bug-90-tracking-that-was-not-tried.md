@@ -9,4 +9,6 @@
 **The fix.** The doctor also protects a page of its own, writes it, and must find it written. It cost nothing.
 An agent still starts on such a host, so that an upgrade leaves no running VM without one.
 
+An independent review read the fix, ran its test with and without root, and found nothing.
+
 **The test:** `TestAHostThatCannotScanForWrittenPagesFails`.
