@@ -12,3 +12,5 @@ the operator had not been told its id. A command whose leader died, with no othe
 **Cost.** None. The exit code is still 1.
 
 **Tests.** `TestAnInterruptedRebootSaysThatItMayGoOn` and `TestAnOrderThatIsInterruptedBeforeItsAnswerNamesItsJob`.
+
+An independent review found that a command for a place with several drains, such as `ferry cancel r0`, still lacked the warning, and mended that (`TestACommandForSeveralDrainsSaysThatItMayHaveActed`).

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	"github.com/tallowmere/ferry/api/client"
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -183,7 +184,11 @@ func (c *console) runOnEach(ctx context.Context, drains []*ferryv1.Job, run func
 		if c.json && i < len(drains)-1 {
 			each.out = io.Discard
 		}
-		errs = append(errs, plain(run(ctx, &each, job))) // without its code: one job's refusal is not the command's
+		err := run(ctx, &each, job)
+		if unanswered, is := err.(*client.UnansweredError); is {
+			err = explainUnanswered(ctx, unanswered)
+		}
+		errs = append(errs, plain(err)) // without its code: one job's refusal is not the command's
 	}
 	return errors.Join(errs...)
 }

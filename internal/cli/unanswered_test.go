@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tallowmere/ferry/api/client"
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -106,5 +107,14 @@ func TestACommandDoesNotClaimAChangeThatNoAgentHasConfirmed(t *testing.T) {
 	r.setDead("r0h0", true)
 	if got := r.run("vm delete db"); got.code != exitFailed || !strings.Contains(got.stderr, "may have changed db") {
 		t.Errorf("db still runs, and its deletion ended with exit code %d\n%s", got.code, got.stderr)
+	}
+}
+
+func TestACommandForSeveralDrainsSaysThatItMayHaveActed(t *testing.T) {
+	unanswered := func(context.Context, *console, *ferryv1.Job) error {
+		return &client.UnansweredError{Err: context.Canceled}
+	}
+	if err := new(console).runOnEach(t.Context(), make([]*ferryv1.Job, 2), unanswered); !strings.Contains(err.Error(), "may have done some") {
+		t.Errorf("the command says only: %v", err)
 	}
 }
