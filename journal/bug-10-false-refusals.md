@@ -37,6 +37,8 @@ the sign of a controller of 0.1.0, and now goes by the answer's `started_again`.
 It also found that `ferry vm delete` said "did change" of a VM whose agent was dead, and which ran on. An agent's failure or silence now gives "may have changed"
 (`TestACommandDoesNotClaimAChangeThatNoAgentHasConfirmed`).
 
+A fourth review read those three changes, and found nothing.
+
 **Cost.** Some true refusals exit 1, when the call was repeated. A host that was cordoned during a reboot may keep that VM. If the start fails for 30 s, the VM stays stopped, and the command exits 1.
 A reboot makes three more writes, and leaves one small document until its VM is deleted. If a wipe or a restore loses that between two tries, the VM is rebooted twice.
 

@@ -26,3 +26,5 @@ A second review read the rule of earlier jobs, and found that the mark refuses n
 now counts only beside another (`TestItTakesTwoJobsWithFaultsToPutAnotherAtRisk`). A lone job that was merely slow still counts, since nothing tells a slow link that has been mended from one that has not.
 
 A third found that only a schedule was marked for a silent source, and a plain dry run said nothing. Every dry run now says so, also of a source that has just failed to measure a VM (`TestADryRunSaysThatASourceDoesNotAnswer`).
+
+A fourth read those two changes, and found that a lost VM raises no false alarm.

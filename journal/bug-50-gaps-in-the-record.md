@@ -13,6 +13,7 @@
 | Of several equal `vm create` commands at once, some exited 3 with "has no room". | The agent took one boot's reservation for a lack of room. Boots of one VM now take turns. | `TestSeveralBootsOfOneVMAtOnceAllSucceed` |
 | A job whose deadline passed while no controller led told the operator to run `ferry doctor` on healthy hosts. | The new leader had no profiles yet. It now gives the real reason. | `TestAJobThatHadNoLeaderAtItsDeadlineBlamesNoHost` |
 | `vm start --at` with a mistyped place exited 3 if the VM ran, and advised a move there. | The place is now looked up first. | `TestACommandDoesNotClaimAChangeThatNoAgentHasConfirmed` |
+| After 15 s without a leader, a refusal of `--deadline 10s` advised "raise --deadline to 2s". | The advice left out the time that had passed before the job was planned. It now includes that, and the refusal names it. | `TestTheDeadlineThatARefusalAdvisesAllowsForTheWaitForALeader` |
 | By reading, a job whose record was over 2 MB was acknowledged, and not stored. | Such an order, of about 20,000 VMs, is refused. | `TestAnOrderIsRefusedUnlessItsRecordFits` |
 
 **Cost.** The head of the event log has the new field `earlier`. A script may see events again that it has seen, which their ids show.

@@ -12,3 +12,5 @@ A drain ended `partial`, and said only that the moves could not start in time.
 **Cost.** None.
 
 **Test.** `TestADomainWhoseSourceHasDiedHoldsUpNoOtherOfItsGroup`. It has not been played with real domains.
+
+An independent review read the fix, and found nothing.

@@ -12,3 +12,6 @@ A move is not measured just after its share has grown, so the reports that had a
 **Cost.** A move whose share is under 40 Mb/s is found to be stuck later than before, by the time that 512 KiB take at that share.
 
 **Test.** `TestTheGapsBetweenFramesOnASmallShareAreNoCrawl`.
+
+An independent review fed the rule paths that carry up to a fifth of shares from 0.02 to 100 MB/s. A move that stood still was always found, and with frames of 256 KiB or more so was every crawl that was found before.
+With frames of 32 KiB and a share of 0.1 MB/s or less, a path that carries a tenth of the share is no longer left for another. Its move ends by the deadline.

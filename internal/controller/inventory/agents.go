@@ -40,6 +40,8 @@ type Report struct {
 	NoSession          bool      // with any of them, however briefly
 	HadSession         time.Time // when it was last asked, and had one
 
+	LedgerTimeNs int64 // as the host had it; zero if it had none
+
 	ReadsSignedSettings bool
 	KeepsHostList       bool
 	HostList            fleet.Edition // of the list of hosts that it keeps
@@ -181,6 +183,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 			TenantIn: min(fleet.Rate(status.TenantIn), record.Link), TenantOut: min(fleet.Rate(status.TenantOut), record.Link),
 		}
 		h.report.Allowances = status.Allowances
+		h.report.LedgerTimeNs = status.LedgerTimeNs
 		h.report.Unmanaged = status.Unmanaged
 		h.report.RoutesSince = status.RoutesSince
 		h.report.RoutesToOldAddress = status.RoutesToOldAddress

@@ -16,22 +16,33 @@ type Testimony struct {
 	Hosts  int  // how many answered, if only that they do not know it
 	Agreed bool // on Ahead
 	Ahead  time.Duration
+
+	BearsOutGuess bool // only one host answers, and it has the time that the leader has guessed
 }
+
+// Suffices reports whether a leader may adopt a clock by it.
+func (t Testimony) Suffices() bool { return t.Hosts >= 2 || t.BearsOutGuess }
 
 // TakeOverClock sets a term's clock by the time that the hosts have kept. If no two of them answer
 // at once, the term goes by a guess until its runner has called AskTimeAgain and AdoptClock.
 func (inv *Inventory) TakeOverClock(term context.Context) {
 	hosts := slices.DeleteFunc(inv.Hosts(""), func(h Host) bool { return !h.HasAgent() || h.Down })
-	if said := inv.askTime(term, hosts, clockTimeout); said.Hosts >= 2 {
+	if said := inv.askTime(term, hosts, clockTimeout); said.Suffices() {
 		inv.AdoptClock(term, said)
 	}
 }
 
-// AskTimeAgain asks the hosts that have answered their polls, if there are two.
+// AskTimeAgain asks the hosts that have answered their polls, if there are two. One alone can
+// only bear out the leader's guess. That lets its move finish, whose destination the leader need not reach.
 func (inv *Inventory) AskTimeAgain(term context.Context) Testimony {
 	hosts := slices.DeleteFunc(inv.Hosts(""), func(h Host) bool { return !h.Report.Answered() })
-	if len(hosts) < 2 {
+	switch len(hosts) {
+	case 0:
 		return Testimony{}
+	case 1:
+		report := hosts[0].Report
+		ahead := time.Until(time.Unix(0, report.LedgerTimeNs).Add(time.Since(report.Asked)))
+		return Testimony{Hosts: 1, BearsOutGuess: report.LedgerTimeNs != 0 && (ahead-ledger.Ahead(term)).Abs() <= clockAgreement}
 	}
 	return inv.askTime(term, hosts, statusTimeout)
 }

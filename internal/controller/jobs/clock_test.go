@@ -9,6 +9,8 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
@@ -128,4 +130,28 @@ func TestAJobThatHadNoLeaderAtItsDeadlineBlamesNoHost(t *testing.T) {
 			t.Errorf("%s stays: %s", m.Vm, m.Reason)
 		}
 	})
+}
+
+func TestAMoveFinishesUnderANewLeaderThatReachesOnlyItsSource(t *testing.T) {
+	for step, outcome := range map[time.Duration]string{0: ferryv1.Committed, time.Hour: ferryv1.Aborted} {
+		t.Run(step.String(), func(t *testing.T) {
+			onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+				s.await("the hosts have been asked the time", s.fleet.HasClock)
+				s.with(func() { s.late = map[string]*agentv1.SendRequest{} })
+				s.submit(&ferryv1.Order{Id: "j", Move: []string{"a"}, To: "r1h0"})
+				var order *agentv1.SendRequest
+				s.await("the order is on its way", func() bool {
+					s.with(func() { order = s.late["a"] })
+					return order != nil
+				})
+				s.depose()
+				s.begin("a", fleet.Move{ID: order.Move, From: "r0h0", To: "r1h0"}) // and has yet to be allowed to finish
+				s.silenceAll(true)
+				s.with(func() { s.late, s.dead["r0h0"], s.dead["r1h0"], s.deaf = nil, false, false, "r1h0" })
+				s.putClocksBack(step)
+				s.lead()
+				s.expect("j", outcome)
+			})
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package jobs_test
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -271,6 +272,27 @@ func TestADeadlineCountsFromWhenTheOrderWasGiven(t *testing.T) {
 		s.must(err)
 		s.expect("j", ferryv1.Refused)
 	})
+}
+
+func TestTheDeadlineThatARefusalAdvisesAllowsForTheWaitForALeader(t *testing.T) {
+	for name, order := range map[string]*ferryv1.Order{"drain": {Drain: "r0"}, "partial": {Drain: "r0", Partial: true}, "preparation": {Drain: "r0", Prepare: true}} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+				blockers := func(deadline time.Duration) []*ferryv1.Blocker {
+					order.DryRun, order.Deadline = true, durationpb.New(deadline)
+					job, err := s.Submit(t.Context(), &ferryv1.SubmitJobRequest{Order: order, Waited: durationpb.New(15 * time.Second)}, "tester")
+					s.must(err)
+					return job.Plan.Blockers
+				}
+				late := blockers(10 * time.Second)[0]
+				advised, err := time.ParseDuration(regexp.MustCompile(`\d+s`).FindString(late.Cure))
+				s.must(err)
+				if again := blockers(advised); len(again) > 0 || !strings.Contains(late.Detail, "15s of the deadline had passed") {
+					t.Errorf("the refusal is %v, and following its advice gives %v", late, again)
+				}
+			})
+		})
+	}
 }
 
 func TestAJobDoesNotTakeARestoredRecordsWordForWhereItsVMIs(t *testing.T) {

@@ -233,11 +233,11 @@ func (r *Runner) Run() {
 	}
 }
 
-// learnTime asks until two hosts answer. If they do not agree, it gives others a moment to come back too.
+// learnTime asks until the hosts' answers suffice. Unless two agree, it gives others a moment to come back too.
 func (r *Runner) learnTime() {
 	said := r.fleet.AskTimeAgain(r.term)
-	for until := time.Now().Add(r.clockPatience); said.Hosts < 2 || !said.Agreed && time.Now().Before(until); said = r.fleet.AskTimeAgain(r.term) {
-		if said.Hosts < 2 {
+	for until := time.Now().Add(r.clockPatience); !said.Suffices() || !said.Agreed && time.Now().Before(until); said = r.fleet.AskTimeAgain(r.term) {
+		if !said.Suffices() {
 			until = time.Now().Add(r.clockPatience)
 		}
 		if !wait.For(r.term, 2*tick) {

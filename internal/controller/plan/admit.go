@@ -206,9 +206,12 @@ func lateBlocker(job *Job, v Verdict, shared bool) Blocker {
 	if shared {
 		detail += "; earlier jobs are using the links too"
 	}
-	cure := fmt.Sprintf("raise --deadline to %v, or add --partial to move what fits", suggestDeadline(v.Estimate))
+	if job.Spent > notableWait {
+		detail += fmt.Sprintf("; %v of the deadline had passed before the job could be planned", job.Spent.Round(time.Second))
+	}
+	cure := fmt.Sprintf("raise --deadline to %v, or add --partial to move what fits", job.suggestDeadline(v.Estimate))
 	if job.Ahead {
-		cure = fmt.Sprintf("allow %v, with --deadline or a later --at", suggestDeadline(v.Estimate))
+		cure = fmt.Sprintf("allow %v, with --deadline or a later --at", job.suggestDeadline(v.Estimate))
 	}
 	return Blocker{
 		Kind:   Deadline,
@@ -218,9 +221,9 @@ func lateBlocker(job *Job, v Verdict, shared bool) Blocker {
 	}
 }
 
-// suggestDeadline returns a safe deadline for a job with that estimate.
-func suggestDeadline(estimate time.Duration) time.Duration {
-	return (scale(estimate, deadlineMargin) + time.Second).Round(time.Second)
+// suggestDeadline returns a safe deadline for the job, given its estimate, even if as much of it is spent again.
+func (j *Job) suggestDeadline(estimate time.Duration) time.Duration {
+	return (j.Spent + scale(estimate, deadlineMargin) + time.Second).Round(time.Second)
 }
 
 // trimToDeadline leaves out the moves that do not fit the deadline. It keeps the smallest,
@@ -233,7 +236,7 @@ func trimToDeadline(f Fleet, booked, wanted []*Transfer, whole Verdict) (blocker
 		b.Reason = m.VM.Name + " was left out to meet the deadline: with all its VMs, " + b.Reason
 		m.Requeue() // it may have taken over a prepared copy
 		m.To = ""
-		b.Cure = fmt.Sprintf("drain again, or raise --deadline to %v", suggestDeadline(whole.Estimate))
+		b.Cure = fmt.Sprintf("drain again, or raise --deadline to %v", job.suggestDeadline(whole.Estimate))
 		blockers = append(blockers, b)
 	}
 	n := newNetwork(f)

@@ -92,6 +92,7 @@ func In(h fleet.Host, place string) bool { return place == "" || h.Name == place
 // A Job is what the moves of one request have in common.
 type Job struct {
 	Deadline time.Duration // from now
+	Spent    time.Duration // of the deadline that was ordered, by when the job is admitted
 	Partial  bool          // if some VMs cannot move, move the others
 	Rank     int           // a job of lower rank gets the links first; set by Rank
 	Limit    fleet.Rate    // the bandwidth cap on all its moves together; zero for none

@@ -160,3 +160,6 @@ const (
 
 // scale multiplies a time or a size by a factor.
 func scale[T time.Duration | fleet.Bytes](n T, factor float64) T { return T(float64(n) * factor) }
+
+// notableWait is how much of a deadline must have passed before a refusal mentions it. Planning takes less.
+const notableWait = 2 * time.Second

@@ -6,9 +6,9 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// Only the hosts can tell a new leader how long it is since the last one led. Until two have, its
-// clock may be wrong by any step, so it pauses no VM for a job that it has taken over. That holds
-// up little, since a move needs two hosts anyway. A schedule goes by the wall clock, and is not concerned.
+// Only the hosts can tell a new leader how long it is since the last one led. Until they have, its
+// clock may be wrong by any step, so it lets no move finish for a job that it has taken over.
+// A schedule goes by the wall clock, and is not concerned.
 
 // GuessTime is for a leader that has resumed the jobs before the hosts have told it the time. It
 // reports whether that holds any of them up.

@@ -40,7 +40,8 @@ type Job struct {
 	// The job's window. A schedule's is by the wall clock, and any other by the monotonic one.
 	Opens, Due time.Time
 
-	resumed time.Time // when this leader took it over; zero if it accepted it
+	resumed time.Time     // when this leader took it over; zero if it accepted it
+	waited  time.Duration // of a draft: see CountWait
 
 	// Until the hosts have told the leader the time (see clock.go), the window of a job that an
 	// earlier leader accepted is in doubt, and that of any other is recorded by a guess.
@@ -106,7 +107,8 @@ func New(order *ferryv1.Order, user string, started time.Time) *Job {
 // deadline counts from when the order was given.
 func (j *Job) CountWait(waited time.Duration) {
 	if j.Order.At == nil {
-		j.Due = j.Due.Add(-min(max(waited, 0), j.Due.Sub(j.Started)))
+		j.waited = min(max(waited, 0), fleet.Forever)
+		j.Due = j.Due.Add(-min(j.waited, j.Due.Sub(j.Started)))
 	}
 }
 

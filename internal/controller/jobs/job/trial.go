@@ -52,6 +52,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 	running := s.Bookings(v)
 	t := &Trial{draft: a.draft, view: v, at: now, unmovable: s.conflicts(a.draft, v)}
 	a.draft.Deadline = a.draft.AnswerBy().Sub(now)
+	a.draft.Spent = a.draft.waited + max(now.Sub(a.draft.Opens), 0)
 	a.draft.UntilWindow = max(a.draft.Opens.Sub(now), 0)
 	if len(t.unmovable) > 0 {
 		return t // no plan could help
