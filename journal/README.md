@@ -223,6 +223,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 94: a refusal's numbers are within the policy](bug-94-a-refusal-that-does-not-add-up.md) | Fixed. |
 | [Bug 92: a backup of more than 2 GiB cannot be restored](bug-92-a-large-backup.md) | Fixed. |
 | [Bug 93: a restore is ignored if its machine's clock is behind an earlier restore](bug-93-a-restore-by-a-slow-clock.md) | Open. |
+| [Bug 96: a stopped keeper leaves a throttled VM stalled](bug-96-a-stall-without-an-end.md) | Open. |
 
 ## Writing an entry
 

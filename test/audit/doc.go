@@ -14,7 +14,7 @@
 //
 // TestStories has a lab for each story. There several operators may work at once, and package
 // record sets every answer against the promises afterwards. The stories replay known bugs, try the
-// promises about the store, security, guests and libvirt's domains, or play rounds of random orders and faults. Only
+// promises about the store, security, guests, libvirt's domains, limits and the tools, or play rounds of random orders and faults. Only
 // the steady ones run by default. `make audit` runs the whole audit, and this runs some stories:
 //
 //	go test ./test/audit -v -run TestStories -args -stories '^store-' -seed 7

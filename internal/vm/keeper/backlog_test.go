@@ -79,3 +79,23 @@ func TestAMoveWaitsForAVMThatIsLosingFrames(t *testing.T) {
 		bug.Error("the VM's port is full, and it is called ready for its pause, which loses every frame that comes meanwhile")
 	}
 }
+
+// Nothing shows from outside whether a stall is under way. Most of the time one is, so the test tries until it meets one.
+func TestAStallEndsWithoutItsKeeper(t *testing.T) {
+	bug := knownbug.Expect(t, 96, "stays stalled")
+	defer bug.End()
+	r := start(t, small, false)
+	must.Do(t, r.Throttle(maxShare, time.Hour))
+	for range 500 {
+		before := r.add(0).Stalled
+		r.eventually("the VM is stalled again", func() bool { return r.add(0).Stalled > before })
+		time.Sleep(stallLength / 2) // a reply comes between two stalls
+		r.stopKeeper()
+		r.send(0)
+		_, answered := r.await(time.Second)
+		if r.signalKeeper(unix.SIGCONT); !answered {
+			bug.Error("a VM whose keeper is stopped stays stalled")
+			return
+		}
+	}
+}
