@@ -39,6 +39,6 @@ The halted guest is tested against a model of QEMU's monitor (`internal/vm/qemu/
 
 **A later review** found that limit gone once the keeper had been frozen for most of a minute. The agent asks for its state every few seconds, each call that it gives up stays queued on the keeper's socket,
 and a call to a full socket waited with no limit. So the copy was never discarded, and a move from such a keeper could not be refused or cancelled. The limit now covers connecting, and the keeper is killed
-by way of the connection that the agent already holds (`domain.TestAKeeperThatHasLongBeenStuckIsStillGivenUpAndReplaced`).
+by way of the connection that the agent already holds (`domain.TestAKeeperThatHasLongBeenStuckIsStillGivenUpAndReplaced`). An independent review read that change, and found nothing.
 
 A keeper or a hypervisor that freezes after the commit, or a domain's QEMU that freezes once it has loaded the guest, is still waited for. The source keeps its copy meanwhile.
