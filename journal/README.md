@@ -224,6 +224,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 92: a backup of more than 2 GiB cannot be restored](bug-92-a-large-backup.md) | Fixed. |
 | [Bug 93: a restore is ignored if its machine's clock is behind an earlier restore](bug-93-a-restore-by-a-slow-clock.md) | Open. |
 | [Bug 96: a stopped keeper leaves a throttled VM stalled](bug-96-a-stall-without-an-end.md) | Open. |
+| [Bug 95: a drain's deadline leaves out the wait for a leader](bug-95-a-drains-wait-for-a-leader.md) | Fixed. |
 
 ## Writing an entry
 

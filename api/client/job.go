@@ -19,6 +19,21 @@ import (
 // NewJobID makes an id that is short enough to type: 40 random bits.
 func NewJobID() string { return strings.ToLower(rand.Text()[:8]) }
 
+type givenKey struct{}
+
+// GivenAt makes an order's deadline count from an earlier time than the call that submits it. It is
+// for a caller whose other calls come first, and may have to wait for a leader.
+func GivenAt(ctx context.Context, at time.Time) context.Context {
+	return context.WithValue(ctx, givenKey{}, at)
+}
+
+func whenGiven(ctx context.Context) time.Time {
+	if at, found := ctx.Value(givenKey{}).(time.Time); found {
+		return at
+	}
+	return time.Now()
+}
+
 // Run submits an order and follows its job until that has an outcome. Its deadline counts from
 // this call, however long a controller takes to answer. It calls progress,
 // unless that is nil, with the whole job after every change. If ctx ends the
@@ -27,7 +42,7 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 	order = proto.CloneOf(order)
 	order.Id = cmp.Or(order.Id, NewJobID())
 	f := follower{progress: progress, until: (*ferryv1.Job).Answered}
-	given, accepted := time.Now(), false
+	given, accepted := whenGiven(ctx), false
 	submitter := &submitter{client: c, order: order, given: given}
 	err := c.atLeader(ctx, func(ctx context.Context, answering func()) (err error) {
 		var job *ferryv1.Job
@@ -59,7 +74,7 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 func (c *Client) Submit(ctx context.Context, order *ferryv1.Order) (job *ferryv1.Job, err error) {
 	order = proto.CloneOf(order)
 	order.Id = cmp.Or(order.Id, NewJobID())
-	submitter := &submitter{client: c, order: order, given: time.Now()}
+	submitter := &submitter{client: c, order: order, given: whenGiven(ctx)}
 	err = c.atLeader(ctx, func(ctx context.Context, _ func()) (err error) {
 		job, err = submitter.try(ctx)
 		return err

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/tallowmere/ferry/api/client"
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -92,6 +93,7 @@ func (o *orderForm) finish(now time.Time) error {
 
 // run submits an order and, unless it is to detach, follows its job to the end.
 func (c *console) run(ctx context.Context, o *orderForm) error {
+	ctx = client.GivenAt(ctx, time.Now())
 	if o.Id == "" && len(o.Move) == 0 {
 		if err := c.reuseJobID(ctx, o.Order); err != nil {
 			return err

@@ -4,8 +4,10 @@ import (
 	"context"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tallowmere/ferry/api/client"
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -116,5 +118,29 @@ func TestACommandForSeveralDrainsSaysThatItMayHaveActed(t *testing.T) {
 	}
 	if err := new(console).runOnEach(t.Context(), make([]*ferryv1.Job, 2), unanswered); !strings.Contains(err.Error(), "may have done some") {
 		t.Errorf("the command says only: %v", err)
+	}
+}
+
+// A slowLister finds its leader only after a second.
+type slowLister struct{ ferryv1.FerryServiceClient }
+
+func (l slowLister) ListJobs(ctx context.Context, request *ferryv1.ListJobsRequest) (*ferryv1.ListJobsResponse, error) {
+	time.Sleep(time.Second)
+	return l.FerryServiceClient.ListJobs(ctx, request)
+}
+
+func TestADrainsDeadlineIncludesTheWaitForALeader(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	api := r.api(pki.Operator)
+	api.FerryServiceClient = slowLister{api.FerryServiceClient}
+	for _, detach := range []bool{false, true} {
+		var out strings.Builder
+		order := &ferryv1.Order{Drain: "r0h0", DryRun: true, Deadline: durationpb.New(time.Second)}
+		err := (&console{Client: api, out: &out, status: &out}).run(t.Context(), &orderForm{Order: order, detach: detach})
+		if err == nil || !strings.Contains(out.String(), "only 0s is left") {
+			t.Errorf("the deadline has passed, and the command ended with %v\n%s", err, &out)
+		}
 	}
 }
