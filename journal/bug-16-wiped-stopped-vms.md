@@ -24,6 +24,7 @@ It found no way to a second copy, on real processes too, nor by reading to an in
 **Three more parts** have been fixed since.
 
 - A wipe forgot a VM that was `lost`. A host now keeps the record of every VM that Ferry runs there, until the VM leaves or is deleted. One that has died comes back `stopped`: only a running copy may claim a route.
+  At first that also overruled a restored record that had the VM on that host, which `TestTheRunbooksCuresForHosts` found. Such a VM stays `lost` (`TestARestoreDoesNotMakeALostVMAStoppedOne`).
   A libvirt domain that does not run has to be adopted again.
 - A VM that was deleted while its host was away came back after a wipe. The ledger now notes each host that is away when a VM is taken from it or deleted (`controller/census/absences.go`). The controllers
   keep that VM's tombstones on their disks, and put them back, until the host has heard. A copy that still runs there is then a stray, as it would be without the wipe.

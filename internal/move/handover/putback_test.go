@@ -57,3 +57,18 @@ func TestAStoppedVMIsPutBackUnlessTheStoreKnowsBetter(t *testing.T) {
 		t.Errorf("a host that runs the VM cannot overrule the record that was put back: %+v, %v", next, err)
 	}
 }
+
+// The VM was booted again after the backup, and then died with its host.
+func TestARestoreDoesNotMakeALostVMAStoppedOne(t *testing.T) {
+	backup := fleet.VM{Spec: fleet.Spec{Name: "db", NIC: fleet.NIC{VNI: 1}}, Host: "A", Sequence: 1, Incarnation: "then", Permit: fleet.Permit{Serial: 1, Sequence: 1, Host: "A"}}
+	kept := Record{VM: backup, Exists: true, Incarnation: "then"}
+	kept.VM.Sequence, kept.VM.Permit = 3, fleet.Permit{Serial: 2, Sequence: 3, Host: "A"}
+	restored := Record{VM: backup, Exists: true, Incarnation: "now"}
+	if next, needed := PutBack(restored, kept, "A"); needed {
+		t.Errorf("the record of a lost VM became %+v", next)
+	}
+	kept.VM.VNI = 2
+	if next, _ := PutBack(restored, kept, "A"); next.NIC != kept.VM.NIC {
+		t.Errorf("a later VM of the same name was forgotten for %+v", next)
+	}
+}
