@@ -214,17 +214,17 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 83: a move waits until its deadline for a kernel on stalled storage](bug-83-stalled-boot-files.md) | Fixed. |
 | [Bug 84: a late order keeps its turn, and moves its deadline](bug-84-late-orders.md) | Fixed. |
 | [Bug 85: a job's summary gives a VM's `max_slowdown` as 0](bug-85-a-policy-shown-as-zero.md) | Fixed. |
-| [Bug 88: a member of the store crashes as it leaves its cluster](bug-88-a-member-that-leaves.md) | Fixed. |
-| [Bug 90: `ferry doctor` passes a host that cannot find written pages](bug-90-tracking-that-was-not-tried.md) | Fixed. |
 | [Bug 86: a command that got no answer does not say that it may have acted](bug-86-an-unanswered-command.md) | Fixed. |
 | [Bug 87: a dead move of a domain holds up its whole spread group](bug-87-a-dead-move-holds-up-its-group.md) | Fixed. |
+| [Bug 88: a member of the store crashes as it leaves its cluster](bug-88-a-member-that-leaves.md) | Fixed. |
 | [Bug 89: Raft obeys a revoked key that answers at a true member's address](bug-89-raft-dials-a-revoked-key.md) | Fixed. |
+| [Bug 90: `ferry doctor` passes a host that cannot find written pages](bug-90-tracking-that-was-not-tried.md) | Fixed. |
 | [Bug 91: a move with a small share is aborted, and its path blamed](bug-91-a-small-share-taken-for-a-crawl.md) | Fixed. |
-| [Bug 94: a refusal's numbers are within the policy](bug-94-a-refusal-that-does-not-add-up.md) | Fixed. |
 | [Bug 92: a backup of more than 2 GiB cannot be restored](bug-92-a-large-backup.md) | Fixed. |
 | [Bug 93: a restore is ignored if its machine's clock is behind an earlier restore](bug-93-a-restore-by-a-slow-clock.md) | Open. |
-| [Bug 96: a stopped keeper leaves a throttled VM stalled](bug-96-a-stall-without-an-end.md) | Open. |
+| [Bug 94: a refusal's numbers are within the policy](bug-94-a-refusal-that-does-not-add-up.md) | Fixed. |
 | [Bug 95: a drain's deadline leaves out the wait for a leader](bug-95-a-drains-wait-for-a-leader.md) | Fixed. |
+| [Bug 96: a stopped keeper leaves a throttled VM stalled](bug-96-a-stall-without-an-end.md) | Open. |
 
 ## Writing an entry
 
