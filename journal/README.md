@@ -199,7 +199,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 68: a busy VM falls behind during its move](bug-68-busy-vm-falls-behind.md) | Fixed in part. |
 | [Bug 69: root on a host can send frames into any tenant](bug-69-blind-injection.md) | Open. |
 | [Bug 70: a controller or a reflector that has lost the store says that it is healthy](bug-70-healthy-without-a-store.md) | Fixed. |
-| [Bug 71: after libvirtd restarts in a pause, a command can kill the guest](bug-71-a-command-after-libvirtd-restarts.md) | Fixed. |
+| [Bug 71: after libvirtd restarts in a pause, a command can kill the guest](bug-71-a-command-after-libvirtd-restarts.md) | Fixed in part. |
 | [Bug 72: the old key gets the new one during a rotation](bug-72-old-key-in-a-rotation.md) | Fixed. |
 | [Bug 73: a move is called `aborted` although its VM is in doubt](bug-73-aborted-but-in-doubt.md) | Fixed. |
 | [Bug 74: a VM whose paused copy has died is still shown as in doubt](bug-74-in-doubt-with-no-copy.md) | Fixed. |

@@ -1,6 +1,6 @@
 # Bug 71: after libvirtd restarts in a pause, a command can kill the guest
 
-**State:** fixed.
+**State:** fixed in part. No command kills the guest, but SIGCONT can run a released copy that has no cgroup of version 2.
 
 **How it showed.** The fix of [bug 18](bug-18-commands-in-a-move.md) left this. The source's libvirtd restarts after QEMU has sent the guest, and the move is then called off or recovered.
 A `virsh blockresize` that reaches QEMU before the keeper's resume aborts it, since its disks are inactive. The keeper needs about 50 ms after libvirtd is back. For a domain in doubt, the command can wait 30 s for the recovery.
@@ -20,8 +20,13 @@ It also restarted libvirtd, the keeper and the agent of a released source, and t
 made for QEMU's main thread (`vm/domain/freezer.go`). No signal undoes that, and SIGKILL still ends the copy. It comes just after the release, and so adds nothing to the pause. `TestSIGCONTRunsNoReleasedCopy` shows it,
 in a cgroup that the test has made as libvirt would.
 
-Root can thaw that cgroup too, as it can command QEMU's monitor, and no fix is possible against that. A host whose libvirt uses no cgroups, or those of version 1, has only SIGSTOP: a process that version 1 has frozen
-cannot be killed until it has been thawed. [The first promise](../docs/promises.md#libvirts-domains) says so.
+Root can thaw that cgroup too, as it can command QEMU's monitor, and no fix is possible against that. [The first promise](../docs/promises.md#libvirts-domains) says so.
+
+An independent review found by reading that the cgroup was known by its name alone, so the keeper would have frozen a whole container named `emulator`, and itself. It must now be one of threads, as libvirt's is:
+`TestOnlyADomainsOwnCgroupIsFrozen`. It found no order of crashes that leaves a copy frozen which is to run. No test has met a cgroup that libvirt itself has made.
+
+**What is open.** A host whose libvirt uses no cgroups, or those of version 1, has only SIGSTOP. The freezer of version 1 has not been tried: what it has frozen cannot be killed until it has been thawed, so `virsh destroy` would fail.
+Nor has a cgroup of the keeper's own making. `TestSIGCONTRunsNoReleasedCopyThatHasNoCgroup` expects the bug.
 
 **The cost.** The hook edits a file of libvirt's, whose form libvirt keeps for its own upgrades. A keeper that is frozen when libvirtd restarts keeps it from that one domain.
 

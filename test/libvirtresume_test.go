@@ -6,12 +6,12 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/cgroup"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -62,38 +62,62 @@ func TestRecoveryDoesNotSayThatADomainRunsBeforeLibvirtHasResumedIt(t *testing.T
 	here.awaitTicks("db")
 }
 
-// A libvirtd that has restarted tells a released copy to run, and only the seal keeps that from hearing. The test
-// gives QEMU the cgroup that libvirt would on a real host. The disk is read-only, so that no lock protects it.
+// continueInDoubt moves db into doubt, awaits its seal, and sends its QEMU SIGCONT while no process of Ferry's is there.
+// A libvirtd that has restarted tells a released copy to run, and only the seal keeps that from hearing.
+// It returns what the guest had printed until then.
+func (h *libvirtHost) continueInDoubt(isSealed func() bool) (console string) {
+	h.t.Helper()
+	cut := make(chan struct{})
+	h.at(trace.Committed, func() {
+		h.hosts["r1h0"].cutPower()
+		close(cut)
+	})
+	h.moveUntil(cut)
+	h.try("cancel", "struck") // or the job would move the domain once it is recovered
+	h.eventually("the domain is in doubt", func() bool { return h.vm("db").State == "in-doubt" })
+	soon(isSealed)
+
+	h.kill(h.pids("libvirtd", "ferry-domain-keeper", h.bin)...)
+	h.startLibvirt()
+	h.eventually("libvirt waits at QEMU's monitor", func() bool { return h.succeeds("ss -xl | grep monitor.sock | grep 'LISTEN *[1-9]'") })
+	console = h.console("db")
+	h.sh("kill -CONT $(cat /run/libvirt/qemu/db.pid)")
+	return console
+}
+
+// A lab's libvirt makes no cgroups. The disk is read-only, so that no lock protects it.
+func TestSIGCONTRunsNoReleasedCopyThatHasNoCgroup(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	bug := knownbug.Expect(t, 71, "the released copy has run")
+	defer bug.End()
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>"))
+	before := here.continueInDoubt(func() bool { return here.succeeds(isSealed) })
+	if soon(func() bool { return here.console("db") != before }) {
+		bug.Error("the released copy has run")
+	}
+}
+
+// The test gives QEMU the cgroup that libvirt would on a real host. The disk is read-only, so that no lock protects it.
 func TestSIGCONTRunsNoReleasedCopy(t *testing.T) {
 	root := must.Get(cgroup.Dir("/"))
 	group := filepath.Join(root, "ferry-test-"+rand.Text(), "emulator")
 	must.Do(t, os.MkdirAll(group, 0o755))
+	must.Do(t, os.WriteFile(filepath.Join(group, "cgroup.type"), []byte("threaded"), 0))
 	t.Cleanup(func() { // after the lab's
 		soon(func() bool { return os.Remove(group) == nil })
 		os.Remove(filepath.Dir(group))
 	})
 	l, here, there := newLibvirtLab(t)
-	here.sh("mount -t tmpfs tmpfs /sys/fs/cgroup; mkdir -p %s; mount -t cgroup2 none %[1]s", root)
+	// The options of a mount of cgroup2 hold for the whole machine, so they must be those that it has.
+	here.sh(`mount -t tmpfs tmpfs /sys/fs/cgroup; mkdir -p %s
+		mount -t cgroup2 -o "$(grep -m 1 ' cgroup2 ' /proc/mounts | cut -d ' ' -f 4)" none %[1]s`, root)
 	here.start("db", domainXML("db", diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>")))
 	qemu := here.pids(qemuProgram)[0]
-	must.Do(t, os.WriteFile(filepath.Join(group, "cgroup.procs"), []byte(strconv.Itoa(qemu)), 0))
+	must.Do(t, os.WriteFile(filepath.Join(filepath.Dir(group), "cgroup.procs"), []byte(strconv.Itoa(qemu)), 0))
+	must.Do(t, os.WriteFile(filepath.Join(group, "cgroup.threads"), []byte(strconv.Itoa(qemu)), 0))
 	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
 	isFrozen := func() bool { return here.succeeds("grep -q 1 %s/cgroup.freeze", group) }
-	cut := make(chan struct{})
-	l.at(trace.Committed, func() {
-		there.cutPower()
-		close(cut)
-	})
-	l.moveUntil(cut)
-	l.try("cancel", "struck") // or the job would move the domain once it is recovered
-	l.eventually("the domain is in doubt", func() bool { return l.vm("db").State == "in-doubt" })
-	soon(isFrozen)
-
-	here.kill(here.pids("libvirtd", "ferry-domain-keeper", l.bin)...)
-	here.startLibvirt()
-	l.eventually("libvirt waits at QEMU's monitor", func() bool { return here.succeeds("ss -xl | grep monitor.sock | grep 'LISTEN *[1-9]'") })
-	before := here.console("db")
-	syscall.Kill(qemu, syscall.SIGCONT)
+	before := here.continueInDoubt(isFrozen)
 	if here.ticks("db"); here.console("db") != before {
 		t.Fatal("the released copy has run")
 	}

@@ -12,10 +12,19 @@ import (
 // empty unless libvirt has given that thread a cgroup of version 2, and then does nothing.
 type freezer string
 
-// freezerOf takes only the cgroup that libvirt makes for one domain. Any other may hold libvirtd too.
 func freezerOf(qemu process) freezer {
 	dir, err := cgroup.DirOf(qemu.Pid)
-	if err != nil || filepath.Base(dir) != "emulator" {
+	if err != nil {
+		return ""
+	}
+	return freezerIn(dir)
+}
+
+// freezerIn takes only the cgroup that libvirt makes for some threads of one domain. Any other may hold libvirtd
+// and the keeper too, as that of a container with the same name would.
+func freezerIn(dir string) freezer {
+	kind, _ := os.ReadFile(filepath.Join(dir, "cgroup.type")) // the machine's own has none
+	if filepath.Base(dir) != "emulator" || string(kind) != "threaded\n" {
 		return ""
 	}
 	return freezer(filepath.Join(dir, "cgroup.freeze"))
