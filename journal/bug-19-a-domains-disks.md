@@ -34,6 +34,8 @@ A later review read the abort for hangs, and for signals that could reach a rele
 - A qcow2 image can keep its data in another file, which only its header names. A guest was moved onto the destination's own file of that name. The source now reads each header, and lists that file as a disk.
   That is a case of `TestADomainKeepsItsDisks`.
 
+A later review read both checks for an ordinary disk that they would refuse, and found none.
+
 **The cost.** Three `stat` calls for each writable disk in the pause, and one in an abort. Each host reads a local read-only image once after it has booted, which delays that first move.
 
 **Tests.** `TestADomainKeepsItsDisks`, `TestAnAbortThatMeetsThePauseGivesTheGuestNoOtherDisk`, `TestEveryDiskThatAGuestHasAtAPathIsCompared` and `TestADiskThatRootMayNotSeeIsComparedAsQEMUsUser`.

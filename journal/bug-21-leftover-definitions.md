@@ -17,6 +17,6 @@ A domain that was lost in a move cannot be started until the store and both agen
 
 An independent review read what becomes of a marker after a wipe or a restore of the store. One of a domain that runs nowhere stays until an operator removes it, and the guide now says how.
 
-Another found that the hook let a marked domain start if a line of its metadata looked like a second `<uuid>`. It now takes the first: `TestTheHookIsNotMisledByADomainsMetadata`.
+Another found that the hook let a marked domain start if a line of its metadata looked like a second `<uuid>`. It now takes the first: `TestTheHookIsNotMisledByADomainsMetadata`. A later review read that, and found no fault.
 
 **Tests.** `TestAHostThatLostPowerInAMoveBootsNoSecondCopy`, `TestAHostIsNotSafeWhileItHasACopyOfADomain`, and those in `test/libvirthook_test.go`.

@@ -33,7 +33,7 @@ A signed digest of the definition was only considered. The source supplies the t
 **A source could also name any network disk, with any of libvirt's secrets.** The destination would connect from its own address, and give the guest another tenant's volume, or show a password to the source's own server.
 Each server's URL, each pool on the network and each secret must now be in `domains-may-use` (`vet/network.go`). So must images whose headers Ferry cannot read, and a header may name no URL as its data file.
 
-**The refusal of commas was too wide.** SELinux's label of a running domain has one, as in `s0:c392,c662`, so every domain on such a host was refused. libvirt chooses a dynamic label anew, and it now passes: `TestWhatOrdinaryDomainsHave`.
+**The refusal of commas was too wide.** SELinux's label of a running domain has one, as in `s0:c392,c662`, so every domain on such a host was refused. libvirt chooses a dynamic label anew, and it now passes: `TestWhatOrdinaryDomainsHave`. A later review read that, and found that a static label is still refused.
 
 **What no check of a definition can close.** libvirt opens files by their paths. A host that replaces an image by a link at the right moment can still have libvirt
 give the link's target to QEMU's user, although step 5 then ends that QEMU. Any host that shares the storage can do the same at every `virsh start`, with or

@@ -32,6 +32,8 @@ It could still be made to work, by checking the domain again inside the job and 
 
 Letting QEMU finish and then closing the job's connection was only considered. The resume would wait for the rest of the copy, and libvirt fails it after 30 s.
 
+An independent review read the new questions to QEMU for a stop of Ferry's own that could pass for an operator's, and found none.
+
 **The cost.** Each copy begins 150 ms later, since QEMU announces no last pass in its first 100 ms. libvirt marks a domain as tainted if the keeper has had to ask. Programs that read a VM's state can meet `suspended`. A QEMU that exits while libvirtd is away counts as crashed.
 
 **An independent review found** that a dead QEMU was still listed as `stopped` if libvirt needed over two seconds to notice it. The keeper now waits for that: `TestADomainWhoseQEMUDiesIsLostAlthoughLibvirtIsLate`.

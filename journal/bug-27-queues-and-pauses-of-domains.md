@@ -20,11 +20,19 @@ as for Ferry's own guests, and no longer for as many large ones.
 Those frames are still lost if the keeper dies in the pause, since only it had a copy, or if QEMU resumes the guest by itself.
 
 **Narrowed: storage that stalls stretches the pause,** to a minute when an NFS server restarts. QEMU flushes its disks and changes their locks in the pause, and hears nobody meanwhile.
-The agent now tests a lock of each writable image ten times a second, and reads nothing of QEMU's stream once a test has waited for 200 ms (`vm/domain/stall.go`). So QEMU does not come to the pause, the guest runs on, and
+The agent now tests a lock of each image ten times a second, and reads nothing of QEMU's stream once a test has waited for 200 ms (`vm/domain/stall.go`). So QEMU does not come to the pause, the guest runs on, and
 no copying is lost. `TestADomainIsNotPausedWhileItsStorageIsStalled` and `TestTheStreamWaitsForStalledStorageUntilThePause` show it, though not on NFS. It costs those tests, and the first comes before any of the stream.
+
+An independent review found that this held for only three seconds of the first pass. The source then took its path for dead, and the planning of the next attempt held the guest up, as below. The wait for storage is
+now not counted against the path, and the first of those tests stalls for five seconds. By reading, it found no fault in the cutting of frames or in `PutBack`.
+
+**Open: a move that is planned during a stall.** The plan asks libvirt whether it would move the domain, and QEMU then looks at each image while it holds its main lock. The controller still takes a wait in the first pass for a crawl,
+so a drain can plan again after a few seconds of it. The fixes left to try are for the agent to look at the images before it asks libvirt, and to tell the controller of the wait.
+`TestAMoveThatIsPlannedWhileItsStorageIsStalledHoldsNoGuestUp` expects the bug.
 
 **Open: a stall that begins after the last test.** No fix is possible without a change to QEMU. It waits for the storage in a system call while it holds its main lock, so it obeys no command, and
 no vCPU can run. Ferry's own last look at the paths, for [bug 19](bug-19-a-domains-disks.md), waits for the storage too. Nothing can foresee a stall. Block devices and network disks are not tested at all. `TestStorageThatStallsInThePauseKeepsNoDomainPaused` expects the bug.
 
 **Open: a libvirtd that dies or freezes in the pause** keeps the guest paused too. One that is frozen holds QEMU's only monitor, so nobody else can command QEMU. If it has died, the keeper could resume the guest at that monitor.
-It does not, because libvirt gives up a paused domain's leases in `virtlockd` or sanlock, and only libvirt takes them again. Doing so on hosts that have no lock manager has not been tried, and has no test.
+It does not, because libvirt gives up a paused domain's leases in `virtlockd` or sanlock, and only libvirt takes them again. Doing so on hosts that have no lock manager has not been tried.
+`TestALibvirtThatFreezesOrDiesInThePauseKeepsNoDomainPaused` expects the bug.

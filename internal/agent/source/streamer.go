@@ -105,7 +105,7 @@ func (s *streamer) copyColdPages() (err error) {
 	s.supervisor.applyGrant()
 	s.progress.enter(control.Copying)
 	s.passBegan = time.Now()
-	if s.qemu, err = s.sending.Start(s.cookie); err != nil {
+	if s.qemu, err = s.sending.Start(s.cookie, s.supervisor.awaitsStorage.Store); err != nil {
 		return err
 	}
 	s.reached(trace.Event{Phase: trace.Copying})

@@ -35,7 +35,8 @@ type supervisor struct {
 
 	applying sync.Mutex // so that an older grant cannot overtake a newer one
 
-	inHotPass atomic.Bool
+	inHotPass     atomic.Bool
+	awaitsStorage atomic.Bool // and so gives the path nothing to carry
 }
 
 // supervise returns a supervisor that is at work until the move is given up.
@@ -110,6 +111,9 @@ func (s *supervisor) run(vmGone <-chan struct{}) {
 			now = *p
 		})
 		measuredAt, measured = time.Now(), sent
+		if s.awaitsStorage.Load() {
+			now.Grant.Rate = 0 // of which no path falls short
+		}
 		if err := deadline.check(now, now.Grant.PolicyFor(s.policy)); err != nil {
 			s.giveUp(err)
 		}

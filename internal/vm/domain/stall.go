@@ -17,6 +17,7 @@ type heldStream struct {
 	net.Conn
 	copying    context.Context // once that has ended, nothing is held
 	tryStorage func() error
+	noteHeld   func(bool)
 
 	first sync.Once
 	held  sync.Mutex
@@ -57,6 +58,8 @@ func (s *heldStream) ask() <-chan struct{} {
 func (s *heldStream) await(answer <-chan struct{}) {
 	s.held.Lock()
 	defer s.held.Unlock()
+	s.noteHeld(true)
+	defer s.noteHeld(false)
 	select {
 	case <-answer:
 	case <-s.copying.Done():

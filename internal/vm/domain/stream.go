@@ -48,7 +48,8 @@ func (c *Copy) Send(ctx context.Context, limits Limits) (s *Sending, offer libvi
 }
 
 // Start takes the destination's answer to the offer, and returns the stream that QEMU writes.
-func (s *Sending) Start(cookie []byte) (net.Conn, error) {
+// It tells noteHeld whether that waits for the domain's storage, as it does at first.
+func (s *Sending) Start(cookie []byte, noteHeld func(bool)) (net.Conn, error) {
 	file, err := pack(cookie)
 	if err != nil {
 		return nil, err
@@ -64,7 +65,8 @@ func (s *Sending) Start(cookie []byte) (net.Conn, error) {
 		return nil, err
 	}
 	n, _ := s.copy.files.read() // after an error, the stream waits for no disk
-	return &heldStream{Conn: stream, copying: s.copying, tryStorage: n.Disks.TryLocks}, nil
+	noteHeld(true)
+	return &heldStream{Conn: stream, copying: s.copying, tryStorage: n.Disks.TryLocks, noteHeld: noteHeld}, nil
 }
 
 // Next waits for news. The error is keeper.ErrNotPaused if the watchdog has ended the attempt.

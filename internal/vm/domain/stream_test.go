@@ -30,7 +30,7 @@ func TestTheStreamWaitsForStalledStorageUntilThePause(t *testing.T) {
 	copying, pause := context.WithCancel(t.Context())
 	defer pause()
 	defer close(answers)
-	stream := &heldStream{Conn: qemu, copying: copying, tryStorage: func() error { return <-answers }}
+	stream := &heldStream{Conn: qemu, copying: copying, tryStorage: func() error { return <-answers }, noteHeld: func(bool) {}}
 	go func() {
 		for t.Context().Err() == nil {
 			stream.Read(nil)
