@@ -1,56 +1,52 @@
 # The audit's results
 
-Independent reviews set Ferry against [the frozen list of promises](promise-list.md), with every node as its own process. This is the latest result, in the second round of fixes after 4cce483.
-**Apart from known bugs that were replayed before their fixes, no VM ran twice, no memory differed, and no confirmed write was lost.** It found bugs [81](bug-81-a-refused-domain.md), [82](bug-82-start-in-a-pause.md) and [83](bug-83-stalled-boot-files.md), which are fixed.
-Earlier runs, of some 1,800 moves and 2,600 faults, found bugs 70, 74, 75 and 80. No one commit since the fixes has had the whole audit.
+Independent reviews set Ferry against [the frozen list of promises](promise-list.md), with every node as its own process. This is the latest result, in the third round of fixes after 4cce483.
+**No VM ran twice, no memory differed, no confirmed write was lost, and no request was lost without an excuse.** One commit, 496ad9e, had the whole audit. Later ones had the stories nearest to what had changed.
+It found bugs [90](bug-90-tracking-that-was-not-tried.md), [91](bug-91-a-small-share-taken-for-a-crawl.md) and [94](bug-94-a-refusal-that-does-not-add-up.md), which are fixed, and [96](bug-96-a-stall-without-an-end.md), which is open.
+Earlier runs found bugs 70, 74, 75 and 80 to 83.
 
 ## Repeating it
 
     sudo make audit SEED=2 AT_ONCE=2
 
-That plays every episode and story of `test/audit`, which is over two hours of one lab. **Give each lab three quiet cores:** with two, the emulated guests fall behind, and with one, so does the audit itself.
+That plays every episode and story of `test/audit`, which is about an hour and a half of one lab. **Give each lab three quiet cores:** with two, the emulated guests fall behind, and with one, so does the audit itself.
 Each promise that did not hold is a line with `broken at`. [The package's comment](../test/audit/doc.go) says how to play one story, and what a failed one keeps.
 
 ## What ran
 
-All of it ran on six cores, with three labs at once unless stated. A lab has 8 agents, 3 store members, 2 controllers and 2 reflectors.
+Each lab had three or four cores of its own, on a busy machine. A lab has 8 agents, 3 store members, 2 controllers and 2 reflectors. The seed was 6101, and 6102 to 6105 for rounds that were played again.
 
-| Commit | Seed | What | Result |
+| Ferry's commit | What | Runs | Failed |
 | --- | --- | --- | --- |
-| 044f2d4, before these fixes | 5101 | Both sets of episodes and all 44 stories, once. For some minutes there was a fourth lab. | 38 passed, and 8 failed. |
-| from there to 675ab46 | 5101 | 28 new stories, as they were written | They showed bugs 4, 15, 26, 54, 76 and 77 before their fixes, and bugs 81 and 83. Each passed once Ferry, or the story's own mistakes, had been mended. |
-| 675ab46 | 5102 | The episodes, and four stories of rounds. From the seventh minute on there were six labs. | 2 passed, and 4 failed. |
-| 0023fad | 5102 | 48 stories: all but the rounds, and those of guests, of domains, of lasting cuts, and of killed or frozen copies | All passed. |
-| 4420ed5 | 5102 | `rounds-upgrade` with two rounds, `domains-suspended`, `domains-killed` and `guests-keeper-killed`, beside those | The first two passed. |
+| 496ad9e | Both sets of episodes, and all 92 stories that there were. Nineteen were new. | 104 | 9 |
+| 1a556fd | Rounds with guests and with restarts, killed keepers, a domain's power cuts, missed writes, the doctor and the trial | 7 | 2 |
+| 80169a7 | Rounds with losses, and stories of wipes, restores, revocations, domains and killed keepers | 24 | 0 |
+| 5c6a587 | Both sets of episodes, three stories of rounds, and stories of guests, hosts, answers and limits | 20 | 1 |
+| 7092ca3 | Stories of routes, restores, killed keepers, domains and deadlines | 16 | 0 |
+| 0530851 | Five stories of domains, deadlines, doubts and restores | 5 | 0 |
 
-On ff29c48, which has most of the mends that followed, the rounds of hosts, restarts, losses and the upgrade were played with seed 5103, on twelve cores of a busy machine: 186 moves, 572 faults and 453,233 requests.
-All four failed, on the two points at the end of the next table, and on nothing else. The rounds of minor faults, which were played after them, passed.
-
-The stories of the first row had 553 moves, 629 faults, 5,851 commands and 1,053,194 requests. They compared 511 memories byte for byte, and looked for 202,098 confirmed writes on disks.
+Without the last row, the stories had 1,801 moves of the client's VMs, 1,890 faults, 19,142 commands and 3,913,416 requests. They compared 1,407 memories byte for byte, and looked for 315,200 confirmed writes on disks.
 
 ## Each failure
 
-| Where | What | Why |
+None was put down to the machine.
+
+| Story | What | Whose fault |
 | --- | --- | --- |
-| `store-restore-settings`, first row | P64 | Bug 12. It has passed since the fix. |
-| `rounds-guests`, first row | P44 | Bug 82. |
-| `guests-stalled`, `-frozen-host`, `-copies-killed` and `-disks`, first row | P28, P29, and once P76, for a guest that did not answer in time | The audit asks more of an emulated guest than it can answer on busy cores. See below. Only `guests-stalled` was measured; in the others, the cores were 90% busy, and the one TAP that was looked at had overflowed. |
-| `rounds-restarts` and `rounds-losses`, first row | P29, once each: 0.7 s and 1.0 s, with nothing lost | Not shown. They look like the P29 of the third row, but the audit did not yet record what its client did. |
-| Both sets of episodes and `rounds-losses`, third row | No leader for a minute; two moves in doubt for 12 s; three moves missed a deadline (P21) | All fell in the two minutes after three more labs were started. The audit's own client stood still for seconds then, and the audit holds each commit while it compares memories. Those episodes were not played again. |
-| `rounds-losses` and `rounds-restarts`, third row | P29, of up to 0.9 s | The audit's client stood still: it sent at most 7 requests in each silence, where over 90 were due. |
-| `guests-keeper-killed`, last row | P28 | The guest had half a core, and was falling behind before its keeper was killed. It outlived that. |
-| `domains-killed`, last row | P27, twice: agents that no fault had struck did not answer `ferry audit` | Probably the machine's, whose load was about 600 then, but not shown to be. |
-| The four stories on ff29c48 | P29, 20 times, of up to 1.2 s | All fell within the same 25 s, in all four labs. The audit's client sent at most 9 requests in each, so it stood still too. |
-| `rounds-restarts` on ff29c48 | P4: a VM booted, "and nobody had asked" | An operator had asked for its reboot, and the audit had interrupted that command. A new leader finished the reboot 32 s later, as the fix of bug 10 intends. The audit does not yet allow for that, and was not changed. |
+| `tools-doctor`, twice | P107 | Ferry's: bug 90. It has passed since the fix. |
+| `limits-slowdown`, on 5c6a587 | P34 | Ferry's: bug 96. The story fails whenever its keeper is stopped within a stall. |
+| `tools-trial`, three times | The trial's first move was refused. | Ferry took the guest's boot for a rhythm of bursts, which breaks no promise. One refusal's numbers were bug 94. **The story can still fail so.** |
+| `tools-trial`, twice | The guest did not boot. | The audit's: it loaded two modules in the wrong order. |
+| `limits-steering` | P58: a move began after `ferry pause`. | The audit's. The source's log shows that the move had begun 3 s before. A move reports `copying` only some way into its first pass. |
+| `domains-power-cuts`, twice | P27: `ferry audit` exited 1 at rest. | The audit's. In the record that was read, it asked 0.8 s after a recovery. The definition that Ferry reported was really there, and was cleared 0.1 s later. |
+| `guests-keepers-in-moves` | P57: a pause before its window | The audit's. The keeper was killed before it wrote its pause down, and the judge took an earlier job's pause for it. |
 
-## What had not been explained
+## Checks that were changed
 
-- **A guest that is silent for 10 s after a freeze and a move.** It is silent for 6 or 7 s after a freeze with no move, too. Its QEMU then runs without a break, and it answers old echoes all the while:
-  its one emulated CPU is working through what was sent meanwhile. What overflows its queue is lost. The audit's load and limits were left as they are, so the stories of guests still report that.
-- **A store that was founded five times in two minutes.** Not reproduced. `store-restarts` saw one founding in each of its 12 last restarts, also when the members could run only for moments, and nothing was lost.
-- **A drain that answered 14 s after its deadline.** Not reproduced. `drains-deadline` had its answer within 2 s, with the source frozen, cut off in two ways, or its keeper stopped.
-- **A dry run that says `planned` for a silent host.** A silent destination is refused, in the dry run too. A silent source refuses no order, since it may come back, so the verdicts agree (P38). But the dry run does not mention it.
-- **A return after a wipe** says "no VM was brought back", and exits 0. That is true, and P61 allows it, but nothing says that homes were lost.
+- **P4 and a reboot that a later leader finishes** (ba73623, 7ef1ba7). P4 forbids a boot unless an operator asks, and an operator had asked. So the check was wrong, which gave any failed command 20 s.
+  A reboot now has those 20 s outside faults, for one boot, unless a stop, a deletion or a loss of the store came between.
+- **Rest** (558831c). A fleet is not at rest while a domain has a second definition. That must go within the same minute as everything else.
+- **P57** (7d5b4b5). A pause from before the VM was last on another host is not taken for its present one.
 
 ## Each promise
 
@@ -61,34 +57,37 @@ here may have a test elsewhere, or a bug in [the known issues](../README.md#know
 | --- | --- | --- |
 | B1 | held | Also for domains. Bugs 4 and 77 broke it before their fixes. |
 | B2 | held | Bug 15 broke it before its fix. Only VMs that are small enough to be read in a pause, and no domains. |
-| B3, B4 | **broken**, as P11 and P13 allow | VMs were left in doubt, and died with keepers that were killed in a move (bug 14). Estimates were not checked. |
+| B3, B4 | **broken**, as P11 and P13 allow | VMs were left in doubt, and stand-ins died with their keepers (bug 14). A guest outlived its keeper in each phase, at each end, but for a doubt at the commit, which the story allows. Estimates were not checked. |
 | B5 | held, in part | The order held. The 500 ms: as P22. |
 | B6, B7, B10 | held | Outside the faults that P30 excuses, and as P28. |
-| B8, B9, B11, B12 | not checked | Scale and milliseconds. |
+| B8 | not checked | Its scale needs many machines. |
+| B9 | held for a stand-in, with no fault | Sixty moves, three times. The longest silences were 25, 27 and 102 ms; a VM that did not move shared at least 52 ms of the last. See P29 for faults. |
+| B11 | held, in small | 12 VMs among 400 endpoints and 12,000 routes. No request was lost with one or both reflectors lagging. |
+| B12 | held, in small | Sixteen writers of 12 MiB, at a fortieth of the rates. Their memory was sent 2.2 times, and the longest pause took 7 ms. |
 | B13 | held | |
 | P1, P2, P3, P4 | held | Also with a cleared run directory, a twin of a host, and a host that the store, the controllers and the other hosts had all forgotten. |
 | P5, P6 | held | |
 | P7, P9 | held | One byte was changed in a prepared copy. |
 | P8 | held | One missed write, before the fix of bug 15. |
 | P10, P11 | held | Also `recover --resume` over newer writes. |
-| P12 | held | Refusals only. |
+| P12 | **broken** (bug 94), and fixed | A refusal gave numbers that were within the policy. Only a unit test has tried the fix. Refusals, and aborts at the deadline. |
 | P13, P14 | held | |
 | P15 | held | Since the fix of bug 75. |
 | P16 | held | |
 | P17, P18, P19 | held | |
 | P20 | held | Only that the VM is taken back, and moves again. |
-| P21 | held | But for the starved lab above. TAPs were not counted. |
+| P21 | held | TAPs were not counted. |
 | P22 | held | At 600 ms, outside the faults that it excepts. |
 | P23, P25 | held | P25 also after wipes and restores. |
 | P24 | held | Also after wipes (bug 80). |
 | P26 | held | Not the endpoint that stops reading. |
-| P27 | held | Only that it exits 0 at rest, but for the two failures above. |
-| P28 | held for stand-ins | Guests that could not keep up lost requests, as above. The drop counters were not checked. |
-| P29, P30, P31 | held, loosely | Only silences beyond the policy plus 450 ms were looked for, and see the failures above. |
+| P27 | held | Only that it exits 0 at rest. |
+| P28 | held | No request was lost without an excuse, by stand-ins or guests. The drop counters were not checked. |
+| P29, P30, P31 | held, loosely, but for bug 96 | Only silences beyond the policy plus 450 ms were looked for under faults. P30 does not list the stopped keeper of bug 96. |
 | P32 | held | Only that a move with a late pause commits. |
 | P33 | held | |
-| P34 | not checked | |
-| P35 | held | `spread` only. |
+| P34 | **broken** (bug 96) | Only if the keeper is stopped in a stall. It held at 0, 0.2, 0.5 and 0.7, and with the agent frozen or killed. Stand-ins only. |
+| P35 | held | Also `spread_racks`, with two VMs that race for one rack while the leader fails. |
 | P36 | held | Only that a policy is kept and obeyed, and that a move's own needs a reason. |
 | P37 | held | |
 | P38, P39, P40, P41, P42 | held | |
@@ -99,17 +98,17 @@ here may have a test elsewhere, or a bug in [the known issues](../README.md#know
 | P50 | held | |
 | P51 | held | Also a reboot whose command and leader both die. |
 | P52 | held | Only for lack of room. |
-| P53 | held | Since the fix of bug 81. |
+| P53 | held | Also under a low cap, where 20 attempts were made for 8 VMs until bug 91 was fixed. |
 | P54 | held | Each of seven cuts twice, one way or both. |
 | P55 | held | |
-| P56 | held | Closed hosts and `--exclude` only. |
-| P57, P58 | held | `pause` and `cap` were used, and not judged. |
+| P56 | held | Closed hosts, `--exclude`, and five VMs that race for hosts with room for two. Not promised time. |
+| P57, P58 | held | Also `pause` and `cap`, through a change of leader. |
 | P59, P60, P61 | held | In part: what the episodes check of preparations, windows and homes, and one refused schedule. |
 | P62 | held | Only that nothing is started. |
 | P63 | held | Also one disk lost while another member is behind, and a list of members that keeps no sound disk (bug 76). |
 | P64 | held | Since the fix of bug 12. |
 | P65, P66 | held | |
-| P67 | held | Backups and restores. Not a new member, nor a full disk. |
+| P67 | held | Backups, restores, a full disk on each member, and a member that is replaced with new keys. |
 | P68, P69, P70, P71, P72 | held | |
 | P73, P74, P75, P76 | held | Images in memory, under emulation. No block devices. |
 | P77 | held | Full storage only. |
@@ -124,21 +123,23 @@ here may have a test elsewhere, or a bug in [the known issues](../README.md#know
 | P92 | held | Not floods. |
 | P93 | held | Not the MTU. |
 | P94 | held | Pings, and no connections. |
-| P96 | not checked | FRR. |
+| P96 | held | 24 moves, twice, with one reflector failing, and no ping lost. FRR advertised a VM's MAC, and got nothing by it. Older routes were looked for in its kernel, and not on the wire. |
 | P95 | held | Not an interface that returns. |
-| P97, P98, P100 | not checked | Scale. |
+| P97 | not checked | Scale. |
+| P98 | held, in small | As B11, and as P22. Only the eight real hosts' routes were timed. |
+| P100 | held, in small | A drain took 263 of an uplink's 300 Mb/s, with and without priorities, and no request was lost. |
 | P102 | held | Not the hour. |
-| P99 | held | Only that one VM which cannot converge is refused. |
+| P99 | held, in small | As B12, and one VM that cannot converge is refused. |
 | P101 | held | `--bandwidth` only. |
-| P103 | held | From 4cce483 to 4420ed5, one daemon at a time, under moves and drains, with one guest. |
+| P103 | held | From 4cce483 to 496ad9e and to 5c6a587, one daemon at a time, under moves and drains, with one guest. |
 | P104 | held | |
 | P105 | held | An old certificate gets no renewal and no token after the switch (bug 72). |
-| P106 | held | Since the fix of bug 70. Of the metrics, two were checked. |
-| P107 | not checked | `ferry doctor` and `ferry trial`. |
+| P106 | held | Also a member with a full disk. Of the metrics, two were checked. |
+| P107 | **broken** (bug 90), and held since its fix | The doctor with no tracking, no direct I/O and a full disk, but no NFS. A trial with lost requests, and with a changed disk. |
 | P108, P110 | held | An emulated domain of one boot sector, with a kill, a freeze or cut, and a power cut at each end in each phase. Also the commands of bugs 26, 71 and 77. |
 | P109 | held | Only that the report says so. |
 | P111 | held | Only the routes. That domain answers no packets. |
-| P112 | not checked | |
+| P112 | held, loosely | A policy of 1 s under six faults in the pause, which took at most 0.51 s. The opening of a window, and not its end. For `spread`, only placement. |
 | P113, P114 | held | |
 | P115 | held | Only callers with no certificate, at seven ports. |
 | P116 | held | A viewer, with 14 commands. |
@@ -147,7 +148,9 @@ here may have a test elsewhere, or a bug in [the known issues](../README.md#know
 | P120 | held | Only what a host writes into its own record. |
 | P121, P122, P123 | held | Of P122, only QEMU's user, capabilities and seccomp. Of P123, that a planted secret is not on the wire. |
 | P124 | held | Not the impostor, nor the hash. |
-| P125 | held | An operator, also through a restore and a wipe, and a host in a move whose source is cut off (bug 78). Not a store member. |
+| P125 | held | An operator, also through a restore and a wipe; a host in a move whose source is cut off; and a store member, whose vote no longer counts. |
 | P126 | held | The page only. |
 | P127 | held | Only a revoked operator's token, and another VM's disk as a backing file. |
-| P128, P129, P130 | not checked | The lab. |
+| P128 | held | The lab failed a wrong expectation, a killed VM, a frozen VM and dropped packets. No second copy, changed memory or stale route was planted. |
+| P129 | held | After SIGKILL, SIGINT and an ordinary end. |
+| P130 | held for seeds | Three seeds, with one core and with four. The `sh` blocks were not checked. |
