@@ -79,7 +79,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	if err := define(job, n, offer); err != nil {
 		return err
 	}
-	loaded, err := job.WatchLoad(ctx, n.handle())
+	loaded, err := job.WatchLoad(n.handle())
 	if err != nil {
 		return err
 	}

@@ -107,7 +107,7 @@ func (k *domainKeeper) sendAndSeal(s *sending, n note) error {
 	if err != nil {
 		return err
 	}
-	if err := k.watchStops(ctx, s, job, n.handle()); err != nil {
+	if err := k.watchStops(s, job, n.handle()); err != nil {
 		return err
 	}
 	cookie, err := k.offer(s, job, n)
@@ -284,7 +284,7 @@ func (k *domainKeeper) watchFrames(n note) error {
 
 // perform gives the agent QEMU's stream, and returns when that has been sent whole.
 func (k *domainKeeper) perform(s *sending, job *libvirt.Conn, domain virt.Domain, cookie []byte) error {
-	passes, err := job.SubscribeEvents(s.ctx, virt.DomainEventIDMigrationIteration, nil)
+	passes, err := job.SubscribeEvents(virt.DomainEventIDMigrationIteration)
 	if err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package domain
 
 import (
-	"context"
 	"errors"
 
 	virt "github.com/digitalocean/go-libvirt"
@@ -21,9 +20,9 @@ import (
 
 var errSuspended = errors.New("the domain was suspended during its move")
 
-// watchStops lasts as long as ctx.
-func (k *domainKeeper) watchStops(ctx context.Context, s *sending, job *libvirt.Conn, domain virt.Domain) error {
-	return job.WatchQEMU(ctx, domain, func(event libvirt.QEMUEvent) {
+// watchStops lasts as long as the job's connection.
+func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Domain) error {
+	return job.WatchQEMU(domain, func(event libvirt.QEMUEvent) {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		switch event {

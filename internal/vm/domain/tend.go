@@ -49,7 +49,7 @@ func (k *domainKeeper) followConnection(ctx context.Context, socket libvirt.Daem
 	if err != nil {
 		return
 	}
-	events, err := daemon.LifecycleEvents(ctx)
+	events, err := daemon.LifecycleEvents()
 	if err != nil {
 		return
 	}

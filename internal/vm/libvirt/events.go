@@ -1,7 +1,6 @@
 package libvirt
 
 import (
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"io"
@@ -10,6 +9,27 @@ import (
 )
 
 // This file is what QEMU says of a migration, and the daemon only passes on.
+//
+// libvirtd 9.0 crashes if a connection closes during a call that begins or ends a subscription. So a hang-up
+// waits for the first, and the second is never made: a subscription ends with its connection.
+
+// keepOpen holds a hang-up back until letGo is called, or for subscribeWait.
+func (s *socket) keepOpen() (letGo func()) {
+	s.subscribing <- struct{}{}
+	return func() { <-s.subscribing }
+}
+
+// LifecycleEvents hides the library's, which could end before the connection.
+func (c *Conn) LifecycleEvents() (<-chan virt.DomainEventLifecycleMsg, error) {
+	defer c.socket.keepOpen()()
+	return c.Libvirt.LifecycleEvents(c.socket.open)
+}
+
+// SubscribeEvents does likewise. The events are those of all domains.
+func (c *Conn) SubscribeEvents(kind virt.DomainEventID) (<-chan any, error) {
+	defer c.socket.keepOpen()()
+	return c.Libvirt.SubscribeEvents(c.socket.open, kind, nil)
+}
 
 // A QEMUEvent is the name of one of QEMU's events, with the status that it gives.
 type QEMUEvent string
@@ -23,9 +43,10 @@ const (
 	MigrationFailed    QEMUEvent = "MIGRATION failed"
 )
 
-// WatchQEMU calls hear for each event, in order, and at last with an empty one. It needs no job, and ends with ctx or the connection.
-func (c *Conn) WatchQEMU(ctx context.Context, domain virt.Domain, hear func(QEMUEvent)) error {
-	events, err := c.SubscribeQEMUEvents(ctx, domain.Name)
+// WatchQEMU calls hear for each event, in order, and at last with an empty one. It needs no job, and ends with the connection.
+func (c *Conn) WatchQEMU(domain virt.Domain, hear func(QEMUEvent)) error {
+	defer c.socket.keepOpen()()
+	events, err := c.SubscribeQEMUEvents(c.socket.open, domain.Name)
 	if err != nil {
 		return err
 	}

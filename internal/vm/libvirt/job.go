@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 	"golang.org/x/sys/unix"
@@ -101,6 +103,10 @@ func (c *Conn) associate(domain virt.Domain, file syscall.Conn) error {
 // A socket adds a file to the call that associates one with a domain, and mends QEMU's events. The library can do neither.
 type socket struct {
 	*net.UnixConn
+	open   context.Context // ends once nothing more can be written; see events.go
+	closed context.CancelFunc
+
+	subscribing chan struct{} // full for the whole of a call that subscribes to events
 
 	associating sync.Mutex // held for the whole of that call
 	passed      int
@@ -135,6 +141,12 @@ func (s *socket) Write(packet []byte) (int, error) {
 
 // Close ends the connection even if it is anchored.
 func (s *socket) Close() error {
+	select {
+	case s.subscribing <- struct{}{}:
+		defer func() { <-s.subscribing }()
+	case <-time.After(subscribeWait):
+	}
+	defer s.closed()
 	_ = s.CloseWrite() // fails only if it has ended
 	return s.UnixConn.Close()
 }

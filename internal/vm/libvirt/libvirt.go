@@ -43,7 +43,8 @@ func (d Daemon) Dial(ctx context.Context) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w (start libvirtd, or name its socket with the agent's --libvirt)", ErrNoAnswer, err)
 	}
-	socket := &socket{UnixConn: conn.(*net.UnixConn)}
+	socket := &socket{UnixConn: conn.(*net.UnixConn), subscribing: make(chan struct{}, 1)}
+	socket.open, socket.closed = context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { socket.Close() })
 	c := &Conn{Libvirt: virt.NewWithDialer(dialers.NewAlreadyConnected(socket)), daemon: d, socket: socket}
 	if err := c.ConnectToURI(virt.QEMUSystem); err != nil {
@@ -53,7 +54,7 @@ func (d Daemon) Dial(ctx context.Context) (*Conn, error) {
 	return c, nil
 }
 
-// Close hangs up without waiting for the daemon, which then ends any job that the connection began.
+// Close hangs up without telling the daemon, which then ends any job that the connection began.
 func (c *Conn) Close() error { return c.socket.Close() }
 
 // Handle names a domain in calls. The daemon goes by the UUID alone.

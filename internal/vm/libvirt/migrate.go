@@ -1,7 +1,6 @@
 package libvirt
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -145,10 +144,10 @@ func (c *Conn) Perform(domain virt.Domain, cookie []byte, socket string) error {
 
 // WatchLoad returns a channel that takes one value: whether the destination's QEMU has loaded the whole
 // stream. Unlike Finish, it leaves the job open. It says nothing of a QEMU that dies.
-func (c *Conn) WatchLoad(ctx context.Context, domain virt.Domain) (<-chan bool, error) {
+func (c *Conn) WatchLoad(domain virt.Domain) (<-chan bool, error) {
 	loaded := make(chan bool, 1)
 	var once sync.Once
-	return loaded, c.WatchQEMU(ctx, domain, func(event QEMUEvent) {
+	return loaded, c.WatchQEMU(domain, func(event QEMUEvent) {
 		if event == MigrationCompleted || event == MigrationFailed || event == "" {
 			once.Do(func() { loaded <- event == MigrationCompleted })
 		}

@@ -20,3 +20,6 @@ const (
 // maxDryRunBytes keeps a domain's Needs within the 64 KiB that a controller takes. The two
 // definitions of a domain from virt-install have about 14 KiB. Larger ones are checked only by the move.
 const maxDryRunBytes = 40 << 10
+
+// subscribeWait is how long a hang-up waits for the daemon to answer a subscription to its events.
+const subscribeWait = 2 * time.Second
