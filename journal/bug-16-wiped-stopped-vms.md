@@ -24,14 +24,14 @@ It found no way to a second copy, on real processes too, nor by reading to an in
 **Three more parts** have been fixed since.
 
 - A wipe forgot a VM that was `lost`. A host now keeps the record of every VM that Ferry runs there, until the VM leaves or is deleted. One that has died comes back `stopped`: only a running copy may claim a route.
-  At first that also overruled a restored record that had the VM on that host, which `TestTheRunbooksCuresForHosts` found. Such a VM stays `lost` (`TestARestoreDoesNotMakeALostVMAStoppedOne`).
+  At first that also overruled a restored record that had the VM on that host, which `TestTheRunbooksCuresForHosts` found. Such a VM stays `lost`, unless its host knows of later settings or a later disk (`TestARestoreDoesNotMakeALostVMAStoppedOne`).
   A libvirt domain that does not run has to be adopted again.
 - A VM that was deleted while its host was away came back after a wipe. The ledger now notes each host that is away when a VM is taken from it or deleted (`controller/census/absences.go`). The controllers
   keep that VM's tombstones on their disks, and put them back, until the host has heard. A copy that still runs there is then a stray, as it would be without the wipe.
 - A stopped VM that a drain had just given to another host was on no host's disk until the next poll. The old host now keeps it until the new one has been told to.
 
 **A second review** found that such a stray could not be discarded once the store had begun again, so that its host never vouched, and after a wipe nothing could be created. `ferry vm discard` did not take the store's own refusal of the claim
-for a refusal, and now does (`TestADeletedVMsCopyCanBeDiscardedAfterAWipe`). On real processes, a lost VM that had been started elsewhere was put back by its old host, could not be started again, and yielded to the running copy.
+for a refusal, and now does, if the reason is that the VM was deleted (`TestADeletedVMsCopyCanBeDiscardedAfterAWipe`). On real processes, a lost VM that had been started elsewhere was put back by its old host, could not be started again, and yielded to the running copy.
 
 **Still open.** A VM that does not run is forgotten if the store is wiped and its host never returns with its disk. This entry once said that no fix is possible, but the controllers could be a third witness.
 That has not been tried: their one file is rewritten for each batch of moves, and 120,000 records would need a store of its own. See `TestAStoppedVMOutlastsAWipeAndTheLossOfItsHost`.

@@ -67,8 +67,15 @@ func TestARestoreDoesNotMakeALostVMAStoppedOne(t *testing.T) {
 	if next, needed := PutBack(restored, kept, "A"); needed {
 		t.Errorf("the record of a lost VM became %+v", next)
 	}
-	kept.VM.VNI = 2
-	if next, _ := PutBack(restored, kept, "A"); next.NIC != kept.VM.NIC {
-		t.Errorf("a later VM of the same name was forgotten for %+v", next)
+	for news, change := range map[string]func(*fleet.VM){
+		"a later VM of the same name": func(vm *fleet.VM) { vm.VNI = 2 },
+		"a later policy":              func(vm *fleet.VM) { vm.Policy.MaxSilence, vm.Signed.Serial = 1, 1 },
+		"a later disk":                func(vm *fleet.VM) { vm.DiskGeneration = 1 },
+	} {
+		later := kept
+		change(&later.VM)
+		if next, _ := PutBack(restored, later, "A"); next.Spec != later.VM.Spec || next.DiskGeneration != later.VM.DiskGeneration {
+			t.Errorf("%s was forgotten for %+v", news, next)
+		}
 	}
 }

@@ -22,7 +22,7 @@ func Stop(r Record, spec fleet.Spec, label Label, host string) (next fleet.VM, n
 // PutBack returns the record that host must swap in, given that it has no copy of the VM, and was its owner when
 // it last read the record, as kept. It returns false unless the store has forgotten some of that.
 // A VM that had died comes back stopped, since only a running copy may claim a route. But if a restored
-// record has it running on host, that stands, and the VM is lost.
+// record has it running on host, with its latest settings and disk, that stands, and the VM is lost.
 //
 // The VM may have been started elsewhere while host was away. So the record stays stale, like one from
 // a backup: it changes no route, yields to any later permit, and no VM boots on its word alone.
@@ -31,7 +31,7 @@ func PutBack(r, kept Record, host string) (next fleet.VM, needed bool) {
 	switch {
 	case r.Incarnation == kept.Incarnation:
 		return r.VM, false
-	case !kept.VM.IsShutDown() && r.VM.NIC == kept.VM.NIC && r.mayBeConfirmedBy(host):
+	case !kept.VM.IsShutDown() && r.mayBeConfirmedBy(host) && r.VM.Spec == spec && r.VM.DiskGeneration >= kept.VM.DiskGeneration:
 		return r.VM, false
 	case r.yieldsTo(kept.VM.Permit):
 		next = putBack(rebuilt(spec, kept.VM.Permit), host, kept.VM.Incarnation, sequence)
