@@ -59,6 +59,23 @@ func TestAFaultExplainsOnlyTheRepliesThatItTookFromAVMThatWasBehind(t *testing.T
 	}
 }
 
+// The counter shows that the VM had every request, so only the time at which a reply was due can tell.
+func TestAFaultDoesNotExplainRepliesThatWereDueAfterIt(t *testing.T) {
+	s := newStory(t)
+	s.fault(4500, 4600, "cut r1h0")
+	s.behind = func(ms int) time.Duration { return time.Duration(min(max(ms-2500, 0)*5, 1500)) * time.Millisecond }
+	s.lose = func(_ string, ms int) bool { return 3000 <= ms && ms < 3400 }
+	s.counter = func(ms int, value uint64) uint64 {
+		if s.lose("", ms) {
+			return value + uint64(len(s.Clients))
+		}
+		return value
+	}
+	if s.judge(Options{SafetyOnly: true}).Passed() {
+		t.Error("replies were lost for 300 ms after the cut, and the run passes")
+	}
+}
+
 // The VM answers four times as fast as it is asked, so a cut of 100 ms takes the replies to 400 ms of requests.
 func TestOnlyItsCounterShowsThatAVMWasCatchingUpInAFault(t *testing.T) {
 	for _, carriedOut := range []bool{true, false} {
