@@ -335,5 +335,8 @@ func TestADeletedVMsCopyCanBeDiscardedAfterAWipe(t *testing.T) {
 	r.afterPowerCut(r.store.Wipe)
 	r.register(rigHost(contradictedHost, 9))
 	r.hold(contradictedHost, "db", stray)
+	r.denials.Store("db", "its permit's signature is wrong") // the copy might then be the only one of a VM that is still wanted
+	r.expect(3, "vm discard db "+contradictedHost)
+	r.denials.Delete("db")
 	r.expect(0, "vm discard db "+contradictedHost, "discarded")
 }

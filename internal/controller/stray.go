@@ -65,7 +65,7 @@ func (c *Controller) DiscardCopy(ctx context.Context, req *ferryv1.DiscardCopyRe
 func (c *Controller) claimIsRefused(ctx context.Context, vm, host string) bool {
 	err := c.reassert(ctx, vm, host)
 	// The host finds most contradictions itself. Only the store finds a deleted VM's tombstone.
-	return connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition || ledger.Denied(err)
+	return connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition || ledger.DeniedAsDeleted(err)
 }
 
 // strayCure is the advice for a copy that runs on a host to which the ledger does not give it.

@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -173,6 +174,11 @@ func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration, met
 // Such a write has had no effect, and repeating it will not help.
 func Denied(err error) bool {
 	return connect.CodeOf(err) == connect.CodePermissionDenied && connect.IsWireError(err)
+}
+
+// DeniedAsDeleted is Denied, for the record of a VM that the store knows to have been deleted.
+func DeniedAsDeleted(err error) bool {
+	return Denied(err) && strings.Contains(err.Error(), ledgerv1.WasDeleted)
 }
 
 // final reports whether every member would give the same error.

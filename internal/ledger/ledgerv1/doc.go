@@ -25,6 +25,9 @@ const (
 // RoutineHeader marks a call that no move waits for, which may queue behind all others.
 const RoutineHeader = "Ferry-Routine"
 
+// WasDeleted is in each refusal of a record that a tombstone or the floor rules out, and in no other.
+const WasDeleted = "was deleted"
+
 // MaxChanges is the most that one Write may change, or one Read may ask for.
 const MaxChanges = 512
 

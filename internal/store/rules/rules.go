@@ -305,13 +305,13 @@ func aboveTombstones(ctx context.Context, r Records, added []newRoute) (guards [
 	guards = []*ledgerv1.Change{{Old: found.Records[len(added)]}}
 	for i, record := range found.Records[:len(added)] {
 		if route := added[i]; route.absent && floor.Sequence > 0 && route.sequence <= floor.Sequence && route.permitSerial <= floor.PermitSerial {
-			return nil, connect.NewError(route.refusal, fmt.Errorf("%s is at sequence %d, but every VM up to %d that has no record was deleted",
-				route.vm, route.sequence, floor.Sequence))
+			return nil, connect.NewError(route.refusal, fmt.Errorf("%s is at sequence %d, but every VM up to %d that has no record %s",
+				route.vm, route.sequence, floor.Sequence, ledgerv1.WasDeleted))
 		}
 		var tombstone ledger.Tombstone
 		if route := added[i]; json.Unmarshal(record.Value, &tombstone) == nil && route.sequence <= tombstone.Sequence {
-			return nil, connect.NewError(route.refusal, fmt.Errorf("%s is at sequence %d, but the VM with its MAC %s was deleted at %d",
-				route.vm, route.sequence, route.nic.MAC, tombstone.Sequence))
+			return nil, connect.NewError(route.refusal, fmt.Errorf("%s is at sequence %d, but the VM with its MAC %s %s at %d",
+				route.vm, route.sequence, route.nic.MAC, ledgerv1.WasDeleted, tombstone.Sequence))
 		}
 		guards = append(guards, &ledgerv1.Change{Old: record})
 	}
