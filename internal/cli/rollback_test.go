@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -215,19 +216,33 @@ func TestAHeraldWhoseDiskIsFrozenIsNotWaitedForAgain(t *testing.T) {
 	r.permitMove("web", "r1h0", func() {})
 }
 
-// The serials that were reserved are a day ahead of the clock, so it orders no permits.
 func TestANewVMsPermitOutranksADeletedOnesWhileTheClockIsBehind(t *testing.T) {
 	t.Parallel()
+	createAgainBehindTheReserve(newRig(t), t, func() {})
+}
+
+func TestANewVMsPermitOutranksADeletedOnesUnderTheNextLeaderToo(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 34, "the new VM's permit has the serial")
+	defer bug.End()
 	r := newRig(t)
+	createAgainBehindTheReserve(r, bug, func() { r.afterPowerCut(func() {}) })
+}
+
+// The serials that were reserved are a day ahead of the clock, so it orders no permits.
+func createAgainBehindTheReserve(r *rig, t testing.TB, afterDeletion func()) {
 	r.expect(0, "vm create other --at r0h1")
 	r.editRecord("other", func(vm *fleet.VM) { vm.Permit.Serial += (24 * time.Hour).Microseconds() })
 	r.expect(0, "vm reboot other")
 	r.afterPowerCut(r.store.Restart)
 
 	r.expect(0, "vm create web --at r0h1")
-	r.expect(0, "vm reboot web")
+	for range 10 { // each permit raises the serial by one, and so might a create that has to be repeated
+		r.expect(0, "vm reboot web")
+	}
 	deleted := r.record("web").Permit
 	r.expect(0, "vm delete web")
+	afterDeletion()
 	r.expect(0, "vm create web --at r1h0")
 	if created := r.record("web").Permit; created.Serial <= deleted.Serial {
 		t.Errorf("the new VM's permit has the serial %d, and the deleted one's %d", created.Serial, deleted.Serial)
