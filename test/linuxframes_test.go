@@ -61,7 +61,8 @@ type frameClient struct {
 	dir            string
 	spec           fleet.Spec
 	running        *wiredCopy
-	sent, answered uint64
+	sent, answered uint64          // every request up to answered has had its reply
+	early          map[uint64]bool // the replies that have overtaken another
 }
 
 type wiredCopy struct {
@@ -73,7 +74,7 @@ var frameClientNIC = fleet.NIC{MAC: fleet.MAC{2, 0, 0, 0, 0, 2}, IP: netip.MustP
 
 // newFrameClient returns once the guest answers.
 func newFrameClient(t *testing.T, configure func(*fleet.Guest)) *frameClient {
-	c := &frameClient{T: t, dir: must.Get(os.MkdirTemp(workDir, "frames-"))}
+	c := &frameClient{T: t, early: map[uint64]bool{}, dir: must.Get(os.MkdirTemp(workDir, "frames-"))}
 	t.Cleanup(func() { os.RemoveAll(c.dir) })
 	image := must.Get(linux.Recipe{Ferry: binary(t)}.Build(filepath.Join(c.dir, "initrd")))
 	c.spec = diskGuestSpec(image)
@@ -129,13 +130,19 @@ func (c *frameClient) awaitReplies(count uint64) {
 	}
 }
 
-// checkReply reports whether a reply came in that time.
+// checkReply reports whether a reply came in that time. The guest must get the requests in order, but its replies
+// can overtake each other: each waits in the kernel's queue for whichever CPU QEMU was then running on.
 func (c *frameClient) checkReply(wait time.Duration) bool {
 	reply, ok := c.receive(wait)
 	if ok && reply.ID != 0 { // which was sent while the guest booted
-		c.answered++
-		if reply.ID != c.answered || reply.Value != c.answered {
-			c.Fatalf("reply %d is to request %d, and the guest has counted %d", c.answered, reply.ID, reply.Value)
+		if reply.Value != reply.ID || reply.ID > c.sent {
+			c.Fatalf("at request %d of %d, the guest has counted %d", reply.ID, c.sent, reply.Value)
+		}
+		if reply.ID <= c.answered || c.early[reply.ID] {
+			c.Fatalf("request %d has a second reply", reply.ID)
+		}
+		for c.early[reply.ID] = true; c.early[c.answered+1]; c.answered++ {
+			delete(c.early, c.answered+1)
 		}
 	}
 	return ok
