@@ -129,3 +129,12 @@ Each member is now killed before its disk is unmounted.
 
 `TestAFullDatabaseRecoversByItself` filled a store of 1 MiB with records of 100 KiB, and then expected room in its reserve of 128 KiB. The size in use also counts the old copies of pages that a commit has just
 rewritten, and so swings by several records, depending on when etcd's own commits fall. A real store has a reserve of 1 GiB for writes of 4 MiB. The test now has 16 MiB and records of 65 KiB, and makes the same checks in the middle of the reserve.
+
+## Replies that overtook each other
+
+`TestAGuestWithAFullRingGetsEveryFrameOnce` once missed four replies, although its guest had counted every request. It passed 168 runs on an idle machine. Beside two large labs, at a load of over 200, seven runs of 40 failed.
+
+- One showed three replies out of order. A guest's frames pass through the kernel's queue for whichever CPU runs QEMU, and no promise covers their order. That is probably what the first failure was.
+  The test now takes replies in any order, each exactly once, and still wants the requests in order. An independent review found it as strict. It then passed over 40 runs at a load of about 120.
+- Five missed 344 to 1,771 replies, in runs that took 70 s instead of 5. The host dropped nothing. The likely cause, which was not shown, is that the test answered the guest's ARP too late.
+- **In one, the guest got a request late or never,** with no move under way, between throttles and pauses. That is not explained.
