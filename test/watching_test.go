@@ -19,6 +19,8 @@ import (
 	"github.com/tallowmere/ferry/api/client"
 )
 
+// -update spares editing the reference by hand. It is off because it rewrites what this test checks. make docs turns it
+// on. There is no gain to measure, and no journal entry.
 var update = flag.Bool("update", false, "rewrite the reference of metrics")
 
 func (l *lab) cluster() client.Config {

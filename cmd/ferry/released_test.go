@@ -26,6 +26,8 @@ import (
 // These tests compare the code with the record of the last release, which has keepers
 // and guests running that outlive an upgrade, and daemons that are upgraded one by one.
 
+// -record-release saves what later versions must stay compatible with. It is off because it rewrites what this test
+// checks. Turn it on only for a release. There is no gain to measure. See journal/releases.md.
 var recordRelease = flag.Bool("record-release", false, "rewrite test/released from this code")
 
 // released returns the lines of a file in the record. If the record is being made, they are current.

@@ -32,6 +32,8 @@ Repeating the command is safe. Repeat it after you have moved a domain with virs
 	}
 	request := &ferryv1.AdoptDomainsRequest{Join: map[string]string{}, Ips: map[string]string{}, Policy: policyFlags(cmd.Flags())}
 	placeFlag(cmd, &request.At, "at", "the `host` or rack whose libvirt runs the domains")
+	// --all spares naming each domain. It is off so that no domain is adopted by accident. Turn it on to put a whole
+	// host under Ferry. The gain was not measured. See journal/libvirt.md.
 	all := cmd.Flags().Bool("all", false, "adopt every domain that runs there")
 	cmd.Flags().Func("join", "`BRIDGE=TENANT` puts the interfaces on that bridge or libvirt network on the tenant's network, and MAC=TENANT puts one there; may be repeated", addPair(request.Join))
 	cmd.Flags().Func("ip", "`MAC=ADDRESS` gives the address that a guest uses, if libvirt does not know it; add an IPv6 address after a comma; may be repeated", addPair(request.Ips))

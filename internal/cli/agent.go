@@ -30,14 +30,26 @@ func agentCommand() *cobra.Command {
 	flags.Var(sizeValue(&config.Memory), "memory", "how much of the host's memory VMs may use")
 	flags.IntVar(&config.VCPUs, "vcpus", 0, "how many vCPUs the host's guests may have in all (default: 16 for each of its CPUs)")
 	flags.Var(rateValue(&config.Link), "link", "the rate of the host's link")
+	// --uplink lets plans and estimates count the rack's uplink. It is unset because a host cannot find that rate out.
+	// Set it if the rack's hosts together can send more than the uplink carries. The gain was not measured by itself.
+	// See journal/schedule.md.
 	flags.Var(rateValue(&config.Uplink), "uplink", "the rate of the rack's uplink, if that can be the bottleneck")
 	flags.Var((*daemon.Addrs)(&config.Reflectors), "reflectors", "the pair of reflectors that serves this host")
 	flags.Float64Var(&config.CompressionCores, "compression-cores", compress.DefaultCores, "how many `cores` the moves from this host may spend on compressing memory; 0 turns compression off")
 	flags.StringVar(&config.Run, "run", "/run/ferry", "a `directory` for runtime state, which must last until the host reboots")
 	flags.StringSliceVar((*[]string)(&config.GuestDirs), "guest-dirs", guestfile.Default, "the only `directories` from which guests' disks, kernels and initrds are opened")
 	flags.StringVar((*string)(&config.Libvirt), "libvirt", string(libvirt.DefaultDaemon), "the `socket` of the libvirt daemon whose domains may be adopted; empty to leave libvirt alone")
+	// --domains-may-use lets more kinds of domain arrive. It is empty because a source that has been broken into could
+	// use whatever it lists. List a part when a dry run refuses a domain for it, and you trust every host with it. The
+	// gain was not measured. See journal/bug-22-definitions-from-sources.md.
 	flags.StringSliceVar(&config.DomainsMayUse, "domains-may-use", nil, "more `parts` that a domain from another host may have: directories, storage such as rbd://host:port/pool, secret:UUID, or elements of its XML such as devices/filesystem")
+	// --move-emulated-domains lets a machine without KVM move domains. It is off because QEMU's copy of one such guest
+	// left 23 to 53 pages wrong. Turn it on only in a lab. The gain was not measured. See
+	// journal/bug-20-emulated-domains.md.
 	flags.BoolVar(&config.MoveEmulated, "move-emulated-domains", false, "for labs: move libvirt's domains that run without KVM, although QEMU may corrupt their memory")
+	// --witness and --observer give the judge its evidence, and --hold lands a fault at an exact phase. They are off
+	// because a real host has no judge, and a held move can keep its VM paused. Only the lab should turn them on. The
+	// gain was not measured. See journal/judge.md and journal/fault-testing.md.
 	flags.StringVar(&config.Rehearsal.Witness, "witness", "", "for rehearsals: a `directory` where hypervisors record when their VMs ran")
 	flags.StringVar(&config.Rehearsal.Observer, "observer", "", "for rehearsals: a local `socket` that is told of every phase of every move")
 	hold := flags.StringSlice("hold", nil, "for rehearsals: the `phases` at which a move waits for the observer")

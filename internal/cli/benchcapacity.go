@@ -24,6 +24,7 @@ func capacityCommand() *cobra.Command {
 		Short: "Ask the planner which VM sizes and uplinks let a rack drain in 20 minutes",
 		Args:  cobra.NoArgs,
 	}
+	// For why --json is off, and when to use it, see the same flag in operator.go.
 	asJSON := cmd.Flags().Bool("json", false, "print the result as JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var all [][]capacity.Drain

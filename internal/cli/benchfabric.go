@@ -58,6 +58,7 @@ change every fabric of a suite.`,
 	cmd.Flags().IntVar(&change.Rate, "rate", 0, "moves a second")
 	cmd.Flags().StringSliceVar(&change.Trials, "trials", nil, fmt.Sprint("some of ", fabricbench.Trials()))
 	runs := cmd.Flags().Int("runs", 3, "how many times to run each fabric, in turn")
+	// For why --json is off, and when to use it, see the same flag in operator.go.
 	asJSON := cmd.Flags().Bool("json", false, "print each run as a line of JSON")
 
 	cmd.RunE = func(cmd *cobra.Command, chosen []string) error {

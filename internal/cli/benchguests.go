@@ -54,6 +54,7 @@ A run takes root, 2 cores, 8GiB of memory, 8GB of disk and about 50 minutes.`,
 	cmd.Flags().DurationVar(&run.Age, "age", 10*time.Minute, "how long the guests work first, which gives them a history")
 	cmd.Flags().DurationVar(&run.Wait, "wait", 30*time.Minute, "how long the prepared copies wait")
 	cmd.Flags().Var(rateValue(&run.Refresh), "refresh", "the most that is sent during the wait; the default is these guests' part of a tenth of a real rack's uplink")
+	// For why --json is off, and when to use it, see the same flag in operator.go.
 	cmd.Flags().BoolVar(&run.JSON, "json", false, "print the result as JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := errors.Join(guestbench.Check(), os.MkdirAll(client.LabDir(), 0o755)); err != nil {

@@ -44,6 +44,7 @@ With no case it runs them all, which takes root, 24 cores, 12GiB and an hour.`,
 	}
 	runs := cmd.Flags().Int("runs", 3, "how many times each contender runs each case")
 	limit := cmd.Flags().Duration("limit", time.Minute, "when to give up on moves that have not ended")
+	// For why --json is off, and when to use it, see the same flag in operator.go.
 	asJSON := cmd.Flags().Bool("json", false, "print each run as a line of JSON")
 	only := new(regexp.Regexp)
 	cmd.Flags().TextVar(only, "only", regexp.MustCompile(""), "only the contenders whose names match this `pattern`")

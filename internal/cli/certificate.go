@@ -107,6 +107,8 @@ it has been broken into.`,
 		Example: "  ferry revoke operator dana\n  ferry revoke host r0h7",
 		Args:    cobra.ExactArgs(2),
 	}
+	// --force revokes a holder that the store does not know. It is off because a mistyped name would then seem revoked.
+	// Turn it on for a certificate that ferry init made. The gain was not measured. See journal/audit.md.
 	force := cmd.Flags().Bool("force", false, "revoke a holder of which the store has no record, such as one that ferry init made")
 	return asEnrollment(cmd, func(ctx context.Context, e enrollment, args []string) error {
 		holder := pki.Peer{Role: pki.Role(args[0]), Name: args[1]}

@@ -34,6 +34,9 @@ A host keeps the last 256KiB that the guest has written since it booted or arriv
   echo uptime | ferry vm console db --attach`,
 		Args: cobra.ExactArgs(1),
 	}
+	// --log gives a guest's last output in a form that is safe to paste, and --attach lets a script type to the guest.
+	// They are off because the usual caller is a person at a terminal. Turn them on in a script or a report. The gain
+	// was not measured, and no journal entry covers them.
 	onlyLog := cmd.Flags().Bool("log", false, "only print the latest output, without its control characters")
 	attach := cmd.Flags().Bool("attach", false, "type standard input on the console, and end once that has ended and the guest is quiet")
 	cmd.MarkFlagsMutuallyExclusive("log", "attach")

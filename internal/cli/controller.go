@@ -33,6 +33,9 @@ func controllerCommand() *cobra.Command {
 		Short: "Run a controller, which plans drains and serves the API",
 	}
 	cmd.Flags().Var(&reflectors, "reflectors", "the addresses of all the route reflectors")
+	// --webhook tells another system of every event, and --webhook-secret lets that system check who sent it. They are
+	// off because only the operator knows where events may go. Turn them on to tell tenants of their moves. The gain was
+	// not measured. See journal/events.md.
 	webhookURLs := cmd.Flags().StringArray("webhook", nil, "a `URL` to which every event is posted; may be repeated")
 	secretFile := cmd.Flags().String("webhook-secret", "", "a `file` with the secret that signs what is posted to the webhooks")
 

@@ -25,6 +25,8 @@ Given names, it lists only the events that mention one of them: a VM, a tenant, 
 a job, an author, or a kind such as host.cordon.`,
 	}
 	request := &ferryv1.ListEventsRequest{}
+	// --follow shows each event as it happens. It is off because the command then never ends. Turn it on to watch a
+	// maintenance. The gain was not measured. See journal/events.md.
 	follow := cmd.Flags().BoolP("follow", "f", false, "go on printing events as they happen, until interrupted")
 	cmd.Flags().Int32Var(&request.Last, "last", 0, "begin with the newest so many events (default: all that are kept)")
 	cmd.Flags().StringVar(&request.After, "after", "", "begin after the event with this `id`")

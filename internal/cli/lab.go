@@ -43,6 +43,7 @@ func addLabFlags(cmd *cobra.Command) *labFlags {
 	f := &labFlags{cmd: cmd}
 	cmd.Flags().Uint64Var(&f.seed, "seed", 0, "for all that is drawn at random (default: the file's, or a new one)")
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply link rates and dirty rates by `F`, and divide deadlines and step and fault times by it")
+	// For why --json is off, and when to use it, see the same flag in operator.go.
 	cmd.Flags().BoolVar(&f.json, "json", false, "print the result as JSON, and no progress")
 	return f
 }
@@ -114,6 +115,7 @@ func warnIfLabIsNotTheDefault(cmd *cobra.Command, dir string) {
 
 func labDownCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "down", Short: "Remove the lab, and all its files", Args: cobra.NoArgs}
+	// For why --json is off, and when to use it, see the same flag in operator.go.
 	asJSON := cmd.Flags().Bool("json", false, "print the result as JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		wasUp, err := lab.Down(client.LabDir())

@@ -65,6 +65,7 @@ func labJudgeCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	verdict := addVerdictFlags(cmd)
+	// For why --json is off, and when to use it, see the same flag in operator.go.
 	asJSON := cmd.Flags().Bool("json", false, "print the report as JSON")
 	cmd.RunE = func(cmd *cobra.Command, dirs []string) error {
 		if err := verdict.check(); err != nil {

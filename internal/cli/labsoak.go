@@ -28,6 +28,7 @@ func labSoakCommand() *cobra.Command {
 	flags.IntVar(&config.Faults, "faults", 500, "and so many faults have struck")
 	flags.IntVar(&config.Labs, "labs", 0, "how many rounds to play at once (default: one for every six cores)")
 	replay := flags.Uint64("replay", 0, "play only the round with this `seed`")
+	// For why --json is off, and when to use it, see the same flag in operator.go.
 	asJSON := flags.Bool("json", false, "print the result as JSON, and no progress")
 	cmd.MarkFlagsMutuallyExclusive("seed", "replay")
 

@@ -27,6 +27,8 @@ type console struct {
 // has it call run. Its arguments are names of the given kinds.
 func asOperator(cmd *cobra.Command, kinds nameKinds, run func(ctx context.Context, c *console, args []string) error) *cobra.Command {
 	clusterFlag(cmd)
+	// --json gives scripts a stable form. It is off because people read the text. Turn it on in a script. The gain was
+	// not measured, and no journal entry covers it.
 	asJSON := cmd.Flags().Bool("json", false, "print the result as JSON, and no progress")
 	cmd.ValidArgsFunction = kinds.complete
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -76,6 +78,7 @@ func explainUnanswered(ctx context.Context, unanswered *client.UnansweredError) 
 // asLocal is asOperator for a verb that does not use the controllers' API. Its
 // console has no client.
 func asLocal(cmd *cobra.Command, run func(cmd *cobra.Command, c *console, args []string) error) *cobra.Command {
+	// For why --json is off, and when to use it, see the same flag in operator.go.
 	asJSON := cmd.Flags().Bool("json", false, "print the result as JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return withExitCode(run(cmd, &console{out: cmd.OutOrStdout(), status: cmd.ErrOrStderr(), json: *asJSON}, args))

@@ -35,11 +35,21 @@ type orderForm struct {
 func orderFlags(cmd *cobra.Command) *orderForm {
 	o := &orderForm{Order: &ferryv1.Order{}, flags: cmd.Flags()}
 	o.flags.DurationVar(&o.deadline, "deadline", ferryv1.DefaultDeadline, "refuse the job if it would take longer than this, and abort the moves that are unfinished by then")
+	// --dry-run shows the plan and its blockers, in under 0.2 s in an idle fleet. It is off because it moves nothing.
+	// Turn it on before a maintenance. See journal/earlier-results.md.
 	o.flags.BoolVar(&o.DryRun, "dry-run", false, "print the plan and every blocker, and change nothing")
+	// --partial moves what can move, where the job would be refused. It is off because tenants would be disturbed for a
+	// place that still cannot be powered off. Turn it on if the rest can wait or be shut down. The gain was not
+	// measured. See journal/controller.md.
 	o.flags.BoolVar(&o.Partial, "partial", false, "move the VMs that can be moved, even if others cannot")
 	o.flags.StringVar(&o.Id, "id", "", "a `name` for the job; repeating the command with the same name follows that job instead of starting another")
+	// --bandwidth, and --ahead-bandwidth before a window, leave room on the links for tenants. There is no cap by
+	// default, because one slows the job, and a busy VM may not converge under it. Set one if the moves crowd out other
+	// traffic. The gain was not measured. See journal/preparation.md.
 	o.flags.Var(rateValue((*fleet.Rate)(&o.Bandwidth)), "bandwidth", "the most bandwidth that all the moves together may use, such as 5Gbit")
 	o.flags.StringVar(&o.Reason, "reason", "", "why, for the record and for other operators")
+	// --detach frees the terminal at once. It is off because the exit code then says only that the job was accepted.
+	// Turn it on for a job that is hours away. The gain was not measured. See journal/operator-api.md.
 	o.flags.BoolVar(&o.detach, "detach", false, "return as soon as the job is accepted, and leave it to the controller")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if err := o.finish(time.Now()); err != nil {
@@ -52,10 +62,16 @@ func orderFlags(cmd *cobra.Command) *orderForm {
 
 // windowFlags adds the flags of a drain and of a return.
 func (o *orderForm) windowFlags(cmd *cobra.Command) {
+	// --prepare and --at shorten the drain itself: prepared-slice took 0.38 to 0.39 times its wire bound, and the
+	// unprepared rack-slice 1.20 to 1.23 (docs/results.md, commit 257d961). They are off because the copies take the
+	// destinations' memory, and bandwidth to stay fresh. Turn one on if the window is short and known ahead. See
+	// journal/preparation.md.
 	o.flags.BoolVar(&o.Prepare, "prepare", false, "only copy the VMs' memory ahead, for the same command to use later, and move nothing")
 	o.flags.StringVar(&o.at, "at", "", "copy ahead, and move the VMs in a window that opens at this `time`: 02:00, \"2030-01-31 02:00\", RFC 3339, or a duration from now such as 8h")
 	o.flags.Var(rateValue((*fleet.Rate)(&o.AheadBandwidth)), "ahead-bandwidth", "with --at: a lower cap that holds only until the window opens")
 	o.flags.DurationVar(&o.keep, "keep", ferryv1.DefaultKeep, "free the copies of --prepare that are still unused this long after they were due")
+	// --now drains a place at once although it has a schedule. It is off because somebody chose that window, and the
+	// schedule is dropped. Turn it on in an emergency. The gain was not measured. See journal/maintenance.md.
 	o.flags.BoolVar(&o.Now, "now", false, "begin at once although the place has a schedule, and drop its next one")
 	cmd.MarkFlagsMutuallyExclusive("now", "at")
 	cmd.MarkFlagsMutuallyExclusive("now", "prepare")

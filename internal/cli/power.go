@@ -39,6 +39,8 @@ gives it back, without starting it.`,
 
 func graceFlags(cmd *cobra.Command) func() *durationpb.Duration {
 	timeout := cmd.Flags().Duration("timeout", ferryv1.DefaultGrace, "how long a guest may take to shut down, before its power is cut")
+	// --force spares the wait for a guest, of up to --timeout. It is off because the guest loses what it has not
+	// written. Turn it on for a guest that hangs. The gain was not measured. See journal/stopped-vms.md.
 	force := cmd.Flags().Bool("force", false, "cut the power at once, which loses what the guest has not written to its disk")
 	return func() *durationpb.Duration {
 		if *force {
@@ -67,7 +69,13 @@ VM will run.`,
 	}
 	request := &ferryv1.StartVMsRequest{}
 	placeFlag(cmd, &request.At, "at", "the `host` or rack to run on")
+	// --fenced boots a VM whose last host does not answer. It is off because Ferry cannot verify it, and a false claim
+	// runs a VM twice. Turn it on only once you have seen that host powered off. The gain was not measured. See
+	// journal/stopped-vms.md.
 	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "you have confirmed that the host on which the VM was running is powered off")
+	// --new-disk boots from an image that is not the one which the VM last wrote. It is off because a wrong or older
+	// file would then lose writes unnoticed. Turn it on after you have replaced or rolled back the image. The gain was
+	// not measured. See journal/bug-08-failed-new-disk.md.
 	cmd.Flags().BoolVar(&request.NewDisk, "new-disk", false, "you have replaced the VM's disk on purpose, and accept the loss of what is only on the old one")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		request.Names = args

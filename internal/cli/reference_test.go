@@ -17,6 +17,8 @@ import (
 	"github.com/tallowmere/ferry/internal/install"
 )
 
+// -update spares editing the reference by hand. It is off because it rewrites what this test checks. make docs turns it
+// on. There is no gain to measure, and no journal entry.
 var update = flag.Bool("update", false, "rewrite the references")
 
 const repo = "../../"

@@ -28,7 +28,12 @@ func reflectorCommand() *cobra.Command {
 		Short: "Run a BGP route reflector, which tells every host where each VM is",
 	}
 	cmd.Flags().Var((*daemon.Addrs)(&config.Mesh), "mesh", "the addresses of all the reflectors; needed when there is more than one pair")
+	// --peer-keys lets other EVPN speakers, such as FRR, follow the VMs. It is off because Ferry's own hosts do not need
+	// it, and TCP-MD5 protects less than their TLS. Turn it on for a gateway or a switch that must reach tenants. The
+	// gain was not measured. See journal/third-parties.md.
 	keys := cmd.Flags().String("peer-keys", "", "a YAML `file` of address: key, for EVPN speakers that peer on port 179 with TCP-MD5")
+	// --lag-socket lets a test reorder routes: with a lasting lag, a planted lower sequence was caught in 7 runs of 7.
+	// It is off because it can make routes late. Only the lab should turn it on. See journal/fault-testing.md.
 	cmd.Flags().StringVar(&config.LagSocket, "lag-socket", "", "for rehearsals: a local `socket` through which the lab delays route updates")
 
 	return asDaemon(cmd, pki.Reflector, func(ctx context.Context, node *daemon.Node) (err error) {

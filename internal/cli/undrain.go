@@ -32,6 +32,8 @@ the moves begin. They are no longer safe to power off, since memory is copied to
   ferry undrain r0 --return --at 02:00 --detach`,
 		Args: cobra.ExactArgs(1),
 	}
+	// --return restores the placement from before the drain. It is off because each VM is silent once more. Turn it on
+	// if VMs' homes matter, or the other racks are too full. The gain was not measured. See journal/maintenance.md.
 	bringHome := cmd.Flags().Bool("return", false, "move the drained VMs back to their homes")
 	order := orderFlags(cmd)
 	order.windowFlags(cmd)

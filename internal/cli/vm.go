@@ -48,6 +48,9 @@ lost VM is booted again. Exit code 0 means that every VM is running.`,
 	}
 	spec, policy := specFlags(cmd.Flags()), policyFlags(cmd.Flags())
 	count := cmd.Flags().Uint16("count", 0, "create a group of this many VMs, named NAME-0, NAME-1, …")
+	// --without-broadcast lets a tenant have more than 4,096 VMs. It is off because such a tenant loses broadcast,
+	// multicast and virtual IPs: copying one frame to 1,000 VMs already takes a host 3.7 to 3.9 ms. Turn it on for a
+	// large tenant that needs none of them. See journal/flooding.md and journal/bug-64-limits-that-break.md.
 	withoutBroadcast := cmd.Flags().Bool("without-broadcast", false, "let the tenant grow past 4,096 VMs, which ends its broadcast and multicast")
 	var at string
 	placeFlag(cmd, &at, "at", "the `host` or rack to run on (default: any host with room)")
@@ -78,6 +81,8 @@ func specFlags(flags *pflag.FlagSet) *fleet.Spec {
 	flags.Func("ip", "the VM's IPv4 `address`, in its tenant's subnet (default: assigned)", func(text string) error { return s.IP.UnmarshalText([]byte(text)) })
 	flags.Func("ip6", "the VM's IPv6 `address`, if its tenant has an IPv6 subnet (default: assigned)", func(text string) error { return s.IP6.UnmarshalText([]byte(text)) })
 	flags.Func("mac", "the VM's MAC `address` (default: assigned)", func(text string) error { return s.MAC.UnmarshalText([]byte(text)) })
+	// --router lets a VM pass on other machines' packets. It is off because such a VM can pose as any other of its
+	// tenant. Turn it on for a gateway or a VPN. The gain was not measured. See journal/network-adversary.md.
 	flags.BoolVar(&s.Router, "router", false, "let the VM send from any address, and give it the gateway's address unless --ip names another")
 	flags.Func("virtual-ip", "an `address` that the VM may hold in turn with other VMs; may be repeated", func(text string) (err error) {
 		s.Virtual, err = fleet.ParseAddrs(append(s.Virtual.Strings(), text))
@@ -206,6 +211,9 @@ func policyFlags(flags *pflag.FlagSet) *ferryv1.Policy {
 		p.MaxSlowdown = &share
 		return err
 	})
+	// --spread and --spread-racks keep one host's or one rack's failure from taking two VMs of a group. They are off
+	// because they leave a drain fewer destinations, and the group's VMs must pause in turn. Turn them on for the
+	// replicas of one service. The gain was not measured. See journal/bug-46-moves-break-spread.md.
 	flags.BoolFunc("spread", "never move the VM to a host that has another VM of its group; --spread=false turns this off", func(text string) error {
 		spread, err := strconv.ParseBool(text)
 		p.Spread = &spread
@@ -231,6 +239,9 @@ answer, needs --fenced. Its record is all that keeps another VM from that device
 		Args: cobra.MinimumNArgs(1),
 	}
 	request := new(ferryv1.DeleteVMsRequest)
+	// --fenced lets the command go on without an answer from the VM's host. It is off because Ferry cannot verify it,
+	// and a false claim runs a VM twice. Turn it on only once you have seen that host powered off. The gain was not
+	// measured. See journal/bug-04-forgotten-vms.md.
 	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "you have confirmed that the host on which the VM was running is powered off")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		names, err := c.deleteVMs(ctx, args, request)

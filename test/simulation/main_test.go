@@ -23,6 +23,9 @@ import (
 var (
 	firstSeed = flag.Int("seed", 1, "the first run's seed; each later run takes the next")
 	steps     = flag.Int("steps", 2000, "how many steps to play in all; each run has 100")
+	// -fresh finds new failures, and -keep-going finds many in one run. They are off so that CI plays the same seeds,
+	// and fails early. Turn them on after a change to the controller. The gain was not measured. See
+	// journal/simulation.md.
 	fresh     = flag.Bool("fresh", false, "choose the first seed at random")
 	replay    = flag.Int("replay", 0, "play only this seed, and print all that happened")
 	shorten   = flag.Bool("shorten", true, "with -replay: first drop the steps that its failure does not need")

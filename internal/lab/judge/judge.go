@@ -18,10 +18,14 @@ import (
 type Options struct {
 	// SafetyOnly is for noisy machines: what is only too slow is still reported,
 	// and does not fail the run.
+	// It is off because a benchmark must fail on lateness. Turn it on for a shared machine. The gain was not measured.
+	// See journal/chance-failures.md.
 	SafetyOnly bool
 
 	// Timely narrows SafetyOnly. A late route, a long silence or a missed deadline fails the run after
 	// all, unless the processes concerned were kept waiting by the machine.
+	// It is off because the lab must then read two files for each thread, 20 times a second. Turn it on in a test whose
+	// subject is lateness. The gain was not measured. See journal/bug-66-checks-that-cannot-fail.md.
 	Timely bool
 }
 

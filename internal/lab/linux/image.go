@@ -65,6 +65,8 @@ type Image struct {
 	// Isolated turns page table isolation on. Without it the guest seldom flushes
 	// its TLB, which is the harder case for tracking its writes. It also keeps the
 	// timer's ticks, whose code would come before a reply's, off the network's CPU.
+	// With it, fewer guests that QEMU itself had moved fell silent for good; how many fewer was not measured. It is off
+	// so that tests meet that harder case. Turn it on to compare with QEMU's migration. See journal/qemu.md.
 	Isolated bool
 }
 

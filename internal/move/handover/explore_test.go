@@ -25,6 +25,8 @@ type bounds struct {
 	liar          bool // a former owner of the VM is hostile
 }
 
+// -deep explores more histories. It is off because it takes minutes and several GiB. Turn it on after a change to the
+// handover, as make test-simulation does. The gain was not measured. See journal/permits.md.
 var deep = flag.Bool("deep", false, "also retry a pause under two faults and a liar, which takes minutes and several GiB")
 
 // TestEveryHistory visits every state that the real state machines can reach.
