@@ -162,7 +162,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 31: a VM is handed to a revoked host](bug-31-move-to-revoked-host.md) | Fixed. |
 | [Bug 32: revocations are forgotten with the store](bug-32-forgotten-revocations.md) | Fixed. |
 | [Bug 33: a host can choose a VM's policy](bug-33-a-hosts-policy.md) | Fixed in part. |
-| [Bug 34: a former host can have an unproven record moved](bug-34-unproven-moves.md) | Fixed in part. |
+| [Bug 34: a former host can have an unproven record moved](bug-34-unproven-moves.md) | Fixed. |
 | [Bug 35: a viewer or a host can exhaust the control plane](bug-35-exhausting-the-control-plane.md) | Fixed. |
 | [Bug 36: a removed host stays admitted wherever an agent was down](bug-36-removed-host.md) | Fixed. |
 | [Bug 37: QEMU can grow its image without bound, and three smaller gaps](bug-37-unwatched-limits.md) | Fixed. |

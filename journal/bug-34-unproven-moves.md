@@ -1,6 +1,6 @@
 # Bug 34: a former host can have an unproven record moved
 
-**State:** fixed in part. Both cases are fixed, but that fix has a flaw of its own.
+**State:** fixed.
 
 **How it showed.** By reading, and in the exploration.
 
@@ -32,9 +32,9 @@
 and a new VM a lower one than a deleted VM of its name. Under one leader serials now keep rising, and exceed the permits that the census names (`TestAPermitOutranksOneThatTheRecordNeverShowed`, `TestANewVMsPermitOutranksADeletedOnesWhileTheClockIsBehind`).
 On real processes, drains finished beside heralds that were dead, frozen, cut off or of release 0.1, and with a herald's or the leader's disk full or stalled, at most two seconds later.
 
-**Still open.** The next leader begins at the reserve again. So while the clock is behind that, a VM that is deleted under one leader and created under the next can get a lower serial than it had.
-By reading, a former host that lies could then have the old permit taken for the newer after a wipe. No fix has been tried yet: a leader should begin above all that has been reserved, and reserve more.
-`TestANewVMsPermitOutranksADeletedOnesUnderTheNextLeaderToo` is expected to fail.
+The next leader still began at the old reserve, so a VM that was deleted under one leader and created under the next could get a lower serial than it had. So could one under a single leader whose clock was put back, which was found by reading.
+A leader now begins above all that has been reserved, stays above every permit that it has seen in a record or in the census, and reserves from there
+(`TestANewVMsPermitOutranksADeletedOnesUnderTheNextLeaderToo`, `TestANewVMsPermitOutranksADeletedOnesAfterTheClockIsPutBack`). Each change of leader can put the serials ten seconds further ahead of the clock. Nothing reads them as times.
 
 **What cannot be fixed.** If every machine that heard of the move is silent, lies or has gone back, those that answer are in the state of a plain restart, after which one dead host must not stop a drain.
 That includes a leader which kept running, but was cut off during the move, if the store goes back to the middle of it.

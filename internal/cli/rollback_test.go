@@ -13,7 +13,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -223,10 +222,22 @@ func TestANewVMsPermitOutranksADeletedOnesWhileTheClockIsBehind(t *testing.T) {
 
 func TestANewVMsPermitOutranksADeletedOnesUnderTheNextLeaderToo(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 34, "the new VM's permit has the serial")
-	defer bug.End()
 	r := newRig(t)
-	createAgainBehindTheReserve(r, bug, func() { r.afterPowerCut(func() {}) })
+	createAgainBehindTheReserve(r, t, func() { r.afterPowerCut(func() {}) })
+}
+
+// The clock was a day ahead when the first VM got its last permit, and neither the store nor the leader has restarted.
+func TestANewVMsPermitOutranksADeletedOnesAfterTheClockIsPutBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h1")
+	r.editRecord("web", func(vm *fleet.VM) { vm.Permit.Serial += (24 * time.Hour).Microseconds() })
+	deleted := r.record("web").Permit
+	r.expect(0, "vm delete web")
+	r.expect(0, "vm create web --at r1h0")
+	if created := r.record("web").Permit; created.Serial <= deleted.Serial {
+		t.Errorf("the new VM's permit has the serial %d, and the deleted one's %d", created.Serial, deleted.Serial)
+	}
 }
 
 // The serials that were reserved are a day ahead of the clock, so it orders no permits.

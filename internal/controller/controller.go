@@ -131,10 +131,12 @@ func (c *Controller) lead(ctx context.Context) {
 	background.Go(func() { c.keepRetractingFalseDowns(ctx) })
 
 	// The last leader may have written a VM's record, and died before it raised the count.
-	if err := cmp.Or(c.raiseCount(ctx), c.inheritVouched(ctx)); err != nil {
+	inherited, err := c.census.Update(ctx, (*census.Census).Raise)
+	if err := cmp.Or(err, c.inheritVouched(ctx)); err != nil {
 		slog.Warn("this controller was elected, but could not read which hosts have reported", "error", err)
 		return
 	}
+	c.fleet.NoteReserved(inherited.Reserved)
 	c.fleet.TakeOverClock(ctx)
 	background.Go(func() { c.keepSavingVouched(ctx) })
 	background.Go(func() { c.keepCompletingCensus(ctx) })

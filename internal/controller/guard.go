@@ -84,7 +84,7 @@ func (c *Controller) giveOut(call context.Context, write func(context.Context) e
 	errWrite := write(ctx)
 	_, errCount := c.census.Update(ctx, func(next *census.Census) { // which also brings the inventory up to date
 		next.NoteGivenOut()
-		next.Reserve(max(time.Now().UnixMicro(), next.ReservedBefore+1)) // for the permits of new VMs
+		next.Reserve(max(time.Now().UnixMicro(), next.ReservedBefore+1, c.fleet.NextSerial())) // for the permits of new VMs
 	})
 	if errors.Is(errWrite, ledger.ErrUnavailable) || errCount != nil {
 		t.resign()

@@ -135,6 +135,10 @@ func (inv *Inventory) NoteCensus(incarnation string, found Findings) {
 	defer inv.mu.Unlock()
 	if h := &inv.history; incarnation == inv.incarnation && !reflect.DeepEqual(h.Findings, found) {
 		h.Findings = found
+		inv.serialFloor = max(inv.serialFloor, found.ReservedBefore)
+		for _, p := range found.Permitted {
+			inv.serialFloor = max(inv.serialFloor, p.Serial)
+		}
 		inv.notify()
 	}
 }

@@ -154,6 +154,7 @@ func (inv *Inventory) apply(u ledger.Update) {
 		inv.remove(vm.Name)
 		inv.add(vm, changed)
 		inv.joinTenants(vm, appeared)
+		inv.serialFloor = max(inv.serialFloor, vm.Permit.Serial)
 		inv.sawSignedSettings = inv.sawSignedSettings || vm.Signed.Serial > 0
 	}
 }

@@ -13,20 +13,29 @@ type Permitted struct {
 	Serial int64  `json:"serial"`
 }
 
-// AboveForgottenPermits returns the record for which to issue a permit, so that this outranks those
-// of every earlier incarnation. While the clock is behind those, it also has to outrank the permits
-// that the record does not show: one that a source never used, or a deleted VM's of the same name.
+// AboveForgottenPermits returns the record for which to issue a permit, so that this outranks every
+// earlier one, whatever the clock says. That includes those that the record does not show: one that the
+// store has forgotten, one that a source never used, or a deleted VM's of the same name.
 func (inv *Inventory) AboveForgottenPermits(vm fleet.VM) fleet.VM {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
-	inv.serialFloor = max(inv.serialFloor+1, inv.history.ReservedBefore)
+	inv.serialFloor++
 	vm.Permit.Serial = max(vm.Permit.Serial, inv.serialFloor)
-	for _, p := range inv.history.Permitted { // perhaps by an earlier leader
-		if p.VM == vm.Name {
-			vm.Permit.Serial = max(vm.Permit.Serial, p.Serial)
-		}
-	}
 	return vm
+}
+
+// NoteReserved takes in the highest serial that an earlier leader may have issued.
+func (inv *Inventory) NoteReserved(serial int64) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	inv.serialFloor = max(inv.serialFloor, serial)
+}
+
+// NextSerial is the lowest that a permit can get from now on. No record has a higher one.
+func (inv *Inventory) NextSerial() int64 {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.serialFloor + 1
 }
 
 // HeraldsAreHeard reports whether the census has been compared with the heralds' lists, under this incarnation.
