@@ -70,6 +70,7 @@ func (m *member) hear(others []roster.Report) {
 	if m.self.Stage != roster.Waiting {
 		return
 	}
+	m.noteLastRestore(others)
 	epoch, sameList := roster.Heard(m.self, others), true
 	for _, r := range others {
 		sameList = sameList && slices.Equal(r.Members, m.members)

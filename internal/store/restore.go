@@ -1,8 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"os"
 	"slices"
@@ -33,7 +36,11 @@ func Restore(ctx context.Context, id *pki.Identity, config daemon.Config, record
 		return err
 	}
 	position, _ := disk.Position() // a damaged disk is a reason to restore
-	r, err := disk.Found(ctx, newCluster(roster.Cluster{Origin: position, Epoch: position.Epoch + 1}, 0), roster.Seat{Addr: config.Addr, Ticket: rand.Text()}, marked(records))
+	cluster := roster.Cluster{
+		Origin: roster.Position{Restore: newRestore(records), PastRestores: roster.PastRestores(position)},
+		Epoch:  max(position.Epoch, disk.Memo().LastEpoch, id.RecallLastRestore(config.Certs)) + 1,
+	}
+	r, err := disk.Found(ctx, newCluster(cluster, 0), roster.Seat{Addr: config.Addr, Ticket: rand.Text()}, marked(records))
 	if err != nil {
 		return err
 	}
@@ -42,6 +49,27 @@ func Restore(ctx context.Context, id *pki.Identity, config daemon.Config, record
 		return err
 	}
 	return disk.KeepRestored(r)
+}
+
+func newRestore(records []*ledgerv1.Record) roster.Restore {
+	digest, now := sha256.New(), time.Now().UnixMilli()
+	for _, r := range records {
+		_, _ = fmt.Fprintf(digest, "%q %d %s", r.Key, len(r.Value), r.Value) // a hash takes everything
+	}
+	return roster.Restore{Name: fmt.Sprint(now, "-", rand.Text()[:8]), At: now, Digest: hex.EncodeToString(digest.Sum(nil)[:8])}
+}
+
+// noteLastRestore lets a later restore on this machine outrank every one that the member has heard of, even if
+// its data is lost and its clock is behind. A member that cannot write the note goes on: see roster/restore.go.
+func (m *member) noteLastRestore(others []roster.Report) {
+	epoch := max(roster.LastRestore(m.self), roster.LastRestore(others...))
+	if epoch <= m.lastRestore {
+		return
+	}
+	m.lastRestore = epoch
+	if err := m.Identity.SaveLastRestore(m.Certs, epoch); err != nil {
+		m.Log.Warn("check this machine's clock before you restore a backup on it", "error", err)
+	}
 }
 
 // marked returns the records with ledgerv1.RestoreMark, and without any token. A backup may have the mark already.
@@ -57,9 +85,10 @@ func marked(records []*ledgerv1.Record) []*ledgerv1.Record {
 // A member that failed to boot after a restore must not undo weeks of work when it is repaired.
 const restoreLapse = time.Hour
 
-// noteLapsedRestore goes by the restored disk's epoch, which is this machine's clock. It needs the lock.
+// noteLapsedRestore goes by this machine's clock, which an earlier release noted only as the epoch. It needs the lock.
 func (m *member) noteLapsedRestore() {
-	if m.self.Stage == roster.Waiting && m.self.Disk.Restored && time.Since(time.UnixMilli(m.self.Disk.Epoch)) > restoreLapse {
+	restored := time.UnixMilli(cmp.Or(m.self.Disk.Restore.At, m.self.Disk.Epoch))
+	if m.self.Stage == roster.Waiting && m.self.Disk.Restored && time.Since(restored) > restoreLapse {
 		m.self.Disk.Restored = false
 		m.self.LapsedRestore = true
 	}

@@ -3,6 +3,8 @@ package store_test
 import (
 	"bytes"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +15,6 @@ import (
 	"github.com/tallowmere/ferry/internal/store"
 	"github.com/tallowmere/ferry/internal/store/replica"
 	"github.com/tallowmere/ferry/internal/store/roster"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -70,33 +71,79 @@ func restoreLast(t *testing.T, meanwhile func(*cluster, ...int)) {
 	}
 }
 
-func TestARestoreHoldsThoughTheClockIsBehindAnEarlierOne(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, 93, "the restore was ignored")
-	defer bug.End()
-	c := newCluster(t, 3)
-	config := daemon.Config{Addr: c.addrs[2], Store: c.addrs, Data: c.path("data", 2), Certs: c.path("certs", 2)}
-	id := must.Get(pki.Load(config.Certs))
-
-	// The earlier restore, by a clock that is a day ahead.
-	must.Work(os.MkdirAll(config.Data, 0o700))
-	disk, tomorrow := replica.Disk{Dir: config.Data, Certs: config.Certs, Identity: id}, time.Now().Add(24*time.Hour)
-	earlier := must.Get(disk.Found(t.Context(), roster.Cluster{Incarnation: "earlier", Epoch: tomorrow.UnixMilli()}, roster.Seat{Addr: config.Addr, Ticket: "earlier"}, nil))
+// afterAFastRestore stops a store that was restored by a clock that is a day ahead. It has filler-0, and the backup has not.
+func afterAFastRestore(t *testing.T) (c *cluster, backup []byte) {
+	c = newCluster(t, 3)
+	id := must.Get(pki.Load(c.path("certs", 2)))
+	must.Work(os.MkdirAll(c.path("data", 2), 0o700))
+	disk, tomorrow := replica.Disk{Dir: c.path("data", 2), Certs: c.path("certs", 2), Identity: id}, time.Now().Add(24*time.Hour)
+	earlier := must.Get(disk.Found(t.Context(), roster.Cluster{Incarnation: "earlier", Epoch: tomorrow.UnixMilli()}, roster.Seat{Addr: c.addrs[2], Ticket: "earlier"}, nil))
 	earlier.Stop()
 	must.Work(disk.KeepRestored(earlier))
-	all := []int{0, 1, 2}
-	c.play("start 0 1 2", all, nil)
-	c.settle()
+	c.playAll("start 0 1 2", "settle")
 
-	var backup bytes.Buffer
-	must.Get(c.ledger.Backup(t.Context(), &backup))
+	var file bytes.Buffer
+	must.Get(c.ledger.Backup(t.Context(), &file))
 	must.Work(c.ledger.Create(t.Context(), filler(0, must.Get(c.ledger.Incarnation(t.Context())))))
-	c.play("kill 0 1 2", all, nil)
-	must.Work(os.RemoveAll(config.Data))
-	must.Work(store.Restore(t.Context(), id, config, must.Get(ledger.ParseBackup(backup.Bytes(), id))))
-	c.play("start 0 1 2", all, nil)
-	c.settle()
+	c.playAll("kill 0 1 2")
+	return c, file.Bytes()
+}
+
+func (c *cluster) playAll(steps ...string) {
+	for _, step := range steps {
+		c.play(step, []int{0, 1, 2}, nil)
+	}
+}
+
+func (c *cluster) restore(i int, backup []byte) {
+	config := daemon.Config{Addr: c.addrs[i], Store: c.addrs, Data: c.path("data", i), Certs: c.path("certs", i)}
+	id := must.Get(pki.Load(config.Certs))
+	must.Work(store.Restore(c.Context(), id, config, must.Get(ledger.ParseBackup(backup, id))))
+}
+
+func TestARestoreHoldsThoughTheClockIsBehindAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	c, backup := afterAFastRestore(t)
+	c.playAll("wipe 2")
+	c.restore(2, backup)
+	shell("cp -a --sparse=always %s %s", c.path("data", 2), c.path("copy", 2))
+	c.playAll("start 0 1 2", "settle")
 	if must.Get(c.ledger.VM(t.Context(), "filler-0")).Exists {
-		bug.Errorf("the restore was ignored")
+		t.Fatal("the restore was ignored")
+	}
+
+	// After one more restore, an old copy of that disk neither overrules a write nor holds the store up.
+	c.playAll("kill 0 1 2", "wipe 1")
+	c.restore(1, backup)
+	c.playAll("start 0 1 2", "settle")
+	must.Work(c.ledger.Create(t.Context(), filler(1, must.Get(c.ledger.Incarnation(t.Context())))))
+	c.playAll("kill 0 1", "rewind 2", "start 0 1 2", "settle")
+	if !must.Get(c.ledger.VM(t.Context(), "filler-1")).Exists {
+		t.Error("an old copy of an earlier restore has overruled a confirmed write")
+	}
+}
+
+func TestARestoreOnANewMachineWithASlowClockIsNotIgnored(t *testing.T) {
+	t.Parallel()
+	c, backup := afterAFastRestore(t)
+	c.playAll("wipe 2")
+	must.Work(os.RemoveAll(c.path("certs", 2)))
+	must.Work(c.authority.Issue(c.path("certs", 2), pki.Store, "store2"))
+	c.restore(2, backup)
+	c.playAll("start 0 1 2")
+	c.until("every member to ask for the restore again", func() bool {
+		return !slices.ContainsFunc(store.AskAll(t.Context(), c.http, c.addrs), func(a store.Answer) bool {
+			if a.Serving() {
+				t.Fatal("the restore was ignored")
+			}
+			return !strings.Contains(a.Trouble, "restore again at "+c.addrs[2].String())
+		})
+	})
+
+	c.playAll("kill 0 1 2")
+	c.restore(2, backup)
+	c.playAll("start 0 1 2", "settle")
+	if must.Get(c.ledger.VM(t.Context(), "filler-0")).Exists {
+		t.Error("the second restore was ignored")
 	}
 }

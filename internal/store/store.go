@@ -85,6 +85,7 @@ type member struct {
 	// Only Run's own goroutine uses these.
 	kept        bool   // the disk keeps the running replica
 	committed   uint64 // by that replica, a round ago
+	lastRestore int64  // see noteLastRestore
 	failedJoins int
 	failure     error // why the member stands aside
 	failedAt    time.Time
@@ -146,6 +147,7 @@ func (m *member) keepPlace(ctx context.Context) error {
 		}
 	}()
 	m.noteMembers(sorted(slices.Concat(m.members, m.Identity.RecallMembers(m.Certs))))
+	m.lastRestore = m.Identity.RecallLastRestore(m.Certs)
 	m.wait()
 	if m.disk.Memo().Attempts >= maxFoundingAttempts {
 		m.standAside(fmt.Errorf("this member ended %d times in a row while it read %s", maxFoundingAttempts, m.Data))

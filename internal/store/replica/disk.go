@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/store/roster"
 	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
@@ -53,9 +54,11 @@ type kept struct {
 	Epoch   int64  `json:"epoch"`
 
 	// See roster.Position.
-	Restored   bool  `json:"restored,omitzero"`
-	Backup     int64 `json:"backup,omitzero"`
-	WholeSince int64 `json:"whole_since,omitzero"`
+	Restored     bool           `json:"restored,omitzero"`
+	Backup       int64          `json:"backup,omitzero"`
+	WholeSince   int64          `json:"whole_since,omitzero"`
+	Restore      roster.Restore `json:"restore,omitzero"`
+	PastRestores string         `json:"past_restores,omitzero"`
 
 	Served  bool         `json:"served,omitzero"`
 	Members []netip.Addr `json:"members,omitzero"`
@@ -89,16 +92,17 @@ func (d Disk) KeepServed(r *Replica) error {
 	return d.keep(k)
 }
 
-// KeepRestored is Keep for a replica that was made from a backup.
+// KeepRestored is Keep for a replica that was made from a backup. Its cluster's origin names the restore.
 func (d Disk) KeepRestored(r *Replica) error {
 	k := d.noteOf(r)
 	k.Restored, k.Backup, k.WholeSince = true, k.Epoch, k.Epoch
+	k.Restore = r.Cluster.Origin.Restore
 	return d.keep(k)
 }
 
 func (d Disk) noteOf(r *Replica) kept {
 	c := r.Cluster
-	return kept{Replica: filepath.Base(r.Cfg.DataDir), Epoch: c.Epoch, Backup: c.Origin.Backup, WholeSince: c.WholeSince, Members: d.Members}
+	return kept{Replica: filepath.Base(r.Cfg.DataDir), Epoch: c.Epoch, Backup: c.Origin.Backup, PastRestores: c.Origin.PastRestores, WholeSince: c.WholeSince, Members: d.Members}
 }
 
 // KeptMembers is the list of members under which the kept replica ran, if that is known.

@@ -86,7 +86,7 @@ func (c census) conflict() string {
 			return fmt.Sprintf("%s, which is no longer listed, may go on with the former members; restart it", r.Addr)
 		}
 	}
-	return ""
+	return c.restoreInDoubt()
 }
 
 // missing lists those that do not answer, or have yet to leave a cluster.
@@ -149,6 +149,7 @@ func considerFounding(self Report, others []Report) Step {
 		return Step{Action: Stay, Why: "checking that every member is still waiting"}
 	}
 	cluster := Cluster{Origin: c.source.Disk, WholeSince: c.source.Disk.WholeSince}
+	cluster.Origin.PastRestores = c.pastRestores()
 	for _, r := range c.consulted {
 		cluster.Epoch = max(cluster.Epoch, r.LastEpoch+1, r.Disk.Epoch+1, r.Cluster.Epoch+1)
 	}

@@ -65,11 +65,14 @@ func whileWaiting(self Report, answered []Report) Step {
 		leader, ok = slices.MaxFunc(founders, func(a, b Report) int { return cmp.Compare(len(a.Seats), len(b.Seats)) }), true
 	}
 	if ok {
-		if self.LapsedRestore && !leader.Cluster.Origin.descendsFrom(self.Disk) {
+		if self.LapsedRestore && !leader.Cluster.Origin.knows(self.Disk) {
 			return Step{Action: Stay, Why: "this member holds a backup that was restored long ago, and the store has gone on without it; stop every member and restore again, or empty this member's data directory"}
 		}
 		if restored, found := unusedRestore(leader.Cluster, append(slices.Clone(others), self)); found {
 			return Step{Action: Stay, Why: fmt.Sprintf("waiting for the store to begin again from the backup at %s", restored.Addr)}
+		}
+		if self.Disk.Restored && self.Disk.Restore.Name != "" && !leader.Cluster.Origin.knows(self.Disk) {
+			return Step{Action: Stay, Why: "this member holds a backup, and the store has gone on from a restore that seems later; stop every member and restore again, or empty this member's data directory"}
 		}
 		if _, seated := SeatOf(leader.Seats, self); seated {
 			return Step{Action: Join, Why: fmt.Sprintf("%s has a seat for it", leader.Addr), Leader: leader}

@@ -128,6 +128,9 @@ type Position struct {
 	Backup     int64  `json:"backup,omitzero"`      // the epoch of the last restore from which it descends
 	WholeSince int64  `json:"whole_since,omitzero"` // its cluster's
 	Confirmed  uint64 `json:"confirmed,omitzero"`   // an index that it knows a majority to have had
+
+	Restore      Restore `json:"restore,omitzero"`       // that made the disk, if no cluster has written to it since
+	PastRestores string  `json:"past_restores,omitzero"` // the names of those that are over, with spaces between
 }
 
 // Compare is positive if p is the better disk.

@@ -1,0 +1,75 @@
+package roster
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func restoredDisk(name, backup string, epoch int64) Position {
+	return Position{Epoch: epoch, Backup: epoch, Restored: true, Restore: Restore{Name: name, Digest: backup}}
+}
+
+func TestNoRestoreIsPassedOverInSilence(t *testing.T) {
+	used := Position{Epoch: 60, Backup: 50, PastRestores: "first second"}
+	earlierRelease := Position{Epoch: 60, Backup: 50}
+	tests := []struct {
+		name  string
+		disks [3]Position
+		want  string // in the reason for the first member's step
+	}{
+		{"a later restore", [3]Position{restoredDisk("new", "a", 55), used, used}, "most recent"},
+		{"an old copy of the last", [3]Position{used, used, restoredDisk("second", "a", 50)}, "most recent"},
+		{"an old copy of the one before", [3]Position{used, used, restoredDisk("first", "a", 40)}, "most recent"},
+		{"an old copy of one that an earlier release used", [3]Position{earlierRelease, {}, restoredDisk("second", "a", 50)}, "most recent"},
+		{"an old copy of one that an earlier release made", [3]Position{used, used, restoredDisk("", "", 40)}, "most recent"},
+		{"an old copy beside a later restore", [3]Position{restoredDisk("new", "b", 55), used, restoredDisk("second", "a", 50)}, "most recent"},
+		{"a slow clock", [3]Position{used, used, restoredDisk("new", "a", 40)}, "restore again at 10.0.0.2"},
+		{"a slow clock after an earlier release", [3]Position{earlierRelease, {}, restoredDisk("new", "a", 40)}, "restore again at 10.0.0.2"},
+		{"the same epoch as the last", [3]Position{used, used, restoredDisk("new", "a", 50)}, "restore again at 10.0.0.2"},
+		{"one backup on two members", [3]Position{restoredDisk("new", "a", 70), restoredDisk("too", "a", 40), used}, "most recent"},
+		{"two backups", [3]Position{restoredDisk("new", "a", 80), restoredDisk("too", "b", 70), used}, "different backups"},
+	}
+	for _, test := range tests {
+		self, others := reports("w0 w0 w0")
+		self.Disk, others[0].Disk, others[1].Disk = test.disks[0], test.disks[1], test.disks[2]
+		step := Next(self, others)
+		if !strings.Contains(step.Why, test.want) {
+			t.Errorf("%s: got %s, because %s", test.name, step.Action, step.Why)
+		}
+		for _, disk := range test.disks {
+			if step.Action == Found && disk.Restored && !step.Cluster.Origin.knows(disk) {
+				t.Errorf("%s: the member with %+v would not join", test.name, disk)
+			}
+		}
+	}
+}
+
+func TestARestoreThatTheStoreNeverSawIsNeitherUsedNorDropped(t *testing.T) {
+	for past, want := range map[string]Action{"mine other": Join, "other": Stay} {
+		for _, lapsed := range []bool{false, true} {
+			self, others := reports("w0 V v")
+			self.Disk = restoredDisk("mine", "a", 40)
+			self.Disk.Restored, self.LapsedRestore = !lapsed, lapsed
+			others[0].Seats[0].Ticket = self.Ticket
+			others[0].Cluster.Origin = Position{Epoch: 60, Backup: 50, PastRestores: past}
+			if step := Next(self, others); step.Action != want {
+				t.Errorf("after %q, lapsed %v: got %s, because %s", past, lapsed, step.Action, step.Why)
+			}
+			if step := Next(others[0], []Report{self, others[1]}); step.Action != Stay {
+				t.Errorf("after %q, lapsed %v: the leader's step is %s, because %s", past, lapsed, step.Action, step.Why)
+			}
+		}
+	}
+}
+
+func TestADiskListsOnlyTheLatestRestores(t *testing.T) {
+	var disk Position
+	for i := range 100 {
+		disk.Restore.Name = fmt.Sprint(1000 + i)
+		disk.PastRestores = PastRestores(disk)
+	}
+	if names := strings.Fields(disk.PastRestores); len(names) != maxPastRestores || names[len(names)-1] != "1099" {
+		t.Errorf("got %v", names)
+	}
+}
