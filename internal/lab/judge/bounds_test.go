@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
@@ -240,4 +241,21 @@ func TestAnExcuseSaysWhyItHasNoTimeToRecovery(t *testing.T) {
 	if table := s.judge(Options{}).Table(); !strings.Contains(table, "the fault lasted to the end of the run") {
 		t.Errorf("a fault that never ended is not named so in\n%s", table)
 	}
+}
+
+// The VM's clock stops in a pause, and its writer has had no turn in the millisecond on either side.
+func TestAPauseIsSilenceAndNoSlowdown(t *testing.T) {
+	pausesForLong := func(s *story) {
+		s.VMs[0].Policy.MaxSilence = 6 * time.Second
+		s.VMs[0].Workload.Dirty.Rate = 100 * 1000 * fleet.PageSize
+		s.runs("r1h0", 2005, 4000, 5400, finish+300)
+		s.writing, s.due = slowFor(3999, 5401, 0), slowFor(3999, 5401, 0)
+	}
+	judgeStories(t, []storyCase{
+		{"a pause of over a second", "", pausesForLong},
+		{"does not hide the throttling around it", "slowdown broken", func(s *story) {
+			pausesForLong(s)
+			s.writing = slowFor(3700, 5700, 0)
+		}},
+	})
 }

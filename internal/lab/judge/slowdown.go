@@ -8,6 +8,7 @@ import (
 
 // checkSlowdown compares, over every second, the page writes that each VM made
 // with those that fell due. The VM counts both, and its replies carry them.
+// A pause is silence, and no part of any such second.
 func (c *checker) checkSlowdown() {
 	for _, v := range c.vms {
 		if len(v.probes()) == 0 {
@@ -34,7 +35,7 @@ func (c *checker) checkWriteSpeed(v *vm, k conversation) {
 	pauses := v.pauses()
 	worst, worstAt, next := 0.0, always, 0
 	for i, first := range k.replies {
-		for next < len(k.replies) && k.replies[next].At < first.At+second {
+		for next < len(k.replies) && withoutPauses(span{first.At, k.replies[next].At}, pauses) < time.Second {
 			next++
 		}
 		if next == len(k.replies) || k.replies[next].At > c.judged.to {
