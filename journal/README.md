@@ -224,7 +224,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 93: a restore is ignored if its machine's clock is behind an earlier restore](bug-93-a-restore-by-a-slow-clock.md) | Fixed. |
 | [Bug 94: a refusal's numbers are within the policy](bug-94-a-refusal-that-does-not-add-up.md) | Fixed. |
 | [Bug 95: a drain's deadline leaves out the wait for a leader](bug-95-a-drains-wait-for-a-leader.md) | Fixed. |
-| [Bug 96: a stopped keeper leaves a throttled VM stalled](bug-96-a-stall-without-an-end.md) | Open. |
+| [Bug 96: a stopped keeper leaves a throttled VM stalled](bug-96-a-stall-without-an-end.md) | Fixed. |
 | [Bug 97: a move that is cancelled as it begins can crash libvirtd](bug-97-a-hang-up-crashes-libvirtd.md) | Fixed. |
 
 ## Writing an entry

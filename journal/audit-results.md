@@ -2,7 +2,7 @@
 
 Independent reviews set Ferry against [the frozen list of promises](promise-list.md), with every node as its own process. This is the latest result, in the third round of fixes after 4cce483.
 **No VM ran twice, no memory differed, no confirmed write was lost, and no request was lost without an excuse.** One commit, 496ad9e, had the whole audit. Later ones had the stories nearest to what had changed.
-It found bugs [90](bug-90-tracking-that-was-not-tried.md), [91](bug-91-a-small-share-taken-for-a-crawl.md) and [94](bug-94-a-refusal-that-does-not-add-up.md), which are fixed, and [96](bug-96-a-stall-without-an-end.md), which is open.
+It found bugs [90](bug-90-tracking-that-was-not-tried.md), [91](bug-91-a-small-share-taken-for-a-crawl.md), [94](bug-94-a-refusal-that-does-not-add-up.md) and [96](bug-96-a-stall-without-an-end.md), all of which have since been fixed.
 Earlier runs found bugs 70, 74, 75 and 80 to 83.
 
 ## Repeating it

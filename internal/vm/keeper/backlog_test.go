@@ -18,11 +18,12 @@ type swamped struct {
 	hypervisor.Driver
 	caughtUp bool
 	stalls   int
+	stolen   time.Duration
 }
 
-func (s *swamped) FramesWait() bool      { return !s.caughtUp }
-func (s *swamped) Stall()                { s.stalls++ }
-func (s *swamped) Unstall(time.Duration) {}
+func (s *swamped) FramesWait() bool        { return !s.caughtUp }
+func (s *swamped) Stall()                  { s.stalls++ }
+func (s *swamped) Unstall(d time.Duration) { s.stolen += d }
 
 func TestAVMThatIsBehindItsTrafficIsNotStalled(t *testing.T) {
 	guest := new(swamped)
@@ -80,22 +81,64 @@ func TestAMoveWaitsForAVMThatIsLosingFrames(t *testing.T) {
 	}
 }
 
-// Nothing shows from outside whether a stall is under way. Most of the time one is, so the test tries until it meets one.
+// stallWithoutKeeper leaves the VM as a keeper does that is stopped in a stall.
+func (r *rig) stallWithoutKeeper() {
+	r.Helper()
+	must.Do(r, r.Throttle(maxShare, time.Hour))
+	r.stopKeeper()
+	must.Do(r, unix.Kill(r.Memory().Pid, unix.SIGSTOP)) // unless the keeper has
+}
+
 func TestAStallEndsWithoutItsKeeper(t *testing.T) {
-	bug := knownbug.Expect(t, 96, "stays stalled")
-	defer bug.End()
 	r := start(t, small, false)
-	must.Do(t, r.Throttle(maxShare, time.Hour))
-	for range 500 {
-		before := r.add(0).Stalled
-		r.eventually("the VM is stalled again", func() bool { return r.add(0).Stalled > before })
-		time.Sleep(stallLength / 2) // a reply comes between two stalls
-		r.stopKeeper()
-		r.send(0)
-		_, answered := r.await(time.Second)
-		if r.signalKeeper(unix.SIGCONT); !answered {
-			bug.Error("a VM whose keeper is stopped stays stalled")
-			return
+	r.stallWithoutKeeper()
+	defer r.signalKeeper(unix.SIGCONT)
+	go r.Throttle(maxShare, time.Hour) // which waits for the keeper
+	r.wantRunning()
+}
+
+func TestAGuardThatActsLateRunsNoPausedStandinOrQEMU(t *testing.T) {
+	t.Parallel()
+	for _, spec := range []fleet.Spec{small, counting(t)} {
+		r := start(t, spec, false)
+		if spec.Hypervisor == fleet.QEMU {
+			r.wantCounting()
+			r.beginMigration(time.Hour)
 		}
+		must.Do(t, r.Copy.Pause(time.Hour))
+		r.guard.renew(r.Memory().Pid, time.Hour)
+		r.guard.endStall()
+		r.wantStill()
+		must.Do(t, r.Release(nil))
+		r.guard.endStall()
+		r.wantStill()
+	}
+}
+
+// An operator may stop a hypervisor, and Ferry has no business to undo that.
+func TestAGuardEndsWithItsThrottle(t *testing.T) {
+	r := start(t, small, false)
+	for _, end := range []func() error{
+		func() error { return r.Throttle(0, 0) },
+		func() error { return r.Throttle(maxShare, time.Millisecond) },
+		func() error { return r.Pause(time.Hour) },
+	} {
+		must.Do(t, r.Throttle(maxShare, time.Hour))
+		must.Do(t, end())
+		r.eventually("the guard has ended", func() bool {
+			r.guard.mu.Lock()
+			defer r.guard.mu.Unlock()
+			return r.guard.timer == nil
+		})
+	}
+}
+
+// A stand-in would give up as many writes as fall due in that time, although it has run.
+func TestAGuestIsNotToldOfAStallThatItsAgentHasEnded(t *testing.T) {
+	guest := new(swamped)
+	k := &keeper{driver: guest, gate: gate{state: fleet.Running}}
+	k.throttle.flip(time.Now().Add(-time.Hour))
+	if k.runTimers(); guest.stolen != longestStall {
+		t.Errorf("the guest is told that it has lost %v", guest.stolen)
 	}
 }

@@ -57,6 +57,7 @@ type Copy struct {
 	killed atomic.Bool // by this Copy
 
 	heldSince atomic.Pointer[time.Time] // nil unless the last PreparePause found a hold
+	guard     stallGuard
 
 	open  context.Context // ends with Close
 	letGo context.CancelFunc
@@ -173,7 +174,7 @@ func (c *Copy) Relabel(label []byte) error { return c.do(request{Op: opRelabel, 
 
 // Throttle stalls a running VM for a share of the time, about a millisecond at
 // once, until the lease runs out, the VM is paused or this Copy is closed.
-// Call it again to renew or change that; a share of 0 ends it.
+// Call it again to renew or change that; a share of 0 ends it. No stall outlasts longestStall, even if the keeper is stuck.
 func (c *Copy) Throttle(share float64, lease time.Duration) error {
 	return c.do(request{Op: opThrottle, Share: share, For: lease})
 }
@@ -271,6 +272,7 @@ func (c *Copy) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.overdue = false
+	c.guard.stop()
 	ipc.CloseAll([]*os.File{c.Memory().File, c.Memory().Faults, c.tap})
 	return c.tie.Close()
 }
@@ -293,6 +295,7 @@ func (c *Copy) call(q request, files ...*os.File) (r reply, passed []*os.File, e
 	if err != nil {
 		return r, nil, fmt.Errorf("%s %s: %w", q.Op, c.spec.Name, err)
 	}
+	c.guardStalls(q)
 	return r, passed, nil
 }
 

@@ -99,9 +99,12 @@ func (k *keeper) runTimers() {
 	if k.throttle.stalled {
 		k.driver.Stall()
 	} else {
-		k.driver.Unstall(k.throttle.stall)
+		k.unstall()
 	}
 }
+
+// unstall does not tell the guest of more time than it has lost: the agent has ended a stall that seems longer.
+func (k *keeper) unstall() { k.driver.Unstall(min(k.throttle.stall, longestStall)) }
 
 func (k *keeper) acceptAgent() {
 	if agent, err := ipc.Accept(k.listener); err == nil {
@@ -258,7 +261,7 @@ func (k *keeper) preparePause(lease time.Duration) error {
 func (k *keeper) cutStallShort() {
 	if k.throttle.stalled {
 		k.throttle.flip(time.Now())
-		k.driver.Unstall(k.throttle.stall)
+		k.unstall()
 	}
 }
 

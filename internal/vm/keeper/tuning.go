@@ -12,6 +12,10 @@ const (
 	// that were asked to lose 0.7 of their writes lost 0.68 to 0.69 (journal/gate.md).
 	stallLength = time.Millisecond
 
+	// longestStall is how long an agent goes without its keeper's answer to a throttle before it ends the stall
+	// itself. That is two of its orders, and under half of the default max_silence.
+	longestStall = 20 * time.Millisecond
+
 	// maxShare leaves a throttled guest 50 µs between stalls, to answer its clients
 	// in. That is a guess.
 	maxShare = 0.95

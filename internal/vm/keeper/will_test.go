@@ -406,6 +406,7 @@ func TestAThrottledGuestOutlivesAKeeperThatDiesInAStall(t *testing.T) {
 	t.Parallel()
 	r := start(t, small, false)
 	must.Do(t, r.Throttle(maxShare, time.Hour))
+	r.guard.stop() // so that only the next keeper can end the stall
 	r.stopKeeper()
 	must.Do(t, unix.Kill(r.Memory().Pid, unix.SIGSTOP)) // unless the keeper has
 	r.eventually("the guest is stalled", func() bool { return strings.Contains(r.status(), "T (stopped)") })
