@@ -37,7 +37,7 @@ The new keeper asks QEMU for its state, since the old one may have heard an even
 | in a pause | It resumes the guest, as the watchdog would. The agent's release is refused, and the move pauses again. |
 | after the release | It leaves the copy paused, for the agent or an operator to decide on. |
 | in a shutdown | It presses the button again, and cuts the power at the same time as before. |
-| with no agent | A keeper whose agent has hung up starts a `ferry-deputy` after 1 s, which holds the will and becomes the next keeper (`vm/keeper/deputy.go`). |
+| with no agent | A keeper whose agent has hung up starts a `ferry-deputy` at once, which holds the will and becomes the next keeper. It replaces a deputy that dies (`vm/keeper/deputy.go`). |
 
 An independent review killed keepers about 2,000 times, when only a guest in no move had a will: under disk writes, at random steps of a pause, and in a lab's moves with agents frozen. No guest ran twice, lost a write, or ran after it was said to be gone.
 It found that no test failed without the first rule, or if an agent kept a replaced keeper's will. Each now has one.
@@ -53,13 +53,14 @@ the writes, by one read through the page cache, which the client holds back unti
 
 **What is left, and why.**
 
-- *The keeper dies together with the holder of its will.* That is within a second of its agent's end or of the last keeper's death, or while it is stuck and so has not noticed that end, or if both are killed.
+- *The keeper dies together with the holder of its will.* That is before it has started a deputy, which it does as soon as its agent, its last deputy or the last keeper has gone, or while it is stuck and so has not noticed that, or if both are killed.
+  It starts at most one deputy in 100 ms. At first it waited a second, to spare an agent that restarts the competition, and did not replace a deputy that was killed. That was found by reading.
   A deputy for every VM at all times would close all but the last, for a process of some megabytes each. That was not tried. QEMU cannot hold the will: a guest that broke out could read it, and take the port and the userfaultfd.
 - *It dies in a discard on NFS, or in any write or discard on another network file system.* The next keeper ends the guest, and says why. The client has forgotten such a discard, so nothing shows when it is over.
 - *It dies after small reads of 500 different blocks have failed in one move.* QEMU may be about to write what it did not read (`disk/unread.go`), and the list that the next keeper inherits is full. That keeper ends the guest.
 - *It dies between two wills:* as it releases its copy or resumes a released one, as an agent connects, or as a guest first runs. Each lasts as long as one step of the keeper's, and a resume as long as the hypervisor takes.
 
-**What it cost.** A keeper can be ended only by SIGKILL. The memory of a staged copy that dies is sent again. An agent has one more descriptor for each VM, and about ten more for each are in flight, which the kernel counts against
+**What it cost.** A keeper can be ended only by SIGKILL. Each restart of an agent starts and ends a deputy for each VM. The memory of a staged copy that dies is sent again. An agent has one more descriptor for each VM, and about ten more for each are in flight, which the kernel counts against
 root's limit on open files in any process that lacks CAP_SYS_ADMIN and CAP_SYS_RESOURCE. A keeper reads its will back in a release, in one system call, and makes another after it has answered.
 QEMU's end of a disk's socket has the kernel's usual buffer, and no longer 1 MiB, which may slow large writes in a move. A keeper that dies in a stall or a pause leaves its guest silent until the next has started. A keeper that is replaced loses the console's
 earlier output, perhaps one frame, and the knowledge of which signal later ends its hypervisor. Under systemd it gets a scope of its own, beside its hypervisor's; that has not been tested, nor has KVM.

@@ -19,6 +19,7 @@ const deputyName = "ferry-deputy"
 // waits unread on its standard input. When the keeper dies and so hangs up, it becomes the next keeper.
 type deputy struct {
 	due     time.Time // when to start one; zero if there is one, or none is wanted
+	started time.Time
 	process *os.Process
 	orders  *ipc.Conn
 }
@@ -39,18 +40,34 @@ func (d *deputy) dismiss() {
 	*d = deputy{}
 }
 
+// hangUp is what to poll for the deputy's death.
+func (d *deputy) hangUp() unix.PollFd {
+	if d.process == nil {
+		return ipc.Readable(-1)
+	}
+	return ipc.Readable(d.orders.Fd()) // a deputy writes nothing
+}
+
+// loseDeputy has another one started at once, unless this one has only just been.
+func (k *keeper) loseDeputy() {
+	due := k.deputy.started.Add(deputyRetryInterval)
+	k.testament.close()
+	k.deputy.dismiss()
+	k.deputy.due = due
+}
+
 // loseAgent is for a connection that has failed. An agent that has not hung up still watches this
 // keeper, and will take its death for the copy's. So no deputy may take over then.
 func (k *keeper) loseAgent(cause error) {
 	k.dropAgent()
 	if hungUp(cause) && k.gate.state != fleet.Staged {
-		k.deputy.due = time.Now().Add(deputyDelay)
+		k.deputy.due = time.Now() // until there is one, the guest would die with this keeper
 	}
 }
 
 // appointDeputy is tried again if it fails.
 func (k *keeper) appointDeputy() {
-	k.deputy.due = time.Now().Add(deputyDelay)
+	k.deputy.due = time.Now().Add(deputyRetryInterval)
 	locker, err := ipc.NewLocker()
 	if err != nil {
 		return
@@ -76,7 +93,7 @@ func (k *keeper) appointDeputy() {
 	}
 	go reap(cmd.Process)
 	k.testament.locker = locker
-	k.deputy = deputy{process: cmd.Process, orders: orders}
+	k.deputy = deputy{started: time.Now(), process: cmd.Process, orders: orders}
 }
 
 // deputize is the life of a deputy. It returns only if it cannot become a keeper.

@@ -50,6 +50,7 @@ func (k *keeper) serve() {
 			ipc.Readable(int(k.listener.Fd())),
 			ipc.Readable(-1),
 			ipc.Readable(k.hostShutdown),
+			k.deputy.hangUp(),
 			ipc.Readable(events),
 		}
 		if k.agent != nil {
@@ -73,11 +74,13 @@ func (k *keeper) serve() {
 			k.handleRequest()
 		case fds[3].Revents != 0:
 			k.hostShutsDown()
+		case fds[4].Revents != 0:
+			k.loseDeputy()
 		}
 	}
 }
 
-// runTimers does what falls due without being asked: the watchdog, a shutdown, a deputy and stalls.
+// runTimers does what falls due without being asked: the watchdog, a shutdown, stalls and a deputy.
 func (k *keeper) runTimers() {
 	now := time.Now()
 	if k.gate.overdue(now) {
@@ -86,9 +89,13 @@ func (k *keeper) runTimers() {
 		_ = k.resumeHypervisor() // a failure sets resumePending, and is tried again
 	}
 	k.continueShutdown(now)
-	if k.deputy.wait(now) <= 0 {
+	k.continueThrottle(now)
+	if k.deputy.wait(now) <= 0 { // last, since the guest must not wait for it
 		k.appointDeputy()
 	}
+}
+
+func (k *keeper) continueThrottle(now time.Time) {
 	if k.throttle.wait(now) > 0 {
 		return
 	}

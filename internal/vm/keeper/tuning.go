@@ -48,9 +48,8 @@ const (
 	// started after successorRetryInterval. Both are guesses.
 	successorTimeout, successorRetryInterval = 30 * time.Second, time.Second
 
-	// deputyDelay is how long a keeper is without an agent before it starts a deputy. It is a guess
-	// at the length of a restart, during which no process for each VM should compete with the new agent.
-	deputyDelay = time.Second
+	// deputyRetryInterval is the least time between two starts of a deputy, in case each dies at once. It is a guess.
+	deputyRetryInterval = 100 * time.Millisecond
 
 	// exitTimeout is how long a keeper that has hung up may take to end. It is a guess.
 	exitTimeout = 2 * time.Second

@@ -354,6 +354,39 @@ func TestAGuestOutlivesItsKeepersWhileItHasNoAgent(t *testing.T) {
 	r.eventually("the last deputy has gone", func() bool { return r.process(deputyName) == 0 })
 }
 
+func TestADeputyThatIsKilledIsReplaced(t *testing.T) {
+	t.Parallel()
+	r := start(t, small, false)
+	sum := r.add(1).Value
+	keeper := must.Get(unix.Dup(ipc.Descriptor(r.keeper)))
+	defer unix.Close(keeper)
+	r.Close()
+	for range 2 {
+		deputy := must.Get(unix.PidfdOpen(r.awaitDeputy(), 0))
+		defer unix.Close(deputy)
+		must.Do(t, unix.PidfdSendSignal(deputy, unix.SIGKILL, nil, 0))
+		if !ipc.AwaitFor(deputy, testTimeout) {
+			t.Fatal("the deputy is still there")
+		}
+	}
+
+	last := r.awaitDeputy()
+	must.Do(t, unix.PidfdSendSignal(keeper, unix.SIGKILL, nil, 0))
+	r.eventually("the deputy is the keeper", func() bool { return r.process(processName) == last })
+	r.restartAgent()
+	if r.add(1).Value != sum+1 {
+		t.Error("the guest has lost its memory")
+	}
+}
+
+func TestADeputyIsDueAsSoonAsTheAgentHasHungUp(t *testing.T) {
+	k := &keeper{driver: watchedDriver{}, gate: gate{state: fleet.Running}}
+	k.loseAgent(io.EOF)
+	if left := k.deputy.wait(time.Now()); left > 0 {
+		t.Errorf("for another %v, the guest would die with its keeper", left)
+	}
+}
+
 // That agent would see its keeper die with no will, and say that the VM is lost while it ran.
 func TestNoDeputyTakesOverFromAnAgentThatHasNotHungUp(t *testing.T) {
 	for cause, wanted := range map[error]bool{io.EOF: true, unix.EPIPE: true, unix.ETOOMANYREFS: false} {
@@ -364,7 +397,7 @@ func TestNoDeputyTakesOverFromAnAgentThatHasNotHungUp(t *testing.T) {
 	}
 }
 
-// The keeper is stuck, or its agent has only just gone.
+// The keeper is stuck, or dies at the same instant as its agent.
 func TestAGuestOutlivesItsKeeperAtAnyTime(t *testing.T) {
 	bug := knownbug.Expect(t, 14, "has died with its keeper")
 	defer bug.End()
