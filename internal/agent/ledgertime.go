@@ -3,11 +3,10 @@ package agent
 import (
 	"fmt"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/tallowmere/ferry/internal/system/uptime"
 )
 
 // A timeKeeper carries the ledger's clock from one leader to the next. It goes by the host's
@@ -21,9 +20,8 @@ type timeKeeper struct {
 }
 
 func newTimeKeeper(path string) *timeKeeper {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // without it, no file matches
-	k := &timeKeeper{path: path, boot: strings.TrimSpace(string(id))}
-	text, _ := os.ReadFile(path) // which the first agent after a boot does not find
+	k := &timeKeeper{path: path, boot: uptime.Boot()} // without it, no file matches
+	text, _ := os.ReadFile(path)                      // which the first agent after a boot does not find
 	var boot string
 	if _, err := fmt.Sscanln(string(text), &boot, &k.atBoot); err != nil || boot != k.boot {
 		k.atBoot = 0
@@ -33,16 +31,15 @@ func newTimeKeeper(path string) *timeKeeper {
 
 // exchange takes the ledger's time unless that is zero, and returns it if it is known.
 func (k *timeKeeper) exchange(told int64) int64 {
-	var uptime unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // every kernel has this clock
+	sinceBoot := int64(uptime.Now())
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if atBoot := told - uptime.Nano(); told != 0 && time.Duration(atBoot-k.atBoot).Abs() > ledgerTimeSlack {
+	if atBoot := told - sinceBoot; told != 0 && time.Duration(atBoot-k.atBoot).Abs() > ledgerTimeSlack {
 		k.atBoot = atBoot
 		_ = os.WriteFile(k.path, fmt.Appendln(nil, k.boot, atBoot), 0o600) // or else the next agent is told again
 	}
 	if k.atBoot == 0 {
 		return 0
 	}
-	return k.atBoot + uptime.Nano()
+	return k.atBoot + sinceBoot
 }

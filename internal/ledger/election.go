@@ -65,17 +65,18 @@ func (c *Client) Leader(ctx context.Context) (Leader, error) {
 // incarnation; a write made under it takes no effect once a rival is elected,
 // or the store has begun again.
 func (c *Client) Lead(ctx context.Context, self Leader, lead func(context.Context)) {
+	members := c.followUptimes(ctx)
 	for ctx.Err() == nil {
 		record := &ledgerv1.Record{Key: ledgerv1.LeaderKey, Value: encode(term{self, rand.Text()})}
 		var clock clock
-		incarnation, won := c.campaign(ctx, self, record.Value, &clock)
+		incarnation, won := c.campaign(ctx, self, record.Value, &clock, members)
 		if !won {
 			return
 		}
 		during, end := context.WithCancel(clock.attach(context.WithValue(ctx, termKey{}, &fence{record, incarnation})))
 		go func() {
 			defer end()
-			c.holdOffice(during, incarnation)
+			c.holdOffice(during, incarnation, members)
 		}()
 		lead(during)
 		end()
@@ -100,7 +101,7 @@ func (c *Client) Yield(during context.Context, successor Leader) error {
 	return nil
 }
 
-func (c *Client) campaign(ctx context.Context, self Leader, term []byte, clock *clock) (incarnation string, won bool) {
+func (c *Client) campaign(ctx context.Context, self Leader, term []byte, clock *clock, members *uptimes) (incarnation string, won bool) {
 	var last []byte
 	heard := time.Now()
 	for ok := true; ok; ok = wait.For(ctx, pollEvery) {
@@ -118,12 +119,12 @@ func (c *Client) campaign(ctx context.Context, self Leader, term []byte, clock *
 			incarnation = found.Incarnation
 			clock.forget()
 		}
-		clock.hear(read, asked, time.Now())
+		clock.hear(read, asked, uptimeOf(found, time.Now()))
 		holder, _ := decode[Leader](office.Key, office.Value) // a damaged record names nobody
 		if holder != (Leader{}) && holder != self && time.Since(heard) < lease {
 			continue
 		}
-		lost, err := c.write(ctx, hedgeOrdinary, found.Incarnation, change(office, term), change(beat, newHeartbeat(clock.ahead)))
+		lost, err := c.write(ctx, hedgeOrdinary, found.Incarnation, change(office, term), change(beat, newHeartbeat(clock.offset(), members)))
 		if lost == nil && err == nil {
 			return found.Incarnation, true
 		}
@@ -132,10 +133,10 @@ func (c *Client) campaign(ctx context.Context, self Leader, term []byte, clock *
 }
 
 // holdOffice writes heartbeats, and returns when the term is over.
-func (c *Client) holdOffice(ctx context.Context, incarnation string) {
+func (c *Client) holdOffice(ctx context.Context, incarnation string, members *uptimes) {
 	beat := &ledgerv1.Record{Key: ledgerv1.HeartbeatKey}
 	for expiry := time.Now().Add(lease); ; {
-		sent, next := time.Now(), newHeartbeat(Ahead(ctx))
+		sent, next := time.Now(), newHeartbeat(offsetOf(ctx), members)
 		inTime, cancel := context.WithDeadline(ctx, expiry)
 		found, err := c.write(inTime, hedgeOrdinary, incarnation, change(beat, next))
 		cancel()

@@ -21,7 +21,7 @@ type restoredMember struct {
 func (m *restoredMember) Read(_ context.Context, req *connect.Request[ledgerv1.ReadRequest]) (*connect.Response[ledgerv1.ReadResponse], error) {
 	incarnation, beat := "restored", m.backup
 	if m.backup == nil {
-		incarnation, beat = "live", newHeartbeat(0)
+		incarnation, beat = "live", newHeartbeat(offset{}, new(uptimes))
 		m.backup = encode(heartbeat{ID: "old", Time: time.Now().Add(-m.backupAge)})
 	}
 	return connect.NewResponse(&ledgerv1.ReadResponse{Incarnation: incarnation, Records: []*ledgerv1.Record{
@@ -36,7 +36,7 @@ func (*restoredMember) Write(context.Context, *connect.Request[ledgerv1.WriteReq
 func TestARestoredHeartbeatPutsOffNoDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var learnt clock
-		_, won := Over(nil, &restoredMember{backupAge: time.Hour}).campaign(t.Context(), Leader{Name: "self"}, nil, &learnt)
+		_, won := Over(nil, &restoredMember{backupAge: time.Hour}).campaign(t.Context(), Leader{Name: "self"}, nil, &learnt, new(uptimes))
 		if !won || learnt.ahead != 0 {
 			t.Errorf("won is %v, and the ledger's clock is taken to be %v ahead of one that was right", won, learnt.ahead)
 		}

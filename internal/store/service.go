@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/store/replica"
 	"github.com/tallowmere/ferry/internal/store/roster"
 	"github.com/tallowmere/ferry/internal/store/rules"
+	"github.com/tallowmere/ferry/internal/system/uptime"
 )
 
 // service is a member's side of ledgerv1.
@@ -25,6 +26,9 @@ func (s service) Read(ctx context.Context, req *connect.Request[ledgerv1.ReadReq
 	found, err := s.attempt(ctx, func(ctx context.Context, r *replica.Replica) (*ledgerv1.ReadResponse, error) {
 		return r.Read(ctx, req.Msg.Keys)
 	})
+	if boot := uptime.Boot(); err == nil && boot != "" && daemon.Caller(ctx).Role == pki.Controller {
+		found.Boot, found.UptimeNs = s.Addr.String()+" "+boot, int64(uptime.Now())
+	}
 	return connect.NewResponse(found), err
 }
 

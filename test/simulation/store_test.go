@@ -199,6 +199,9 @@ func (l storeLink) Read(ctx context.Context, req *connect.Request[ledgerv1.ReadR
 		return nil, err
 	}
 	found, err := replica{l.store}.Read(ctx, req.Msg.Keys)
+	if err == nil && l.route != nil {
+		found.Boot, found.UptimeNs = "boot", int64(time.Since(l.store.w.began))
+	}
 	return connect.NewResponse(found), err
 }
 

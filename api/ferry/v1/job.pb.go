@@ -288,6 +288,8 @@ type Job struct {
 	Serial int64 `protobuf:"varint,30,opt,name=serial,proto3" json:"serial,omitempty"`
 	// It was ordered before its leader had heard the time from the hosts, so its times are by that leader's guess.
 	ByGuessedClock bool `protobuf:"varint,31,opt,name=by_guessed_clock,json=byGuessedClock,proto3" json:"by_guessed_clock,omitempty"`
+	// Of such a job: how far the hosts had corrected the ledger's clock in all when it was recorded. Only the ledger has this.
+	ClockCorrected *durationpb.Duration `protobuf:"bytes,32,opt,name=clock_corrected,json=clockCorrected,proto3" json:"clock_corrected,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -488,6 +490,13 @@ func (x *Job) GetByGuessedClock() bool {
 		return x.ByGuessedClock
 	}
 	return false
+}
+
+func (x *Job) GetClockCorrected() *durationpb.Duration {
+	if x != nil {
+		return x.ClockCorrected
+	}
+	return nil
 }
 
 // A Maintenance is one spell out of service of a rack or a host, from when it is first
@@ -1957,7 +1966,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06reason\x18\x0f \x01(\tR\x06reason\x12\x10\n" +
 	"\x03now\x18\x10 \x01(\bR\x03now\x12(\n" +
 	"\x06policy\x18\x11 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\x12'\n" +
-	"\x0fahead_bandwidth\x18\x18 \x01(\x01R\x0eaheadBandwidth\"\xc6\a\n" +
+	"\x0fahead_bandwidth\x18\x18 \x01(\x01R\x0eaheadBandwidth\"\x8a\b\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1983,7 +1992,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\vincarnation\x18\x15 \x01(\tR\vincarnation\x12\x1a\n" +
 	"\breplaces\x18\x16 \x03(\tR\breplaces\x12\x16\n" +
 	"\x06serial\x18\x1e \x01(\x03R\x06serial\x12(\n" +
-	"\x10by_guessed_clock\x18\x1f \x01(\bR\x0ebyGuessedClock\"\x8a\x05\n" +
+	"\x10by_guessed_clock\x18\x1f \x01(\bR\x0ebyGuessedClock\x12B\n" +
+	"\x0fclock_corrected\x18  \x01(\v2\x19.google.protobuf.DurationR\x0eclockCorrected\"\x8a\x05\n" +
 	"\vMaintenance\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
@@ -2176,50 +2186,51 @@ var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	4,  // 15: ferry.v1.Job.copied_ahead:type_name -> ferry.v1.CopiedAhead
 	17, // 16: ferry.v1.Job.opens:type_name -> google.protobuf.Timestamp
 	8,  // 17: ferry.v1.Job.at_risk:type_name -> ferry.v1.Blocker
-	17, // 18: ferry.v1.Maintenance.created:type_name -> google.protobuf.Timestamp
-	17, // 19: ferry.v1.Maintenance.opens:type_name -> google.protobuf.Timestamp
-	17, // 20: ferry.v1.Maintenance.closes:type_name -> google.protobuf.Timestamp
-	15, // 21: ferry.v1.Maintenance.homes:type_name -> ferry.v1.Maintenance.HomesEntry
-	17, // 22: ferry.v1.Preparation.begins:type_name -> google.protobuf.Timestamp
-	17, // 23: ferry.v1.Preparation.ready:type_name -> google.protobuf.Timestamp
-	17, // 24: ferry.v1.Preparation.answered:type_name -> google.protobuf.Timestamp
-	17, // 25: ferry.v1.Preparation.expires:type_name -> google.protobuf.Timestamp
-	16, // 26: ferry.v1.Preparation.drain_estimate:type_name -> google.protobuf.Duration
-	16, // 27: ferry.v1.CopiedAhead.copied_for:type_name -> google.protobuf.Duration
-	16, // 28: ferry.v1.CopiedAhead.refreshed_for:type_name -> google.protobuf.Duration
-	12, // 29: ferry.v1.CopiedAhead.not_identical:type_name -> ferry.v1.Attempt
-	17, // 30: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
-	16, // 31: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
-	16, // 32: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
-	16, // 33: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
-	8,  // 34: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
-	16, // 35: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
-	8,  // 36: ferry.v1.Plan.unmanaged:type_name -> ferry.v1.Blocker
-	16, // 37: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	11, // 38: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
-	12, // 39: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
-	17, // 40: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
-	18, // 41: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
-	19, // 42: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
-	16, // 43: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	16, // 44: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	17, // 45: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	16, // 46: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	16, // 47: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	13, // 48: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	14, // 49: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	14, // 50: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
-	13, // 51: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
-	16, // 52: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	16, // 53: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	16, // 54: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	16, // 55: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	16, // 56: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	16, // 18: ferry.v1.Job.clock_corrected:type_name -> google.protobuf.Duration
+	17, // 19: ferry.v1.Maintenance.created:type_name -> google.protobuf.Timestamp
+	17, // 20: ferry.v1.Maintenance.opens:type_name -> google.protobuf.Timestamp
+	17, // 21: ferry.v1.Maintenance.closes:type_name -> google.protobuf.Timestamp
+	15, // 22: ferry.v1.Maintenance.homes:type_name -> ferry.v1.Maintenance.HomesEntry
+	17, // 23: ferry.v1.Preparation.begins:type_name -> google.protobuf.Timestamp
+	17, // 24: ferry.v1.Preparation.ready:type_name -> google.protobuf.Timestamp
+	17, // 25: ferry.v1.Preparation.answered:type_name -> google.protobuf.Timestamp
+	17, // 26: ferry.v1.Preparation.expires:type_name -> google.protobuf.Timestamp
+	16, // 27: ferry.v1.Preparation.drain_estimate:type_name -> google.protobuf.Duration
+	16, // 28: ferry.v1.CopiedAhead.copied_for:type_name -> google.protobuf.Duration
+	16, // 29: ferry.v1.CopiedAhead.refreshed_for:type_name -> google.protobuf.Duration
+	12, // 30: ferry.v1.CopiedAhead.not_identical:type_name -> ferry.v1.Attempt
+	17, // 31: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
+	16, // 32: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
+	16, // 33: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
+	16, // 34: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
+	8,  // 35: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
+	16, // 36: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
+	8,  // 37: ferry.v1.Plan.unmanaged:type_name -> ferry.v1.Blocker
+	16, // 38: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	11, // 39: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
+	12, // 40: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
+	17, // 41: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
+	18, // 42: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
+	19, // 43: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
+	16, // 44: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	16, // 45: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	17, // 46: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	16, // 47: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	16, // 48: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	13, // 49: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	14, // 50: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	14, // 51: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
+	13, // 52: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
+	16, // 53: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	16, // 54: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	16, // 55: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	16, // 56: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	16, // 57: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }

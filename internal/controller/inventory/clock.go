@@ -50,9 +50,10 @@ func (inv *Inventory) AskTimeAgain(term context.Context) Testimony {
 // AdoptClock corrects the term's clock if the hosts have agreed. For the rest of the term, each
 // host is told the time whenever it is asked for its report.
 func (inv *Inventory) AdoptClock(term context.Context, said Testimony) {
-	if said.Agreed {
-		ledger.SetClock(term, said.Ahead)
+	if !said.Agreed {
+		said.Ahead = ledger.Ahead(term)
 	}
+	ledger.SetClock(term, said.Ahead)
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
 	inv.clockTerm = term

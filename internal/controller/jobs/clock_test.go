@@ -37,8 +37,20 @@ func (s *stage) silenceAll(silent bool) {
 	})
 }
 
-// putClocksBack does so as far as a controller could tell: the hosts have the ledger's time further ahead.
-func (s *stage) putClocksBack(by time.Duration) { s.with(func() { s.ahead = &by }) }
+// putClocksBack does so as far as a controller could tell: the hosts and the store have the time further ahead.
+func (s *stage) putClocksBack(by time.Duration) {
+	s.with(func() { s.ahead = &by })
+	s.store.mu.Lock()
+	defer s.store.mu.Unlock()
+	s.store.ahead = by
+}
+
+// leadByTheStoresUptime begins a term whose heartbeats have it.
+func (s *stage) leadByTheStoresUptime() {
+	s.store.reboot()
+	s.lead()
+	time.Sleep(time.Second)
+}
 
 func (s *stage) expectTimeLeft(id string, want time.Duration) {
 	s.t.Helper()
@@ -95,24 +107,129 @@ func TestAnOrderThatALeaderTakesWhileItGuessesTheTimeKeepsItsDeadline(t *testing
 	}
 }
 
-// No leader could tell this from a deadline that has really passed, which it has to answer at once.
 func TestAJobOutlastsClocksThatArePutForwardWhileNobodyCanTellTheTime(t *testing.T) {
-	bug := knownbug.Expect(t, 47, `has ended .* although it has time left`)
+	for name, rebooted := range map[string]bool{"the store's machine runs on": false, "it reboots": true} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+				release := s.hold()
+				s.leadByTheStoresUptime()
+				s.submit(&ferryv1.Order{Id: "drain", Drain: "r0"})
+				s.depose()
+				s.silenceAll(true)
+				time.Sleep(2 * time.Minute) // by the controllers' clocks, but not by the hosts'
+				s.putClocksBack(-2 * time.Minute)
+				if rebooted {
+					s.store.reboot()
+				}
+				for range 2 { // the first leader hands its doubt on
+					s.lead()
+					time.Sleep(5 * time.Second)
+				}
+				s.silenceAll(false)
+				time.Sleep(5 * time.Second)
+				if job, _ := s.Get("drain"); job.Over() {
+					t.Fatalf("the job has ended %s although it has time left", job.Outcome)
+				}
+				release()
+				s.expect("drain", ferryv1.Drained)
+			})
+		})
+	}
+}
+
+// A leader that cannot tell waits for as long as the job had left, and moves nothing meanwhile.
+func TestAJobEndsOnceItsDeadlineHasSurelyPassedThoughNoHostAnswers(t *testing.T) {
+	for rebooted, limit := range map[bool]time.Duration{false: 5 * time.Second, true: 65 * time.Second} {
+		t.Run(limit.String(), func(t *testing.T) {
+			onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+				s.leadByTheStoresUptime()
+				s.silenceAll(true)
+				s.with(func() { s.dead["r1h0"] = false })
+				time.Sleep(5 * time.Second)
+				s.submit(&ferryv1.Order{Id: "drain", Drain: "r0"})
+				s.depose()
+				time.Sleep(2 * time.Minute)
+				if rebooted {
+					s.store.reboot()
+				}
+				s.lead()
+				time.Sleep(limit)
+				if job, _ := s.Get("drain"); job.Outcome != ferryv1.Partial {
+					t.Errorf("the job's outcome is %q", job.Outcome)
+				}
+			})
+		})
+	}
+}
+
+// orderByAGuess has a leader that hears from only one host take a drain with two hours to go, and die.
+func (s *stage) orderByAGuess(lead func()) {
+	s.hold()
+	s.silenceAll(true)
+	s.with(func() { s.dead["r1h0"] = false })
+	time.Sleep(5 * time.Second)
+	lead()
+	s.submit(&ferryv1.Order{Id: "drain", Drain: "r0", Deadline: durationpb.New(2 * time.Hour)})
+	s.depose()
+}
+
+func TestAnOrderByAGuessKeepsItsDeadlineThroughAStepWhileNobodyLeads(t *testing.T) {
+	for name, silent := range map[string]bool{"the hosts answer the next leader": false, "they do not": true} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+				s.orderByAGuess(s.leadByTheStoresUptime)
+				s.putClocksBack(time.Hour) // so an hour has passed, which the clocks do not show
+				s.silenceAll(silent)
+				s.lead()
+				s.expectTimeLeft("drain", time.Hour)
+			})
+		})
+	}
+}
+
+func TestAnOrderByAGuessKeepsItsDeadlineIfALeaderLearnsTheTimeAndSavesNothing(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.putClocksBack(time.Hour)
+		s.orderByAGuess(s.lead)
+		s.silenceAll(false)
+		ctx, end := context.WithTimeout(t.Context(), 5*time.Second)
+		defer end()
+		s.ledger.Lead(ctx, ledger.Leader{Name: "controller0"}, func(term context.Context) {
+			s.fleet.TakeOverClock(term)
+			<-term.Done()
+		})
+		s.lead()
+		s.expectTimeLeft("drain", 2*time.Hour)
+	})
+}
+
+func TestAnOrderByAClockThatTheStoreHasCarriedIsNotByAGuess(t *testing.T) {
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.leadByTheStoresUptime()
+		s.orderByAGuess(s.lead)
+		s.putClocksBack(time.Hour)
+		s.store.reboot()
+		s.silenceAll(false)
+		s.lead()
+		s.expectTimeLeft("drain", time.Hour)
+	})
+}
+
+// The first leader had nothing but its wall clock, and no clock that runs now was read beside the order.
+// All that the next leader finds would be the same had the step come before the order, with two hours left.
+func TestAnOrderByAGuessKeepsItsDeadlineThroughAStepAndARebootOfTheStore(t *testing.T) {
+	bug := knownbug.Expect(t, 47, `has .* left, want an hour`)
 	defer bug.End()
 	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
-		s.hold()
-		s.await("the hosts have been asked the time", s.fleet.HasClock)
-		s.submit(&ferryv1.Order{Id: "drain", Drain: "r0"})
-		s.depose()
-		s.silenceAll(true)
-		time.Sleep(2 * time.Minute) // by the controllers' clocks, but not by the hosts'
-		s.putClocksBack(-2 * time.Minute)
-		s.lead()
-		time.Sleep(5 * time.Second)
+		s.orderByAGuess(s.leadByTheStoresUptime)
+		s.putClocksBack(time.Hour)
+		s.store.reboot()
 		s.silenceAll(false)
-		time.Sleep(5 * time.Second)
-		if job, _ := s.Get("drain"); job.Over() {
-			bug.Errorf("the job has ended %s although it has time left", job.Outcome)
+		s.lead()
+		job, err := s.Get("drain")
+		s.must(err)
+		if left := time.Until(job.Due.AsTime()); (left - time.Hour).Abs() > time.Minute {
+			bug.Errorf("the job has %v left, want an hour", left)
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protopath"
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -40,7 +41,8 @@ const (
 type records struct {
 	ledger      *ledger.Client
 	incarnation func() string
-	ahead       func() time.Duration       // see ledger.Ahead
+	ahead       func() time.Duration // see ledger.Ahead
+	term        context.Context
 	saved       func(record proto.Message) // is told of each, once the ledger has it
 	wake        chan struct{}
 
@@ -57,7 +59,7 @@ type write struct {
 
 func newRecords(term context.Context, store *ledger.Client, incarnation func() string, saved func(proto.Message)) *records {
 	ahead := func() time.Duration { return ledger.Ahead(term) }
-	return &records{ledger: store, ahead: ahead, incarnation: incarnation, saved: saved, wake: make(chan struct{}, 1)}
+	return &records{ledger: store, ahead: ahead, term: term, incarnation: incarnation, saved: saved, wake: make(chan struct{}, 1)}
 }
 
 // save writes a job, which may be nil, and maintenances. It returns a channel that is closed
@@ -67,6 +69,9 @@ func (r *records) save(j *job.Job, maintenances []*ferryv1.Maintenance, now time
 	if j != nil {
 		record := j.Describe(now)
 		record.Incarnation = r.incarnation()
+		if record.ByGuessedClock = record.ByGuessedClock && !ledger.Proven(r.term); record.ByGuessedClock {
+			record.ClockCorrected = durationpb.New(ledger.Corrected(r.term))
+		}
 		for _, m := range record.Moves {
 			// The tasks' own documents have these.
 			m.Attempts = nil
@@ -191,8 +196,8 @@ func (r *records) load(term context.Context) ([]*ferryv1.Job, error) {
 	jobs := decode(documents)
 	for i, record := range jobs {
 		jobs[i] = shifted(record, -ledger.Ahead(term))
-		if record.ByGuessedClock { // the heartbeats have handed that guess on to this leader
-			jobs[i] = shifted(jobs[i], ledger.Correction(term))
+		if record.ByGuessedClock { // the heartbeats have handed on that guess, and what has been corrected since
+			jobs[i] = shifted(jobs[i], ledger.Corrected(term)-record.ClockCorrected.AsDuration())
 		}
 	}
 	return jobs, nil

@@ -114,7 +114,7 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 	r.with(func(s *job.State, _ time.Time) {
 		if hosts.HasClock() {
 			s.LearnTime(0)
-		} else if s.GuessTime() {
+		} else if s.GuessTime(ledger.Doubt(term)) {
 			r.clockPatience = clockPatience
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -25,10 +26,20 @@ type memoryStore struct {
 	revision    int64
 	history     []*ledgerv1.Record
 	changed     chan struct{} // closed at the next write or wipe
+
+	boot   string // of its machine; empty for a member that tells no uptime
+	booted time.Time
+	ahead  time.Duration // of its uptime, once the controllers' clocks have been put back
 }
 
 func newMemoryStore() *memoryStore {
 	return &memoryStore{incarnation: rand.Text(), changed: make(chan struct{})}
+}
+
+func (m *memoryStore) reboot() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.boot, m.booted = rand.Text(), time.Now().Add(m.ahead)
 }
 
 func (m *memoryStore) wipe() {
@@ -82,7 +93,11 @@ func (m *memoryStore) since(revision int64, prefixes []string) (*ledgerv1.ReadRe
 func (m *memoryStore) Read(_ context.Context, req *connect.Request[ledgerv1.ReadRequest]) (*connect.Response[ledgerv1.ReadResponse], error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return connect.NewResponse(m.read(req.Msg.Keys)), nil
+	found := m.read(req.Msg.Keys)
+	if m.boot != "" {
+		found.Boot, found.UptimeNs = m.boot, int64(time.Since(m.booted)+m.ahead)
+	}
+	return connect.NewResponse(found), nil
 }
 
 func (m *memoryStore) Write(_ context.Context, req *connect.Request[ledgerv1.WriteRequest]) (*connect.Response[ledgerv1.WriteResponse], error) {

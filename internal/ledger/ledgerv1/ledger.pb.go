@@ -128,10 +128,13 @@ func (x *ReadRequest) GetKeys() []string {
 }
 
 type ReadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   string                 `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Records       []*Record              `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"` // of a Read, one for each key
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation string                 `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Revision    int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Records     []*Record              `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"` // of a Read, one for each key
+	// Of a controller's Read: a name for the member and its machine's boot, and how long ago that was.
+	Boot          string `protobuf:"bytes,4,opt,name=boot,proto3" json:"boot,omitempty"`
+	UptimeNs      int64  `protobuf:"varint,5,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +188,20 @@ func (x *ReadResponse) GetRecords() []*Record {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *ReadResponse) GetBoot() string {
+	if x != nil {
+		return x.Boot
+	}
+	return ""
+}
+
+func (x *ReadResponse) GetUptimeNs() int64 {
+	if x != nil {
+		return x.UptimeNs
+	}
+	return 0
 }
 
 type Change struct {
@@ -555,11 +572,13 @@ const file_internal_ledger_ledgerv1_ledger_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\brevision\"3\n" +
 	"\vReadRequest\x12$\n" +
 	"\x04keys\x18\x01 \x03(\tB\x10\xbaH\r\x92\x01\n" +
-	"\x10\x80\x04\"\x05r\x03(\x80\x04R\x04keys\"\x7f\n" +
+	"\x10\x80\x04\"\x05r\x03(\x80\x04R\x04keys\"\xb0\x01\n" +
 	"\fReadResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x121\n" +
-	"\arecords\x18\x03 \x03(\v2\x17.ferry.ledger.v1.RecordR\arecords\"d\n" +
+	"\arecords\x18\x03 \x03(\v2\x17.ferry.ledger.v1.RecordR\arecords\x12\x12\n" +
+	"\x04boot\x18\x04 \x01(\tR\x04boot\x12\x1b\n" +
+	"\tuptime_ns\x18\x05 \x01(\x03R\buptimeNs\"d\n" +
 	"\x06Change\x12)\n" +
 	"\x03old\x18\x01 \x01(\v2\x17.ferry.ledger.v1.RecordR\x03old\x12%\n" +
 	"\x05value\x18\x02 \x01(\fB\n" +

@@ -67,7 +67,7 @@ func endingOf(j *Job, running []*Job, i int, t turn) (outcome Outcome, reason st
 	switch {
 	case j.Preparation.Ending == JobTakenOver:
 		return JobTakenOver, ""
-	case j.Preparation.Ending != "" || !t.now.After(j.Preparation.Expires):
+	case j.Preparation.Ending != "" || !t.now.After(j.Preparation.Expires.Add(j.reprieve)):
 	case j.drainsNow(t.now):
 		return JobPartial, "the window ended before the drain could begin"
 	case j.Scheduled():
@@ -123,7 +123,7 @@ func (s *State) answerIfDue(j *Job, now time.Time) {
 	}
 
 	// The answer says what a drain would take, so it waits for a forecast that counts every copy.
-	due := !p.Ready.IsZero() && (copies == 0 || p.ForecastSinceReady()) || now.After(j.AnswerBy())
+	due := !p.Ready.IsZero() && (copies == 0 || p.ForecastSinceReady()) || now.After(j.AnswerBy().Add(j.reprieve))
 	if due && p.Answered.IsZero() && !j.Scheduled() {
 		p.Answered = now
 		changed = true

@@ -11,12 +11,13 @@ import (
 // A schedule goes by the wall clock, and is not concerned.
 
 // GuessTime is for a leader that has resumed the jobs before the hosts have told it the time. It
-// reports whether that holds any of them up.
-func (s *State) GuessTime() (holdsUp bool) {
+// reports whether that holds any of them up. Its clock may be too fast by doubt, so it gives them that much longer to wait.
+func (s *State) GuessTime(doubt time.Duration) (holdsUp bool) {
 	s.guessesTime = true
 	for _, j := range s.Live() {
-		j.windowInDoubt = j.Order.At == nil && !j.byGuessedClock
-		holdsUp = holdsUp || j.windowInDoubt
+		if j.Order.At == nil && !j.byGuessedClock {
+			j.windowInDoubt, j.reprieve, holdsUp = true, doubt, true
+		}
 	}
 	return holdsUp
 }
@@ -41,7 +42,7 @@ func (s *State) LearnTime(correction time.Duration) {
 		if j.byGuessedClock {
 			s.out.add(SaveJob{j})
 		}
-		j.windowInDoubt, j.byGuessedClock = false, false
+		j.windowInDoubt, j.byGuessedClock, j.reprieve = false, false, 0
 	}
 	s.PlaceAgain()
 }

@@ -46,6 +46,7 @@ type Job struct {
 	// Until the hosts have told the leader the time (see clock.go), the window of a job that an
 	// earlier leader accepted is in doubt, and that of any other is recorded by a guess.
 	windowInDoubt, byGuessedClock bool
+	reprieve                      time.Duration // of a window in doubt: how much later it may really close
 
 	maintenances []*maintenance.Maintenance // none for a move
 	hosts        []string                   // of its places, in order
@@ -160,7 +161,10 @@ func (j *Job) Places() (places []string) {
 }
 
 // Cutoff is when the job's moves must have ended.
-func (j *Job) Cutoff() time.Time {
+func (j *Job) Cutoff() time.Time { return j.earliestCutoff().Add(j.reprieve) }
+
+// earliestCutoff is the one that sources are told, since an engine may pause a VM unasked.
+func (j *Job) earliestCutoff() time.Time {
 	if j.Ahead {
 		return j.Preparation.Expires
 	}

@@ -78,7 +78,7 @@ func (j *Job) MeanCopyAge(estimate time.Duration) time.Duration {
 }
 
 // GiveUpAt is when the job stops waiting for its moves.
-func (j *Job) GiveUpAt() time.Time { return latest(j.Due, j.Cutoff()) }
+func (j *Job) GiveUpAt() time.Time { return latest(j.Due.Add(j.reprieve), j.Cutoff()) }
 
 func latest(a, b time.Time) time.Time {
 	if a.After(b) {

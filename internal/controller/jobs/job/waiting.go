@@ -178,7 +178,7 @@ func (s *State) failIfTooLate(task *Task, now time.Time) {
 	reason := "the move could not start in time to meet the deadline"
 	if task.Parent.Paused {
 		reason += ", because the job was paused"
-	} else if task.Parent.resumed.After(task.Parent.Cutoff()) {
+	} else if task.Parent.resumed.After(task.Parent.earliestCutoff()) {
 		reason += ", because no controller was leading"
 	} else if !task.Profiled && task.From != "" {
 		reason += ", and " + task.From + " has not measured how the VM writes; run ferry doctor there"

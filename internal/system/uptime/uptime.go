@@ -1,0 +1,28 @@
+// Package uptime reads the machine's one clock that nobody can set, and that outlasts any process.
+//
+// Two readings can be compared only if they are of the same boot.
+package uptime
+
+import (
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Now is how long ago the machine booted.
+func Now() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // every kernel has this clock
+	return time.Duration(now.Nano())
+}
+
+// Boot is the kernel's ID for this boot, or empty if that cannot be read.
+func Boot() string { return boot() }
+
+var boot = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return strings.TrimSpace(string(id))
+})
