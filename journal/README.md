@@ -226,6 +226,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 95: a drain's deadline leaves out the wait for a leader](bug-95-a-drains-wait-for-a-leader.md) | Fixed. |
 | [Bug 96: a stopped keeper leaves a throttled VM stalled](bug-96-a-stall-without-an-end.md) | Fixed. |
 | [Bug 97: a move that is cancelled as it begins can crash libvirtd](bug-97-a-hang-up-crashes-libvirtd.md) | Fixed. |
+| [Bug 104: a store of large records cannot be backed up](bug-104-a-page-of-large-records.md) | Fixed. |
 
 ## Writing an entry
 

@@ -12,8 +12,13 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 )
 
-// pageSize is how many records a scan reads at a time: a megabyte or two of VMs.
-const pageSize = 4096
+// A page of a scan ends once it has pageRecords, a megabyte or two of VMs, or pageBytes. etcd bounds a read
+// only by its count, so a page is read scanStep records at a time: 64MiB of the largest documents.
+const (
+	pageRecords = 4096
+	pageBytes   = 2 << 20
+	scanStep    = 32
+)
 
 // AfterAll sorts after every key: keys are UTF-8, in which no byte is 0xff.
 const AfterAll = "\xff"
@@ -147,19 +152,26 @@ func isInternal(record *ledgerv1.Record) bool { return record.Key == deletionKey
 // Scan passes on the records under a prefix as they were at a revision, in key
 // order, a page at a time.
 func (r *Replica) Scan(ctx context.Context, prefix string, revision int64, each func([]*ledgerv1.Record) error) error {
-	req := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(prefix + AfterAll), Revision: revision, Limit: pageSize, Serializable: true}
-	for {
+	req := &pb.RangeRequest{Key: []byte(prefix), RangeEnd: []byte(prefix + AfterAll), Revision: revision, Limit: scanStep, Serializable: true}
+	var page []*ledgerv1.Record
+	for size := 0; ; {
 		resp, err := r.readLocally(ctx, req)
 		if err != nil {
 			return err
 		}
-		page := make([]*ledgerv1.Record, len(resp.Kvs))
-		for i, kv := range resp.Kvs {
-			page[i] = RecordOf(kv)
+		for _, kv := range resp.Kvs {
+			if len(page) >= pageRecords || size >= pageBytes {
+				if err := each(page); err != nil {
+					return err
+				}
+				page, size = nil, 0
+			}
+			if record := RecordOf(kv); !isInternal(record) {
+				page, size = append(page, record), size+sizeOf(record.Key, record.Value)
+			}
 		}
-		page = slices.DeleteFunc(page, isInternal)
-		if err := each(page); err != nil || !resp.More {
-			return err
+		if !resp.More {
+			return each(page)
 		}
 		req.Key = append(slices.Clone(resp.Kvs[len(resp.Kvs)-1].Key), 0)
 	}

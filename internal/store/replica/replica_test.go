@@ -155,6 +155,25 @@ func TestAScanSeesOneRevisionAcrossItsPages(t *testing.T) {
 	}
 }
 
+// A caller allows each page ten seconds, and the member holds it in memory several times over.
+func TestAPageOfLargeRecordsIsSmall(t *testing.T) {
+	const count = 40
+	r := soleMember(t).found(1)
+	for i := range count {
+		r.write(swap(fmt.Sprint("doc/", i), "", strings.Repeat("x", 256<<10)))
+	}
+	got := 0
+	must.Do(t, r.Scan(t.Context(), "doc/", 0, func(page []*ledgerv1.Record) error {
+		if got += len(page); len(page) > count/4 {
+			t.Errorf("a page has %d records of 256KiB", len(page))
+		}
+		return nil
+	}))
+	if got != count {
+		t.Errorf("the scan gave %d records of %d", got, count)
+	}
+}
+
 // A member reads the revocations fifty times a second, and may leave its cluster in between.
 func TestAReplicaThatHasStoppedCanStillBeAsked(t *testing.T) {
 	r := soleMember(t).found(1, "revoked=eve")
