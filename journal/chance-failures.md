@@ -135,6 +135,8 @@ rewritten, and so swings by several records, depending on when etcd's own commit
 `TestAGuestWithAFullRingGetsEveryFrameOnce` once missed four replies, although its guest had counted every request. It passed 168 runs on an idle machine. Beside two large labs, at a load of over 200, seven runs of 40 failed.
 
 - One showed three replies out of order. A guest's frames pass through the kernel's queue for whichever CPU runs QEMU, and no promise covers their order. That is probably what the first failure was.
-  The test now takes replies in any order, each exactly once, and still wants the requests in order. An independent review found it as strict. It then passed over 40 runs at a load of about 120.
-- Five missed 344 to 1,771 replies, in runs that took 70 s instead of 5. The host dropped nothing. The likely cause, which was not shown, is that the test answered the guest's ARP too late.
-- **In one, the guest got a request late or never,** with no move under way, between throttles and pauses. That is not explained.
+  The test now takes replies in any order, each exactly once, and still wants the requests in order. An independent review found it as strict.
+- Five missed 344 to 1,771 replies, in runs that took 70 s instead of 5. The guest's own counters showed why, in a later such run: the test had not answered its ARP while it waited for a pause, and the guest
+  had discarded its replies. The guest now has the client's address for good.
+- In one, the guest got a request late or never. With 14 guests on two cores that happened in every run that booted: one request was lost at a pause, and up to a TAP's worth came behind later ones. That is what
+  `guesttap` does for [a guest that takes no frame for 3 s](../docs/qemu.md), which a starved one is. **So this test still fails if its guest gets no processor for that long.**

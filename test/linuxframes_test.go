@@ -76,7 +76,9 @@ var frameClientNIC = fleet.NIC{MAC: fleet.MAC{2, 0, 0, 0, 0, 2}, IP: netip.MustP
 func newFrameClient(t *testing.T, configure func(*fleet.Guest)) *frameClient {
 	c := &frameClient{T: t, early: map[uint64]bool{}, dir: must.Get(os.MkdirTemp(workDir, "frames-"))}
 	t.Cleanup(func() { os.RemoveAll(c.dir) })
-	image := must.Get(linux.Recipe{Ferry: binary(t)}.Build(filepath.Join(c.dir, "initrd")))
+	// The client cannot answer ARP while it waits for a pause, and a guest that gets no answer drops its own replies.
+	knowsTheClient := fmt.Sprint("arp -s ", frameClientNIC.IP, " ", frameClientNIC.MAC)
+	image := must.Get(linux.Recipe{Ferry: binary(t), Script: knowsTheClient}.Build(filepath.Join(c.dir, "initrd")))
 	c.spec = diskGuestSpec(image)
 	c.spec.Memory = linux.MinMemory
 	c.spec.Guest = image.Guest("linux", fleet.Workload{})
@@ -161,16 +163,12 @@ func (c *frameClient) send(request service.Request) {
 	must.Get(unix.Write(c.running.wire, slices.Concat(c.spec.MAC[:], frameClientNIC.MAC[:], []byte{8, 0}, ip, udp)))
 }
 
-// receive answers ARP until a reply comes.
+// receive waits for a reply.
 func (c *frameClient) receive(wait time.Duration) (service.Reply, bool) {
 	frame := make([]byte, 128)
 	for deadline := time.Now().Add(wait); ipc.Await(c.running.wire, deadline); {
 		n := must.Get(unix.Read(c.running.wire, frame))
-		if encoding.BigEndian.Uint16(frame[12:]) == unix.ETH_P_ARP {
-			head := []byte{8, 6, 0, 1, 8, 0, 6, 4, 0, 2}
-			me, guest := frameClientNIC, c.spec.NIC
-			must.Get(unix.Write(c.running.wire, slices.Concat(guest.MAC[:], me.MAC[:], head, me.MAC[:], me.IP.AsSlice(), guest.MAC[:], guest.IP.AsSlice())))
-		} else if reply, err := service.ParseReply(frame[min(42, n):n]); err == nil {
+		if reply, err := service.ParseReply(frame[min(42, n):n]); err == nil {
 			return reply, true
 		}
 	}
