@@ -156,10 +156,14 @@ func appendRoute(b []byte, r location.Route, ip []byte) []byte {
 
 // appendDistinguisher appends HOST:NUMBER (RFC 7432, section 7.9), so that to
 // other speakers a VM's old and new locations are two routes. Ferry ignores it.
+//
+// Two tenants' routes must differ too, and the number holds only 16 of a VNI's 24 bits. So the
+// VNI's first byte is folded into the host's, which nearly all fleets' hosts have in common.
 func appendDistinguisher(b []byte, r location.Route) []byte {
 	var host [4]byte
 	if !r.Deleted() {
 		host = r.Host.As4()
 	}
+	host[0] ^= byte(r.VNI >> 16)
 	return binary.BigEndian.AppendUint16(append(append(b, 0, 1), host[:]...), uint16(r.VNI^r.VNI>>8))
 }

@@ -28,7 +28,7 @@ const movedOnTheWire = `
 	ffffffffffffffffffffffffffffffff 0082 02   0000 006b
 	40 01 01 00   40 02 00   40 05 04 00000064   80 09 04 0a010002   80 0a 04 0a000201
 	90 0e 0030 0019 46 04 0a010002 00
-		02 25 00010a0100020301 00000000000000000000 00000000 30 020000000009 20 64400009 010203
+		02 25 00010b0100020301 00000000000000000000 00000000 30 020000000009 20 64400009 010203
 	c0 10 18 0002fc0000010203 030c000000000008 0600000000000007`
 
 func unhex(t testing.TB, text string) []byte {
@@ -46,6 +46,21 @@ func TestAMoveOnTheWire(t *testing.T) {
 	}
 	if got, _, err := DecodeUpdate(nil, want[HeaderSize:]); err != nil || !slices.Equal(got, []location.Route{moved}) {
 		t.Errorf("decoded as %v, %v", got, err)
+	}
+}
+
+// Other speakers would take two tenants' routes with one distinguisher for the same route.
+func TestNoTwoTenantsShareADistinguisher(t *testing.T) {
+	taken := make([]bool, 1<<24)
+	route := moved
+	var rd []byte
+	for route.VNI = range uint32(1 << 24) {
+		rd = appendDistinguisher(rd[:0], route)
+		varying := int(rd[2])<<16 | int(rd[6])<<8 | int(rd[7])
+		if taken[varying] {
+			t.Fatalf("VNI %d has the distinguisher of a lower one: %x", route.VNI, rd)
+		}
+		taken[varying] = true
 	}
 }
 
