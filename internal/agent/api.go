@@ -83,10 +83,13 @@ func (a *api) Start(ctx context.Context, req *connect.Request[agentv1.StartReque
 }
 
 func (a *api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest]) (*connect.Response[agentv1.StopResponse], error) {
-	vm, err := a.vms.Find(req.Msg.Vm)
+	vm, err := a.vms.FindAfterBoot(ctx, req.Msg.Vm)
+	if err != nil {
+		return reply[agentv1.StopResponse](nil, err)
+	}
 	if vm == nil {
 		a.vms.Forget(req.Msg.Vm)
-		return reply(&agentv1.StopResponse{}, err)
+		return reply(&agentv1.StopResponse{}, nil)
 	}
 	now := vm.State()
 	if move := a.sender.Find(now.Leaving.ID); move != nil && now.InDoubt {

@@ -60,6 +60,27 @@ func TestSeveralBootsOfOneVMAtOnceAllSucceed(t *testing.T) {
 	boots.Wait()
 }
 
+func TestADeletionStopsACopyThatIsStillBeingLaunched(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	must.Do(t, r.a.copy().Stop(t.Context()))
+	r.await("the copy to have gone", func() bool { return r.a.copy() == nil })
+	agent := &api{vms: r.a.mover().vms, sender: r.a.mover().sender}
+	stopped := make(chan error, 1)
+	stopDuringTheBoot := sync.OnceFunc(func() {
+		go func() {
+			_, err := agent.Stop(t.Context(), connect.NewRequest(&agentv1.StopRequest{Vm: vmName}))
+			stopped <- err
+		}()
+		time.Sleep(100 * time.Millisecond) // for a host that does not wait
+	})
+	must.Do(t, agent.vms.Boot(context.WithValue(t.Context(), beforeCall{}, stopDuringTheBoot), vmName))
+	must.Do(t, <-stopped)
+	if r.a.copy() != nil {
+		t.Error("the host has confirmed the stop, and runs the VM")
+	}
+}
+
 // The write of "stopped" may be on its way, and would land beside the new copy.
 func TestAVMIsNotBootedAgainWhileItsStopIsUnrecorded(t *testing.T) {
 	t.Parallel()

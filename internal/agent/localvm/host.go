@@ -116,9 +116,19 @@ func NewHost(ctx context.Context, config Config) *Host {
 	}
 }
 
-// Find returns the host's copy of a VM, or nil if there is certainly none. It fails
-// if the host has a copy that it could not adopt yet.
+// Find returns the host's copy of a VM, or nil if there is none, though one may be being launched.
+// It fails if the host has a copy that it could not adopt yet.
 func (h *Host) Find(vm string) (*Copy, error) { return h.room.find(vm) }
+
+// FindAfterBoot is Find, once any boot of the VM that is under way has ended.
+func (h *Host) FindAfterBoot(ctx context.Context, vm string) (*Copy, error) {
+	done, err := h.awaitOtherBoots(ctx, vm)
+	if err != nil {
+		return nil, fmt.Errorf("%s is still being booted: %w", vm, err)
+	}
+	defer done()
+	return h.Find(vm)
+}
 
 // All returns the host's copies, by name.
 func (h *Host) All() []*Copy { return h.room.all() }
