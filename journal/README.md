@@ -227,6 +227,11 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 96: a stopped keeper leaves a throttled VM stalled](bug-96-a-stall-without-an-end.md) | Fixed. |
 | [Bug 97: a move that is cancelled as it begins can crash libvirtd](bug-97-a-hang-up-crashes-libvirtd.md) | Fixed. |
 | [Bug 104: a store of large records cannot be backed up](bug-104-a-page-of-large-records.md) | Fixed. |
+| [Bug 98: a VM that is deleted while it boots runs on](bug-98-deleted-while-it-boots.md) | Fixed. |
+| [Bug 101: a backup makes a running host pass for powered off](bug-101-a-restored-down.md) | Fixed. |
+| [Bug 103: a host that comes back on the old release gets records that it cannot read](bug-103-an-old-host-comes-back.md) | Fixed. |
+| [Bug 105: two tenants can share a route distinguisher](bug-105-one-distinguisher-for-two-tenants.md) | Fixed. |
+| [Bug 106: a server behind another speaker is `unknown` for good](bug-106-third-parties-stay-unknown.md) | Fixed. |
 
 ## Writing an entry
 

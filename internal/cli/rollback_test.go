@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -258,4 +259,38 @@ func createAgainBehindTheReserve(r *rig, t testing.TB, afterDeletion func()) {
 	if created := r.record("web").Permit; created.Serial <= deleted.Serial {
 		t.Errorf("the new VM's permit has the serial %d, and the deleted one's %d", created.Serial, deleted.Serial)
 	}
+}
+
+// The host was down when the backup was taken. It has come back since, and only its agent has stopped.
+func TestAHostThatABackupDeclaresDownIsNotSafeToPowerOff(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "drain r0h0")
+	r.setDead("r0h0", true)
+	r.expect(0, "host down r0h0")
+	r.expect(0, "host check r0h0")
+
+	r.afterPowerCut(r.store.Restart)
+	r.expect(0, "host check r0h0") // the store has forgotten nothing
+
+	r.afterPowerCut(func() {
+		must.Do(t, r.ledger.PutDocument(t.Context(), ledgerv1.RestoreMark, []byte("today")))
+		r.store.Restart()
+	})
+	r.expect(3, "host check r0h0 --wait 0s", "the agent of r0h0 does not answer")
+
+	r.expect(0, "host down r0h0")
+	r.afterPowerCut(func() {})
+	r.expect(0, "host check r0h0")
+}
+
+// No agent is there to renew its record.
+func TestAServerBehindAThirdPartyIsStillRunningAfterTheStoreRestarts(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, "vm create server --at frr --interface server --mac 02:00:00:00:00:09")
+	r.expect(0, "vm list server", "running")
+	r.afterPowerCut(r.store.Restart)
+	r.expect(0, "vm list server", "running")
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"testing"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -62,6 +63,32 @@ func TestASilentAgentIsNotTakenForAnUpgradedOne(t *testing.T) {
 	if r.record("db").Signed.Serial != 0 {
 		t.Error("while its agent was silent, db has got settings which that cannot read")
 	}
+}
+
+// The host was powered off while the others were upgraded.
+func TestAnOldAgentThatComesBackIsGivenNoSignedSettings(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	host := rigHost("r0h0", 9)
+	host.Name = oldHost
+	host.Memory *= 8 // which would draw every new VM
+	r.register(host)
+	r.expect(0, "vm create db --at "+oldHost)
+	r.setDead(oldHost, true)
+	r.expect(0, "host down "+oldHost)
+	r.expect(0, "vm create web --at r0h0")
+	r.setDead(oldHost, false)
+	r.expect(0, "host up "+oldHost)
+
+	for _, command := range []string{"vm policy db --max-silence 1s", "vm virtual-ip db --allow 100.64.0.200", "vm reboot db", "vm create new"} {
+		r.expect(0, command)
+		for _, vm := range []fleet.VM{r.record("db"), r.record("new")} {
+			if vm.Host == oldHost && vm.Signed.Serial != 0 {
+				t.Fatalf("after %s, %s has settings that its host cannot read", command, vm.Name)
+			}
+		}
+	}
+	r.expect(3, "move web --dry-run --to "+oldHost, "too old", "upgrade that host")
 }
 
 func TestARestoredRecordsSettingsAreNotChangedBeforeItsHostHasReported(t *testing.T) {

@@ -240,7 +240,7 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 	var records []fleet.VM
 	for i, vm := range vms {
 		if !vm.existed {
-			vms[i].Spec = c.signSettings(ctx, vm.Spec)
+			vms[i].Spec = c.signNewSettings(ctx, vm.Spec)
 			vms[i].Sequence = max(vm.Sequence, floor.Sequence+1)
 			vms[i].Permit = c.authority.PermitToRun(c.fleet.AboveForgottenPermits(vms[i].VM))
 			records = append(records, vms[i].VM)

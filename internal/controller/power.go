@@ -416,7 +416,7 @@ func (c *Controller) renew(ctx context.Context, vm fleet.VM, edit func(next *fle
 	next := handover.Reboot(handover.Record{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()})
 	edit(&next)
 	if next.Signed.Serial == 0 {
-		next.Spec = c.signSettings(ctx, next.Spec)
+		next.Spec = c.signSettings(ctx, next)
 	}
 	var err error
 	if next.Permit, err = c.permitToRun(ctx, next); err != nil {

@@ -12,9 +12,17 @@ func (c *Controller) MaySignSettings(ctx context.Context) bool {
 }
 
 // signSettings returns the spec with its policy and virtual IPs signed as the VM's latest, unless
-// some agents are too old for that.
-func (c *Controller) signSettings(ctx context.Context, spec fleet.Spec) fleet.Spec {
-	if spec.Signed.Serial == 0 && !c.fleet.MaySignSettings(ctx) {
+// some agents are too old for that. One that was declared down may have come back so, with the VM.
+func (c *Controller) signSettings(ctx context.Context, vm fleet.VM) fleet.Spec {
+	if vm.Signed.Serial == 0 && (!c.fleet.MaySignSettings(ctx) || c.fleet.MayBeTooOld(ctx, vm.Host)) {
+		return vm.Spec
+	}
+	return c.authority.SignSettings(vm.Spec)
+}
+
+// signNewSettings is signSettings for a new VM. No host can keep those unsigned by posing as an old one.
+func (c *Controller) signNewSettings(ctx context.Context, spec fleet.Spec) fleet.Spec {
+	if !c.fleet.MaySignSettings(ctx) {
 		return spec
 	}
 	return c.authority.SignSettings(spec)

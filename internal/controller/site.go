@@ -34,8 +34,12 @@ func (s *site) placeAgain(vm fleet.Spec, at, home string) (string, error) {
 			return fits(vm, a)
 		case !fits(vm, a):
 			return free(a) > free(b) // the host that the refusal names
+		case a.IsTooOldFor(&vm) != b.IsTooOldFor(&vm):
+			return b.IsTooOldFor(&vm)
 		case a.Name == home || b.Name == home:
 			return a.Name == home
+		case a.TooOld != b.TooOld:
+			return b.TooOld // a new VM is signed once it has been placed
 		case a.CutOff != b.CutOff:
 			return b.CutOff
 		case a.DrainPrepared != b.DrainPrepared:

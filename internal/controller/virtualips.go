@@ -116,7 +116,7 @@ func (c *Controller) recordVirtualIPsOf(ctx context.Context, checked fleet.VM, c
 		case vm.Move.UnderWay(): // its destination has read the record already
 			return vm, errorf(connect.CodeFailedPrecondition, "%s is moving, and its virtual IPs cannot change meanwhile; repeat this command when the move has ended", vm.Name)
 		}
-		vm.Spec = c.signSettings(ctx, vm.Spec)
+		vm.Spec = c.signSettings(ctx, vm)
 		entry, swapped, err = c.ledger.Swap(ctx, entry, vm)
 	}
 	return entry.VM, err

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/audit"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/handover"
 )
 
 // ListVMs lists VMs by name.
@@ -128,11 +129,21 @@ func (c *Controller) checkDeletionsReachTheVMs(ctx context.Context, names []stri
 
 // delete stops a VM before it removes the record, so that none runs without
 // one. If the record has changed meanwhile, the VM may be elsewhere: start over.
+//
+// A boot may be on its way to the host. So a record that allows one is marked as stopped, and the
+// host is then told to stop the VM once more.
 func (c *Controller) delete(ctx context.Context, name string, fenced bool) error {
 	defer c.fleet.Booting(name)()
 	entry, err := c.ledger.VM(ctx, name)
 	for deleted := false; err == nil && entry.Exists && !deleted; {
 		errStop := c.stop(ctx, entry.VM, fenced)
+		if errStop == nil && c.mayYetBoot(entry) {
+			marked := entry.VM
+			marked.Stopped = true
+			marked.MayBeBooting = true
+			entry, _, err = c.ledger.Swap(ctx, entry, marked)
+			continue
+		}
 		if errStop == nil {
 			entry, deleted, err = c.ledger.Delete(ctx, entry)
 			continue
@@ -145,6 +156,13 @@ func (c *Controller) delete(ctx context.Context, name string, fenced bool) error
 		}
 	}
 	return err
+}
+
+// mayYetBoot leaves out a host that cannot be asked again.
+func (c *Controller) mayYetBoot(entry ledger.Entry) bool {
+	host, _ := c.fleet.Host(entry.VM.Host)
+	isAway := host.Down && host.Report.Silent()
+	return host.HasAgent() && !isAway && handover.MayBoot(handover.Record(entry), entry.VM.Spec, host.Name)
 }
 
 func (c *Controller) stop(ctx context.Context, vm fleet.VM, fenced bool) error {
@@ -255,7 +273,7 @@ func (c *Controller) setPolicy(ctx context.Context, entry ledger.Entry, change *
 		if err != nil {
 			return vm, connect.NewError(connect.CodeInvalidArgument, err)
 		}
-		vm.Spec = c.signSettings(ctx, vm.Spec)
+		vm.Spec = c.signSettings(ctx, vm)
 	}
 	return vm, err
 }

@@ -181,11 +181,17 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 		if json.Unmarshal(old, &census) != nil || census.Incarnation == "" {
 			census = Census{}
 		}
+		knownToHaveForgotten := census.Forgot && census.Incarnation == incarnation
 		if err := t.catchUp(ctx, &census, incarnation); err != nil {
 			return nil, err
 		}
 		if edit != nil {
 			edit(&census)
+		}
+		if census.Forgot && !knownToHaveForgotten {
+			if err := t.takeBackDowns(ctx); err != nil {
+				return nil, err
+			}
 		}
 		return json.Marshal(census)
 	})
@@ -210,6 +216,25 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 	}
 	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.EditionDigest, census.EditionSince, census.Moves, census.Reserved, networks, absences})
 	return census, hosts, nil
+}
+
+// takeBackDowns is for a store that has just been found to have forgotten something. A host that its
+// records declare down may have come back since, and would then pass for safe to power off.
+func (t *Taker) takeBackDowns(ctx context.Context) error {
+	var names []string
+	for _, h := range t.fleet.Hosts("") {
+		if h.Down && !h.Forgotten {
+			names = append(names, h.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	if err := t.ledger.UpdateHosts(ctx, names, func(h *fleet.Host) { h.Down = false }); err != nil {
+		return err
+	}
+	slog.Warn("the store has gone back to older records, so these hosts no longer count as down; declare down again those that are powered off", "hosts", names)
+	return t.fleet.Sync(ctx)
 }
 
 func (t *Taker) catchUp(ctx context.Context, census *Census, incarnation string) error {

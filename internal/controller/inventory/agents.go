@@ -439,7 +439,7 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return inv.stateWithoutCopy(vm)
 	case vm.Move.UnderWay() && !inv.ahead[vm.Move.ID]:
 		return ferryv1.Moving
-	case h.HasAgent() && !h.report.Answered() || vm.Incarnation != inv.incarnation || fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
+	case h.HasAgent() && !h.report.Answered() || inv.stale[vm.Name] || fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
 		return ferryv1.Unknown
 	case h.report.Asked.After(h.vms[vm.Name]) && h.report.CopyOf(vm.Name) == nil:
 		return ferryv1.Unknown // the host has yet to vouch, or the VM would be lost

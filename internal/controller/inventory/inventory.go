@@ -208,10 +208,10 @@ func (inv *Inventory) add(vm fleet.VM, changed time.Time) {
 	if vm.Move.UnderWay() {
 		inv.underWay[vm.Name] = true
 	}
-	if vm.Incarnation != inv.incarnation {
+	h := inv.host(vm.Host)
+	if vm.Incarnation != inv.incarnation && !h.ThirdParty { // which has no agent that could ever vouch
 		inv.stale[vm.Name] = true
 	}
-	h := inv.host(vm.Host)
 	h.vms[vm.Name] = changed
 	h.heldVMs = h.heldVMs || vm.Memory > 0
 	h.count(vm, 1)

@@ -36,3 +36,18 @@ func (inv *Inventory) maySignSettings() (may bool, unasked []string) {
 	slices.Sort(unasked)
 	return len(unasked) == 0, unasked
 }
+
+// MayBeTooOld is false only if the host has no agent, or one that is known to read signed settings.
+func (inv *Inventory) MayBeTooOld(ctx context.Context, name string) bool {
+	h, _ := inv.Host(name)
+	if h.HasAgent() && h.Report.Asked.IsZero() {
+		inv.Ask(ctx, name)
+		h, _ = inv.Host(name)
+	}
+	return h.HasAgent() && !h.Report.ReadsSignedSettings
+}
+
+// isTooOld reports whether the host's agent is of release 0.1, although signing has begun.
+func (inv *Inventory) isTooOld(h *host) bool {
+	return inv.sawSignedSettings && h.report.Addr.IsValid() && !h.report.ReadsSignedSettings
+}
