@@ -232,6 +232,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 103: a host that comes back on the old release gets records that it cannot read](bug-103-an-old-host-comes-back.md) | Fixed. |
 | [Bug 105: two tenants can share a route distinguisher](bug-105-one-distinguisher-for-two-tenants.md) | Fixed. |
 | [Bug 106: a server behind another speaker is `unknown` for good](bug-106-third-parties-stay-unknown.md) | Fixed. |
+| [Bug 109: a create that is refused late destroys a running VM](bug-109-a-refused-create-destroys-a-vm.md) | Fixed. |
+| [Bug 110: a restore puts a host back in its old rack](bug-110-a-restored-rack.md) | Fixed. |
 
 ## Writing an entry
 

@@ -142,7 +142,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	measureCopies(node.Metrics, mover.vms)
 	measureEndpoint(node.Metrics, routes)
 
-	registration := new(registration)
+	registration := &registration{rack: self.Rack}
 	go registration.keep(ctx, store, self, node.Log, mover.storeChanged)
 	go mover.receiver.Serve(listener)
 	go routes.Run(ctx)

@@ -22,3 +22,33 @@ func TestNoLateBootOutlastsADeletion(t *testing.T) {
 	r.expect(0, "vm delete web")
 	r.wantNoCopies("r0h0")
 }
+
+// The host takes long to refuse a boot, and meanwhile other commands get a VM of that name running.
+func TestARefusedCreateDestroysNoVMThatRunsByThen(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for _, c := range []struct {
+		vm, runsOn string
+		meanwhile  []string
+	}{
+		{"replaced", "r1h0", []string{"vm delete replaced", "vm create replaced --memory 32MiB --at r1h0"}},
+		{"repeated", "r0h0", []string{"vm create repeated --at r0h0"}},
+	} {
+		r.refuseBootAfter.Store(c.vm, func() {
+			for _, command := range c.meanwhile {
+				if got := r.run(command); got.code != 0 {
+					t.Errorf("%s: %+v", command, got)
+				}
+			}
+		})
+		if got := r.run("vm create " + c.vm + " --at r0h0"); got.code == 0 {
+			t.Errorf("the refused create of %s has succeeded", c.vm)
+		}
+		r.mu.Lock()
+		runs := r.copies[c.runsOn][c.vm] != nil
+		r.mu.Unlock()
+		if host := r.record(c.vm).Host; !runs || host != c.runsOn {
+			t.Errorf("%s should run on %s; it has a copy there: %v, and its record says %q", c.vm, c.runsOn, runs, host)
+		}
+	}
+}

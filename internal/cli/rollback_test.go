@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -293,4 +294,45 @@ func TestAServerBehindAThirdPartyIsStillRunningAfterTheStoreRestarts(t *testing.
 	r.expect(0, "vm list server", "running")
 	r.afterPowerCut(r.store.Restart)
 	r.expect(0, "vm list server", "running")
+}
+
+// restoreRack restores a backup in which r0h1 is in the rack r1. The controller is stopped meanwhile.
+func (r *rig) restoreRack(meanwhile func()) {
+	r.stopController()
+	must.Do(r, r.ledger.UpdateHosts(r.Context(), []string{"r0h1"}, func(h *fleet.Host) { h.Rack = "r1" }))
+	must.Do(r, r.ledger.PutDocument(r.Context(), ledgerv1.RestoreMark, []byte("today")))
+	r.store.Restart()
+	meanwhile()
+	r.startController()
+	r.await("a controller leads", func() bool { return r.run("host list").code == 0 })
+}
+
+func TestARestoreTakesNoHostOutOfItsRack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r1h0")
+	backup := must.Get(r.ledger.Document(t.Context(), "census"))
+	r.expect(0, "vm create db --at r1h0") // which begins a new edition, as a change of rack does
+	r.restoreRack(func() {
+		must.Do(t, r.ledger.PutDocument(t.Context(), "census", backup))
+		r.setDead("r0h1", true)
+	})
+	if h := must.Get(r.ledger.Host(t.Context(), "r0h1")); h.Rack != "r0" {
+		t.Errorf("r0h1 is in %s", h.Rack)
+	}
+}
+
+// The controller has lost its disk too, so only the host knows.
+func TestARackIsNotSafeWhileARestoredHostSaysThatItIsThere(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.restoreRack(func() {
+		must.Do(t, os.RemoveAll(r.disk))
+		r.refusedRacks.Store("r0h1", "r0")
+	})
+	r.expect(0, "cordon r0")
+	r.await("the host has been heard", func() bool {
+		return strings.Contains(r.run("host check r0 --wait 0s").stdout, "r0h1 says that it is in r0")
+	})
+	r.expect(3, "host check r0 --wait 0s", "ferry cordon r0h1")
 }

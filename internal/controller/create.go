@@ -268,11 +268,30 @@ func (c *Controller) bootNew(ctx context.Context, vm newVM) error {
 		return nil
 	}
 	if bootWasRefused(err) && !vm.existed {
-		if err := c.delete(ctx, vm.Name, false); err != nil {
-			slog.Warn("cannot delete a VM that failed to boot; it will be listed as lost", "vm", vm.Name, "error", err)
+		if err := c.withdrawRecord(ctx, vm.VM); err != nil {
+			slog.Warn("cannot delete the record of a VM that failed to boot", "vm", vm.Name, "error", err)
 		}
 	}
 	return fromAgent("boot "+vm.Name, vm.Host, err)
+}
+
+// withdrawRecord deletes the record of a new VM that has not booted. A refusal can take many seconds, in
+// which another command may have booted the VM, or given its name to another. So this destroys no copy,
+// and leaves any later record alone.
+func (c *Controller) withdrawRecord(ctx context.Context, vm fleet.VM) error {
+	entry, err := c.ledger.VM(ctx, vm.Name)
+	if err != nil || !entry.Exists || entry.VM.Permit != vm.Permit || entry.VM.Sequence != vm.Sequence || entry.VM.Move.ID != "" {
+		return err
+	}
+	entry, barred, err := c.barBoots(ctx, entry)
+	if err != nil || !barred {
+		return err
+	}
+	if err := c.confirmAbsent(ctx, entry.VM); err != nil {
+		return err
+	}
+	_, _, err = c.ledger.Delete(ctx, entry)
+	return err
 }
 
 // boot has a VM's host boot it, unless it runs already.

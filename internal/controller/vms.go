@@ -138,10 +138,7 @@ func (c *Controller) delete(ctx context.Context, name string, fenced bool) error
 	for deleted := false; err == nil && entry.Exists && !deleted; {
 		errStop := c.stop(ctx, entry.VM, fenced)
 		if errStop == nil && c.mayYetBoot(entry) {
-			marked := entry.VM
-			marked.Stopped = true
-			marked.MayBeBooting = true
-			entry, _, err = c.ledger.Swap(ctx, entry, marked)
+			entry, _, err = c.barBoots(ctx, entry)
 			continue
 		}
 		if errStop == nil {
@@ -156,6 +153,14 @@ func (c *Controller) delete(ctx context.Context, name string, fenced bool) error
 		}
 	}
 	return err
+}
+
+// barBoots marks a record as stopped, so that no boot can begin under it. One may be under way.
+func (c *Controller) barBoots(ctx context.Context, entry ledger.Entry) (now ledger.Entry, barred bool, err error) {
+	marked := entry.VM
+	marked.Stopped = true
+	marked.MayBeBooting = true
+	return c.ledger.Swap(ctx, entry, marked)
 }
 
 // mayYetBoot leaves out a host that cannot be asked again.

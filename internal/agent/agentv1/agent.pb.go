@@ -1363,7 +1363,9 @@ type StatusResponse struct {
 	// The latest moves whose staged copy the host has destroyed without its having run.
 	DiscardedMoves []string `protobuf:"bytes,40,rep,name=discarded_moves,json=discardedMoves,proto3" json:"discarded_moves,omitempty"`
 	// Of the list of hosts that it keeps. Absent if the agent is too old to keep one.
-	HostList      *Edition `protobuf:"bytes,64,opt,name=host_list,json=hostList,proto3" json:"host_list,omitempty"`
+	HostList *Edition `protobuf:"bytes,64,opt,name=host_list,json=hostList,proto3" json:"host_list,omitempty"`
+	// The rack that the agent is set to, if the store refuses its settings.
+	RefusedRack   string `protobuf:"bytes,70,opt,name=refused_rack,json=refusedRack,proto3" json:"refused_rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1522,6 +1524,13 @@ func (x *StatusResponse) GetHostList() *Edition {
 		return x.HostList
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetRefusedRack() string {
+	if x != nil {
+		return x.RefusedRack
+	}
+	return ""
 }
 
 type Allowance struct {
@@ -3990,7 +3999,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb0\t\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xdc\t\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -4014,7 +4023,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0eledger_time_ns\x183 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\xb0\xf6\x8c\xf4\x9e\xeb?(\x00R\fledgerTimeNs\x12A\n" +
 	"\tleftovers\x18\x15 \x03(\v2\x18.ferry.agent.v1.LeftoverB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tleftovers\x128\n" +
 	"\x0fdiscarded_moves\x18( \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x04r\x02(@R\x0ediscardedMoves\x124\n" +
-	"\thost_list\x18@ \x01(\v2\x17.ferry.agent.v1.EditionR\bhostList\x1a:\n" +
+	"\thost_list\x18@ \x01(\v2\x17.ferry.agent.v1.EditionR\bhostList\x12*\n" +
+	"\frefused_rack\x18F \x01(\tB\a\xbaH\x04r\x02(@R\vrefusedRack\x1a:\n" +
 	"\fPacketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aX\n" +

@@ -2,6 +2,7 @@ package census
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -218,6 +219,24 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 	return census, hosts, nil
 }
 
+// putBackRacks undoes a restore's change of hosts' racks, which the store would not let them undo themselves.
+// It does nothing after a wipe, or unless this controller remembers a later list of hosts than the census has.
+func (t *Taker) putBackRacks(ctx context.Context, census Census) error {
+	if census.CountFound == 0 || !t.memory.Edition.Supersedes(census.Edition) {
+		return nil
+	}
+	for _, known := range t.memory.Hosts {
+		if h, recorded := t.fleet.Host(known.Name); !recorded || h.Forgotten || h.Rack == known.Rack {
+			continue
+		}
+		err := t.ledger.UpdateHosts(ctx, []string{known.Name}, func(h *fleet.Host) { h.Rack, h.Uplink = known.Rack, known.Uplink })
+		if err = cmp.Or(err, t.fleet.Sync(ctx)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // takeBackDowns is for a store that has just been found to have forgotten something. A host that its
 // records declare down may have come back since, and would then pass for safe to power off.
 func (t *Taker) takeBackDowns(ctx context.Context) error {
@@ -246,6 +265,9 @@ func (t *Taker) catchUp(ctx context.Context, census *Census, incarnation string)
 		census.begin(incarnation, len(marks) > 0, time.Now().UnixMicro())
 	}
 	if t.memory.Incarnation != incarnation {
+		if err := t.putBackRacks(ctx, *census); err != nil {
+			return err
+		}
 		if err := t.putBackNetworks(ctx, *census); err != nil {
 			return err
 		}

@@ -42,6 +42,8 @@ type Report struct {
 
 	LedgerTimeNs int64 // as the host had it; zero if it had none
 
+	RefusedRack string // which its settings name, and its record may not
+
 	ReadsSignedSettings bool
 	KeepsHostList       bool
 	HostList            fleet.Edition // of the list of hosts that it keeps
@@ -193,6 +195,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 			h.report.HadSession = before.HadSession
 		}
 		h.report.ReadsSignedSettings = status.ReadsSignedSettings
+		h.report.RefusedRack = status.RefusedRack
 		h.report.KeepsHostList = status.HostList != nil
 		h.report.HostList = status.HostList.Fleet()
 		if status.LacksRoutes {

@@ -45,6 +45,7 @@ func (inv *Inventory) survey(ctx context.Context, place string) (unheardWitnesse
 	unregistered := maps.Clone(hops)
 	claimants := map[string]string{}
 	fenced := inv.downAndAccountedFor()
+	everForgot := inv.StoreHasEverForgotten() // or else any host could hold up any rack's drain
 	for _, h := range inv.Hosts("") {
 		// A host of the place is a blocker in its own right until it answers.
 		if addr := h.Addr.String(); h.provedItsAddress() || believed[h.Name] || fenced[h.Name] || !h.Down && plan.In(h.Host, place) {
@@ -55,6 +56,8 @@ func (inv *Inventory) survey(ctx context.Context, place string) (unheardWitnesse
 		switch {
 		case oneHost && h.Rack == place:
 			blockers = append(blockers, ambiguousName(h.Name, place))
+		case everForgot && !oneHost && h.Report.RefusedRack == place && h.Rack != place && !h.Down:
+			blockers = append(blockers, inAnotherRack(h, place))
 		case !mayBeInPlace(h):
 		case !plan.In(h.Host, place):
 			if h.holdsVMs() {
@@ -145,6 +148,14 @@ func ambiguousName(host, name string) *ferryv1.Blocker {
 		Kind: ferryv1.BlockedByHost, Subject: host,
 		Reason: fmt.Sprintf("%s is the name of a host, and also of the rack that %s says it is in", name, host),
 		Cure:   fmt.Sprintf("ferry cordon %s, set another rack in /etc/ferry/agent.yaml there, and restart its agent; or remove whichever of the two hosts does not belong", host),
+	}
+}
+
+func inAnotherRack(h Host, rack string) *ferryv1.Blocker {
+	return &ferryv1.Blocker{
+		Kind: ferryv1.BlockedByHost, Subject: h.Name,
+		Reason: fmt.Sprintf("%s says that it is in %s, and its record, which may be from a backup, has it in %s", h.Name, rack, h.Rack),
+		Cure:   fmt.Sprintf("if the host is right, ferry cordon %s, which lets it correct its record; if not, set its rack in /etc/ferry/agent.yaml, and restart its agent", h.Name),
 	}
 }
 

@@ -1,0 +1,14 @@
+# Bug 110: a restore puts a host back in its old rack
+
+**State:** fixed.
+
+**How it showed.** An independent tester took a backup, moved a host to the rack r0, and restored the backup. `ferry drain r0` then moved a VM onto that host, and called r0 safe to power off.
+
+**Cause.** The store lets a host change its rack only while it is cordoned, so the agent could not correct the restored record. It carried on under that record, and told no controller.
+
+**Fix.** The first controller to find the restore puts back the racks that it remembers (`census.Taker.putBackRacks`). In case the controllers have lost their disks too, an agent whose settings are refused now reports its rack.
+Once a store has been wiped or restored, such a report keeps that rack from being drained or safe, and the answer says how to go on. If no controller remembers and the agent is silent, the backup is all that is left to go by.
+
+**Cost.** An agent's status has the new field `refused_rack`. After a wipe or a restore, a host that lies can hold up another rack's drain until it is cordoned or declared down.
+
+**Tests.** `TestARestoreTakesNoHostOutOfItsRack` and `TestARackIsNotSafeWhileARestoredHostSaysThatItIsThere`.
