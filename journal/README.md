@@ -234,6 +234,10 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 106: a server behind another speaker is `unknown` for good](bug-106-third-parties-stay-unknown.md) | Fixed. |
 | [Bug 109: a create that is refused late destroys a running VM](bug-109-a-refused-create-destroys-a-vm.md) | Fixed. |
 | [Bug 110: a restore puts a host back in its old rack](bug-110-a-restored-rack.md) | Fixed. |
+| [Bug 111: a host that is launching a VM is called safe after a change of leader](bug-111-safe-while-it-launches.md) | Fixed. |
+| [Bug 112: a restore connects a deleted external VM again](bug-112-a-deleted-server-comes-back.md) | Fixed. |
+| [Bug 113: a new VM gets the address of a forgotten server behind another speaker](bug-113-a-forgotten-servers-address.md) | Fixed. |
+| [Bug 114: the procedure for changing the store's members leaves the daemons with the old list](bug-114-a-change-of-members-half-done.md) | Fixed. |
 
 ## Writing an entry
 

@@ -122,6 +122,15 @@ func TestEveryAlertLinksToTheRunbook(t *testing.T) {
 	}
 }
 
+// A daemon reads the list of members only when it starts.
+func TestAChangeOfTheStoresMembersEndsWithARestartOfTheOtherDaemons(t *testing.T) {
+	_, procedure, _ := strings.Cut(readFile(t, os.DirFS("../.."), "docs/install.md"), "### Change the members")
+	procedure, _, _ = strings.Cut(procedure, "###")
+	if !strings.Contains(procedure, "Restart every controller, reflector and agent") {
+		t.Errorf("the procedure lacks that step:%s", procedure)
+	}
+}
+
 func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
 	journal := os.DirFS("../../journal")
 	entries, err := fs.Glob(journal, "*.md")

@@ -33,6 +33,7 @@ type api struct {
 	clock        agentv1.Clock
 	ledgerTime   *timeKeeper
 	vms          *localvm.Host
+	starts       starts
 	sender       *source.Sender
 	receiver     *destination.Receiver
 	records      localvm.Records
@@ -79,6 +80,11 @@ func (a *api) find(name string) (*localvm.Copy, error) {
 }
 
 func (a *api) Start(ctx context.Context, req *connect.Request[agentv1.StartRequest]) (*connect.Response[agentv1.StartResponse], error) {
+	done, err := a.starts.begin(req.Msg.Vm, req.Msg.Term)
+	if err != nil {
+		return reply[agentv1.StartResponse](nil, err)
+	}
+	defer done()
 	return reply(&agentv1.StartResponse{}, a.vms.Boot(ctx, req.Msg.Vm))
 }
 
@@ -112,6 +118,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 	}
 	in, out := a.metrics.traffic()
 	status := &agentv1.StatusResponse{Incarnation: a.registration.incarnation(), Packets: packets, TenantIn: float64(in), TenantOut: float64(out)}
+	status.Starting = a.starts.report(req.Msg.Term) // before the copies, so that one which is launched meanwhile is not missed
 	if stopped := req.Msg.Stopped; stopped != nil {
 		a.vms.ExpectStopped(stopped.Digests)
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -50,5 +51,26 @@ func TestARefusedCreateDestroysNoVMThatRunsByThen(t *testing.T) {
 		if host := r.record(c.vm).Host; !runs || host != c.runsOn {
 			t.Errorf("%s should run on %s; it has a copy there: %v, and its record says %q", c.vm, c.runsOn, runs, host)
 		}
+	}
+}
+
+// The last leader has told the host to start the VM, and the host's storage is slow.
+func TestAHostIsNotSafeWhileItLaunchesAVMForAFormerLeader(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h0")
+	r.hold("r0h0", "web", nil)
+	r.starting.Store("r0h0", "web")
+	r.afterLeaderRestarts()
+	r.expect(0, "cordon r0h0")
+	r.expect(3, "host check r0h0 --wait 0s", "web is being started")
+	r.expect(0, "vm list web", "unknown")
+
+	var polled atomic.Pointer[agentv1.Term]
+	r.onPoll.Store("r0h0", func(poll *agentv1.StatusRequest) { polled.Store(poll.Term) })
+	r.starting.Clear()
+	r.expect(0, "host check r0h0")
+	if polled.Load().GetNumber() == 0 {
+		t.Error("the leader's poll ends no earlier term")
 	}
 }

@@ -119,6 +119,10 @@ func (c *Controller) repair(ctx context.Context, d reflector.Difference, by audi
 	if !audit.Credible(vm, d.Has.Sequence, len(d.Hosts)) {
 		return mayBeLying(d.Hosts[0]), false
 	}
+	// No running copy can speak for such a record, so the tombstone is the later news.
+	if vm.Hypervisor == fleet.External && vm.Incarnation != c.fleet.Incarnation() && d.Has.Deleted() {
+		return fmt.Sprintf("%s was deleted, and the store has since gone back to an older record; run ferry vm delete %[1]s, and create it again if it should exist", vm.Name), false
+	}
 	if by == unattended && vm.Reclaimed { // the route may be that of a host with a better claim
 		if err := c.checkRunsNowhereElse(ctx, vm, false); err != nil {
 			return messageOf(err), false

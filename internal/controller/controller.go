@@ -136,6 +136,7 @@ func (c *Controller) lead(ctx context.Context) {
 		slog.Warn("this controller was elected, but could not read which hosts have reported", "error", err)
 		return
 	}
+	c.fleet.BeginTerm(inherited.Incarnation, inherited.Count)
 	c.fleet.NoteReserved(inherited.Reserved)
 	c.fleet.TakeOverClock(ctx)
 	background.Go(func() { c.keepSavingVouched(ctx) })

@@ -39,9 +39,15 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 	if err := c.checkHostsAnswer(ctx, req.Vms); err != nil {
 		return nil, err
 	}
+	var servers []fleet.Spec
+	if len(existing) < len(names) {
+		if servers, err = c.forgottenServers(ctx, t); err != nil {
+			return nil, err
+		}
+	}
 	var vms []newVM
 	err = t.jobs.WithRoom(func(room plan.Fleet) error {
-		vms, err = c.draft(ctx, req, room)
+		vms, err = c.draft(ctx, req, room, servers)
 		if err != nil {
 			return err
 		}
@@ -138,12 +144,13 @@ type newVM struct {
 }
 
 // draft gives each VM a host and addresses. If one cannot have them, none is made.
-func (c *Controller) draft(ctx context.Context, req *ferryv1.CreateVMsRequest, room plan.Fleet) ([]newVM, error) {
+func (c *Controller) draft(ctx context.Context, req *ferryv1.CreateVMsRequest, room plan.Fleet, forgottenServers []fleet.Spec) ([]newVM, error) {
 	wanted := req.Vms
 	book, err := c.addressBook(ctx, tenantsOf(wanted))
 	if err != nil {
 		return nil, err
 	}
+	reserveServers(book, forgottenServers, wanted)
 	if req.WithoutBroadcast {
 		book.AllowLargeTenants()
 	}
@@ -317,7 +324,7 @@ func (c *Controller) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 	}
 	agent, err := c.fleet.Agent(vm.Host)
 	if err == nil {
-		_, err = agent.Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name}))
+		_, err = agent.Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name, Term: c.fleet.Term()}))
 		noteAction(ctx, vm.Name, err)
 		c.fleet.SetBooted(vm.Name, err == nil)
 	}
@@ -333,7 +340,14 @@ func (c *Controller) reconnect(ctx context.Context, vm fleet.VM) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, reconnectTimeout)
 	defer cancel()
-	if err := c.boot(ctx, vm); err != nil {
+	var err error
+	if c.fleet.IsUnproven(vm) {
+		err = c.checkNoRivalRuns(vm, false)
+	}
+	if err == nil {
+		err = c.boot(ctx, vm)
+	}
+	if err != nil {
 		slog.Debug("cannot reconnect an external VM yet", "vm", vm.Name, "error", err)
 		return
 	}

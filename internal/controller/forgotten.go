@@ -128,7 +128,7 @@ func (m *routeMender) mayBury(d reflector.Difference, hosts []inventory.Host, ta
 		if host := hosts[at]; host.HasAgent() && host.Report.Silent() && !host.Down {
 			return errors.New("if its VM runs, start its host's agent, which will claim it; if that host is powered off, declare it with `ferry host down`")
 		}
-		if _, shared := taken.Find(nicOf(*d.Has)); !hosts[at].HasAgent() && !hosts[at].Down && shared == "" {
+		if !hosts[at].HasAgent() && !hosts[at].Down {
 			return fmt.Errorf("%s cannot say whether a server has this route; register the server again with `ferry vm create`, and delete it if it is gone", hosts[at].Name)
 		}
 	}

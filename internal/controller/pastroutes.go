@@ -2,11 +2,14 @@ package controller
 
 import (
 	"context"
+	"fmt"
+	"net/netip"
 	"slices"
 
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/address"
 	"github.com/tallowmere/ferry/internal/controller/audit"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -52,4 +55,49 @@ func (c *Controller) outbidForgottenRoutes(ctx context.Context, t *term, wanted 
 		}
 	}
 	return nil
+}
+
+// forgottenServers returns the routes that lead to other speakers, and that no record explains. Such a speaker has no
+// agent to put a record back, so those routes are all that shows its servers' addresses to be taken.
+func (c *Controller) forgottenServers(ctx context.Context, t *term) (servers []fleet.Spec, err error) {
+	hosts := c.fleet.Hosts("")
+	speakers := map[netip.Addr]string{}
+	for _, h := range hosts {
+		if h.ThirdParty && !h.Down {
+			speakers[h.Addr] = h.Name
+		}
+	}
+	if len(speakers) == 0 || !c.fleet.StoreHasEverForgotten() {
+		return nil, nil
+	}
+	c.askHostsNotYetAsked(ctx)
+	if !c.needsMending(t.mender, true) {
+		return nil, nil
+	}
+	found, err := c.routes.Audit(ctx, recordsOf(hosts))
+	if err != nil {
+		return nil, errorf(connect.CodeFailedPrecondition, "the store may have forgotten a server behind another speaker, and the routes cannot be read: %v\n  try: check that a reflector is up, and repeat this command", err)
+	}
+	for _, d := range found.Differences {
+		if d.Forgotten() && !d.Has.Deleted() && speakers[d.Has.Host] != "" {
+			name := fmt.Sprintf("a server behind %s that the store has forgotten (%s)", speakers[d.Has.Host], d.Has.MAC)
+			servers = append(servers, fleet.Spec{Name: name, NIC: nicOf(*d.Has)})
+		}
+	}
+	return servers, nil
+}
+
+// reserveServers keeps the servers' addresses from the wanted VMs, unless one of those is that server.
+func reserveServers(book *address.Book, servers []fleet.Spec, wanted []*ferryv1.NewVM) {
+	for _, server := range servers {
+		isWanted := slices.ContainsFunc(wanted, func(w *ferryv1.NewVM) bool {
+			spec, err := w.Spec.Fleet()
+			return err == nil && spec.Hypervisor == fleet.External && spec.MAC == server.MAC
+		})
+		for tenant := range tenantsOf(wanted) { // any order
+			if !isWanted && book.VNI(tenant) == server.VNI {
+				book.Reserve(tenant, server.Name, server.NIC)
+			}
+		}
+	}
 }

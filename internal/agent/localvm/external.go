@@ -1,8 +1,10 @@
 package localvm
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/url"
 	"os"
@@ -11,6 +13,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/network/location"
 )
 
 // An external holds a VM that Ferry does not run. In place of a keeper it has a
@@ -121,3 +125,21 @@ func (e external) Close() error          { return nil }
 func (e external) CauseOfDeath() string  { return "interface " + e.spec.Interface + " was removed" }
 
 func (e external) OrdinaryMemory() fleet.Bytes { return 0 }
+
+// checkWasNotDeleted is for an External VM whose record is from before the store began again. Such a
+// VM is connected without an order, and only the routes remember a deletion that the store has lost.
+func (h *Host) checkWasNotDeleted(ctx context.Context, record handover.Record) error {
+	vm := record.VM
+	if vm.Hypervisor != fleet.External || vm.Incarnation == record.Incarnation {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, routesTimeout)
+	defer cancel()
+	if err := h.config.Routes.AwaitWhole(ctx); err != nil {
+		return fmt.Errorf("%s cannot connect %s: %w", h.config.Self.Name, vm.Name, err)
+	}
+	if last, found := h.config.Routes.Highest(location.KeyOf(vm.NIC)); found && last.Deleted() && last.Sequence > vm.Sequence {
+		return fmt.Errorf("%s was deleted, and the store has since gone back to an older record; run ferry vm delete %[1]s, and create it again if it should exist", vm.Name)
+	}
+	return nil
+}

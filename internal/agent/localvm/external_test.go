@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -46,5 +47,30 @@ func TestAGatewayIsAdoptedAlthoughItsDirectoryIsFull(t *testing.T) {
 	must.Do(t, h.adoptExternals())
 	if _, err := os.Stat(earlier.path); err != nil || wire.closed {
 		t.Errorf("the gateway's port is closed: %v; its note: %v", wire.closed, err)
+	}
+}
+
+// deletedGateway stands for a restored record, and for a table that has the later tombstone.
+type deletedGateway struct {
+	Ledger
+	*gatewayWire
+}
+
+func (deletedGateway) VM(context.Context, string) (ledger.Entry, error) {
+	vm := fleet.VM{Spec: fleet.Spec{Name: "gateway", Hypervisor: fleet.External}, Host: "A", Sequence: 1, Incarnation: "old"}
+	return ledger.Entry{VM: vm, Exists: true, Incarnation: "new"}, nil
+}
+
+func (deletedGateway) AwaitWhole(context.Context) error { return nil }
+
+func (deletedGateway) Highest(key location.Key) (location.Route, bool) {
+	return location.Route{Key: key, Sequence: 2}, true
+}
+
+func TestADeletedGatewayIsNotConnectedFromARestoredRecord(t *testing.T) {
+	world := deletedGateway{gatewayWire: new(gatewayWire)}
+	h := NewHost(t.Context(), Config{Self: fleet.Host{Name: "A"}, Records: Records{Ledger: world}, Network: world.gatewayWire, Routes: world, ExternalsDir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})
+	if err := h.Boot(t.Context(), "gateway"); err == nil || !strings.Contains(err.Error(), "was deleted") {
+		t.Errorf("the boot ended with %v", err)
 	}
 }

@@ -155,6 +155,9 @@ func (h *Host) Boot(ctx context.Context, name string) error {
 	if err := h.awaitRoutesToBoot(ctx, spec); err != nil {
 		return err
 	}
+	if err := h.checkWasNotDeleted(ctx, record); err != nil {
+		return err
+	}
 	if _, err := h.reserve(ctx, spec, ""); err != nil {
 		return err
 	}

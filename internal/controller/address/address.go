@@ -66,6 +66,16 @@ func (b *Book) Note(vm fleet.Spec) {
 	}
 }
 
+// Reserve marks the addresses of something that has no record as taken.
+func (b *Book) Reserve(tenant, holder string, nic fleet.NIC) {
+	n := b.network(tenant, nic.VNI)
+	n.macs[nic.MAC] = holder
+	n.ips[nic.IP] = holder
+	if nic.IP6.IsValid() {
+		n.ips[nic.IP6] = holder
+	}
+}
+
 // NoteNetwork notes only which network a VM is on. That is enough, and far quicker,
 // for a tenant that will be assigned nothing.
 //

@@ -25,6 +25,7 @@ type Report struct {
 
 	Addr                netip.Addr // at which it answered, and so proved the address to be its own
 	Copies              []*agentv1.Copy
+	Starting            []string // the VMs that it may be launching
 	Unmanaged           []*agentv1.UnmanagedDomain
 	Leftovers           []*agentv1.Leftover
 	Spares              []string // the VMs whose memory it has kept from an aborted move
@@ -157,7 +158,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	asked := time.Now()
 	call, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{Stopped: inv.stoppedOn(name), LedgerTimeNs: inv.ledgerTime()}))
+	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{Stopped: inv.stoppedOn(name), LedgerTimeNs: inv.ledgerTime(), Term: inv.Term()}))
 	if ctx.Err() != nil {
 		return // the caller gave up, which says nothing about the host
 	}
@@ -195,6 +196,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 			h.report.HadSession = before.HadSession
 		}
 		h.report.ReadsSignedSettings = status.ReadsSignedSettings
+		h.report.Starting = status.Starting
 		h.report.RefusedRack = status.RefusedRack
 		h.report.KeepsHostList = status.HostList != nil
 		h.report.HostList = status.HostList.Fleet()
@@ -375,6 +377,14 @@ func (inv *Inventory) SetBooted(name string, booted bool) {
 	}
 }
 
+// BeginTerm says that this controller leads, under a number that is higher than any earlier leader's.
+func (inv *Inventory) BeginTerm(incarnation string, number int64) {
+	inv.term.Store(&agentv1.Term{Incarnation: incarnation, Number: number})
+}
+
+// Term is the last in which this controller has led, or nil.
+func (inv *Inventory) Term() *agentv1.Term { return inv.term.Load() }
+
 // Rebooting says that a VM is to be started again on its host, until done is called.
 func (inv *Inventory) Rebooting(name string) (done func()) {
 	count := func(n int) {
@@ -400,7 +410,8 @@ func (inv *Inventory) BootingOn(host string) (names []string) {
 	}
 	for name, changed := range h.vms { // any order
 		vm := inv.vms[name]
-		if vm.Hypervisor != fleet.External && (inv.booting[name]+inv.rebooting[name] > 0 || !vm.Stopped && changed.After(h.report.Asked)) {
+		isStarting := inv.booting[name]+inv.rebooting[name] > 0 || slices.Contains(h.report.Starting, name)
+		if vm.Hypervisor != fleet.External && (isStarting || !vm.Stopped && changed.After(h.report.Asked)) {
 			names = append(names, name)
 		}
 	}
@@ -475,7 +486,7 @@ func (inv *Inventory) hasFreshReport(h *host, vm fleet.VM) bool {
 
 // lacks reports whether the host is known to hold no copy of the VM.
 func (inv *Inventory) lacks(h *host, vm fleet.VM) bool {
-	return inv.hasFreshReport(h, vm) && h.report.CopyOf(vm.Name) == nil
+	return inv.hasFreshReport(h, vm) && h.report.CopyOf(vm.Name) == nil && !slices.Contains(h.report.Starting, vm.Name)
 }
 
 // isAbsent reports whether the hosts that the VM's record names are known to hold no copy.

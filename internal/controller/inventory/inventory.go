@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
@@ -54,6 +55,7 @@ type Inventory struct {
 
 	sawSignedSettings bool // in any record, ever
 
+	term      atomic.Pointer[agentv1.Term]
 	clockTerm context.Context // the last term whose clock has been set
 }
 

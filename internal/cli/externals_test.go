@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/reflector"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+const createServer = "vm create server --at frr --interface server --mac 02:77:00:00:00:09"
+
+// restoreWithRoutes restores the store to what it has now. The endpoints have kept these routes.
+func (r *rig) restoreWithRoutes(kept ...reflector.Difference) {
+	r.stopController()
+	must.Do(r, r.ledger.PutDocument(r.Context(), ledgerv1.RestoreMark, []byte("today")))
+	r.store.Restart()
+	r.tablesAreOlder.Store(true)
+	r.mu.Lock()
+	r.wrongRoutes = kept
+	r.mu.Unlock()
+	r.startController()
+	r.await("a controller leads", func() bool { return r.run("host list").code == 0 })
+}
+
+func TestADeletedServersTombstoneIsNotOutbidAfterARestore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, createServer)
+	before := r.record("server")
+	route := location.At(before.NIC, must.Get(r.ledger.Host(t.Context(), "frr")).Addr, before.Sequence)
+	tombstone := location.Route{Key: route.Key, Sequence: before.Sequence + 1}
+	r.restoreWithRoutes(reflector.Difference{VM: "server", Want: &route, Has: &tombstone, Hosts: []string{"r0h0", "r0h1", "r1h0"}})
+
+	r.expect(1, "audit", "ferry vm delete server")
+	if after := r.record("server"); after.Sequence != before.Sequence {
+		t.Errorf("the deleted server is advertised again, at sequence %d", after.Sequence)
+	}
+}
+
+func TestAForgottenServerKeepsItsAddress(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, "vm create first --at r0h0")
+	first := r.record("first")
+	server := fleet.NIC{VNI: first.VNI, MAC: fleet.MAC{2, 0x77, 5: 9}, IP: first.IP.Next()} // the next to be assigned
+	route := location.At(server, must.Get(r.ledger.Host(t.Context(), "frr")).Addr, 1)
+	r.restoreWithRoutes(reflector.Difference{Has: &route, Hosts: []string{"r0h0", "r0h1", "r1h0"}})
+
+	r.await("a VM is created", func() bool { return r.run("vm create new --at r0h0").code == 0 })
+	if ip := r.record("new").IP; ip == server.IP {
+		t.Fatalf("the new VM has the server's address, %s", ip)
+	}
+	r.expect(2, "vm create other --ip "+server.IP.String(), "a server behind frr")
+
+	ended := make(chan result, 1)
+	go func() { ended <- r.run(createServer + " --ip " + server.IP.String()) }()
+	r.await("the server is registered again", func() bool { return r.record("server").IP == server.IP })
+	r.mu.Lock()
+	r.wrongRoutes = nil
+	r.mu.Unlock()
+	if got := <-ended; got.code != 0 {
+		t.Errorf("%+v", got)
+	}
+}

@@ -1,0 +1,14 @@
+# Bug 112: a restore connects a deleted external VM again
+
+**State:** fixed.
+
+**How it showed.** An independent tester deleted an external VM, gave its address to a new VM, and put the store's disks back to before the deletion. Ferry connected the deleted interface again with no order, raised its route above its tombstone, and so left the new VM deaf.
+
+**Cause.** [Bug 12](bug-12-restored-settings.md) was fixed only for VMs that Ferry boots. An external VM's record was believed at any age, by the loop that reconnects such VMs and by the repair of routes.
+
+**Fix.** For a record from before the store began again, a tombstone in the routes is the later news. The host does not connect that VM, no repair outbids the tombstone, and `ferry audit` says to delete the record.
+Nor is such a VM connected while another that runs has its address.
+
+**Cost.** After the store has begun again, a host that has lost an external VM reconnects it only once it has its routes. If every table has been lost too, nothing shows the deletion, and only that last check remains.
+
+**Tests.** `TestADeletedGatewayIsNotConnectedFromARestoredRecord` and `TestADeletedServersTombstoneIsNotOutbidAfterARestore`.
