@@ -222,8 +222,8 @@ func (d *domainPorts) Deliver() error         { return d.each(Port.Deliver) }
 func (d *domainPorts) Redirect() error        { return d.each(Port.Redirect) }
 func (d *domainPorts) InterfaceRemoved() bool { return false }
 
-// DeliveredOnHost is not asked of a domain, whose pause is QEMU's.
-func (d *domainPorts) DeliveredOnHost() uint64 { return 0 }
+// Delivered is not asked of a domain, whose pause is QEMU's.
+func (d *domainPorts) Delivered() uint64 { return 0 }
 
 // Allow is for the first interface, whose network the virtual addresses are on.
 func (d *domainPorts) Allow(virtual fleet.Addrs) error {

@@ -72,7 +72,7 @@ type Port interface {
 	Deliver() error                  // take all the VM's packets
 	Redirect() error                 // pass waiting and later packets to the VM's new host
 	Allow(virtual fleet.Addrs) error // let the VM hold these addresses, and no others but its own
-	DeliveredOnHost() uint64         // counts the frames that this port, and every other, has been given
+	Delivered() uint64               // counts the frames that the port has been given
 	InterfaceRemoved() bool
 	Close() error
 }

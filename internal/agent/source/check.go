@@ -38,24 +38,16 @@ func (c *copier) checkTracking() error {
 		}
 		limit = precopy.Watchdog(c.policy())
 	}
-	if err := c.sender.WaitAcked(0); err != nil { // which is no part of the time
-		return err
-	}
-	ctx, cancel := context.WithTimeoutCause(c.ctx, limit, errPauseRanLate)
-	defer cancel()
 
 	// Nothing is sent meanwhile. A move that seemed to be in its first pass would be taken for stuck.
 	shown := make(chan struct{})
 	slow := time.AfterFunc(superviseEvery, func() { defer close(shown); c.progress.enter(control.Copied) })
-	began := time.Now()
-	if err = c.sender.CheckTracking(ctx); err == nil {
-		c.checks.Timed(time.Since(began))
-	}
+	alone, err := c.sender.CheckTracking(c.ctx, limit)
 	if !slow.Stop() {
 		<-shown
 	}
-	if errors.Is(err, errPauseRanLate) {
-		return nil
+	if err == nil && alone <= limit {
+		c.checks.Timed(alone)
 	}
 	return err
 }
@@ -63,7 +55,7 @@ func (c *copier) checkTracking() error {
 // checkInPause looks once more when the VM can write no more, if the pause was expected to have the time.
 // The pause is then called off unless the check ends before the watchdog does.
 func (c *copier) checkInPause(watchdogEnds time.Time) error {
-	if !c.checks.Fits(c.rehearsed, c.policyForCheck()) {
+	if !c.checks.Fits(c.expectedPause(), c.policyForCheck()) {
 		return nil
 	}
 	ctx, cancel := context.WithDeadlineCause(c.ctx, watchdogEnds, errPauseRanLate)
@@ -71,15 +63,16 @@ func (c *copier) checkInPause(watchdogEnds time.Time) error {
 	began := time.Now()
 	err := c.whilePortHasRoom(ctx, c.sender.CheckPaused)
 	c.checkTook = time.Since(began)
-	if errors.Is(err, pages.ErrWrittenInPause) { // the next pause sends that page
+	c.portNearlyFull = errors.Is(err, errPortMayFill)
+	if c.portNearlyFull || errors.Is(err, pages.ErrWrittenInPause) { // the next pause may meet fewer frames, and sends that page
 		return fmt.Errorf("%w: %w", errPauseRanLate, err)
 	}
 	return err
 }
 
-var errPortMayFill = errors.New("the VM's port may fill")
+var errPortMayFill = errors.New("frames could be lost if the pause read all the VM's memory")
 
-// whilePortHasRoom makes a check, but leaves the rest of it undone before the frames that wait for
+// whilePortHasRoom makes a check, but gives it up with errPortMayFill before the frames that wait for
 // the paused VM can be lost. A generous max_silence allows a long wait, and no more loss than any other.
 func (c *copier) whilePortHasRoom(ctx context.Context, check func(context.Context) error) error {
 	ctx, stop := context.WithCancelCause(ctx)
@@ -92,18 +85,11 @@ func (c *copier) whilePortHasRoom(ctx context.Context, check func(context.Contex
 			}
 		}
 	}()
-	if err := check(ctx); !errors.Is(err, errPortMayFill) {
-		return err
-	}
-	c.log.Warn("frames could be lost if the pause read all the VM's memory, so its last check will follow the commit")
-	return nil
+	return check(ctx)
 }
 
-// policyForCheck leaves the hold out, so that one which is long by chance cannot cost the VM its check. It
-// counts the warm-up on both sides of the pause: one in four outlasts its forecast, and the check must not take that slack.
-func (c *copier) policyForCheck() fleet.Policy {
-	return precopy.LeftForPause(c.planned, c.warmUp, c.warmUp)
-}
+// policyForCheck leaves the hold out, so that one which is long by chance cannot cost the VM its check.
+func (c *copier) policyForCheck() fleet.Policy { return precopy.LeftForPause(c.planned, 0, c.warmUp) }
 
 // A memoryCheck compares the whole memory of a released copy with the pages that
 // were sent. The digest before the commit cannot see a write that tracking

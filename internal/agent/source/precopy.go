@@ -38,7 +38,7 @@ type copier struct {
 
 	vm           pausableVM
 	callOffPause func() error
-	delivered    func() uint64 // frames, to all the VMs of this host
+	delivered    func() uint64 // frames, to the VM's port
 	region       memory.Region
 	tracker      *memory.Tracker
 	link         *stream.Link
@@ -70,6 +70,7 @@ type copier struct {
 	trackingChecked bool
 	checks          precopy.CheckRule
 	checkTook       time.Duration // in the latest pause
+	portNearlyFull  bool          // which cut that check short
 
 	expectedPauseAt time.Time     // when expectPause last acted
 	lastPagesTook   time.Duration // in the latest pause
@@ -96,7 +97,7 @@ func (m *Outbound) newCopier(conns []*stream.Conn) (_ transfer, err error) {
 	}
 	c := &copier{
 		ctx: m.copying, giveUp: m.giveUp, spec: m.spec,
-		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause, delivered: m.vm.Port().DeliveredOnHost,
+		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause, delivered: m.vm.Port().Delivered,
 		disk: disk, endTracking: m.endDiskTracking, reused: m.peer.reused,
 		region: region, tracker: tracker, link: m.peer.link, sender: pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns),
 		progress: &m.progress, profiler: &m.profiler, stats: &m.stats, reached: m.reached, log: m.log,
@@ -204,7 +205,9 @@ func (c *copier) convergeAndPause() (lastPass, error) {
 
 // restAfterLatePause does not hold it against the move if the check of the memory may have made the pause late.
 func (c *copier) restAfterLatePause() {
-	if !c.checks.Blame(c.checkTook, c.policyForCheck()) {
+	if c.portNearlyFull {
+		c.checks.Overran()
+	} else if !c.checks.Blame(c.checkTook, c.expectedPause(), c.policyForCheck()) {
 		wait.For(c.ctx, c.rule.CalledOff())
 		return
 	}
@@ -350,9 +353,13 @@ var (
 	errHeldTooLong  = errors.New("the guest was not paused")
 )
 
+// expectedPause leaves out the check of the memory. The move may have proved its forecast wrong, and
+// its last pass may have been slow only because the host was busy.
+func (c *copier) expectedPause() time.Duration { return min(c.forecast.Pause, c.rehearsed) }
+
 // checkHold fails if the pause and the warm-up would no longer fit in what the hold has left of max_silence.
 func (c *copier) checkHold(held time.Duration) error {
-	pause := min(c.forecast.Pause, c.rehearsed) // the move was admitted by the first, and may have proved it wrong
+	pause := c.expectedPause()
 	if c.warmUp == 0 || held+pause+c.warmUp <= c.planned.MaxSilence {
 		return nil
 	}
@@ -376,7 +383,7 @@ func (c *copier) pause() (lastPass, error) {
 	}
 	c.disk.spend()
 	c.stats.Pauses++
-	c.checkTook = 0
+	c.checkTook, c.portNearlyFull = 0, false
 	policy := precopy.LeftForPause(c.planned, held, c.warmUp)
 	began, before, watchdog := time.Now(), c.sender.Sent(), precopy.Watchdog(policy)
 	if err := c.vm.PausePrepared(watchdog); errors.Is(err, keeper.ErrHoldLapsed) {

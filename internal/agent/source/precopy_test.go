@@ -143,10 +143,10 @@ func TestALongCheckEndsBeforeTheVMsPortIsFull(t *testing.T) {
 		takes     time.Duration
 		made      bool
 	}{
-		{"a quiet host", 100, 5 * time.Second, true},
+		{"a quiet VM", 100, 5 * time.Second, true},
 		{"a busy VM", 20_000, 5 * time.Second, false},
 		{"a very busy one", 300_000, 5 * time.Second, false},
-		{"a short check on the busiest host", 10_000_000, 25 * time.Millisecond, true},
+		{"a short check of the busiest", 10_000_000, 25 * time.Millisecond, true},
 	}
 	for _, test := range tests {
 		synctest.Test(t, func(t *testing.T) {
@@ -156,7 +156,7 @@ func TestALongCheckEndsBeforeTheVMsPortIsFull(t *testing.T) {
 				made = wait.For(ctx, test.takes)
 				return context.Cause(ctx)
 			})
-			if frames := c.delivered() - 1e9; err != nil || made != test.made || !made && frames > portFrames {
+			if frames := c.delivered() - 1e9; errors.Is(err, errPortMayFill) == made || made != test.made || !made && frames > portFrames {
 				t.Errorf("%s: the check gave %v after %d frames, and whether it was made is %v", test.story, err, frames, made)
 			}
 		})
@@ -175,18 +175,65 @@ func TestACheckDoesNotHideTheTimeThatTheDevicesTook(t *testing.T) {
 	}
 }
 
-// The check ends in good time, and it is the destination that makes three pauses late.
-func TestLateHandoversDoNotCostAVMItsCheck(t *testing.T) {
-	bug := knownbug.Expect(t, 15, "does not read the memory")
-	defer bug.End()
-	policy := fleet.Policy{MaxSilence: time.Millisecond}
-	c := newChecker(t, policy)
-	for range 3 {
-		c.checkTook = precopy.Watchdog(policy) / 2
+// checksAgain tells by a check that has no time, and so fails.
+func (c *copier) checksAgain() bool { return c.checkInPause(time.Now()) != nil }
+
+// afterLateHandovers has had pauses whose check ended in good time, and which the destination made late.
+func afterLateHandovers(t *testing.T, pauses int) *copier {
+	c := newChecker(t, fleet.Policy{MaxSilence: time.Millisecond})
+	for range pauses {
+		c.checkTook = precopy.Watchdog(c.planned) / 2
 		c.restAfterLatePause()
 	}
-	if c.checkInPause(time.Now()) == nil { // a check would find that it has no time
+	return c
+}
+
+func TestLateHandoversDoNotCostAVMItsCheck(t *testing.T) {
+	if !afterLateHandovers(t, 5).checksAgain() {
+		t.Error("the next pause does not read the memory, so it would commit a missed write")
+	}
+}
+
+// Its source cannot tell this destination from one that would have been in time but for the check.
+func TestNoStallOfADestinationCostsAVMItsCheck(t *testing.T) {
+	bug := knownbug.Expect(t, 15, "does not read the memory")
+	defer bug.End()
+	if !afterLateHandovers(t, 6).checksAgain() {
 		bug.Errorf("the next pause does not read the memory, so it would commit a missed write")
+	}
+}
+
+func TestAPauseIsCheckedWheneverItsForecastHasTheTime(t *testing.T) {
+	const ms = time.Millisecond
+	tests := []struct {
+		story                       string
+		forecast, rehearsed, warmUp time.Duration
+		want                        bool
+	}{
+		{"a busy host has slowed the last pass", 4 * ms, 20 * ms, 0, true},
+		{"the passes have beaten their forecast", 20 * ms, 4 * ms, 0, true},
+		{"the last pages need the time", 20 * ms, 20 * ms, 0, false},
+		{"a warm-up leaves enough", 4 * ms, 4 * ms, 30 * ms, true},
+		{"a longer one does not", 4 * ms, 4 * ms, 40 * ms, false},
+	}
+	for _, test := range tests {
+		c := newChecker(t, fleet.Policy{MaxSilence: 50 * ms})
+		c.forecast.Pause, c.rehearsed, c.warmUp = test.forecast, test.rehearsed, test.warmUp
+		c.checks = precopy.NewCheckRule(fleet.GiB, fleet.GiB)
+		c.checks.Timed(10 * ms)
+		if got := c.checksAgain(); got != test.want {
+			t.Errorf("%s: whether the pause reads the memory is %v", test.story, got)
+		}
+	}
+}
+
+func TestABurstOfFramesDoesNotCostAVMItsCheck(t *testing.T) {
+	c := newChecker(t, fleet.Policy{MaxSilence: time.Millisecond})
+	for _, want := range []bool{true, true, false} {
+		c.portNearlyFull = true
+		if c.restAfterLatePause(); c.checksAgain() != want {
+			t.Fatalf("whether the next pause reads the memory is %v", !want)
+		}
 	}
 }
 

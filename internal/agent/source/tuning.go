@@ -48,8 +48,8 @@ const (
 	// between them, that is about ten seconds.
 	maxLongHolds = 15
 
-	// A check in a pause is cut short once its host has delivered mostFramesInCheck, which is a quarter of what
-	// one port holds. One that is shorter than harmlessCheck cannot lose the 50 ms of traffic that a move may not.
+	// A check in a pause is given up once the VM's port has been given mostFramesInCheck, which is a quarter of what
+	// it holds. One that is shorter than harmlessCheck cannot lose the 50 ms of traffic that a move may not.
 	mostFramesInCheck = 4096
 	harmlessCheck     = 40 * time.Millisecond
 	watchPortEvery    = 5 * time.Millisecond

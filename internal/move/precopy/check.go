@@ -9,8 +9,9 @@ import (
 // A CheckRule decides which pauses of one move read the VM's whole memory, which alone can find
 // every write that tracking has missed. They all do, unless they do not have the time.
 type CheckRule struct {
-	takes time.Duration
-	late  int // pauses that the check has made late
+	takes     time.Duration
+	overran   int // pauses that had too little time for the check
+	suspected int // pauses that had the time, and ran late all the same
 }
 
 // NewCheckRule returns the rule for a VM that has allocated so much of its memory. It expects the
@@ -24,8 +25,7 @@ func (r CheckRule) WorthTiming(allocated fleet.Bytes, policy fleet.Policy) bool 
 	return r.takes > scale(policy.MaxSilence, blamedCheckShare) && rereadRate.Time(allocated) < pauseLimit(policy)
 }
 
-// Timed takes how long the same reading took while the VM ran. A busy host slows that more than it
-// does a pause, so it only ever makes the rule more hopeful.
+// Timed takes how long the same reading needs by a measurement. That only ever makes the rule more hopeful.
 func (r *CheckRule) Timed(took time.Duration) { r.takes = min(r.takes, took) }
 
 // Fits reports whether a pause has the time for the check, given how long it would take without.
@@ -33,14 +33,24 @@ func (r CheckRule) Fits(pause time.Duration, policy fleet.Policy) bool {
 	return !r.Dropped() && pause+r.takes <= pauseLimit(policy)
 }
 
-// Blame takes how long the check took in a pause that was called off, and reports whether that may be why.
-func (r *CheckRule) Blame(took time.Duration, policy fleet.Policy) bool {
-	if took <= scale(policy.MaxSilence, blamedCheckShare) {
+// Blame takes how long the check took in a pause that was called off, and how long the rest of that pause should have taken.
+// It reports whether the check may be why. If both fit, something else was slow, and that will more likely pass.
+func (r *CheckRule) Blame(took, pause time.Duration, policy fleet.Policy) bool {
+	switch {
+	case took <= scale(policy.MaxSilence, blamedCheckShare):
 		return false
+	case pause+took >= pauseLimit(policy):
+		r.Overran()
+	default:
+		r.suspected++
 	}
-	r.late++
 	return true
 }
 
+// Overran notes a pause that had too little time for the check.
+func (r *CheckRule) Overran() { r.overran++ }
+
 // Dropped reports whether the pauses have shown that they do not have the time after all.
-func (r CheckRule) Dropped() bool { return r.late >= maxLateChecks }
+func (r CheckRule) Dropped() bool {
+	return r.overran >= maxOverrunChecks || r.overran+r.suspected >= maxLateChecks
+}

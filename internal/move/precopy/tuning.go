@@ -111,8 +111,10 @@ const (
 	marginPerLatePause = 0.5
 	maxLatePauses      = 5
 
-	// A move does without the check in its pauses once that has made maxLateChecks of them late. It is a guess.
-	maxLateChecks = 3
+	// A move does without the check in its pauses once that has overrun maxOverrunChecks of them, which is a guess.
+	// It also does after maxLateChecks late pauses with a check in all. That is one more than a move's own five.
+	maxOverrunChecks = 3
+	maxLateChecks    = maxLatePauses + 1
 
 	// longestRestForTurn bounds the wait between the passes of a move that is ready to pause.
 	// It is a guess.

@@ -1,6 +1,11 @@
 package forwarder
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cilium/ebpf"
+)
 
 // The counters that a caller may act on. All those whose names begin with
 // Dropped count frames that were dropped, by reason.
@@ -66,12 +71,16 @@ func (f *Forwarder) Counters() (map[string]uint64, error) {
 	return counters, nil
 }
 
-// DeliveredOnHost counts the frames that all ports have been given, since no port has a count of its own.
-func (p *Port) DeliveredOnHost() (frames uint64) {
-	var perCPU []uint64
-	_ = p.f.kernel.Totals.Lookup(uint32(kernelCounterDELIVERED), &perCPU) // fails only once the forwarder is closed
-	for _, n := range perCPU {
-		frames += n
-	}
+// Delivered counts the frames that the port has been given.
+func (p *Port) Delivered() (frames uint64) {
+	_ = p.f.kernel.Given.Lookup(p.ifindex, &frames) // fails only once the port is closed
 	return frames
+}
+
+// beginCount leaves alone the count of a port that an earlier agent made.
+func (p *Port) beginCount() error {
+	if err := p.f.kernel.Given.Update(p.ifindex, uint64(0), ebpf.UpdateNoExist); !errors.Is(err, ebpf.ErrKeyExist) {
+		return err
+	}
+	return nil
 }

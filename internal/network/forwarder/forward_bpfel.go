@@ -177,6 +177,7 @@ const (
 	kernelMapAddresses6        = "addresses6"
 	kernelMapCameFrom          = "came_from"
 	kernelMapFilled            = "filled"
+	kernelMapGiven             = "given"
 	kernelMapGuests            = "guests"
 	kernelMapGuests6           = "guests6"
 	kernelMapHosts             = "hosts"
@@ -263,6 +264,7 @@ type kernelMapSpecs struct {
 	Addresses6    *ebpf.MapSpec `ebpf:"addresses6"`
 	CameFrom      *ebpf.MapSpec `ebpf:"came_from"`
 	Filled        *ebpf.MapSpec `ebpf:"filled"`
+	Given         *ebpf.MapSpec `ebpf:"given"`
 	Guests        *ebpf.MapSpec `ebpf:"guests"`
 	Guests6       *ebpf.MapSpec `ebpf:"guests6"`
 	Hosts         *ebpf.MapSpec `ebpf:"hosts"`
@@ -321,6 +323,7 @@ type kernelMaps struct {
 	Addresses6    *ebpf.Map `ebpf:"addresses6"`
 	CameFrom      *ebpf.Map `ebpf:"came_from"`
 	Filled        *ebpf.Map `ebpf:"filled"`
+	Given         *ebpf.Map `ebpf:"given"`
 	Guests        *ebpf.Map `ebpf:"guests"`
 	Guests6       *ebpf.Map `ebpf:"guests6"`
 	Hosts         *ebpf.Map `ebpf:"hosts"`
@@ -346,6 +349,7 @@ func (m *kernelMaps) Close() error {
 		m.Addresses6,
 		m.CameFrom,
 		m.Filled,
+		m.Given,
 		m.Guests,
 		m.Guests6,
 		m.Hosts,

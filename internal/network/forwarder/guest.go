@@ -32,7 +32,7 @@ func putOrRemove(table *ebpf.Map, ifindex uint32, value any, wanted bool) error 
 func (p *Port) forget() (err error) {
 	p.f.connected.CompareAndDelete(p.ifindex, p)
 	k := &p.f.kernel
-	for _, table := range []*ebpf.Map{k.Guests, k.Guests6, k.Networks, k.RequestsSpent, k.Routers, k.CameFrom} {
+	for _, table := range []*ebpf.Map{k.Guests, k.Guests6, k.Networks, k.RequestsSpent, k.Routers, k.CameFrom, k.Given} {
 		err = errors.Join(err, remove(table, p.ifindex))
 	}
 	return errors.Join(err, p.Allow(""))

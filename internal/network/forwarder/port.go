@@ -115,7 +115,7 @@ func (f *Forwarder) connect(nic fleet.NIC, link netlink.Link, tap *os.File) (*Po
 	}
 	p := &Port{f: f, nic: nic, ifindex: uint32(link.Attrs().Index), tap: noTAP}
 	err := errors.Join(f.openChecksumLink(), f.links.LinkSetGroup(link, portGroup), f.links.LinkSetMTU(link, nic.Network.OrDefault().MTU),
-		f.joinTenant(nic.VNI, p.ifindex), p.describe(), p.setGuest(false))
+		f.joinTenant(nic.VNI, p.ifindex), p.describe(), p.beginCount(), p.setGuest(false))
 	if err == nil {
 		err = attach(f.links, link, f.kernel.FromVm)
 	}

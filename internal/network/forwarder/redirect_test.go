@@ -26,9 +26,6 @@ func TestWaitingFramesFollowTheVMInOrder(t *testing.T) {
 
 	send(500)
 	a.expectCount("delivered", 500)
-	if counted := source.DeliveredOnHost(); counted != 500 {
-		t.Errorf("the port says that its host has delivered %d frames", counted)
-	}
 	must.Do(t, a.Install(location.At(vm, b.addr, 2)))
 	must.Do(t, source.Redirect())
 	send(500) // c has not heard of the move
@@ -209,5 +206,20 @@ func BenchmarkTAP(b *testing.B) {
 		must.Do(b, g.Deliver())
 		must.Do(b, g.tap.Close())
 		must.Do(b, g.Close())
+	}
+}
+
+func TestAPortCountsOnlyItsOwnFrames(t *testing.T) {
+	a, _, c := newHosts(t)
+	neighbor := nicOf(vm.VNI, 77)
+	busy, quiet, sender := a.boot(vm, c), a.boot(neighbor, c), c.boot(client)
+	for n := range 500 {
+		sender.send(datagram(client, vm, n))
+	}
+	busy.send(datagram(vm, neighbor, 0))
+	for deadline := time.Now().Add(time.Minute); busy.Delivered() != 500 || quiet.Delivered() != 1; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the ports count %d and %d frames", busy.Delivered(), quiet.Delivered())
+		}
 	}
 }

@@ -87,8 +87,8 @@ func TestTheProgramsReadEveryTableInOneWay(t *testing.T) {
 		}
 	}
 	slices.Sort(tables)
-	// No entry of totals or spent_until is ever replaced, and neither says where a frame goes.
-	if !slices.Equal(tables, []string{"&spent_until", "&totals", "table"}) {
-		t.Errorf("the programs look into %q; only read_entry, count and charge may call bpf_map_lookup_elem", tables)
+	// No entry of given, totals or spent_until is ever replaced, and none says where a frame goes.
+	if !slices.Equal(tables, []string{"&given", "&spent_until", "&totals", "table"}) {
+		t.Errorf("the programs look into %q; only read_entry, count, count_delivery and charge may call bpf_map_lookup_elem", tables)
 	}
 }

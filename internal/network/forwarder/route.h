@@ -12,17 +12,20 @@
 #define REDIRECT_COST 8
 #define LEAST_TTL 16
 
-static __always_inline int count_delivery(long refused)
+static __always_inline int count_delivery(__u32 ifindex, long refused)
 {
 	if (refused)
 		return drop(refused > 0 ? DROP_PORT_FULL : DROP_PORT_GONE);
 	count(DELIVERED, 1);
+	__u64 *frames = bpf_map_lookup_elem(&given, &ifindex); // the agent never replaces an entry
+	if (frames)
+		__sync_fetch_and_add(frames, 1);
 	return TC_ACT_STOLEN;
 }
 
 // deliver queues the frame for a VM. It sends a clone, because only then does
 // the kernel say whether the port had room.
-static __always_inline int deliver(struct __sk_buff *skb, __u32 ifindex) { return count_delivery(bpf_clone_redirect(skb, ifindex, 0)); }
+static __always_inline int deliver(struct __sk_buff *skb, __u32 ifindex) { return count_delivery(ifindex, bpf_clone_redirect(skb, ifindex, 0)); }
 
 static __always_inline int send(struct __sk_buff *skb, __u32 vni, __u32 host, __u8 ttl)
 {
@@ -59,7 +62,7 @@ static __always_inline int forward(struct __sk_buff *skb, const struct key *to, 
 	if (has_port && (!port.only_from || (outer && outer->remote_ipv4 == port.only_from))) {
 		long refused = bpf_clone_redirect(skb, port.ifindex, 0);
 		if (refused >= 0)
-			return count_delivery(refused);
+			return count_delivery(port.ifindex, refused);
 		gone = 1;
 	}
 

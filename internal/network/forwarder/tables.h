@@ -133,6 +133,7 @@ TABLE(ports, struct key, struct port, 1 << 12);
 TABLE(guests, __u32, struct guest, 1 << 12); // by interface index, as are the next two
 TABLE(guests6, __u32, struct ip6, 1 << 12);
 TABLE(networks, __u32, struct network, 1 << 12);
+TABLE(given, __u32, __u64, 1 << 12); // how many frames each port has been given, by interface index
 TRIE(routes6, struct key6, struct ip6, 1 << 19);
 TRIE(addresses6, struct address6, struct mac, 1 << 19);
 
