@@ -33,12 +33,32 @@ It found no way to a second copy, on real processes too, nor by reading to an in
 **A second review** found that such a stray could not be discarded once the store had begun again, so that its host never vouched, and after a wipe nothing could be created. `ferry vm discard` did not take the store's own refusal of the claim
 for a refusal, and now does, if the reason is that the VM was deleted (`TestADeletedVMsCopyCanBeDiscardedAfterAWipe`). On real processes, a lost VM that had been started elsewhere was put back by its old host, could not be started again, and yielded to the running copy.
 
-**Still open.** A VM that does not run is forgotten if the store is wiped and its host never returns with its disk. This entry once said that no fix is possible, but the controllers could be a third witness.
-That has not been tried: their one file is rewritten for each batch of moves, and 120,000 records would need a store of its own. See `TestAStoppedVMOutlastsAWipeAndTheLossOfItsHost`.
+**A host that never returns with its disk** still took its VMs with it. The controllers are now a further witness (`controller/census/register.go` and `putback.go`).
+
+- Each keeps a *register*: a log of the records of the VMs that Ferry boots, which follows the ledger while that is whole, and stands still while it is not.
+- Once every host has reported or is fenced, and before the ledger is taken for whole, each controller puts back what is missing, with `handover.PutBack`. So none of those VMs runs, and nothing of theirs has been given out.
+  They come back stopped and stale, like a host's. Each write depends on the census as the controller has just read it, so one that was held up writes nothing late. No host supplies any part of a record.
+- Every deletion raises a mark in the census, on the leader's disk and in the heralds' signed lists, before it is confirmed. A register that is older than the highest mark is not used at all.
+  A deletion also raises the edition by a million, since a leader that had missed it could otherwise hide the heralds' list behind editions of its own.
+- Deletions since the store began again are covered by tombstones. Their sequence is not enough, as it may be that of a backup's record, so a tombstone with the VM's name and MAC rules it out.
+
+No fix can cover the loss of every controller that has seen the last deletion, other than by risking a deleted VM. In the other direction, a deleted VM comes back, stopped, if one controller missed the deletion and every
+controller and host that heard of it has lost its disk or is fenced. A deletion that was never confirmed, or that an older controller made during an upgrade, leaves no mark until the next one.
+Two cases are refused by choice: a controller that returns only after the ledger is whole, and a VM that was created with the name and the chosen MAC of one whose tombstone the store still has.
+
+**Still open.** If a VM is deleted while the ledger is not whole, and the store begins again before it is, every register is older than the mark, and nothing is put back.
+To raise the register's mark meanwhile would let one that had missed an earlier deletion pass for current. The fix left to try is a second mark, for those deletions alone.
+See `TestAVMOutlastsAnotherVMsDeletionBetweenAWipeAndARestart`.
+
+**A rotation of the authority** was suspected, by reading, of leaving the old signature in a host's record of a VM that does not run. It does not, since the last step restarts each agent, which then reads those records again
+(`TestAVMThatDoesNotRunIsPutBackWithTheNewAuthoritysSignature`). By reading, a host that was off from before a rotation until after a wipe is refused, and its VMs then depend on the registers.
 
 **Cost.** One synced file for each stop and boot, and in the background for each move and claim. A digest for each stopped VM in each poll. One more read of the store for each deletion. Booting from a rolled-back snapshot needs `--new-disk`. A VM that release 0.1 booted gets generations from its next boot on.
+A register has about 1 kB for each VM. It is written afresh when a controller starts, after the store begins again, and when it has doubled; otherwise it gets at most two synced appends a second, and one for each creation or deletion.
+A deletion also waits for the heralds. The ledger becomes whole up to half a second later, or 30 s if a controller has died since the store began again.
 
 **Tests.** `TestAHostPutsBackAStoppedVMThatTheStoreHasLost`, `TestAStoppedVMsRecordFollowsItToAnotherHostAndEndsWithIt`, `TestAStoppedVMIsPutBackUnlessTheStoreKnowsBetter`,
 `TestAHostPutsBackAVMThatHadDiedBeforeTheStoreLostIt` and the three after it, `TestAVMThatWasDeletedWhileItsHostWasAwayStaysDeletedThroughAWipe`, `TestAVMThatWasTakenFromAnAbsentHostAndThenDeletedStaysDeleted`,
 `TestADrainedHostKeepsAStoppedVMsRecordUntilTheNextHostHasIt`, `TestANetworkWithNoVMOutlastsAWipeUnlessItWasDeleted`, `TestADiskThatWasRolledBackIsRefused`, and on real processes `TestAStoppedVMOutlastsADrainAndAWipe`
 and `TestAVMDoesNotBootFromAnImageThatWasRolledBack`.
+For the registers: `TestAStoppedVMOutlastsAWipeAndTheLossOfItsHost`, those in `cli/register_test.go` and `census/register_test.go`, and on real processes `TestAVMOutlastsAWipeTogetherWithItsHost`.

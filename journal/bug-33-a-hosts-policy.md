@@ -35,7 +35,7 @@ binds its permit to them (`pki/enroll/rotation.go`). It begins before the contro
 again at once. The cost is that no agent can then go back to release 0.1.
 
 Without a rotation the bug stays. A wiped store cannot tell a liar from an honest host that has been away since the upgrade, and to refuse both would lose running VMs. The fix left to try is for the controllers
-to keep those VMs' settings on their disks, and put them back. That needs the same store of records as [bug 16](bug-16-wiped-stopped-vms.md).
+to keep those VMs' settings on their disks, and put them back. The registers of [bug 16](bug-16-wiped-stopped-vms.md) now have those settings, but are not used against a host's claim.
 `TestAHostCannotChangeAForgottenPolicyOfAVMFromBeforeTheUpgrade` shows the bug, and is expected to fail.
 
 ## Tests

@@ -89,6 +89,25 @@ func TestAStoppedVMOutlastsADrainAndAWipe(t *testing.T) {
 	l.wantPing(old, "r1h0")
 }
 
+func TestAVMOutlastsAWipeTogetherWithItsHost(t *testing.T) {
+	l := newLab(t, fourHosts).up()
+	old := l.createStandIn("db", "acme", "--at", "r0h1")
+	l.createStandIn("gone", "acme", "--at", "r0h1")
+	l.ferry("vm", "delete", "gone")
+	l.ferry("vm", "stop", "db", "--force")
+	l.kill("r0h1")
+	store := l.kill("store0")
+	must.Do(t, os.RemoveAll(*store.flag("--data")))
+	store.start()
+
+	l.eventually("r0h1 is fenced", func() bool { return l.try("host", "down", "r0h1", "--fenced").code == 0 })
+	l.eventually("db starts", func() bool { return l.try("vm", "start", "db", "--at", "r1h1").code == 0 })
+	l.wantPing(old, "r1h0")
+	if l.try("vm", "list", "gone").code == 0 {
+		t.Errorf("after the wipe there are:\n%s", l.ferry("vm", "list"))
+	}
+}
+
 func TestAVMDoesNotBootFromAnImageThatWasRolledBack(t *testing.T) {
 	l := newLab(t, "fleet: {racks: 1, hosts_per_rack: 1, host_memory: 1GiB}").up()
 	image := l.makeImage("db.qcow2")

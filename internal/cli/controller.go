@@ -55,7 +55,7 @@ func controllerCommand() *cobra.Command {
 		defer store.Close()
 		routes := reflector.NewClient(node.Identity, reflectors)
 		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store, controller.Agents(node.Identity), routes)
-		c.UseDisk(census.WithTimeout(census.File(filepath.Join(node.Data, "hosts.json"))))
+		c.UseDisk(census.WithTimeout(census.File(filepath.Join(node.Data, "hosts.json"))), census.File(filepath.Join(node.Data, "vms.jsonl")))
 		c.Webhooks = webhooks
 		c.Connects = controller.AgentConnects
 		node.Check(c.Ready)

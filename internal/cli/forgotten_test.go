@@ -15,7 +15,6 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -312,8 +311,6 @@ func TestADrainedHostKeepsAStoppedVMsRecordUntilTheNextHostHasIt(t *testing.T) {
 
 func TestAStoppedVMOutlastsAWipeAndTheLossOfItsHost(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 16, `the stopped VM is gone`)
-	defer bug.End()
 	r := newRig(t)
 	r.expect(0, "vm create db --at r0h0")
 	r.expect(0, "vm stop db")
@@ -321,7 +318,7 @@ func TestAStoppedVMOutlastsAWipeAndTheLossOfItsHost(t *testing.T) {
 	r.expect(0, "host down r0h0 --fenced")
 	r.expect(0, "vm create web")
 	if !r.record("db").Stopped {
-		bug.Error("the stopped VM is gone")
+		t.Error("the stopped VM is gone")
 	}
 }
 

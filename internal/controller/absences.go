@@ -13,11 +13,11 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// noteDeletion reports whether a host that is away may keep a record of the VM, which has been deleted.
-// The caller must then raise the count. See census.Absence.
-func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM) (unheard bool, err error) {
+// noteDeletion notes the hosts that are away, and may keep a record of the VM, which has been deleted.
+// The caller must then call heraldDeletions. See census.Absence.
+func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM) error {
 	if !vm.Hypervisor.Abilities().Boots {
-		return false, nil
+		return nil
 	}
 	absence := census.Absence{VM: vm.Name}
 	absence.Hosts = slices.DeleteFunc([]string{vm.Host, vm.Move.From, vm.Move.To}, func(name string) bool {
@@ -28,6 +28,25 @@ func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM) (unheard boo
 		absence.Tombstones = append(absence.Tombstones, ledger.Tombstone{Name: vm.Name, NIC: nic, Sequence: vm.Sequence + 1, PermitSerial: vm.Permit.Serial})
 	}
 	return census.NoteAbsence(ctx, c.ledger, absence)
+}
+
+// heraldDeletions must follow the deletion of VMs, even if the caller has given up. A controller that
+// has missed it, and outlives this one's disk, then learns from the hosts that its register is out of date.
+func (c *Controller) heraldDeletions(call context.Context) error {
+	t, err := c.leading()
+	if err != nil {
+		return err
+	}
+	ctx := t.detach(call)
+	if err := c.hearHeraldsOnce(ctx); err != nil {
+		return err
+	}
+	current, err := c.census.Update(ctx, (*census.Census).NoteDeletion)
+	if err != nil {
+		return err
+	}
+	c.census.SaveRecords(ctx, current)
+	return c.shareHostListNow(ctx)
 }
 
 // keepEndingAbsences has the hosts that are back read what they have missed. It returns when the term ends.

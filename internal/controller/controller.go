@@ -2,7 +2,8 @@
 // asked while it leads.
 //
 // All that it must remember is in the ledger, so any controller can take over
-// from any other. Its own disk only shows whether the store has forgotten anything. It is never on the path of a pause, and no promise about a
+// from any other. Its own disk matters only if the store has forgotten
+// something. It is never on the path of a pause, and no promise about a
 // VM rests on it: the worst that a wrong or deposed controller can do is ask
 // for a move, which the two hosts then make safely or not at all.
 //
@@ -101,8 +102,8 @@ func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, age
 	return c
 }
 
-// UseDisk lets the list of hosts outlast a restart of the controller. Call it before Run.
-func (c *Controller) UseDisk(disk census.Disk) { c.census.UseDisk(disk) }
+// UseDisk lets the list of hosts, and a copy of the VMs' records, outlast a restart of the controller. Call it before Run.
+func (c *Controller) UseDisk(hosts census.Disk, records census.Log) { c.census.UseDisk(hosts, records) }
 
 // Agents reaches each host's agent at its port, and checks that it is that host.
 func Agents(id *pki.Identity) inventory.Dial {

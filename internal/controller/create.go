@@ -298,7 +298,7 @@ func (c *Controller) withdrawRecord(ctx context.Context, vm fleet.VM) error {
 		return err
 	}
 	_, _, err = c.ledger.Delete(ctx, entry)
-	return err
+	return errors.Join(err, c.heraldDeletions(ctx))
 }
 
 // boot has a VM's host boot it, unless it runs already.

@@ -82,10 +82,11 @@ func (c *Controller) giveOut(call context.Context, write func(context.Context) e
 	ctx := t.detach(call)
 	t.heralded.Store(true)
 	errWrite := write(ctx)
-	_, errCount := c.census.Update(ctx, func(next *census.Census) { // which also brings the inventory up to date
+	current, errCount := c.census.Update(ctx, func(next *census.Census) { // which also brings the inventory up to date
 		next.NoteGivenOut()
 		next.Reserve(max(time.Now().UnixMicro(), next.ReservedBefore+1, c.fleet.NextSerial())) // for the permits of new VMs
 	})
+	c.census.SaveRecords(ctx, current)
 	if errors.Is(errWrite, ledger.ErrUnavailable) || errCount != nil {
 		t.resign()
 	} else if err := c.shareHostListNow(ctx); err != nil {

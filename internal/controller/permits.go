@@ -72,12 +72,18 @@ func (c *Controller) keepHeraldingPermits(ctx context.Context) {
 	}
 }
 
-func (c *Controller) heraldPermits(ctx context.Context, permits []newPermit) error {
-	if !c.fleet.HeraldsAreHeard() { // a new edition would hide a lost one
+// hearHeraldsOnce must come before a new edition, which would hide a lost one.
+func (c *Controller) hearHeraldsOnce(ctx context.Context) (err error) {
+	if !c.fleet.HeraldsAreHeard() {
 		c.askHeraldsNotYetAsked(ctx)
-		if _, err := c.readHostLists(ctx); err != nil {
-			return err
-		}
+		_, err = c.readHostLists(ctx)
+	}
+	return err
+}
+
+func (c *Controller) heraldPermits(ctx context.Context, permits []newPermit) error {
+	if err := c.hearHeraldsOnce(ctx); err != nil {
+		return err
 	}
 	current, err := c.census.Update(ctx, func(next *census.Census) {
 		next.NoteMoves(c.fleet.VM)

@@ -392,8 +392,7 @@ func (c *Controller) confirmAbsent(ctx context.Context, vm fleet.VM) error {
 		return nil
 	}
 	if host.Down && host.Report.Silent() {
-		_, err := census.NoteAbsence(ctx, c.ledger, census.Absence{VM: vm.Name, Hosts: []string{vm.Host}})
-		return err
+		return census.NoteAbsence(ctx, c.ledger, census.Absence{VM: vm.Name, Hosts: []string{vm.Host}})
 	}
 	agent, err := c.fleet.Agent(vm.Host)
 	if err == nil {

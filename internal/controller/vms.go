@@ -75,7 +75,7 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 		return nil, err
 	}
 	var addresses audit.Addresses
-	var someUnheard atomic.Bool
+	var someMayBeGone atomic.Bool
 	var deletes errgroup.Group
 	deletes.SetLimit(maxParallelVMs)
 	for _, name := range req.Names {
@@ -85,22 +85,20 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 		}
 		deletes.Go(func() error {
 			defer t.jobs.Unprepare(ctx, name, "the VM is being deleted")()
-			if err := c.delete(ctx, name, req.Fenced); err != nil {
-				return err
+			err := c.delete(ctx, name, req.Fenced)
+			someMayBeGone.CompareAndSwap(false, !isRefusal(err))
+			if err == nil && known {
+				err = c.noteDeletion(ctx, vm)
 			}
-			if known {
-				unheard, err := c.noteDeletion(ctx, vm)
-				if err != nil {
-					return err
-				}
-				someUnheard.CompareAndSwap(false, unheard)
+			if err != nil {
+				return err
 			}
 			return c.forgetReboots(ctx, name)
 		})
 	}
 	err = deletes.Wait()
-	if someUnheard.Load() {
-		err = cmp.Or(err, c.raiseCount(ctx))
+	if someMayBeGone.Load() {
+		err = cmp.Or(err, c.heraldDeletions(ctx))
 	}
 	c.raiseSurvivors(ctx, &addresses)
 	return &ferryv1.DeleteVMsResponse{}, err

@@ -56,13 +56,6 @@ func (c *Controller) saveVouched(ctx context.Context) (inventory.Vouched, error)
 	return vouched, err
 }
 
-// raiseCount must follow each write that gives out a name, an address or a device, and come
-// before any VM uses that. A store that loses the write is then found out.
-func (c *Controller) raiseCount(ctx context.Context) error {
-	_, err := c.census.Update(ctx, (*census.Census).Raise)
-	return err
-}
-
 // keepCountingMoves makes the copies of the ledger from before a move recognisably old. It returns
 // when the term ends.
 func (c *Controller) keepCountingMoves(ctx context.Context) {
@@ -97,9 +90,5 @@ func (c *Controller) completeCensus(ctx context.Context) (census.Census, error) 
 	if err != nil || current.IsWhole() {
 		return current, err
 	}
-	return c.census.Update(ctx, func(next *census.Census) {
-		if len(next.Missing) == 0 && len(c.fleet.Unvouched()) == 0 {
-			next.NoteAllReported()
-		}
-	})
+	return c.census.Complete(ctx, func() bool { return len(c.fleet.Unvouched()) == 0 })
 }

@@ -97,6 +97,12 @@ func (c *Client) UpdateDocumentUnder(ctx context.Context, incarnation, key strin
 	return err
 }
 
+// WhileUnchanged returns a context whose writes take effect only while the store has that incarnation and that
+// document, and otherwise fail with ErrDeposed. That takes the place of a term's fence.
+func WhileUnchanged(ctx context.Context, incarnation string, d Document) context.Context {
+	return context.WithValue(ctx, termKey{}, &fence{&ledgerv1.Record{Key: ledgerv1.DocumentPrefix + d.Key, Value: d.Value}, incarnation})
+}
+
 func (c *Client) set(ctx context.Context, key string, value []byte) error {
 	if err := c.update(ctx, []string{key}, func(int, []byte) ([]byte, error) { return value, nil }); err != nil {
 		return fmt.Errorf("write %s: %w", key, err)

@@ -20,13 +20,13 @@ import (
 
 // A node is a machine that runs a real controller.
 type node struct {
-	w       *world
-	name    string
-	machine int
-	process *process
-	real    *controller.Controller
-	api     ferryv1.FerryServiceClient
-	disk    []byte
+	w              *world
+	name           string
+	machine        int
+	process        *process
+	real           *controller.Controller
+	api            ferryv1.FerryServiceClient
+	hosts, records file // on its disk
 
 	clockAhead time.Duration
 	jumpedBy   time.Duration // at jumpedAt
@@ -48,12 +48,16 @@ func newNode(w *world, index int) *node {
 	return n
 }
 
-func (n *node) Load() ([]byte, error) { return n.disk, nil }
+type file []byte
 
-func (n *node) Save(data []byte) error {
-	n.disk = data
+func (f *file) Load() ([]byte, error) { return *f, nil }
+
+func (f *file) Save(data []byte) error {
+	*f = data
 	return nil
 }
+
+func (f *file) Append(data []byte) error { return f.Save(append(*f, data...)) }
 
 // start runs a controller that remembers only what is on its disk.
 func (n *node) start() {
@@ -64,7 +68,7 @@ func (n *node) start() {
 	store := n.w.store.clientForController(n.name, func() bool { return p.alive() && n.cutFromStore == 0 })
 	self := ledger.Leader{Name: n.name, Addr: netip.AddrFrom4([4]byte{192, 0, 2, byte(n.machine)})}
 	real := controller.New(self, n.w.authority, store, func(h fleet.Host) agentv1.AgentServiceClient { return n.dial(p, h) }, reflectors{n.w})
-	real.UseDisk(n)
+	real.UseDisk(&n.hosts, &n.records)
 	p.handler = real.Handler()
 	n.process = p
 	n.real = real

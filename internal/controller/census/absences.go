@@ -31,17 +31,14 @@ func Absences(ctx context.Context, store *ledger.Client) (all []Absence, err err
 	return all, err
 }
 
-// NoteAbsence adds to a VM's absence, and reports whether it has one. The controllers' disks have
-// that once the count has been raised.
-func NoteAbsence(ctx context.Context, store *ledger.Client, more Absence) (found bool, err error) {
-	err = editAbsence(ctx, store, more.VM, func(a *Absence) {
+// NoteAbsence adds to a VM's absence. The controllers' disks have that once the count has been raised.
+func NoteAbsence(ctx context.Context, store *ledger.Client, more Absence) error {
+	return editAbsence(ctx, store, more.VM, func(a *Absence) {
 		a.Hosts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a.Hosts, more.Hosts))))
 		for _, t := range more.Tombstones {
 			a.Tombstones = append(slices.DeleteFunc(a.Tombstones, func(old ledger.Tombstone) bool { return old.NIC == t.NIC }), t)
 		}
-		found = len(a.Hosts) > 0
 	})
-	return found, err
 }
 
 // EndAbsence is for a host that keeps no old record of the VM any more.
@@ -70,7 +67,7 @@ func (t *Taker) putBackAbsences(ctx context.Context, census Census) error {
 	}
 	var tombstones []ledger.Tombstone
 	for _, a := range t.memory.Absences {
-		if _, err := NoteAbsence(ctx, t.ledger, a); err != nil {
+		if err := NoteAbsence(ctx, t.ledger, a); err != nil {
 			return err
 		}
 		tombstones = append(tombstones, a.Tombstones...)

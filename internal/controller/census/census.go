@@ -6,7 +6,8 @@
 // forgotten something, and only the hosts can say what. They also keep the list of hosts, in case
 // the controllers lose their disks too.
 //
-// The package decides nothing about VMs. The controller's guard does that.
+// Each controller also keeps a register of the VMs, and puts back those whose hosts cannot. Whether
+// a VM may boot is left to the controller's guard.
 package census
 
 import (
@@ -49,6 +50,17 @@ type Census struct {
 	Reserved       int64 `json:"reserved,omitzero"`
 	ReservedBefore int64 `json:"reserved_before,omitzero"`
 
+	// LastDeletion rises after each deletion of VMs. It was DeletionBefore when the earlier incarnations
+	// ended. The store's tombstones cover the deletions since.
+	LastDeletion   int64 `json:"last_deletion,omitzero"`
+	DeletionBefore int64 `json:"deletion_before,omitzero"`
+
+	// Witnesses names the controllers that have yet to put back VMs from their registers, and PuttingBack
+	// means that they may. Completed means that their turn has passed, under this incarnation.
+	Witnesses   []string `json:"witnesses,omitempty"`
+	PuttingBack bool     `json:"putting_back,omitzero"`
+	Completed   bool     `json:"completed,omitzero"`
+
 	Permitted []inventory.Permitted `json:"permitted,omitempty"`
 
 	// Edition is the last list of hosts that was given to the hosts, or taken in from one.
@@ -81,8 +93,9 @@ type memory struct {
 	EditionDigest string        `json:"edition_digest,omitzero"`
 	EditionSince  int64         `json:"edition_since,omitzero"`
 
-	Moves    int64 `json:"moves,omitzero"`
-	Reserved int64 `json:"reserved,omitzero"`
+	Moves        int64 `json:"moves,omitzero"`
+	Reserved     int64 `json:"reserved,omitzero"`
+	LastDeletion int64 `json:"last_deletion,omitzero"`
 
 	Networks []fleet.TenantNetwork `json:"networks,omitempty"`
 	Absences []Absence             `json:"absences,omitempty"`
@@ -101,6 +114,7 @@ func (c Census) allRecall(digest string) bool {
 func (c *Census) NoteAllReported() {
 	c.Confirmed = true
 	c.Short = false
+	c.Witnesses, c.PuttingBack, c.Completed = nil, false, true
 }
 
 // Raise makes every earlier copy of the ledger recognisably old.
@@ -134,6 +148,7 @@ func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 	*c = Census{
 		Incarnation: incarnation, Count: c.Count, CountFound: c.Count, Missing: c.Missing, Controllers: c.Controllers, Edition: c.Edition, EditionDigest: c.EditionDigest,
 		EditionSince: c.EditionSince, Moves: c.Moves, MovesFound: c.Moves, Reserved: c.Reserved, ReservedBefore: c.Reserved, Permitted: c.Permitted,
+		LastDeletion: c.LastDeletion, DeletionBefore: c.LastDeletion,
 		Short: fromBackup || c.Count > 0 && !c.IsWhole(), Forgot: fromBackup, ForgotEarlier: c.Forgot || c.ForgotEarlier,
 	}
 	if c.Count == 0 {
@@ -146,6 +161,7 @@ func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 // decides a host's address, so an older one adds only hosts of which nothing else is known.
 func (c *Census) add(m memory, isRecorded func(host string) bool) {
 	c.noteReserved(m.Reserved)
+	c.noteEarlierDeletion(m.LastDeletion)
 	switch {
 	case m.Count > c.CountFound, m.Count == c.CountFound && m.Moves > c.MovesFound:
 		c.noteLoss(m.Count)
@@ -167,12 +183,14 @@ func (c *Census) putBackDropped(m memory) {
 		c.Edition, c.EditionDigest, c.EditionSince = m.Edition, m.EditionDigest, m.EditionSince
 	}
 	c.Moves = max(c.Moves, m.Moves)
+	c.LastDeletion = max(c.LastDeletion, m.LastDeletion)
 }
 
 // noteLoss is for a store that has come back with less than it had at that count.
 func (c *Census) noteLoss(count int64) {
 	c.Short = true
 	c.Forgot = true
+	c.PuttingBack = false // there may be more hosts to hear
 	c.Count = max(c.Count, count)
 	c.Raise()
 }

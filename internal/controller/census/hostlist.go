@@ -21,7 +21,9 @@ type List struct {
 	Count   int64         `json:"count"`
 	Hosts   []fleet.Host  `json:"hosts"`
 
-	Reserved int64 `json:"reserved,omitzero"` // see Census
+	// These are the census's.
+	Reserved     int64 `json:"reserved,omitzero"`
+	LastDeletion int64 `json:"last_deletion,omitzero"`
 
 	since int64 // the first edition that had these hosts
 }
@@ -80,6 +82,7 @@ func (c *Census) Learn(l List, isRecorded func(host string) bool) {
 	}
 	c.noteLoss(l.Count)
 	c.noteReserved(l.Reserved)
+	c.noteEarlierDeletion(l.LastDeletion)
 	c.Remembered = max(c.Remembered, l.Count)
 	c.expect(l.Hosts, true, isRecorded)
 	c.noteEdition(l.Edition)

@@ -95,22 +95,30 @@ type Taker struct {
 	ledger *ledger.Client
 	fleet  *inventory.Inventory
 
+	register   *register     // nil without a disk
+	witnessing chan struct{} // holds a token while VMs are put back from it
+
 	busy    chan struct{} // holds a token while the rest is in use
 	disk    Disk
 	memory  memory
 	unsaved bool
 
 	recordsRead bool // from the ledger, by this process
+
+	// As the leader, it has waited for the witnesses since then, under that incarnation.
+	puttingBackSince time.Time
+	puttingBackUnder string
 }
 
 // NewTaker returns a taker that remembers nothing.
 func NewTaker(self string, store *ledger.Client, hosts *inventory.Inventory) *Taker {
-	return &Taker{self: self, ledger: store, fleet: hosts, busy: make(chan struct{}, 1)}
+	return &Taker{self: self, ledger: store, fleet: hosts, busy: make(chan struct{}, 1), witnessing: make(chan struct{}, 1)}
 }
 
 // UseDisk reads what the controller knew when it last ran. Call it before any other method.
-func (t *Taker) UseDisk(disk Disk) {
+func (t *Taker) UseDisk(disk Disk, records Log) {
 	t.disk = disk
+	t.register = &register{log: records, fleet: t.fleet}
 	data, err := disk.Load()
 	if err == nil && len(data) > 0 {
 		err = json.Unmarshal(data, &t.memory)
@@ -124,7 +132,12 @@ func (t *Taker) UseDisk(disk Disk) {
 // Run returns when ctx ends.
 func (t *Taker) Run(ctx context.Context) {
 	for wait.For(ctx, updateInterval) {
-		if _, err := t.Update(ctx, nil); err != nil {
+		census, err := t.Update(ctx, nil)
+		t.SaveRecords(ctx, census)
+		if census.awaitsWitness(t.self) {
+			err = t.putBackVMs(ctx)
+		}
+		if err != nil {
 			slog.Debug("cannot compare the ledger with this controller's list of hosts", "error", err)
 		}
 	}
@@ -148,7 +161,7 @@ func (t *Taker) Learn(ctx context.Context, l List) (Census, error) {
 // Publish returns the list that the hosts are to keep. The ledger has its edition before any host does.
 func (t *Taker) Publish(ctx context.Context, authority *pki.Authority) (List, error) {
 	census, hosts, err := t.update(ctx, nil)
-	list := List{census.Edition, census.Count, hosts, census.Reserved, census.EditionSince}
+	list := List{census.Edition, census.Count, hosts, census.Reserved, census.LastDeletion, census.EditionSince}
 	digest := list.Digest(authority)
 	if err != nil || digest == census.EditionDigest {
 		return list, err
@@ -215,7 +228,7 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 	if err != nil {
 		return Census{}, nil, err
 	}
-	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.EditionDigest, census.EditionSince, census.Moves, census.Reserved, networks, absences})
+	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.EditionDigest, census.EditionSince, census.Moves, census.Reserved, census.LastDeletion, networks, absences})
 	return census, hosts, nil
 }
 
@@ -275,6 +288,9 @@ func (t *Taker) catchUp(ctx context.Context, census *Census, incarnation string)
 			return err
 		}
 		census.add(t.memory, t.isRecorded)
+		if t.register != nil && t.memory.Count > 0 && !census.Completed && !slices.Contains(census.Witnesses, t.self) {
+			census.Witnesses = append(census.Witnesses, t.self)
+		}
 	} else {
 		census.putBackDropped(t.memory)
 	}

@@ -50,6 +50,7 @@ type Inventory struct {
 	hostList    fleet.Edition          // the last list of hosts that the census has taken in
 	moveChanges int                    // see MoveChanges
 	serialFloor int64                  // see AboveForgottenPermits
+	changedVMs  map[string]bool        // since TakeChanges; nil stands for all
 	history     history
 	inherited   Vouched // from an earlier leader
 
@@ -176,6 +177,7 @@ func (inv *Inventory) reset(incarnation string) {
 		inv.rememberRecords()
 	}
 	inv.incarnation = incarnation
+	inv.changedVMs = nil
 	clear(inv.vms)
 	clear(inv.spread)
 	clear(inv.tenants)
@@ -221,6 +223,7 @@ func (inv *Inventory) add(vm fleet.VM, changed time.Time) {
 }
 
 func (inv *Inventory) remove(name string) {
+	inv.noteChanged(name) // every new record comes this way too
 	if vm, known := inv.vms[name]; known {
 		h := inv.host(vm.Host)
 		h.count(vm, -1)

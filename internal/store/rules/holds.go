@@ -14,7 +14,7 @@ import (
 )
 
 // An arrival is a change that would bring a VM to a host: the VM's creation, the start or the
-// reassignment of one that is stopped, or the opening of its move. A host that puts back a record which the store has lost brings nothing.
+// reassignment of one that is stopped, or the opening of its move. Whoever puts back a record which the store has lost brings nothing.
 // Nor does the start of a VM that may be booting on that host already.
 type arrival struct {
 	vm, host string
@@ -28,6 +28,7 @@ func arrivalsOf(caller pki.Peer, req *ledgerv1.WriteRequest) (arrivals []arrival
 		e, _ := parseEdit(change)
 		switch old, next := e.vm.old, e.vm.next; {
 		case next == nil || next.Hypervisor == fleet.External:
+		case next.Stopped && next.Incarnation != req.Incarnation: // it is being put back
 		case caller.Role != pki.Host && next.Hypervisor == fleet.Libvirt: // it runs there already, and can leave only once it is adopted
 		case caller.Role != pki.Host && (old == nil || old.Stopped && old.Host != next.Host || old.IsShutDown() && !next.Stopped):
 			arrivals = append(arrivals, arrival{next.Name, next.Host, change, connect.CodeFailedPrecondition})
