@@ -79,3 +79,21 @@ func TestARestoreDoesNotMakeALostVMAStoppedOne(t *testing.T) {
 		}
 	}
 }
+
+// The VM has moved from A to B, got a later policy there, and died.
+func TestALostVMsLaterSettingsArePutBackUnderTheSamePermit(t *testing.T) {
+	onA := fleet.VM{Spec: fleet.Spec{Name: "db", NIC: fleet.NIC{VNI: 1}}, Host: "A", Sequence: 1, Incarnation: "then"}
+	moving := Open(Record{VM: onA}, fleet.Permit{Serial: 2, Sequence: 1, Host: "A", MoveID: "m", To: "B"})
+	kept := Record{VM: settled(moving), Exists: true, Incarnation: "then"}
+	kept.VM.Policy.MaxSilence, kept.VM.Signed.Serial = 1, 1
+	for name, backup := range map[string]fleet.VM{"in the move": moving, "after it": settled(moving)} {
+		r := Record{VM: backup, Exists: true, Incarnation: "now"}
+		next, needed := PutBack(r, kept, "B")
+		if err := CheckWrite("B", r, next); err != nil || !needed || next.Spec != kept.VM.Spec || next.Host != "B" {
+			t.Errorf("%s: got %+v, %v: %v", name, next, needed, err)
+		}
+		if _, again := PutBack(Record{next, true, "now"}, kept, "B"); again {
+			t.Errorf("%s: the record is put back for ever", name)
+		}
+	}
+}

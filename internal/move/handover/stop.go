@@ -9,7 +9,8 @@ import "github.com/tallowmere/ferry/internal/fleet"
 // The copy was the truth until its end, so the record first follows it as in Claim. That
 // settles the move that had just brought the VM here, or aborts one that was to take it away.
 func Stop(r Record, spec fleet.Spec, label Label, host string) (next fleet.VM, needed bool) {
-	if r.Exists && (r.VM.Stopped || r.VM.Sequence > label.Sequence) {
+	outdated := r.yieldsTo(label.Permit) || r.precedesRestoreSeenBy(spec, label.Permit) // it may even be a deleted VM's
+	if r.Exists && !outdated && (r.VM.Stopped || r.VM.Sequence > label.Sequence) {
 		return r.VM, false // the stop is recorded, or the VM has been booted again since
 	}
 	next, err := Claim(r, spec, label, host)
@@ -22,7 +23,7 @@ func Stop(r Record, spec fleet.Spec, label Label, host string) (next fleet.VM, n
 // PutBack returns the record that host must swap in, given that it has no copy of the VM, and was its owner when
 // it last read the record, as kept. It returns false unless the store has forgotten some of that.
 // A VM that had died comes back stopped, since only a running copy may claim a route. But if a restored
-// record has it running on host, with its latest settings and disk, that stands, and the VM is lost.
+// record has it running on host, with its latest disk, and its latest settings or permit, the VM stays lost.
 //
 // The VM may have been started elsewhere while host was away. So the record stays stale, like one from
 // a backup: it changes no route, yields to any later permit, and no VM boots on its word alone.
@@ -37,12 +38,14 @@ func PutBack(r, kept Record, host string) (next fleet.VM, needed bool) {
 		next = putBack(rebuilt(spec, kept.VM.Permit), host, kept.VM.Incarnation, sequence)
 		next.DiskGeneration = kept.VM.DiskGeneration
 		return next, true
-	case !kept.VM.IsShutDown() || !r.stale() || !r.mayBeReclaimedBy(host) || r.VM.Permit != kept.VM.Permit:
+	case !r.stale() || !r.mayBeReclaimedBy(host) || r.VM.Permit != kept.VM.Permit:
 		return r.VM, false
 	}
 	next = r.VM
 	next.Spec = next.WithNewerSettings(spec)
-	if !next.Stopped {
+	// A host may change only the settings of a VM that it has at rest.
+	staysAsItIs := !kept.VM.IsShutDown() && (next == r.VM || r.mayBeConfirmedBy(host))
+	if !next.Stopped && !staysAsItIs {
 		next = putBack(next, host, next.Incarnation, sequence)
 		next.DiskGeneration = max(next.DiskGeneration, kept.VM.DiskGeneration)
 	}
