@@ -238,6 +238,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 112: a restore connects a deleted external VM again](bug-112-a-deleted-server-comes-back.md) | Fixed. |
 | [Bug 113: a new VM gets the address of a forgotten server behind another speaker](bug-113-a-forgotten-servers-address.md) | Fixed. |
 | [Bug 114: the procedure for changing the store's members leaves the daemons with the old list](bug-114-a-change-of-members-half-done.md) | Fixed. |
+| [Bug 102: a restore across a rotation voids the hosts' permits](bug-102-a-restore-across-a-rotation.md) | Fixed. |
+| [Bug 107: a backup overrules what a host without a copy knows](bug-107-a-backup-over-a-hosts-record.md) | Fixed. |
 
 ## Writing an entry
 

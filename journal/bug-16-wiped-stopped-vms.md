@@ -51,7 +51,7 @@ To raise the register's mark meanwhile would let one that had missed an earlier 
 See `TestAVMOutlastsAnotherVMsDeletionBetweenAWipeAndARestart`.
 
 **A rotation of the authority** was suspected, by reading, of leaving the old signature in a host's record of a VM that does not run. It does not, since the last step restarts each agent, which then reads those records again
-(`TestAVMThatDoesNotRunIsPutBackWithTheNewAuthoritysSignature`). By reading, a host that was off from before a rotation until after a wipe is refused, and its VMs then depend on the registers.
+(`TestAVMThatDoesNotRunIsPutBackWithTheNewAuthoritysSignature`). A restore across a rotation did, which is [bug 102](bug-102-a-restore-across-a-rotation.md). By reading, a host that was off from before a rotation until after a wipe is refused, and its VMs then depend on the registers.
 
 **Cost.** One synced file for each stop and boot, and in the background for each move and claim. A digest for each stopped VM in each poll. One more read of the store for each deletion. Booting from a rolled-back snapshot needs `--new-disk`. A VM that release 0.1 booted gets generations from its next boot on.
 A register has about 1 kB for each VM. It is written afresh when a controller starts, after the store begins again, and when it has doubled; otherwise it gets at most two synced appends a second, and one for each creation or deletion.

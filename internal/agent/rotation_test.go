@@ -26,6 +26,7 @@ func TestAVMThatDoesNotRunIsPutBackWithTheNewAuthoritysSignature(t *testing.T) {
 				r.a.killVMs()
 				successor := must.Get(pki.NewAuthority())
 				r.ledger.edit(func() {
+					r.ledger.retired = r.ledger.entry.VM.Permit.Signature
 					r.ledger.entry.VM.Permit = successor.Countersign(r.ledger.entry.VM)
 					if incarnation == "another" {
 						r.ledger.entry.Incarnation = "restarted"
@@ -39,5 +40,40 @@ func TestAVMThatDoesNotRunIsPutBackWithTheNewAuthoritysSignature(t *testing.T) {
 				must.Do(t, successor.VerifyPermit(r.ledger.read().VM))
 			})
 		}
+	}
+}
+
+func TestAHostKeepsItsSignaturesOverThoseOfABackupFromBeforeARotation(t *testing.T) {
+	t.Parallel()
+	for state, end := range map[string]func(*rig){
+		"running": func(r *rig) { r.a.killAgent() },
+		"lost":    func(r *rig) { r.a.killAgent(); r.a.killVMs() },
+		"noted":   (*rig).shutDownUnseen,
+		"stopped": func(r *rig) {
+			must.Do(r.t, r.a.copy().ShutDown(r.t.Context(), math.MaxUint32, 0))
+			r.awaitStopped()
+			must.Do(r.t, r.a.mover().vms.RecordStops(r.t.Context()))
+			r.await("the host to keep the stop", func() bool { return r.a.keptRecord().Stopped })
+			r.a.killAgent()
+		},
+	} {
+		t.Run(state, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			r.await("the host to keep the record", func() bool { return r.a.keptRecord().Name != "" })
+			backup := r.ledger.read().VM
+			backup.Permit = must.Get(pki.NewAuthority()).Countersign(backup)
+			end(r)
+			r.restoreAndRestart(backup)
+			if state == "running" {
+				r.await("the copy to be adopted", func() bool { return r.a.copy() != nil })
+				must.Get(r.a.copy().Reassert(t.Context()))
+			}
+			vm := r.ledger.read().VM
+			must.Do(t, r.authority.VerifyPermit(vm))
+			if vm.Stopped != (state == "stopped" || state == "noted") {
+				t.Errorf("after the restore the record is %+v", vm)
+			}
+		})
 	}
 }

@@ -70,6 +70,15 @@ func (id *Identity) HasOldPermit(vm fleet.VM) bool {
 	})
 }
 
+// HasLaterSigner reports whether vm's permit is signed by a later authority than other's. One that id
+// does not trust is earlier than any.
+func (id *Identity) HasLaterSigner(vm, other fleet.VM) bool {
+	signer := func(vm fleet.VM) int {
+		return slices.IndexFunc(id.authorities, func(authority *x509.Certificate) bool { return verifyPermit(authority, vm) == nil })
+	}
+	return signer(vm) > signer(other)
+}
+
 // VerifyPermit fails unless a issued a record's permit for that record's Spec.
 func (a *Authority) VerifyPermit(vm fleet.VM) error { return verifyPermit(a.cert, vm) }
 

@@ -71,4 +71,9 @@ after_rotation() {
     ssh root@10.0.0.1 ferry doctor --wait 3m
     eventually all_run
     eventually ferry move db --to r1
+
+    : 'The hosts have kept their own signatures, and not those of the backup, so they can put their VMs back once more.'
+    for machine in $control; do ssh root@$machine 'systemctl stop ferry-store && rm -r /var/lib/ferry/store'; done
+    for machine in $control; do ssh root@$machine systemctl start ferry-store; done
+    eventually all_run
 }

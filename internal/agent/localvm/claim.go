@@ -16,6 +16,9 @@ import (
 func (c *Copy) Claim(ctx context.Context) (handover.Record, error) {
 	label, self := c.State().Label, c.host.Self.Name
 	record, err := c.SyncRecord(ctx)
+	if err == nil {
+		record, err = offerSignatures(ctx, c.host.Records, self, record, c.Spec(), label.Label)
+	}
 	for err == nil {
 		want, conflict := handover.Claim(record, c.Spec(), label.Label, self)
 		if conflict != nil {
@@ -34,6 +37,25 @@ func (c *Copy) Claim(ctx context.Context) (handover.Record, error) {
 		}
 	}
 	return record, err
+}
+
+// offerSignatures must come before a host follows a record that it has read, and returns the record as it then
+// is. If the store has begun again since label was written, its signatures may be a retired authority's.
+func offerSignatures(ctx context.Context, records Records, self string, record handover.Record, spec fleet.Spec, label handover.Label) (handover.Record, error) {
+	for record.Incarnation != label.Incarnation {
+		next, differs := handover.Countersigned(record, spec, label.Permit, self)
+		if !differs {
+			break
+		}
+		now, err := records.Swap(ctx, record, next)
+		if ledger.Denied(err) {
+			break // the record's are the later ones
+		} else if err != nil {
+			return record, err
+		}
+		record = now
+	}
+	return record, nil
 }
 
 // giveUpClaim reports a disagreement with the ledger that trying again will not cure.

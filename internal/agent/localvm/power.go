@@ -135,6 +135,9 @@ func (h *Host) recordStop(ctx context.Context, vm string) error {
 		return notes.Remove(vm)
 	}
 	record, err := h.config.Records.Read(ctx, vm)
+	if err == nil {
+		record, err = offerSignatures(ctx, h.config.Records, h.config.Self.Name, record, label.applyTo(note.Spec), label.Label)
+	}
 	for err == nil {
 		next, needed := handover.Stop(record, label.applyTo(note.Spec), label.Label, h.config.Self.Name)
 		if !needed {

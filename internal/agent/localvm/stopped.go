@@ -197,6 +197,9 @@ func (h *Host) CheckKept(ctx context.Context, vm string) error {
 		return nil // the copy, or its note, knows better
 	}
 	record, err := h.config.Records.Read(ctx, vm)
+	if err == nil && found {
+		record, err = offerSignatures(ctx, h.config.Records, h.config.Self.Name, record, kept.VM.Spec, handover.Label{}.Agree(kept))
+	}
 	for err == nil && found {
 		next, needed := handover.PutBack(record, kept, h.config.Self.Name)
 		if !needed {

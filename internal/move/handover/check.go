@@ -25,9 +25,13 @@ func Renewal(vm fleet.VM, reported uint32) uint32 {
 // If next has another permit than the record, the caller must also verify that
 // permit's signature. If it has the same one, CheckWrite lets no part of the
 // Spec change, except to later settings. The caller must verify the signature of any new settings.
+// If the write IsCountersigning, the caller must also check that the new signature is a later authority's.
 func CheckWrite(host string, r Record, next fleet.VM) error {
 	if next.WithNewerSettings(r.VM.Spec) != next.Spec || next.Permit != r.VM.Permit && next.Signed.Serial < next.Permit.SettingsSerial {
 		return errors.New("the VM has had a later policy or later virtual IPs than those")
+	}
+	if IsCountersigning(host, r, next) {
+		return nil
 	}
 	if newer := r.VM.WithNewerSettings(next.Spec); r.Exists && newer != r.VM.Spec {
 		r.VM.Spec = newer

@@ -183,6 +183,9 @@ func checkVM(self *pki.Identity, host string, vm versions[fleet.VM], incarnation
 			return err
 		}
 	}
+	if handover.IsCountersigning(host, old, *vm.next) && !self.HasLaterSigner(*vm.next, old.VM) {
+		return errors.New("the record's permit is signed by the same authority already, or by a later one")
+	}
 	switch {
 	case old.Exists && vm.next.NIC == old.VM.NIC && vm.next.Settings() == old.VM.Settings():
 		return nil
