@@ -280,7 +280,8 @@ func TestNoCommandTakesAForgottenVMForOneThatDoesNotExist(t *testing.T) {
 		}
 	}
 	r.expect(0, "host down r0h0 --fenced")
-	r.expect(2, "vm delete web-0", "no VM or group")
+	r.expect(2, "vm delete web-2", "no VM or group")
+	r.expect(0, "vm delete web-0", "deleted") // which the controller has put back
 	r.expect(0, "vm delete web")
 }
 
