@@ -51,7 +51,7 @@ func divide(files []File) (written, readOnly []File) {
 
 // Begin opens the source's job. It fails if libvirt or QEMU knows a reason why the domain cannot move.
 func (c *Conn) Begin(domain virt.Domain) (offer Offer, err error) {
-	offer.Cookie, offer.Running, err = c.DomainMigrateBegin3Params(domain, nil, uint32(migration))
+	offer.Cookie, offer.Running, err = c.begin(domain, migration)
 	if err != nil {
 		return offer, err
 	}
@@ -96,7 +96,7 @@ func (c *Conn) CheckMovable(domain virt.Domain) error {
 	if err := c.checkRecords(domain); err != nil {
 		return err
 	}
-	if _, _, err := c.DomainMigrateBegin3Params(domain, nil, uint32(migration&^virt.MigrateChangeProtection)); err != nil {
+	if _, _, err := c.begin(domain, migration&^virt.MigrateChangeProtection); err != nil {
 		return fmt.Errorf("libvirt will not move %s: %w", domain.Name, err)
 	}
 	return nil
