@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"net"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// This file is for a source that has been sent when libvirt dies.
+// This file is for a source whose libvirt dies in a move. The keeper resumes the guest at QEMU's monitor, if it may.
 //
 // The next libvirt has no job to hold commands back, and QEMU aborts on some while its disks are inactive. QEMU's
 // monitor serves one client at a time, in order. So the keeper gets in ahead of that libvirt, and has the
@@ -41,9 +43,9 @@ func (k *domainKeeper) takeMonitor() (monitor net.Conn) {
 	return monitor
 }
 
-// activateDisks is for a QEMU that is not stopped, and whose gate is open. The guest runs for a moment, but is
-// left for libvirt to resume, which may have leases to take for it.
-func (k *domainKeeper) activateDisks(n note) {
+// standInForLibvirt is for a QEMU that is not stopped, and whose gate is open. If libvirt may have leases to take
+// for the guest, that runs only for the moment which makes its disks active.
+func (k *domainKeeper) standInForLibvirt(n note) {
 	monitor := k.takeMonitor()
 	if monitor == nil {
 		return
@@ -64,6 +66,10 @@ func (k *domainKeeper) activateDisks(n note) {
 		}
 	}
 	ask("qmp_capabilities")
+	mayRun := !libvirt.MayTakeLeases() && !n.Owed.Suspend
+	if mayRun && n.Disks.CheckUnchanged() == nil {
+		ask("migrate_cancel") // or QEMU may wait in its pause for libvirt's word; it resumes the guest if it has stopped it
+	}
 	status := ask("query-status")
 	for status == "finish-migrate" {
 		status = ask("query-status")
@@ -71,8 +77,16 @@ func (k *domainKeeper) activateDisks(n note) {
 	switch {
 	case status == "paused":
 		k.noteStoppedByCommand()
-	case status == "postmigrate" && n.Disks.CheckUnchanged() == nil && k.lockAndEdit(func(n *note) { n.Owed.Resume = true }) == nil:
+	case status != "postmigrate" || n.Disks.CheckUnchanged() != nil:
+	case mayRun && ask("query-migrate") == "cancelled": // and QEMU has not resumed the guest, so it had not stopped it
+		k.noteStoppedByCommand()
+	case mayRun:
+		ask("cont")
+	case k.lockAndEdit(func(n *note) { n.Owed.Resume = true }) == nil:
 		ask("cont")
 		ask("stop")
+	}
+	if ask("query-status") == "running" {
+		k.update(func() { k.suspended = false })
 	}
 }

@@ -78,7 +78,7 @@ func (k *domainKeeper) callOff(now situation) error {
 		return err
 	}
 	_ = k.signal(unix.SIGCONT) // fails only if QEMU has ended
-	k.activateDisks(now.note)
+	k.standInForLibvirt(now.note)
 	if now.daemon == nil {
 		return libvirt.ErrNoAnswer
 	}

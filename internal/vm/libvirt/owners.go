@@ -41,6 +41,17 @@ func (d Daemon) ownershipCure(settingsFile string) string {
 	return ""
 }
 
+var leaseSetting = regexp.MustCompile(`(?m)^[^#\n]*lock_manager`)
+
+// MayTakeLeases is false if the daemon surely has no lock manager, such as virtlockd or sanlock. With one, it gives
+// up a domain's leases at each pause, and takes them again only if it resumes the guest itself.
+func MayTakeLeases() bool { return mayTakeLeases(qemuConf) }
+
+func mayTakeLeases(settingsFile string) bool {
+	settings, err := os.ReadFile(settingsFile)
+	return err != nil || leaseSetting.Match(settings)
+}
+
 // ownedImages returns the writable images whose owner the definition lets libvirt change.
 func (c *Conn) ownedImages(d *Definition) (paths []string, err error) {
 	if slices.ContainsFunc(d.xml.SecLabel, func(l libvirtxml.DomainSecLabel) bool { return l.Model == "dac" && l.Relabel == "no" }) {
