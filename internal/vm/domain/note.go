@@ -62,6 +62,9 @@ type note struct {
 	// Stamps are nil until that move has sealed this copy. They are written with its release.
 	Stamps *libvirt.Stamps `json:"stamps,omitzero"`
 
+	// Anchor is the keeper's end of the connection on which that move's job was begun. See suspend.go.
+	Anchor libvirt.SocketID `json:"anchor,omitzero"`
+
 	Owed owed `json:"owed,omitzero"`
 
 	// Loaded means that a staged copy holds the whole guest, and Defined that its move may have

@@ -178,7 +178,7 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	}
 	if err := k.lockAndEdit(func(n *note) {
 		n.Owed = owed{Abort: true, Autostart: autostart != 0, Marker: true, Downtime: downtime, Suspend: n.Owed.Suspend}
-		n.Disks = libvirt.Disks{}
+		n.Disks, n.Anchor = libvirt.Disks{}, job.SocketID()
 	}); err != nil {
 		return nil, err
 	}

@@ -16,7 +16,8 @@ import (
 // resumes the guest, as after any failure, and the keeper suspends it again.
 //
 // A keeper that has missed the events asks QEMU, before libvirt can resume the guest. That is a new keeper, for
-// which the agent keeps the stream whole, or one whose libvirt has died: see monitor.go.
+// which the agent keeps the stream whole, or one whose libvirt has died: see monitor.go. Once QEMU has come to
+// its own pause it no longer says who stopped the guest, and a new keeper reads the events that the last has missed.
 
 var errSuspended = errors.New("the domain was suspended during its move")
 
@@ -77,16 +78,20 @@ func (k *domainKeeper) keepSuspended(s *sending) {
 	}
 }
 
-// askForLastKeeper is for a QEMU that is not stopped. One that has sent the whole guest no longer says who paused it.
+// askForLastKeeper is for a QEMU that is not stopped.
 func (k *domainKeeper) askForLastKeeper(now situation, phase libvirt.Phase) {
 	if !k.unasked { // which only tend changes
 		return
 	}
 	defer k.update(func() { k.unasked = false })
-	if status, _ := now.daemon.Status(now.handle()); status != libvirt.PausedForMove || phase == libvirt.Performed {
+	if status, _ := now.daemon.Status(now.handle()); status != libvirt.PausedForMove {
 		return
 	}
-	if stopped, _ := now.daemon.IsStoppedByCommand(now.handle()); stopped { // after an error, the guest runs again
+	stopped := false
+	if phase != libvirt.Performed {
+		stopped, _ = now.daemon.IsStoppedByCommand(now.handle()) // after an error, the guest runs again
+	}
+	if stopped || now.daemon.WasStoppedBeforeSwitchover(now.Anchor) {
 		k.noteStoppedByCommand()
 	}
 }

@@ -23,3 +23,6 @@ const maxDryRunBytes = 40 << 10
 
 // subscribeWait is how long a hang-up waits for the daemon to answer a subscription to its events.
 const subscribeWait = 2 * time.Second
+
+// maxUnread is more than a connection holds with the kernel's default buffers.
+const maxUnread = 1 << 20
