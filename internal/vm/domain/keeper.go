@@ -87,10 +87,11 @@ func keep(f files) error {
 	if err != nil {
 		return err
 	}
-	go k.followDaemon()
+	hangUp := k.followDaemon()
 	go k.keepFiles()
 
 	why := k.tend()
+	hangUp()
 	k.closeJob()
 	_ = k.freezer.set(false) // libvirt may leave the cgroup behind, and use it again
 	var last note

@@ -1,7 +1,6 @@
 package domain
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -20,63 +19,6 @@ import (
 
 // This file makes libvirt follow the keeper's note. Any step can be repeated, so it does not matter
 // at which one the keeper or libvirt is killed.
-
-// followDaemon keeps a connection to libvirt, and passes on its events.
-func (k *domainKeeper) followDaemon() {
-	k.mu.Lock()
-	config, handle := k.note.Config, k.note.handle()
-	k.mu.Unlock()
-	for first := true; ; first = false {
-		ctx, hangUp := context.WithCancel(context.Background())
-		k.followConnection(ctx, config.Daemon, handle)
-		hangUp()
-		k.update(func() {
-			if k.daemon != nil || first { // libvirt may have died with the last keeper
-				k.queueAtMonitor()
-			}
-			if k.daemon != nil && k.note.Job == jobOpen && k.note.Gate == fleet.Staged {
-				_ = k.edit(func(n *note) { n.Ending = true }) // as the next libvirt would, but the source need not wait for that
-			}
-			k.daemon = nil
-			k.abortSending(libvirt.ErrNoAnswer)
-		})
-		time.Sleep(redialInterval)
-	}
-}
-
-func (k *domainKeeper) followConnection(ctx context.Context, socket libvirt.Daemon, handle virt.Domain) {
-	daemon, err := socket.Dial(ctx)
-	if err != nil {
-		return
-	}
-	events, err := daemon.LifecycleEvents()
-	if err != nil {
-		return
-	}
-	k.update(func() { k.daemon = daemon })
-	status, _ := daemon.Status(handle) // after an error, the events end too
-	k.update(func() { k.suspended = status == libvirt.Paused || status == libvirt.PausedForMove })
-	for event := range events {
-		if event.Dom.UUID == handle.UUID {
-			k.update(func() { k.hear(event) })
-		}
-	}
-}
-
-// hear needs the lock.
-func (k *domainKeeper) hear(event virt.DomainEventLifecycleMsg) {
-	switch virt.DomainEventType(event.Event) {
-	case virt.DomainEventSuspended, virt.DomainEventCrashed:
-		k.suspended = true
-	case virt.DomainEventResumed:
-		k.suspended = false
-	case virt.DomainEventStopped:
-		k.lastStop = cmp.Or(k.lastStop, new(virt.DomainEventStoppedDetailType(event.Detail)))
-	}
-	if s := k.sending; s != nil {
-		k.hearWhileSending(s, event)
-	}
-}
 
 // tend returns when the copy has ended, and says why.
 func (k *domainKeeper) tend() (why string) {

@@ -82,7 +82,12 @@ const (
 )
 
 // Read adds an empty text to each of QEMU's events. The library drops one that has no details, as a stop has none.
-func (s *socket) Read(into []byte) (int, error) {
+func (s *socket) Read(into []byte) (n int, err error) {
+	defer func() {
+		if err != nil {
+			s.closed() // the library would not end a subscription that the daemon has only just answered
+		}
+	}()
 	if len(s.unread) == 0 {
 		var length uint32
 		if err := binary.Read(s.UnixConn, binary.BigEndian, &length); err != nil {
@@ -101,7 +106,7 @@ func (s *socket) Read(into []byte) (int, error) {
 		binary.BigEndian.PutUint32(packet, uint32(len(packet)))
 		s.unread = packet
 	}
-	n := copy(into, s.unread)
+	n = copy(into, s.unread)
 	s.unread = s.unread[n:]
 	return n, nil
 }

@@ -90,3 +90,24 @@ func TestAHangUpWaitsForASubscription(t *testing.T) {
 		t.Errorf("the connection has ended after %v", waited)
 	}
 }
+
+// The library ends only those subscriptions that it knows of when the daemon goes. A keeper would wait on any other for ever.
+func TestASubscriptionEndsWithADaemonThatDiesAsItAnswers(t *testing.T) {
+	daemon, listener := listenAsDaemon(t)
+	for range 2000 {
+		go func() {
+			conn := must.Get(listener.Accept())
+			defer conn.Close()
+			playDaemon(conn, 3) // two to connect, and one to subscribe
+		}()
+		c := must.Get(daemon.Dial(t.Context()))
+		if events, err := c.LifecycleEvents(); err == nil {
+			select {
+			case <-events:
+			case <-time.After(time.Minute):
+				t.Fatal("the daemon has gone, and its subscription has not ended")
+			}
+		}
+		c.Close()
+	}
+}

@@ -103,7 +103,7 @@ func (c *Conn) associate(domain virt.Domain, file syscall.Conn) error {
 // A socket adds a file to the call that associates one with a domain, and mends QEMU's events. The library can do neither.
 type socket struct {
 	*net.UnixConn
-	open   context.Context // ends once nothing more can be written; see events.go
+	open   context.Context // ends once either side has hung up; see events.go
 	closed context.CancelFunc
 
 	subscribing chan struct{} // full for the whole of a call that subscribes to events

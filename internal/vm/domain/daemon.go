@@ -1,0 +1,85 @@
+package domain
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file is the keeper's own connection to libvirt.
+
+// followDaemon keeps a connection to libvirt, and passes on its events. The keeper must hang up before it
+// exits, since libvirt may crash if a connection closes while a subscription begins.
+func (k *domainKeeper) followDaemon() (hangUp func()) {
+	k.mu.Lock()
+	config, handle := k.note.Config, k.note.handle()
+	k.mu.Unlock()
+	ctx, stop := context.WithCancel(context.Background())
+	var following sync.WaitGroup
+	following.Go(func() {
+		for first := true; ctx.Err() == nil; first = false {
+			if k.followConnection(ctx, config.Daemon, handle); ctx.Err() == nil {
+				k.update(func() { k.loseDaemon(first) })
+				wait.For(ctx, redialInterval)
+			}
+		}
+	})
+	return func() {
+		stop()
+		following.Wait()
+	}
+}
+
+// loseDaemon needs the lock.
+func (k *domainKeeper) loseDaemon(first bool) {
+	if k.daemon != nil || first { // libvirt may have died with the last keeper
+		k.queueAtMonitor()
+	}
+	if k.daemon != nil && k.note.Job == jobOpen && k.note.Gate == fleet.Staged {
+		_ = k.edit(func(n *note) { n.Ending = true }) // as the next libvirt would, but the source need not wait for that
+	}
+	k.daemon = nil
+	k.abortSending(libvirt.ErrNoAnswer)
+}
+
+func (k *domainKeeper) followConnection(ctx context.Context, socket libvirt.Daemon, handle virt.Domain) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	daemon, err := socket.Dial(ctx)
+	if err != nil {
+		return
+	}
+	events, err := daemon.LifecycleEvents()
+	if err != nil {
+		return
+	}
+	k.update(func() { k.daemon = daemon })
+	status, _ := daemon.Status(handle) // after an error, the events end too
+	k.update(func() { k.suspended = status == libvirt.Paused || status == libvirt.PausedForMove })
+	for event := range events {
+		if event.Dom.UUID == handle.UUID {
+			k.update(func() { k.hear(event) })
+		}
+	}
+}
+
+// hear needs the lock.
+func (k *domainKeeper) hear(event virt.DomainEventLifecycleMsg) {
+	switch virt.DomainEventType(event.Event) {
+	case virt.DomainEventSuspended, virt.DomainEventCrashed:
+		k.suspended = true
+	case virt.DomainEventResumed:
+		k.suspended = false
+	case virt.DomainEventStopped:
+		k.lastStop = cmp.Or(k.lastStop, new(virt.DomainEventStoppedDetailType(event.Detail)))
+	}
+	if s := k.sending; s != nil {
+		k.hearWhileSending(s, event)
+	}
+}
