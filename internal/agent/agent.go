@@ -214,6 +214,6 @@ func (n kernelNetwork) UnadoptedTAPs() (map[string]fleet.MAC, error) {
 	return n.forwarder.UnadoptedTAPs()
 }
 
-func (n kernelNetwork) attachDomain(device string, nic fleet.NIC, handOver func() error) (localvm.Port, error) {
-	return n.forwarder.AttachForeignTAP(device, nic, handOver)
+func (n kernelNetwork) attachDomain(ifindex int, nic fleet.NIC, handOver func() error) (localvm.Port, error) {
+	return n.forwarder.AttachForeignTAP(ifindex, nic, handOver)
 }

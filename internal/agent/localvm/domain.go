@@ -168,38 +168,39 @@ func (c *Copy) profileDomain(ctx context.Context) error {
 type domainPorts struct {
 	kept   *domain.Copy
 	nics   []fleet.NIC
-	attach func(device string, nic fleet.NIC, handOver func() error) (Port, error)
+	attach func(ifindex int, nic fleet.NIC, handOver func() error) (Port, error)
 
 	mu      sync.Mutex
 	ports   []Port
+	first   Port        // of the first interface, unless that is not connected
 	source  netip.Addr  // that Expect was given
 	virtual fleet.Addrs // that Allow was given
 	closed  bool
 }
 
-// connect gives each of the keeper's TAPs its port.
-func (d *domainPorts) connect() error {
+// connect gives each of the keeper's TAPs its port. One that has been unplugged does not keep the others from theirs.
+func (d *domainPorts) connect() (failures error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.closed {
 		return errors.New("the copy has been given up")
 	}
 	for i, device := range d.kept.TAPs() {
-		port, err := d.attach(device.Name, d.nics[i], func() error { return d.kept.HandOver(device.MAC) })
+		port, err := d.attach(device.Index, d.nics[i], func() error { return d.kept.HandOver(device.MAC) })
 		if err != nil {
-			return err
+			failures = errors.Join(failures, err)
+			continue
 		}
 		d.ports = append(d.ports, port)
 		if d.source.IsValid() {
-			if err := port.Expect(d.source); err != nil {
-				return err
-			}
+			failures = errors.Join(failures, port.Expect(d.source))
+		}
+		if i == 0 {
+			d.first = port
+			failures = errors.Join(failures, port.Allow(d.virtual))
 		}
 	}
-	if len(d.ports) == 0 {
-		return nil
-	}
-	return d.ports[0].Allow(d.virtual)
+	return failures
 }
 
 func (d *domainPorts) each(do func(Port) error) (err error) {
@@ -230,10 +231,10 @@ func (d *domainPorts) Allow(virtual fleet.Addrs) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.virtual = virtual
-	if len(d.ports) == 0 {
+	if d.first == nil {
 		return nil
 	}
-	return d.ports[0].Allow(virtual)
+	return d.first.Allow(virtual)
 }
 
 func (d *domainPorts) Close() error {

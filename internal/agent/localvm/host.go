@@ -42,7 +42,7 @@ type Config struct {
 
 	// AttachDomain is Network.Attach for a TAP that another process reads. In a redirect, handOver
 	// must write the frames that wait there back into it.
-	AttachDomain func(device string, nic fleet.NIC, handOver func() error) (Port, error)
+	AttachDomain func(ifindex int, nic fleet.NIC, handOver func() error) (Port, error)
 
 	// Compression is shared by the moves from this host.
 	Compression *compress.Budget

@@ -74,16 +74,25 @@ func (f *Forwarder) Attach(ifname string, nic fleet.NIC) (*Port, error) {
 	if err != nil {
 		return nil, fmt.Errorf("find interface %s: %w (make it on the host first)", ifname, err)
 	}
+	return f.attachLink(link, nic)
+}
+
+func (f *Forwarder) attachLink(link netlink.Link, nic fleet.NIC) (*Port, error) {
 	if err := f.mayAttach(link, nic); err != nil {
-		return nil, fmt.Errorf("attach interface %s: %w", ifname, err)
+		return nil, fmt.Errorf("attach interface %s: %w", link.Attrs().Name, err)
 	}
 	return f.connect(nic, link, nil)
 }
 
 // AttachForeignTAP is Attach for a TAP that another process reads. Redirect calls handOver, which
-// must write the frames that wait there back into the TAP.
-func (f *Forwarder) AttachForeignTAP(ifname string, nic fleet.NIC, handOver func() error) (*Port, error) {
-	port, err := f.Attach(ifname, nic)
+// must write the frames that wait there back into the TAP. It goes by the index, since the name
+// of a TAP that has gone is given to the next, which may be another guest's.
+func (f *Forwarder) AttachForeignTAP(ifindex int, nic fleet.NIC, handOver func() error) (*Port, error) {
+	link, err := f.links.LinkByIndex(ifindex)
+	if err != nil {
+		return nil, fmt.Errorf("find the TAP of %s: %w (if that interface has been unplugged, release its domain and adopt it again)", nic.MAC, err)
+	}
+	port, err := f.attachLink(link, nic)
 	if err == nil {
 		port.handOverForeign = handOver
 	}

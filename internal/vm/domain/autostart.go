@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // Autostarts is a directory that names the domains whose autostart flag is off only because they are moving.
@@ -34,4 +35,21 @@ func (dir Autostarts) remove(vm fleet.Spec) {
 	if dir != "" {
 		_ = os.Remove(dir.path(vm)) // most domains have no such file
 	}
+}
+
+// owesAutostart reports whether a move has turned the flag off, or has parked it.
+func (n note) owesAutostart() bool { return n.Owed.Autostart || libvirt.IsAutostartParked(n.Spec.Name) }
+
+// holdAutostart keeps a flag that is on from booting the domain. It reports whether it has had to turn that off.
+func (k *domainKeeper) holdAutostart(job *libvirt.Conn, n note) (turnedOff bool, err error) {
+	if libvirt.ParkAutostart(n.Spec.Name) == nil {
+		return false, nil
+	}
+	if err := k.lockAndEdit(func(n *note) { n.Owed.Autostart = true }); err != nil {
+		return false, err
+	}
+	if err := n.Config.Autostarts.add(n.Spec); err != nil {
+		return false, err
+	}
+	return true, job.DomainSetAutostart(n.handle(), 0)
 }

@@ -68,6 +68,7 @@ func Take(ctx context.Context, config Config, spec fleet.Spec, label []byte) (*C
 	libvirt.AllowEdits(spec.Name) // a power cut may have left them forbidden
 	n.Owed.Autostart = config.Autostarts.has(spec)
 	_, n.Owed.Marker = config.Markers.Read(spec.Domain.UUID)
+	n.Owed.Marker = n.Owed.Marker || libvirt.IsAutostartParked(spec.Name) // the operator may have removed it
 	status, err := daemon.Status(n.handle())
 	if err != nil {
 		return nil, err

@@ -316,6 +316,9 @@ func (k *domainKeeper) release(label []byte) error {
 		return keeper.ErrNotPaused
 	}
 	k.await(fleet.Forever, func() bool { return s.sealed || s.failure != nil })
+	if k.isBeingDestroyed() {
+		k.abortSending(errors.New("the domain was destroyed during its move"))
+	}
 	if s.failure != nil || !time.Now().Before(s.deadline) {
 		return keeper.ErrNotPaused
 	}
@@ -328,6 +331,12 @@ func (k *domainKeeper) release(label []byte) error {
 		return keeper.ErrNotPaused
 	}
 	return nil
+}
+
+// isBeingDestroyed needs the lock. `virsh destroy` waits for no job. It sends SIGTERM, which a sealed
+// QEMU does not obey, and SIGKILL ten seconds later.
+func (k *domainKeeper) isBeingDestroyed() bool {
+	return k.note.QEMU.isToldToEnd() || k.lastStop != nil && *k.lastStop == virt.DomainEventStoppedDestroyed
 }
 
 // handOver passes on the frames that wait for a released guest. If another keeper sent the guest, the

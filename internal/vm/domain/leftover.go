@@ -84,8 +84,9 @@ func (c Config) Resolve(ctx context.Context, l Leftover, owner Owner) (resolved 
 		err = libvirt.SyncDefinitions()
 	case err != nil:
 	case owner == ThisHost && c.Autostarts.has(l.spec()):
-		err = setAutostart(daemon, domain, true)
+		err = daemon.SetAutostart(domain, true)
 	case owner == ThisHost:
+		err = daemon.UnparkAutostart(domain)
 	case owner == AnotherHost && active == 0:
 		if err = c.keepDeparted(daemon, l.spec()); err == nil {
 			err = c.giveUpDefinition(daemon, l.spec())
@@ -134,18 +135,5 @@ func (c Config) giveUpDefinition(daemon *libvirt.Conn, vm fleet.Spec) error {
 	if _, err := daemon.DomainDefineXML(marker.Replaced); err != nil {
 		return err
 	}
-	return setAutostart(daemon, marker.Domain(), marker.ReplacedAutostart)
-}
-
-// setAutostart returns once the flag is on the disk.
-func setAutostart(daemon *libvirt.Conn, domain virt.Domain, on bool) error {
-	var flag int32
-	if on {
-		flag = 1
-	}
-	// libvirt refuses only if the domain has no definition.
-	if err := daemon.DomainSetAutostart(domain, flag); err != nil && !errors.As(err, new(virt.Error)) {
-		return err
-	}
-	return libvirt.SyncDefinitions()
+	return daemon.SetAutostart(marker.Domain(), marker.ReplacedAutostart)
 }

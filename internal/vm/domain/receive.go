@@ -241,7 +241,7 @@ func (k *domainKeeper) mark(job *libvirt.Conn, n note, offer libvirt.Offer) erro
 			return err
 		}
 	}
-	return setAutostart(job, n.handle(), false)
+	return job.SetAutostart(n.handle(), false)
 }
 
 // define gives this host the persistent definition now, when a failure costs nothing. Any sooner, and

@@ -1,6 +1,7 @@
 package domain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -177,7 +178,7 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 		return nil, err
 	}
 	if err := k.lockAndEdit(func(n *note) {
-		n.Owed = owed{Abort: true, Autostart: autostart != 0, Marker: true, Downtime: downtime, Suspend: n.Owed.Suspend}
+		n.Owed = owed{Abort: true, Marker: true, Downtime: downtime, Suspend: n.Owed.Suspend}
 		n.Disks, n.Anchor = libvirt.Disks{}, job.SocketID()
 	}); err != nil {
 		return nil, err
@@ -185,11 +186,9 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	if err := n.Config.Markers.Write(libvirt.Marker{Name: n.Spec.Name, UUID: n.Spec.Domain.UUID}); err != nil {
 		return nil, err
 	}
+	turnedOff := false
 	if autostart != 0 {
-		if err := n.Config.Autostarts.add(n.Spec); err != nil {
-			return nil, err
-		}
-		if err := job.DomainSetAutostart(domain, 0); err != nil {
+		if turnedOff, err = k.holdAutostart(job, n); err != nil {
 			return nil, err
 		}
 	}
@@ -204,7 +203,12 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	if err != nil {
 		return nil, fmt.Errorf("libvirt will not move %s: %w", domain.Name, err)
 	}
-	offer.Autostart = autostart != 0
+	// The operator may have changed the flag until the job began.
+	parked := libvirt.IsAutostartParked(domain.Name)
+	if flag, err := job.DomainGetAutostart(domain); err != nil || (flag != 0) != parked {
+		return nil, cmp.Or(err, libvirt.ErrEdited)
+	}
+	offer.Autostart = parked || turnedOff
 	if err := k.lockAndEdit(func(n *note) {
 		n.SharesFiles = offer.SharesFiles
 		n.Disks = libvirt.Disks{Files: offer.Files, User: user, Elsewhere: offer.WritesElsewhere}

@@ -151,13 +151,18 @@ func (k *domainKeeper) pay(now situation) error {
 
 // allowBoot is for a domain that no other host can run.
 func (k *domainKeeper) allowBoot(now situation) error {
-	if now.Owed.Autostart {
-		if now.daemon == nil {
-			return libvirt.ErrNoAnswer
-		}
-		if err := setAutostart(now.daemon, now.handle(), true); err != nil {
-			return err
-		}
+	var err error
+	switch {
+	case !now.owesAutostart():
+	case now.daemon == nil:
+		err = libvirt.ErrNoAnswer
+	case now.Owed.Autostart:
+		err = now.daemon.SetAutostart(now.handle(), true)
+	default:
+		err = now.daemon.UnparkAutostart(now.handle())
+	}
+	if err != nil {
+		return err
 	}
 	if err := now.Config.unmark(now.Spec); err != nil {
 		return err
@@ -218,7 +223,7 @@ func (k *domainKeeper) noteStop(now situation) error {
 	if now.arriving() {
 		return k.undefineIfBrought(now)
 	}
-	if now.Owed.Autostart && !now.Unsettled {
+	if now.owesAutostart() && !now.Unsettled {
 		if err := k.allowBoot(now); err != nil {
 			return err
 		}
