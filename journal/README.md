@@ -240,6 +240,9 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 114: the procedure for changing the store's members leaves the daemons with the old list](bug-114-a-change-of-members-half-done.md) | Fixed. |
 | [Bug 102: a restore across a rotation voids the hosts' permits](bug-102-a-restore-across-a-rotation.md) | Fixed. |
 | [Bug 107: a backup overrules what a host without a copy knows](bug-107-a-backup-over-a-hosts-record.md) | Fixed. |
+| [Bug 99: an agent that restarts puts another domain's TAP on a tenant's network](bug-99-a-taps-name-is-reused.md) | Fixed. |
+| [Bug 100: a move undoes `virsh autostart --disable`](bug-100-autostart-in-a-move.md) | Fixed in part. |
+| [Bug 108: a domain that is destroyed in its pause runs on at the destination](bug-108-a-destroy-in-the-pause.md) | Fixed. |
 
 ## Writing an entry
 

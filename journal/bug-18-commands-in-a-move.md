@@ -22,7 +22,8 @@ to fail the job, and suspends the guest for a moment if the job outlasts ten. No
 A libvirtd that restarts forgets the job, which was [bug 71](bug-71-a-command-after-libvirtd-restarts.md).
 
 **An independent review found** that this suspend could leave a guest paused for ever. Storage that stalled for ten seconds held the abort up; the job then ended just before the suspend, which libvirt took for an operator's.
-The keeper now notes first that it owes a resume: `TestADomainRunsAgainAfterItsStorageHasStalledAnAbort`. It also filed [bug 77](bug-77-a-resumed-destination.md), for `virsh resume` on the destination.
+The keeper now notes first that it owes a resume. `TestADomainRunsAgainAfterItsStorageHasStalledAnAbort` stalls such an abort, but passed three times of three without the fix, since it cannot choose which comes first.
+`TestASuspendThatHastensAnAbortLeavesNoGuestPaused` plays libvirt in that order, and fails without it. The review also filed [bug 77](bug-77-a-resumed-destination.md), for `virsh resume` on the destination.
 
 Another found that the keeper aborted whatever job libvirt had after a failed move, even a backup that had begun since. It now aborts only a migration: `TestAFailedMoveEndsNoBackup`. A later review read that, and found no fault.
 

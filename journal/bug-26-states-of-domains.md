@@ -18,10 +18,14 @@ succeeds and does nothing: libvirt sends QEMU no command, and nobody an event.
 A new keeper does so through libvirt, and the agent keeps the stream whole for up to 2 s until it has. A keeper whose libvirtd has died asks at QEMU's monitor, ahead of the next libvirtd.
 A keeper first notes that it owes a resume whenever it stops a guest itself, so it takes no stop of its own for an operator's.
 
+**A suspend was undone if QEMU had sent the rest** before the next keeper could ask, since QEMU then reports the same status whoever had stopped the guest. But the events that the last keeper has missed still wait in its job's connection,
+which libvirtd holds. The next keeper borrows that, and looks at them (`vm/libvirt/unread.go`). A switchover that follows a pass, with no stop between them, proves that the guest was stopped already. Anything less proves nothing, and the guest runs.
+
 **What is open.**
 
-- A suspend is still undone if nobody can ask in time: if the keeper dies together with the agent or libvirtd, if QEMU has sent the rest by then, or if the suspend meets an abort that is under way. Once QEMU has come to its own pause,
-  it reports the same status whoever had stopped the guest.
+- A suspend is still undone if nobody can ask in time: if the keeper dies together with libvirtd, or with the agent before QEMU has sent the rest, or if the suspend meets an abort that is under way. The events go with libvirtd.
+  In the other cases they show a stop and a failure, just as when QEMU cannot flush a disk in its own pause. Having libvirtd hold the stream too would keep the job open for the next keeper, but a keeper and an agent that died
+  in the pause would then leave the guest paused. Every move has a pause, and few have a suspend.
 - A `virsh resume` that follows the suspend waits for the job, and so comes in the moment in which libvirt runs the guest. It fails with "already running", and the keeper then suspends the guest.
   The first fix brought this; it is kept because that command reports a failure, whereas the undone suspend had reported success.
 
@@ -29,6 +33,9 @@ Both come from libvirt's resume after a failure, so a way round that was tried o
 the job, and resumes nothing when it fails. The suspend then held with no keeper at all, and a resume worked. But libvirt has no job between Begin and that Perform, and a `virsh blockresize` got through there, after the
 definition had been taken for the destination. Nor would libvirt resume a guest that has been sent ahead of the commands that wait. That is [bug 18](bug-18-commands-in-a-move.md) again, which is worse, so it was not kept.
 It could still be made to work, by checking the domain again inside the job and making its disks active at QEMU's monitor.
+
+Suspending the guest again as soon as QEMU says that libvirt has resumed it, and so ahead of the command that waits, was tried on a lab too. That command then worked 8 times of 10. It is a race against the end of the job, which nothing can hold open.
+The keeper would also have to stop repeating its suspend, or it would undo a resume that had reported success. So it was not kept.
 
 Letting QEMU finish and then closing the job's connection was only considered. The resume would wait for the rest of the copy, and libvirt fails it after 30 s.
 
@@ -38,5 +45,6 @@ An independent review read the new questions to QEMU for a stop of Ferry's own t
 
 **An independent review found** that a dead QEMU was still listed as `stopped` if libvirt needed over two seconds to notice it. The keeper now waits for that: `TestADomainWhoseQEMUDiesIsLostAlthoughLibvirtIsLate`.
 
-**Tests.** `TestADomainWhoseQEMUDiesIsLost`, `TestADomainThatDoesNotRunIsNotListedAsRunning`, `TestASuspendedDomainStaysSuspended`, `TestASuspendOutlastsTheDeathOfTheKeeperOrOfLibvirt`
-and `TestTheNextKeeperMayAskQEMUBeforeTheAgentCutsTheStream`. `TestASuspendOutlastsAKeeperThatMissesTheRestOfTheCopy` and `TestAResumeEndsASuspendThatCameDuringAMove` are marked as expected to fail.
+**Tests.** `TestADomainWhoseQEMUDiesIsLost`, `TestADomainThatDoesNotRunIsNotListedAsRunning`, `TestASuspendedDomainStaysSuspended`, `TestASuspendOutlastsTheDeathOfTheKeeperOrOfLibvirt`,
+`TestTheNextKeeperMayAskQEMUBeforeTheAgentCutsTheStream`, `TestASuspendOutlastsAKeeperThatMissesTheRestOfTheCopy` and `TestOnlyASwitchoverThatFollowsAPassProvesASuspend`.
+`TestASuspendOutlastsTheDeathOfTheKeeperAndTheAgent` and `TestAResumeEndsASuspendThatCameDuringAMove` are marked as expected to fail.

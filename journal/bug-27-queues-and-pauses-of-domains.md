@@ -26,13 +26,16 @@ no copying is lost. `TestADomainIsNotPausedWhileItsStorageIsStalled` and `TestTh
 An independent review found that this held for only three seconds of the first pass. The source then took its path for dead, and the planning of the next attempt held the guest up, as below. The wait for storage is
 now not counted against the path, and the first of those tests stalls for five seconds. By reading, it found no fault in the cutting of frames or in `PutBack`.
 
-**Open: a move that is planned during a stall.** The plan asks libvirt whether it would move the domain, and QEMU then looks at each image while it holds its main lock. The controller still takes a wait in the first pass for a crawl,
-so a drain can plan again after a few seconds of it. The fixes left to try are for the agent to look at the images before it asks libvirt, and to tell the controller of the wait.
-`TestAMoveThatIsPlannedWhileItsStorageIsStalledHoldsNoGuestUp` expects the bug.
+**Fixed: a move that was planned during a stall held the guest up.** The plan and the keeper ask libvirt whether it would move the domain, and QEMU then looks at each image while it holds its main lock. Each now first tests the images'
+locks itself, and asks only once the storage has answered (`vm/libvirt/stall.go`). `TestAMoveThatIsPlannedWhileItsStorageIsStalledHoldsNoGuestUp` shows it. An attempt fails after 20 s of that wait, and is tried again.
+The controller still takes a wait in the first pass for a crawl, and may try another destination. That costs the copying, and no longer the guest.
 
 **Open: a stall that begins after the last test.** No fix is possible without a change to QEMU. It waits for the storage in a system call while it holds its main lock, so it obeys no command, and
 no vCPU can run. Ferry's own last look at the paths, for [bug 19](bug-19-a-domains-disks.md), waits for the storage too. Nothing can foresee a stall. Block devices and network disks are not tested at all. `TestStorageThatStallsInThePauseKeepsNoDomainPaused` expects the bug.
 
-**Open: a libvirtd that dies or freezes in the pause** keeps the guest paused too. One that is frozen holds QEMU's only monitor, so nobody else can command QEMU. If it has died, the keeper could resume the guest at that monitor.
-It does not, because libvirt gives up a paused domain's leases in `virtlockd` or sanlock, and only libvirt takes them again. Doing so on hosts that have no lock manager has not been tried.
-`TestALibvirtThatFreezesOrDiesInThePauseKeepsNoDomainPaused` expects the bug.
+**Fixed on hosts with no lock manager: a source's libvirtd that died in the pause** kept the guest paused. The keeper now cancels the migration at QEMU's monitor, and resumes a guest that has been sent (`vm/domain/monitor.go`).
+It does so only behind an open gate, once the attempt has failed and can no longer be released, which is where it already ran the guest for a moment for [bug 71](bug-71-a-command-after-libvirtd-restarts.md). It must be able to read `qemu.conf`,
+and find no `lock_manager` there. `TestASentDomainRunsAgainWithoutLibvirtUnlessItHasLeases` and the second half of `TestALibvirtThatFreezesOrDiesInThePauseKeepsNoDomainPaused` show it.
+
+**Open: any other libvirtd that dies or freezes in the pause.** One that is frozen holds QEMU's only monitor, so nobody else can command QEMU; the first half of that test expects the bug. One with a lock manager gives up a paused
+domain's leases in `virtlockd` or sanlock, and only libvirt takes them again. On the destination, the next libvirtd kills a QEMU whose job was open, so a guest that had been resumed without it would be lost.
