@@ -243,6 +243,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 99: an agent that restarts puts another domain's TAP on a tenant's network](bug-99-a-taps-name-is-reused.md) | Fixed. |
 | [Bug 100: a move undoes `virsh autostart --disable`](bug-100-autostart-in-a-move.md) | Fixed in part. |
 | [Bug 108: a domain that is destroyed in its pause runs on at the destination](bug-108-a-destroy-in-the-pause.md) | Fixed. |
+| [Bug 119: a destination that is late is said to be unable to run a domain](bug-119-a-late-destination-is-refused.md) | Fixed. |
 
 ## Writing an entry
 

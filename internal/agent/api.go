@@ -273,7 +273,7 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 			obstacles[name] = err.Error()
 		}
 	}
-	return reply(&agentv1.AdmitResponse{Obstacles: obstacles}, nil)
+	return reply(&agentv1.AdmitResponse{Obstacles: obstacles}, ctx.Err()) // a check that was cut short has found nothing
 }
 
 func (a *api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
