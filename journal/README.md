@@ -244,6 +244,9 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 100: a move undoes `virsh autostart --disable`](bug-100-autostart-in-a-move.md) | Fixed in part. |
 | [Bug 108: a domain that is destroyed in its pause runs on at the destination](bug-108-a-destroy-in-the-pause.md) | Fixed. |
 | [Bug 119: a destination that is late is said to be unable to run a domain](bug-119-a-late-destination-is-refused.md) | Fixed. |
+| [Bug 115: a VM that a restore brings back writes to a base image](bug-115-a-restored-vm-writes-a-base-image.md) | Fixed. |
+| [Bug 116: after a restart of the store, a host's new address leaves its VMs deaf](bug-116-an-old-address-taken-for-a-host.md) | Fixed. |
+| [Bug 117: a drain leaves a stopped VM behind without a word](bug-117-a-stopped-vm-left-unnamed.md) | Fixed. |
 
 ## Writing an entry
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"testing"
 
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/network/location"
@@ -66,4 +67,26 @@ func TestAForgottenServerKeepsItsAddress(t *testing.T) {
 	if got := <-ended; got.code != 0 {
 		t.Errorf("%+v", got)
 	}
+}
+
+// The template was deleted after the backup, and its disk has become the other VM's base image.
+func TestARestoredVMDoesNotBootFromWhatHasBecomeABaseImage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create template --at r0h0 --disk /gold.raw")
+	r.expect(0, "vm create db --at r0h1 --disk /db.qcow2")
+	r.expect(0, "vm stop template db")
+	gold := &agentv1.DiskLayer{Path: "/gold.raw", Fingerprint: "file-on-r0h0"}
+	r.onInspect.Store("template", func() *agentv1.DiskLayer { return gold })
+	r.onInspect.Store("db", func() *agentv1.DiskLayer { return &agentv1.DiskLayer{Path: "/db.qcow2", Fingerprint: "file-on-r0h1"} })
+	r.backingFiles.Store("db", gold)
+	r.restoreWithRoutes()
+
+	r.awaitVouching()
+	r.expect(3, "vm start template", "is a backing file of the VM db")
+	r.wantNoCopies("r0h0")
+}
+
+func (r *rig) awaitVouching() {
+	r.await("every host has reported", func() bool { return r.run("vm create proof --at r1h0").code == 0 })
 }

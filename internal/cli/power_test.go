@@ -55,7 +55,11 @@ func (a listAgent) IdentifyDisk(_ context.Context, req *connect.Request[agentv1.
 // InspectDisk is refused, as by an agent of version 0.1.0, unless a test has an answer.
 func (a listAgent) InspectDisk(_ context.Context, req *connect.Request[agentv1.InspectDiskRequest]) (*connect.Response[agentv1.InspectDiskResponse], error) {
 	if inspect, set := a.rig.onInspect.Load(req.Msg.Vm); set {
-		return connect.NewResponse(&agentv1.InspectDiskResponse{Layers: []*agentv1.DiskLayer{inspect.(func() *agentv1.DiskLayer)()}}), nil
+		layers := []*agentv1.DiskLayer{inspect.(func() *agentv1.DiskLayer)()}
+		if backing, set := a.rig.backingFiles.Load(req.Msg.Vm); set {
+			layers = append(layers, backing.(*agentv1.DiskLayer))
+		}
+		return connect.NewResponse(&agentv1.InspectDiskResponse{Layers: layers}), nil
 	}
 	return nil, connect.NewWireError(connect.CodeUnimplemented, errors.New("no such call"))
 }

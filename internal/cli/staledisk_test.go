@@ -12,6 +12,8 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/reflector"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -280,4 +282,52 @@ func TestAnOlderStandbyDoesNotMakeTheStoreLookForgetful(t *testing.T) {
 		return json.Marshal(fields)
 	}))
 	r.expect(0, "vm create db --at r1h0")
+}
+
+// The route of a stopped VM whose record is older than the store's restart stays where it was.
+func TestAHostsOldAddressIsNotTakenForAForgottenHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create off --at r1h0")
+	r.expect(0, "vm stop off")
+	r.store.Restart()
+	r.afterLeaderRestarts()
+	r.awaitVouching()
+	r.expect(0, "vm delete proof")
+	r.expect(0, "host readdress r1h0 --addr 10.0.0.50")
+	r.mu.Lock()
+	r.nextHops = []string{rigHost("r1h0", 3).Addr.String()}
+	r.mu.Unlock()
+
+	r.expect(0, "cordon r0h1")
+	r.expect(0, "host check r0h1")
+	r.expect(0, "vm start off")
+}
+
+// A restore has put the host's old address back for a while, and the route that was made then has the record's sequence.
+func TestARouteToAHostsOldAddressIsRepairedUnasked(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h0")
+	r.restoreWithRoutes()
+	r.claim("web")
+	r.editRecord("web", func(vm *fleet.VM) { vm.Reclaimed = true })
+	claimed, old := r.record("web"), netip.MustParseAddr("9.0.0.1")
+	want, has := location.At(claimed.NIC, rigHost("r0h0", 1).Addr, claimed.Sequence), location.At(claimed.NIC, old, claimed.Sequence)
+	r.mu.Lock()
+	r.nextHops = []string{old.String()}
+	r.wrongRoutes = []reflector.Difference{{VM: "web", Want: &want, Has: &has, Hosts: []string{"r0h1", "r1h0"}}}
+	r.mu.Unlock()
+	r.afterLeaderRestarts() // which compares the routes again
+	r.await("the route is outbid", func() bool { return r.record("web").Sequence > claimed.Sequence })
+}
+
+func TestADrainNamesAStoppedVMThatItHasToLeave(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create off --at r1h0")
+	r.expect(0, "vm stop off")
+	r.afterPowerCut(r.store.Restart)
+	r.expect(0, "host down r0h0")
+	r.expect(0, "drain r1h0 --deadline 1m", "off", "has not reported")
 }

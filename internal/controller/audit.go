@@ -123,7 +123,8 @@ func (c *Controller) repair(ctx context.Context, d reflector.Difference, by audi
 	if vm.Hypervisor == fleet.External && vm.Incarnation != c.fleet.Incarnation() && d.Has.Deleted() {
 		return fmt.Sprintf("%s was deleted, and the store has since gone back to an older record; run ferry vm delete %[1]s, and create it again if it should exist", vm.Name), false
 	}
-	if by == unattended && vm.Reclaimed { // the route may be that of a host with a better claim
+	// The route may be that of a host with a better claim, unless it only ties: it then leads to an old address.
+	if by == unattended && vm.Reclaimed && d.Has.Sequence > d.Want.Sequence {
 		if err := c.checkRunsNowhereElse(ctx, vm, false); err != nil {
 			return messageOf(err), false
 		}

@@ -32,7 +32,10 @@ func (c *Controller) identifyDisk(ctx context.Context, vm fleet.VM) (fleet.VM, e
 	case vm.Guest.DiskID == "":
 		return c.recordDisk(ctx, vm)
 	}
-	_, _, err := c.checkDiskIsFree(ctx, vm)
+	image, _, err := c.checkDiskIsFree(ctx, vm)
+	if err == nil && c.fleet.StoreHasEverForgotten() { // the VM may have been deleted, and its disk made a base image
+		err = c.checkBacksNoVM(ctx, vm, image, ignoreUnread)
+	}
 	return vm, err
 }
 
@@ -50,7 +53,7 @@ func (c *Controller) recordDisk(ctx context.Context, vm fleet.VM) (fleet.VM, err
 	if err != nil {
 		return vm, err
 	}
-	if err := c.checkBacksNoVM(ctx, vm, image); err != nil {
+	if err := c.checkBacksNoVM(ctx, vm, image, refuseUnread); err != nil {
 		return vm, err
 	}
 	agent, err := c.fleet.Agent(vm.Host)

@@ -52,9 +52,18 @@ func (b *backingFiles) keepOnly(ids map[fleet.DiskID]bool) {
 	maps.DeleteFunc(b.of, func(id fleet.DiskID, _ []string) bool { return !ids[id] })
 }
 
+// An unreadPolicy says what becomes of an overlay that no host can read. It stands in the way
+// of a new disk, but not of one that is on record: one dead host would stop every boot.
+type unreadPolicy bool
+
+const (
+	refuseUnread unreadPolicy = false
+	ignoreUnread unreadPolicy = true
+)
+
 // checkBacksNoVM fails if an image, which is to become a VM's own disk, is a backing file of a VM that does not run.
 // The image is nil if the VM's host could not inspect it.
-func (c *Controller) checkBacksNoVM(ctx context.Context, vm fleet.VM, image *agentv1.DiskLayer) error {
+func (c *Controller) checkBacksNoVM(ctx context.Context, vm fleet.VM, image *agentv1.DiskLayer, unread unreadPolicy) error {
 	if image == nil {
 		return nil
 	}
@@ -75,6 +84,9 @@ func (c *Controller) checkBacksNoVM(ctx context.Context, vm fleet.VM, image *age
 			backing, err := c.backingFilesOf(ctx, vm.Host, overlay)
 			if slices.Contains(backing, image.Fingerprint) {
 				return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the disk %s is a backing file of the VM %s, and %w", vm.Guest.Disk, overlay.name, errBackingFile))
+			}
+			if unread == ignoreUnread {
+				return nil
 			}
 			return err
 		})

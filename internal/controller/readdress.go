@@ -46,7 +46,13 @@ func (c *Controller) ReaddressHost(ctx context.Context, req *ferryv1.ReaddressHo
 	if err := c.ledger.UpdateHosts(ctx, []string{host.Name}, func(h *fleet.Host) { h.Addr = addr }); err != nil {
 		return nil, err
 	}
-	if _, err := c.census.Update(ctx, func(next *census.Census) { next.Overrule(host.Name) }); err != nil {
+	overrule := func(next *census.Census) {
+		next.Overrule(host.Name)
+		if host.Addr != addr && !host.FalseAddress {
+			next.Vacated = append(next.Vacated, host.Addr)
+		}
+	}
+	if _, err := c.census.Update(ctx, overrule); err != nil {
 		return nil, err
 	}
 	c.fleet.Ask(ctx, host.Name)

@@ -11,6 +11,7 @@
 package census
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/controller/inventory"
@@ -76,6 +77,10 @@ type Census struct {
 
 	// Missing are the hosts that have no record, or whose record has another address.
 	Missing []fleet.Host `json:"missing,omitempty"`
+
+	// Vacated are the addresses that hosts have left at an operator's order. Routes may still lead there,
+	// and are no sign of a forgotten host. The list ends if the store forgets anything.
+	Vacated []netip.Addr `json:"vacated,omitempty"`
 
 	// Overruled names the hosts that an operator has removed, or given a new address, under this
 	// incarnation. What a controller remembers of them is out of date.
@@ -148,7 +153,7 @@ func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 	*c = Census{
 		Incarnation: incarnation, Count: c.Count, CountFound: c.Count, Missing: c.Missing, Controllers: c.Controllers, Edition: c.Edition, EditionDigest: c.EditionDigest,
 		EditionSince: c.EditionSince, Moves: c.Moves, MovesFound: c.Moves, Reserved: c.Reserved, ReservedBefore: c.Reserved, Permitted: c.Permitted,
-		LastDeletion: c.LastDeletion, DeletionBefore: c.LastDeletion,
+		LastDeletion: c.LastDeletion, DeletionBefore: c.LastDeletion, Vacated: c.Vacated,
 		Short: fromBackup || c.Count > 0 && !c.IsWhole(), Forgot: fromBackup, ForgotEarlier: c.Forgot || c.ForgotEarlier,
 	}
 	if c.Count == 0 {

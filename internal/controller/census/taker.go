@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"net/netip"
 	"os"
 	"reflect"
 	"slices"
@@ -202,7 +203,9 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 		if edit != nil {
 			edit(&census)
 		}
+		census.Vacated = slices.DeleteFunc(census.Vacated, t.isInUse)
 		if census.Forgot && !knownToHaveForgotten {
+			census.Vacated = nil
 			if err := t.takeBackDowns(ctx); err != nil {
 				return nil, err
 			}
@@ -222,7 +225,7 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 	own, _ := t.fleet.Recollect(incarnation, nil)
 	t.fleet.NoteCensus(incarnation, inventory.Findings{
 		Whole: census.IsWhole(), Heard: census.Heard, Agreed: census.allRecall(own.Digest),
-		EverForgot: census.Forgot || census.ForgotEarlier, ReservedBefore: census.ReservedBefore, Permitted: census.Permitted,
+		EverForgot: census.Forgot || census.ForgotEarlier, ReservedBefore: census.ReservedBefore, Permitted: census.Permitted, Vacated: census.Vacated,
 	})
 	networks, absences, err := t.recordsAt(ctx, census)
 	if err != nil {
@@ -230,6 +233,10 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 	}
 	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.EditionDigest, census.EditionSince, census.Moves, census.Reserved, census.LastDeletion, networks, absences})
 	return census, hosts, nil
+}
+
+func (t *Taker) isInUse(addr netip.Addr) bool {
+	return slices.ContainsFunc(t.fleet.Hosts(""), func(h inventory.Host) bool { return h.Addr == addr })
 }
 
 // putBackRacks undoes a restore's change of hosts' racks, which the store would not let them undo themselves.

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
+	"net/netip"
 	"reflect"
 	"slices"
 
@@ -65,6 +66,7 @@ type Findings struct {
 	EverForgot     bool  // the store has been wiped or restored, under this incarnation or an earlier one
 	ReservedBefore int64 // no earlier incarnation's permit has a higher serial
 	Permitted      []Permitted
+	Vacated        []netip.Addr // by hosts that have been given others
 }
 
 // rememberRecords is called when an incarnation has ended, and before its records are dropped.

@@ -65,6 +65,11 @@ func (inv *Inventory) nextHops(ctx context.Context, place string) (hops map[stri
 			hops[addr] = h.Name
 		}
 	}
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	for _, addr := range inv.history.Vacated {
+		delete(hops, addr.String())
+	}
 	return hops, witnesses, unheard
 }
 

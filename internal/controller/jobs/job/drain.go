@@ -19,7 +19,7 @@ func (j *Job) AddVMsToDrain(v *View) {
 	var found []string
 	for name, vm := range v.VMs { // any order
 		hasNoCopy := vm.Absent || vm.Stopped
-		if !j.Has(vm.Host) || hasNoCopy && !canReassign(vm) {
+		if !j.Has(vm.Host) || hasNoCopy && !canReassign(vm) && !mustStayStopped(vm) {
 			continue
 		}
 		t := j.ByVM[name]
@@ -41,6 +41,8 @@ func (j *Job) AddVMsToDrain(v *View) {
 		t := j.Add(vm.Spec, vm.Host)
 		if canReassign(vm) {
 			t.SetState(TaskSkipped, ferryv1.ToReassign)
+		} else if mustStayStopped(vm) {
+			t.SetState(TaskSkipped, staysStopped)
 		}
 	}
 }

@@ -22,12 +22,22 @@ func (Reassign) action() {}
 // canReassign reports whether the VM is stopped, and any host could boot it. A domain stays with its definition.
 func canReassign(vm VM) bool { return vm.State == ferryv1.Stopped && vm.Hypervisor.Abilities().Boots }
 
+const staysStopped = "the VM is stopped, and stays, because some host has not reported since the store began again"
+
+// mustStayStopped reports whether the VM is stopped by its record, which a host that is silent might contradict.
+func mustStayStopped(vm VM) bool {
+	return vm.IsShutDown() && vm.Stale && vm.State == ferryv1.Unknown && vm.Hypervisor.Abilities().Boots
+}
+
 func (j *Job) mayReassignTo(h *plan.Host) bool {
 	return h.Open() && h.Memory > 0 && !j.Has(h.Name) && !slices.Contains(j.excluded, h.Name)
 }
 
 // planForStopped says what a drain or a return is going to do with a stopped VM.
 func (j *Job) planForStopped(vm VM, v *View) string {
+	if mustStayStopped(vm) {
+		return staysStopped
+	}
 	if !canReassign(vm) {
 		return "the VM has been shut down"
 	}

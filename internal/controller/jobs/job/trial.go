@@ -76,7 +76,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 			task.SetState(TaskSkipped, s.whyNotHome(task, v))
 		case unmovable:
 			t.unmovable = append(t.unmovable, b)
-		case vm.State == ferryv1.Stopped:
+		case vm.State == ferryv1.Stopped, a.draft.HasPlace() && mustStayStopped(vm):
 			task.SetState(TaskSkipped, a.draft.planForStopped(vm, v))
 		case here != nil && !task.SatisfiedBy(here.Host) && !waitsItsTurn(task, v, running):
 			task.From = here.Name

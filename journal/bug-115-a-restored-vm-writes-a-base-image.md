@@ -1,0 +1,13 @@
+# Bug 115: a VM that a restore brings back writes to a base image
+
+**State:** fixed.
+
+**How it showed.** An independent tester took a backup, deleted a VM, and made its disk the base image of another. After a restore, `ferry vm start` booted the deleted VM, which wrote to that image and ruined the overlay.
+
+**Cause.** Whether a disk is another VM's backing file was checked only when it was first put on record.
+
+**Fix.** Once a store has been wiped or restored, every boot from a disk makes that check. An overlay that no host can read just then does not stop such a boot, or one dead host would stop them all.
+
+**Cost.** In such a fleet, each leader has every stopped VM's qcow2 header read once.
+
+**Test.** `TestARestoredVMDoesNotBootFromWhatHasBecomeABaseImage`.
