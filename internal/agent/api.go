@@ -169,6 +169,9 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 // ledgerAgrees reports whether the ledger, under that incarnation, is known to
 // show the copy if the copy may run here.
 func ledgerAgrees(copy localvm.State, incarnation string) bool {
+	if copy.RecordedUnder != "" && copy.RecordedUnder == incarnation {
+		return true
+	}
 	mayRunHere := copy.Gate != fleet.Staged && !copy.InDoubt
 	awaitsClaim := copy.Gate == fleet.Running && copy.Leaving.ID == "" && !copy.Claimed
 	return !awaitsClaim && (!mayRunHere || copy.Label.Incarnation == incarnation)

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/prometheus/procfs"
@@ -11,17 +12,24 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
-// restartBesideStuckKeeper stops the keeper of the host's copy, and restarts its agent.
-func (h *host) restartBesideStuckKeeper() (wake func()) {
+// stopKeeper stops the keeper of the host's copy.
+func (h *host) stopKeeper() (wake func()) {
 	stat := func(pid int) procfs.ProcStat { return must.Get(must.Get(procfs.NewProc(pid)).Stat()) }
 	pid := stat(h.copy().Keeper().Memory().Pid).PPID
 	wake = func() { must.Work(unix.Kill(pid, unix.SIGCONT)) }
 	must.Work(unix.Kill(pid, unix.SIGSTOP))
 	h.rig.await("the keeper to stop", func() bool { return stat(pid).State == "T" })
+	return wake
+}
+
+// restartBesideStuckKeeper is stopKeeper, and then restarts the host's agent.
+func (h *host) restartBesideStuckKeeper() (wake func()) {
+	wake = h.stopKeeper()
 	h.keeperIsStuck = true
 	h.killAgent()
 	h.startAgent()
@@ -71,5 +79,36 @@ func TestADestinationNeverDeniesTheCopyOfAStuckKeeper(t *testing.T) {
 	wake()
 	if owner := r.awaitRest(); owner != "B" {
 		t.Errorf("the VM runs on %q after %v", owner, r.passed())
+	}
+}
+
+// Until a host has vouched, none of its VMs can move.
+func TestAStuckKeeperDoesNotKeepItsHostFromVouchingAfterTheStoreRestarts(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.await("the first claim", func() bool { return r.a.copy().State().Claimed })
+	wake := sync.OnceFunc(r.a.stopKeeper())
+	defer wake()
+	r.ledger.edit(func() { r.ledger.entry.Incarnation = "second" })
+	r.a.mover().storeChanged("second")
+	r.await("the host to vouch", func() bool { return ledgerAgrees(r.a.copy().State(), "second") })
+
+	wake()
+	r.await("the keeper to learn of the restart", func() bool { return r.a.copy().State().Label.Incarnation == "second" })
+	r.moveUntilCommitted()
+}
+
+func TestAStuckKeeperDoesNotKeepItsHostFromVouchingAfterAWipe(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.await("the first claim", func() bool { return r.a.copy().State().Claimed })
+	defer r.a.stopKeeper()()
+	r.ledger.edit(func() { r.ledger.entry = wiped })
+	_, err := r.a.copy().Reassert(t.Context())
+
+	bug := knownbug.Expect(t, 118, "the host cannot vouch")
+	defer bug.End()
+	if !ledgerAgrees(r.a.copy().State(), wiped.Incarnation) {
+		bug.Errorf("the host cannot vouch: %v", err)
 	}
 }

@@ -25,12 +25,17 @@ func (c *Copy) Claim(ctx context.Context) (handover.Record, error) {
 			return record, c.giveUpClaim(conflict)
 		}
 		if want == record.VM {
+			if err := c.noteRecorded(record); err != nil {
+				return record, err
+			}
 			return record, c.agree(record)
 		}
 		// The source deletes its copy on this swap, so the swap must not speak for a
 		// hypervisor that has died or halted as it resumed, or has yet to.
-		if err := c.confirmRan(); err != nil {
-			return record, err
+		if !record.IsOnlyConfirmedBy(want) {
+			if err := c.confirmRan(); err != nil {
+				return record, err
+			}
 		}
 		if record, err = c.host.Records.Swap(ctx, record, want); ledger.Denied(err) {
 			return record, c.giveUpClaim(err)
@@ -58,6 +63,17 @@ func offerSignatures(ctx context.Context, records Records, self string, record h
 	return record, nil
 }
 
+// noteRecorded lets the host vouch for a copy whose record has outlasted a restart of the store, even
+// if the keeper is stuck. It fails in that case, since agree would wait for the keeper without a limit.
+func (c *Copy) noteRecorded(record handover.Record) error {
+	label := c.State().Label
+	if label.Incarnation == record.Incarnation || label.Sequence != record.VM.Sequence {
+		return nil
+	}
+	c.update(func(s *State) { s.RecordedUnder = record.Incarnation })
+	return c.PingKeeper()
+}
+
 // giveUpClaim reports a disagreement with the ledger that trying again will not cure.
 func (c *Copy) giveUpClaim(conflict error) error {
 	c.log.Error("the VM runs here, but the ledger disagrees; run `ferry audit`", "because", conflict)
@@ -82,7 +98,7 @@ func (c *Copy) agree(record handover.Record) error {
 			return err
 		}
 	}
-	c.update(func(s *State) { s.Label, s.Claimed = label, true })
+	c.update(func(s *State) { s.Label, s.Claimed, s.RecordedUnder = label, true, "" })
 	c.advertise(label.Sequence)
 	c.keepRecord(c.spec.Name, record)
 	c.host.Agreed(c, record.VM.Move)

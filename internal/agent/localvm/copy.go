@@ -82,6 +82,9 @@ type State struct {
 	Leaving fleet.Move      // the move that is taking the VM away, if there is one
 	Profile precopy.Profile // the latest
 
+	// RecordedUnder is an incarnation of the store whose record of the copy is true, and of which the keeper has yet to learn.
+	RecordedUnder string
+
 	DiskFault string // why the guest is waiting for its storage, if it is
 	Suspended bool   // libvirt has the domain paused, and not for a move
 	Paused    bool   // a move has paused the copy, and is not known to have resumed it

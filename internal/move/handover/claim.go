@@ -182,6 +182,11 @@ func rebuilt(spec fleet.Spec, permit fleet.Permit) fleet.VM {
 	return fleet.VM{Spec: spec, Host: permit.Host, Move: permit.Move(), Permit: permit}
 }
 
+// IsOnlyConfirmedBy reports whether next says only that the record is still true. No move ends by such a swap.
+func (r Record) IsOnlyConfirmedBy(next fleet.VM) bool {
+	return r.Exists && !r.VM.Move.UnderWay() && next == confirmed(r.VM, r.Incarnation)
+}
+
 // confirmed is a record that its host has found to be still true. The host may be lying, so the
 // record counts as Reclaimed, and yields to the holder of a newer permit.
 func confirmed(vm fleet.VM, incarnation string) fleet.VM {
