@@ -248,6 +248,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 116: after a restart of the store, a host's new address leaves its VMs deaf](bug-116-an-old-address-taken-for-a-host.md) | Fixed. |
 | [Bug 117: a drain leaves a stopped VM behind without a word](bug-117-a-stopped-vm-left-unnamed.md) | Fixed. |
 | [Bug 118: once the store has begun again, a stuck keeper holds up its whole host](bug-118-a-stuck-keeper-holds-up-its-host.md) | Fixed in part. |
+| [Bug 120: a restore adopts a released domain again](bug-120-a-released-domain-comes-back.md) | Fixed. |
 
 ## Writing an entry
 

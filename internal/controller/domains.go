@@ -290,7 +290,7 @@ func (c *Controller) followRestart(ctx context.Context, record fleet.VM) {
 			return err
 		}
 		vm, err := c.currentVM(ctx, record.Name)
-		if err != nil || vm.Host != record.Host || vm.Domain.UUID != found[0].Uuid {
+		if err != nil || vm.Host != record.Host || vm.Domain.UUID != found[0].Uuid || vm.Stale && !c.fleet.HasRestarted(vm.VM) {
 			return errors.Join(errRecordChanged, err)
 		}
 		return c.adoptAgain(ctx, t, vm, found[0])

@@ -1180,7 +1180,9 @@ type UnmanagedDomain struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty if libvirt's file could not be read.
-	Uuid          string `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	Uuid string `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
+	// The host keeps it off its bridges, as it does from an adoption with --join until the release.
+	Joined        bool `protobuf:"varint,3,opt,name=joined,proto3" json:"joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1227,6 +1229,13 @@ func (x *UnmanagedDomain) GetUuid() string {
 		return x.Uuid
 	}
 	return ""
+}
+
+func (x *UnmanagedDomain) GetJoined() bool {
+	if x != nil {
+		return x.Joined
+	}
+	return false
 }
 
 // A Leftover is what a move has left of a domain that does not run on the host: a paused QEMU, or a definition.
@@ -4067,10 +4076,11 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x03mac\x18\x01 \x01(\fB\a\xbaH\x04z\x02h\x06R\x03mac\x12 \n" +
 	"\x06bridge\x18\x02 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x06bridge\x12 \n" +
 	"\x03ips\x18\x03 \x03(\tB\x0e\xbaH\v\x92\x01\b\x10\x10\"\x04r\x02x\x01R\x03ips\x12$\n" +
-	"\bobstacle\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\bobstacle\"]\n" +
+	"\bobstacle\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\bobstacle\"u\n" +
 	"\x0fUnmanagedDomain\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
-	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\"n\n" +
+	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
+	"\x06joined\x18\x03 \x01(\bR\x06joined\"n\n" +
 	"\bLeftover\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +

@@ -30,6 +30,9 @@ func (inv *Inventory) unmanaged(h *host) (blockers []*ferryv1.Blocker) {
 		}
 		if vm, adopted := inv.recordOf(domain); adopted && vm.Host != h.Name {
 			b.Reason = fmt.Sprintf("the domain %s has been started on %s, or moved there, behind Ferry's back: the ledger has it on %s", domain.Name, h.Name, vm.Host)
+		} else if adopted && inv.mayBeReleased(domain) {
+			b.Reason += ": its record is from before the store began again, and it may have been released since"
+			b.Cure = fmt.Sprintf("ferry vm adopt %s --at %s; or ferry vm release %[1]s, and move it or shut it down with virsh", domain.Name, h.Name)
 		}
 		blockers = append(blockers, b)
 	}
@@ -56,6 +59,17 @@ func (inv *Inventory) Strayed(host string) (vms []fleet.VM) {
 	return vms
 }
 
+// mayBeReleased is for a domain that has a record. If that is from before the store began again, the store may
+// have lost a release, after which a host runs the domain just as it does one that libvirt has started again.
+func (inv *Inventory) mayBeReleased(domain *agentv1.UnmanagedDomain) bool {
+	return inv.stale[domain.Name] && !domain.Joined
+}
+
+// HasRestarted reports whether Ferry may take the domain back with no order.
+func (inv *Inventory) HasRestarted(vm fleet.VM) bool {
+	return slices.ContainsFunc(inv.restarted(vm.Host), func(other fleet.VM) bool { return other.Name == vm.Name })
+}
+
 // restarted lists a host's adopted domains that have ended, and that libvirt now runs there again. A
 // domain of another host is left to an operator, or any host could take a stopped VM's addresses.
 func (inv *Inventory) restarted(name string) (vms []fleet.VM) {
@@ -67,7 +81,7 @@ func (inv *Inventory) restarted(name string) (vms []fleet.VM) {
 	}
 	for _, domain := range h.report.Unmanaged {
 		vm, adopted := inv.recordOf(domain)
-		if state := inv.state(vm); adopted && vm.Host == name && (state == ferryv1.Stopped || state == ferryv1.Lost) {
+		if state := inv.state(vm); adopted && vm.Host == name && !inv.mayBeReleased(domain) && (state == ferryv1.Stopped || state == ferryv1.Lost) {
 			vms = append(vms, vm)
 		}
 	}

@@ -48,6 +48,15 @@ func (m Markers) RemoveJoined(id string) error {
 	return m.joinedDir().Remove(id)
 }
 
+// IsJoined reports whether the domain has such a file.
+func (m Markers) IsJoined(id string) bool {
+	if m == "" || id == "" {
+		return false
+	}
+	_, err := os.Stat(m.joinedDir().path(id))
+	return err == nil
+}
+
 // AllJoined returns those of all domains.
 func (m Markers) AllJoined() (all []Joined) {
 	if m == "" {

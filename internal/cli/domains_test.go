@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"context"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+func (a listAgent) domains() []*agentv1.UnmanagedDomain {
+	stored, _ := a.rig.unmanaged.Load(a.host)
+	domains, _ := stored.([]*agentv1.UnmanagedDomain)
+	return domains
+}
+
+func (a listAgent) DescribeDomains(context.Context, *connect.Request[agentv1.DescribeDomainsRequest]) (*connect.Response[agentv1.DescribeDomainsResponse], error) {
+	response := new(agentv1.DescribeDomainsResponse)
+	for _, d := range a.domains() {
+		response.Domains = append(response.Domains, &agentv1.Domain{Name: d.Name, Uuid: d.Uuid, Memory: int64(64 * fleet.MiB), Cpus: 1})
+	}
+	return connect.NewResponse(response), nil
+}
+
+const firstUUID, secondUUID = "00000000-0000-4000-8000-000000000001", "00000000-0000-4000-8000-000000000002"
+
+// The store has lost the release of one domain. libvirt has started the other again, and its host keeps it off its bridge.
+func TestAReleasedDomainIsNotAdoptedFromARestoredRecord(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.unmanaged.Store("r0h0", []*agentv1.UnmanagedDomain{{Name: "released", Uuid: firstUUID}, {Name: "restarted", Uuid: secondUUID, Joined: true}})
+	r.expect(0, "vm adopt released --at r0h0")
+	r.expect(0, "vm adopt restarted --at r0h0")
+	r.stopController()
+	r.hold("r0h0", "released", nil)
+	r.hold("r0h0", "restarted", nil)
+	r.restoreWithRoutes()
+
+	r.await("the restarted domain, which comes second, is taken back", func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.copies["r0h0"]["restarted"] != nil
+	})
+	r.wantBoots("released@r0h0 restarted@r0h0 restarted@r0h0")
+	r.expect(exitRefused, "host check r0h0", "may have been released")
+	r.expect(0, "vm adopt released --at r0h0")
+	r.wantBoots("released@r0h0 restarted@r0h0 restarted@r0h0 released@r0h0")
+}
