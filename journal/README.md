@@ -249,6 +249,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 117: a drain leaves a stopped VM behind without a word](bug-117-a-stopped-vm-left-unnamed.md) | Fixed. |
 | [Bug 118: once the store has begun again, a stuck keeper holds up its whole host](bug-118-a-stuck-keeper-holds-up-its-host.md) | Fixed in part. |
 | [Bug 120: a restore adopts a released domain again](bug-120-a-released-domain-comes-back.md) | Fixed. |
+| [Bug 121: an interface that leaves and returns at once is never connected again](bug-121-an-interface-that-returns-at-once.md) | Fixed. |
 
 ## Writing an entry
 

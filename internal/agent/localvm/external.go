@@ -52,7 +52,7 @@ func (h *Host) holdExternal(spec fleet.Spec, label Label, writeNote func(externa
 	return h.newCopy(spec, e, port, fleet.Running, label), nil
 }
 
-// watchInterface ends an External VM's copy when its interface is removed. The
+// watchInterface ends an External VM's copy when its interface is removed, however briefly. The
 // controller then lists the VM as disconnected, and attaches the next interface of
 // that name.
 func (h *Host) watchInterface(e external, port Port) {

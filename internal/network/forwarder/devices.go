@@ -108,7 +108,7 @@ func attach(links *netlink.Handle, link netlink.Link, program *ebpf.Program) err
 	}
 	filter := &netlink.BpfFilter{
 		FilterAttrs: netlink.FilterAttrs{LinkIndex: index, Parent: netlink.HANDLE_MIN_INGRESS, Handle: 1, Priority: 1, Protocol: unix.ETH_P_ALL},
-		Fd:          program.FD(), Name: "ferry", DirectAction: true,
+		Fd:          program.FD(), Name: filterName, DirectAction: true,
 	}
 	if err := links.FilterReplace(filter); err != nil {
 		return fmt.Errorf("attach the forwarder to %s: %w", name, err)
@@ -146,7 +146,7 @@ func tablesOf(links *netlink.Handle, link netlink.Link) (tables, error) {
 	}
 	found := tables{}
 	for _, filter := range filters {
-		if filter, ok := filter.(*netlink.BpfFilter); ok && filter.Name == "ferry" {
+		if filter, ok := filter.(*netlink.BpfFilter); ok && filter.Name == filterName {
 			if err := found.add(ebpf.ProgramID(filter.Id)); err != nil {
 				found.close()
 				return nil, fmt.Errorf("open the tables of %s: %w", link.Attrs().Name, err)

@@ -42,6 +42,7 @@ import (
 
 const (
 	tunnelName = "ferry0"
+	filterName = "ferry"
 	vxlanPort  = 4789 // RFC 7348
 )
 

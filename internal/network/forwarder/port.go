@@ -200,9 +200,21 @@ func (p *Port) Close() error {
 	return nil
 }
 
-// InterfaceRemoved reports whether the port's interface is known to be gone from the
-// host. Another that has been made with the same name does not count.
+// InterfaceRemoved reports whether the port's interface is known to be gone from the host, or
+// to have lost its program. One that leaves the host and returns keeps its index, but not its program.
 func (p *Port) InterfaceRemoved() bool {
+	if p.hasVanished() {
+		return true
+	}
+	filters, err := p.f.links.FilterList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: int(p.ifindex)}}, netlink.HANDLE_MIN_INGRESS)
+	return err == nil && !slices.ContainsFunc(filters, func(filter netlink.Filter) bool {
+		program, isProgram := filter.(*netlink.BpfFilter)
+		return isProgram && program.Name == filterName
+	})
+}
+
+// hasVanished goes by the index, so another interface that has been made with the same name does not count.
+func (p *Port) hasVanished() bool {
 	_, err := p.f.links.LinkByIndex(int(p.ifindex))
 	return errors.As(err, new(netlink.LinkNotFoundError))
 }
@@ -250,7 +262,7 @@ func (f *Forwarder) forgetVanishedPorts() error {
 			continue
 		}
 		nic := fleet.NIC{VNI: guest.Key.Vni, MAC: guest.Key.Mac.Bytes}
-		if port := (&Port{f: f, nic: nic, ifindex: ifindex, tap: noTAP}); port.InterfaceRemoved() {
+		if port := (&Port{f: f, nic: nic, ifindex: ifindex, tap: noTAP}); port.hasVanished() {
 			vanished = append(vanished, port)
 		}
 	}
