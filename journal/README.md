@@ -250,6 +250,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 118: once the store has begun again, a stuck keeper holds up its whole host](bug-118-a-stuck-keeper-holds-up-its-host.md) | Fixed in part. |
 | [Bug 120: a restore adopts a released domain again](bug-120-a-released-domain-comes-back.md) | Fixed. |
 | [Bug 121: an interface that leaves and returns at once is never connected again](bug-121-an-interface-that-returns-at-once.md) | Fixed. |
+| [Bug 122: inputs and outcomes that were not checked](bug-122-unchecked-inputs-and-outcomes.md) | Fixed. |
 
 ## Writing an entry
 

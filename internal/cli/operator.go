@@ -31,6 +31,7 @@ func asOperator(cmd *cobra.Command, kinds nameKinds, run func(ctx context.Contex
 	// not measured, and no journal entry covers it.
 	asJSON := cmd.Flags().Bool("json", false, "print the result as JSON, and no progress")
 	cmd.ValidArgsFunction = kinds.complete
+	cmd.Annotations = map[string]string{refusesEmptyFlags: "true"}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if slices.Contains(args, "") {
 			// The API takes an empty name for "all", and an unset shell variable must not.

@@ -2,10 +2,14 @@ package controller
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"connectrpc.com/connect"
 
@@ -16,6 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -40,13 +45,30 @@ func (c *Controller) AddHost(ctx context.Context, req *ferryv1.AddHostRequest) (
 		return nil, errorf(connect.CodeInvalidArgument, "a host needs a name and an IPv4 address, but got the name %q and the address %q", req.Name, req.Addr)
 	}
 	host := fleet.Host{Name: req.Name, Rack: req.Rack, Addr: addr, ThirdParty: true}
+	if err := checkHostNames(host); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
 	for _, other := range c.fleet.Hosts("") {
+		if other.Name == host.Rack {
+			return nil, errorf(connect.CodeInvalidArgument, "%s cannot be in the rack %s, because a host has that name; give the rack another", host.Name, host.Rack)
+		}
 		same := other.ThirdParty && other.Name == host.Name && other.Addr == addr
 		if !same && (other.Name == host.Name || other.Rack == host.Name || other.Addr == addr) {
 			return nil, errorf(connect.CodeAlreadyExists, "that name or address is taken by %s (rack %q, address %s); choose another, or run `ferry host remove %[1]s`", other.Name, other.Rack, other.Addr)
 		}
 	}
 	return &ferryv1.AddHostResponse{Host: ferryv1.HostOf(host)}, c.ledger.RegisterHost(ctx, host)
+}
+
+// checkHostNames holds a third party to the rules that a certificate and the store set for a host with an agent.
+func checkHostNames(host fleet.Host) error {
+	switch {
+	case host.Rack == host.Name:
+		return errors.New("a rack cannot have a host's name; give the rack another")
+	case len(host.Rack) > maxRackBytes || strings.ContainsFunc(host.Rack, func(r rune) bool { return !unicode.IsPrint(r) }):
+		return fmt.Errorf("a rack's name has at most %d bytes, and no control characters", maxRackBytes)
+	}
+	return pki.Peer{Role: pki.Host, Name: host.Name}.Check()
 }
 
 // RemoveHost forgets a host. An agent that still has its certificate may register again.

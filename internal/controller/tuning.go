@@ -135,3 +135,6 @@ const (
 
 // maxNeighboursAsked is how many hosts of a silent host's rack are asked for a disk that only that rack may see. It is a guess.
 const maxNeighboursAsked = 3
+
+// maxRackBytes is the longest name of a third party's rack. The store allows other hosts as much.
+const maxRackBytes = 64

@@ -1,8 +1,10 @@
 package ferryv1
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // Mentions reports whether a name is the event's author or kind, or among its subjects or details.
@@ -24,4 +26,14 @@ func (r *SteerJobResponse) Refusal() (reason string, refused bool) {
 		return "", false
 	}
 	return "the job had already ended", true
+}
+
+// Failure names the first domain that was not adopted, and is empty if all were.
+func (r *AdoptDomainsResponse) Failure() string {
+	names := slices.Sorted(maps.Keys(r.GetFailures()))
+	if len(names) == 0 {
+		return ""
+	}
+	reason, _, _ := strings.Cut(r.Failures[names[0]], "\n") // the rest is advice for the caller
+	return fmt.Sprintf("adopted %d of %d; %s was not: %s", len(r.Vms), len(r.Vms)+len(names), names[0], reason)
 }

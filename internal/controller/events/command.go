@@ -69,12 +69,20 @@ type refusal interface {
 	Refusal() (reason string, refused bool)
 }
 
+// A failure is a response that can say that some of the work was not done.
+type failure interface {
+	Failure() (reason string)
+}
+
 func outcomeOf(response any, err error) (outcome, reason string) {
 	if err == nil {
 		if r, canRefuse := response.(refusal); canRefuse {
 			if reason, refused := r.Refusal(); refused {
 				return ferryv1.Refused, reason
 			}
+		}
+		if f, canFail := response.(failure); canFail && f.Failure() != "" {
+			return Failed, f.Failure()
 		}
 		return Done, ""
 	}

@@ -11,6 +11,8 @@ import (
 	"time"
 	"unicode"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -60,6 +62,8 @@ func CheckOrder(order *ferryv1.Order) error {
 		return errors.New("a move beyond a VM's policy is kept on record, and needs a reason; add --reason")
 	case order.At != nil && (!order.At.IsValid() || order.At.AsTime().Year() > lastYear):
 		return errors.New("the time in `at` is out of range")
+	case slices.ContainsFunc([]*durationpb.Duration{order.Deadline, order.Keep, order.Policy.GetMaxSilence()}, isMalformed):
+		return errors.New("a duration is malformed: its nanos must be less than a second, and have the sign of its seconds")
 	case order.Keep.AsDuration() < 0 || order.Keep.AsDuration() > maxKeep:
 		return fmt.Errorf("copies cannot be kept for %v; give a duration such as 24h, and at most %v", order.Keep.AsDuration(), maxKeep)
 	case order.Deadline.AsDuration() < 0 || order.Deadline.AsDuration() >= fleet.Forever:
@@ -71,6 +75,9 @@ func CheckOrder(order *ferryv1.Order) error {
 	}
 	return cmp.Or(errPolicy, CheckReason(order.Reason), CheckBandwidth(order.Bandwidth), CheckBandwidth(order.AheadBandwidth))
 }
+
+// isMalformed reports whether a duration cannot be written as JSON. Nor could any list of jobs that had it.
+func isMalformed(d *durationpb.Duration) bool { return d != nil && !d.IsValid() }
 
 // CheckReason says what is wrong with the reason for an order or a cordon.
 func CheckReason(reason string) error {
