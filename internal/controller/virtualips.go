@@ -10,6 +10,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/address"
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/controller/routefeed"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -50,6 +51,9 @@ func (c *Controller) SetVirtualIPs(ctx context.Context, req *ferryv1.SetVirtualI
 		})
 	})
 	errObey := c.enforceVirtualIPs(ctx, changed)
+	if len(req.Allow) > 0 && len(changed) > 0 {
+		errObey = cmp.Or(errObey, c.spreadVirtualIPs(ctx, changed[0].VNI))
+	}
 	response := &ferryv1.SetVirtualIPsResponse{}
 	for _, vm := range changed {
 		response.Vms = append(response.Vms, c.describeVM(vm))
@@ -142,4 +146,18 @@ func (c *Controller) enforceVirtualIPs(ctx context.Context, vms []fleet.VM) erro
 		})
 	}
 	return calls.Wait()
+}
+
+// spreadVirtualIPs tells the tenant's other hosts, which until then drop a new holder's claims to its address.
+func (c *Controller) spreadVirtualIPs(ctx context.Context, vni uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, virtualIPsTimeout)
+	defer cancel()
+	err := c.fleet.Sync(ctx)
+	if err == nil {
+		err = routefeed.GiveRights(ctx, c.fleet, vni)
+	}
+	if err != nil {
+		return errorf(connect.CodeAborted, "the ledger has the change, but some of the tenant's hosts may not know of it yet: %v\n  try: repeat this command", err)
+	}
+	return nil
 }

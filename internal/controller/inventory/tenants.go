@@ -81,6 +81,26 @@ func (inv *Inventory) RoutesOf(vnis []uint32, since time.Time) (routes []locatio
 	return routes, rights
 }
 
+// HostsOfTenant returns the hosts with agents that run the tenant's VMs or are being sent one, in order.
+func (inv *Inventory) HostsOfTenant(vni uint32) (hosts []string) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	if inv.tenants[vni] == nil {
+		return nil
+	}
+	for name := range inv.tenants[vni].vms { // any order
+		vm := inv.vms[name]
+		if !vm.Stopped {
+			hosts = append(hosts, vm.Host)
+		}
+		if vm.Move.UnderWay() {
+			hosts = append(hosts, vm.Move.To)
+		}
+	}
+	slices.Sort(hosts)
+	return slices.DeleteFunc(slices.Compact(hosts), func(name string) bool { return inv.hosts[name] == nil || !inv.hosts[name].HasAgent() })
+}
+
 // RouteNeeds says whose routes a host needs.
 type RouteNeeds struct {
 	Tenants  []uint32  // of the VMs that it has or is being sent, each once

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
@@ -89,17 +90,46 @@ func Run(ctx context.Context, inv *inventory.Inventory) {
 	}
 }
 
-// give reports whether there is no need to call again. An agent of release 0.1 takes no routes.
+// GiveRights tells a tenant's hosts which of its VMs may hold which virtual IPs. Each of them checks that,
+// and takes seconds to find that its reflectors are silent.
+//
+// It passes over an agent that is silent, which gets the rights when it is back.
+func GiveRights(ctx context.Context, inv *inventory.Inventory, vni uint32) error {
+	_, rights := inv.RoutesOf([]uint32{vni}, time.Time{})
+	request := agentv1.LearnRequestOf(nil, rights)
+	isSilent := func(name string) bool {
+		host, _ := inv.Host(name)
+		return host.Report.Silent()
+	}
+	var calls errgroup.Group
+	calls.SetLimit(maxParallelRights)
+	for _, host := range slices.DeleteFunc(inv.HostsOfTenant(vni), isSilent) {
+		calls.Go(func() error {
+			if teach(ctx, inv, host, request) {
+				return nil
+			}
+			if inv.Ask(ctx, host); isSilent(host) || teach(ctx, inv, host, request) {
+				return ctx.Err()
+			}
+			return fmt.Errorf("%s has not taken it", host)
+		})
+	}
+	return calls.Wait()
+}
+
+// give reports whether there is no need to call again.
 func give(ctx context.Context, inv *inventory.Inventory, host string, tenants []uint32, since time.Time) bool {
 	routes, rights := inv.RoutesOf(tenants, since)
-	if len(routes) == 0 {
-		return true
-	}
+	return len(routes) == 0 || teach(ctx, inv, host, agentv1.LearnRequestOf(routes, rights))
+}
+
+// teach reports the same. An agent of release 0.1 takes no routes.
+func teach(ctx context.Context, inv *inventory.Inventory, host string, request *agentv1.LearnRequest) bool {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	agent, err := inv.Agent(host)
 	if err == nil {
-		_, err = agent.Learn(ctx, connect.NewRequest(agentv1.LearnRequestOf(routes, rights)))
+		_, err = agent.Learn(ctx, connect.NewRequest(request))
 	}
 	if err != nil {
 		slog.Debug("cannot give a host its tenants' routes", "host", host, "error", err)

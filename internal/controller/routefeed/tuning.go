@@ -9,6 +9,9 @@ const (
 	roundInterval = 250 * time.Millisecond
 	hostsPerRound = 32
 
+	// maxParallelRights is how many hosts are told of a change of virtual IPs at a time.
+	maxParallelRights = 128
+
 	// callTimeout is how long a destination that does not answer holds up a grant for its move.
 	callTimeout = time.Second
 

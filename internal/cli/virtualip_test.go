@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// The rig has no reflectors, and its hosts do not know that.
+func TestATenantsHostsKnowOfAVirtualIPOnceItIsAllowed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create lb --at r0h0")
+	r.expect(0, "vm create client --at r1h0")
+	const allow = "vm virtual-ip lb --allow 100.64.9.9"
+	right := location.Right{Key: location.KeyOf(r.record("lb").NIC), Addr: netip.MustParseAddr("100.64.9.9")}
+
+	r.onLearn.Store("r1h0", func(*agentv1.LearnRequest) error { return errors.New("the table is full") })
+	r.expect(exitFailed, allow, "r1h0 has not taken it")
+
+	var knows atomic.Bool
+	r.onLearn.Store("r1h0", func(req *agentv1.LearnRequest) error {
+		knows.Store(slices.Contains(req.RightList().Rights, right))
+		return nil
+	})
+	if r.expect(0, allow); !knows.Load() {
+		t.Error("the client's host would drop lb's claim to the address")
+	}
+
+	r.setDead("r1h0", true)
+	r.onLearn.Store("r1h0", func(*agentv1.LearnRequest) error { return errors.New("connection refused") })
+	r.expect(0, allow)
+}
