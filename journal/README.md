@@ -252,6 +252,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 121: an interface that leaves and returns at once is never connected again](bug-121-an-interface-that-returns-at-once.md) | Fixed. |
 | [Bug 122: inputs and outcomes that were not checked](bug-122-unchecked-inputs-and-outcomes.md) | Fixed. |
 | [Bug 123: a virtual IP is allowed before the other hosts know of it](bug-123-a-virtual-ip-that-other-hosts-lack.md) | Fixed. |
+| [Bug 124: a dry run ignores the MTU](bug-124-a-dry-run-ignores-the-mtu.md) | Fixed. |
 
 ## Writing an entry
 

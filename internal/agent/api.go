@@ -272,6 +272,9 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 		} else {
 			err = keeper.Admit(record.VM.Spec, a.guestDirs)
 		}
+		if err == nil {
+			err = a.kernel.CheckMTUs(record.VM.NICs())
+		}
 		if err != nil {
 			obstacles[name] = err.Error()
 		}

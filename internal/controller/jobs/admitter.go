@@ -328,6 +328,14 @@ func (r *Runner) checkHosts(pending *job.Admission, step job.Step) {
 	}
 }
 
+// refuses reports whether a host says that it could not run a VM that Ferry boots.
+func (r *Runner) refuses(host, vm string) bool {
+	answers := askAll(r.term, r.fleet, map[string][]string{host: {vm}}, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.AdmitResponse], error) {
+		return agent.Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{Vms: vms}))
+	})
+	return answers[host].GetObstacles()[vm] != ""
+}
+
 // askNeeds asks the hosts of domains what those need of a destination. The ledger says that only of VMs that Ferry boots.
 func (r *Runner) askNeeds(tasks []*job.Task) {
 	unasked := slices.DeleteFunc(slices.Clone(tasks), func(t *job.Task) bool { return t.VM.Hypervisor.Abilities().Boots || t.Needs != nil })

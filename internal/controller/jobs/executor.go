@@ -171,6 +171,10 @@ func (r *Runner) openWindow(j *job.Job) {
 }
 
 func (r *Runner) reassignStopped(a job.Reassign) {
+	if a.AskFor != nil && r.refuses(a.To, a.VM.Name) {
+		r.update(func(*job.State, time.Time) { a.AskFor.NoteRefusal(a) })
+		return
+	}
 	if err := r.reassign(r.term, a.VM, a.To); err == nil {
 		r.events.Add(&ferryv1.Event{
 			Author: events.Ferry, Kind: "vm.reassign", Subjects: []string{a.VM.Name}, Outcome: events.Done,

@@ -10,6 +10,16 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
+// CheckMTUs fails if the host would refuse any of a VM's ports for its MTU.
+func (f *Forwarder) CheckMTUs(nics []fleet.NIC) error {
+	for _, nic := range nics {
+		if err := f.checkMTU(nic); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkMTU refuses a new port whose network's packets this host's link could not receive. A port
 // of the default MTU is never refused: every host must carry that, as `ferry doctor` checks.
 func (f *Forwarder) checkMTU(nic fleet.NIC) error {

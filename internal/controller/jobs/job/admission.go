@@ -104,15 +104,20 @@ func (a *Admission) blockedByWriting(t *Trial, left time.Duration) (tasks []*Tas
 	return tasks
 }
 
-// withUncheckedHosts returns the tasks of real guests whose destination has not been
-// asked whether it can run them. Any host can run a stand-in.
+// withUncheckedHosts returns the tasks whose destination has not been asked whether it can run
+// their VMs. Any host can run a stand-in, if its network has the default MTU.
 func (a *Admission) withUncheckedHosts() (tasks []*Task) {
 	for _, t := range a.draft.Tasks {
-		if _, asked := t.Incompatible[t.To]; t.VM.Hypervisor.Abilities().Machine && t.To != "" && !asked {
+		if _, asked := t.Incompatible[t.To]; (t.VM.Hypervisor.Abilities().Machine || hasLargeMTU(t.VM)) && t.To != "" && !asked {
 			tasks = append(tasks, t)
 		}
 	}
 	return tasks
+}
+
+// hasLargeMTU reports whether some hosts' links may be unable to carry the VM's packets.
+func hasLargeMTU(vm fleet.Spec) bool {
+	return slices.ContainsFunc(vm.NICs(), func(nic fleet.NIC) bool { return nic.Network.OrDefault().MTU > fleet.DefaultMTU })
 }
 
 // offers asks each task's destination. A VM that several hosts have refused is offered to many

@@ -55,6 +55,8 @@ type Job struct {
 	isRedraft    bool                       // it stands for an order that was accepted earlier
 	excluded     []string                   // hosts to which no VM may go
 
+	refusedStopped map[string][]string // by stopped VM, the hosts that have said that they could not run it
+
 	Tasks []*Task
 	ByVM  map[string]*Task
 

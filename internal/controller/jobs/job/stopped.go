@@ -15,6 +15,23 @@ import (
 type Reassign struct {
 	VM fleet.VM
 	To string
+
+	// AskFor, unless it is nil, is a drain for which the host must first be asked whether it could run the VM.
+	AskFor *Job
+}
+
+// NoteRefusal keeps a drain from offering a stopped VM to that host again.
+func (j *Job) NoteRefusal(a Reassign) {
+	if j.refusedStopped == nil {
+		j.refusedStopped = map[string][]string{}
+	}
+	j.refusedStopped[a.VM.Name] = append(j.refusedStopped[a.VM.Name], a.To)
+}
+
+// mayOffer reports whether the host is still worth asking to take the stopped VM.
+func (j *Job) mayOffer(vm, host string) bool {
+	refused := j.refusedStopped[vm]
+	return len(refused) < maxStoppedRefusals && !slices.Contains(refused, host)
 }
 
 func (Reassign) action() {}
@@ -45,9 +62,12 @@ func (j *Job) planForStopped(vm VM, v *View) string {
 		return ferryv1.ToReassign
 	}
 	for _, h := range v.Fleet { // any order
-		if j.mayReassignTo(h) {
+		if j.mayReassignTo(h) && j.mayOffer(vm.Name, h.Name) {
 			return ferryv1.ToReassign
 		}
+	}
+	if refused := j.refusedStopped[vm.Name]; len(refused) > 0 {
+		return fmt.Sprintf("the VM is stopped, and the hosts that were asked, such as %s, could not run it", refused[0])
 	}
 	return "the VM is stopped, and no other host is open"
 }
@@ -69,7 +89,7 @@ func (j *Job) accountForStoppedVMs(v *View) {
 
 // reassignments deals the stopped VMs of a drain's place out among the open hosts, the emptiest
 // first. Room does not matter, since a VM takes none until it starts, and is then placed again
-// if need be. If no host is open, the VMs stay: they do not mind a power cut.
+// if need be. If no host is open or will do, the VMs stay: they do not mind a power cut.
 func (j *Job) reassignments(v *View) (all []Reassign) {
 	var stopped []fleet.VM
 	for _, vm := range v.VMs { // any order
@@ -88,8 +108,17 @@ func (j *Job) reassignments(v *View) (all []Reassign) {
 	}
 	slices.SortStableFunc(open, func(a, b *plan.Host) int { return cmp.Compare(b.Memory-b.Used, a.Memory-a.Used) })
 	slices.SortFunc(stopped, func(a, b fleet.VM) int { return cmp.Compare(a.Name, b.Name) })
-	for i := 0; i < len(stopped) && len(open) > 0; i++ {
-		all = append(all, Reassign{stopped[i], open[i%len(open)].Name})
+	for i, vm := range stopped {
+		for k := range min(len(open), maxStoppedRefusals) {
+			if to := open[(i+k)%len(open)].Name; j.mayOffer(vm.Name, to) {
+				reassign := Reassign{VM: vm, To: to}
+				if hasLargeMTU(vm.Spec) {
+					reassign.AskFor = j
+				}
+				all = append(all, reassign)
+				break
+			}
+		}
 	}
 	return all
 }
@@ -107,7 +136,7 @@ func (s *State) homecomings(j *Job, v *View) (all []Reassign) {
 			t.To = vm.Host
 			t.SetState(TaskSkipped, ferryv1.HomeAgain)
 		case j.Has(t.Within) && vm.Hypervisor.Abilities().Boots:
-			all = append(all, Reassign{vm.VM, t.Within})
+			all = append(all, Reassign{VM: vm.VM, To: t.Within})
 		}
 	}
 	return all

@@ -135,3 +135,6 @@ const (
 	// an overrun does not grow with the job. It is a guess.
 	maxExtrapolation = 4
 )
+
+// maxStoppedRefusals is how many hosts a drain asks to take a stopped VM, one after another, before it leaves the VM where it is. It is a guess.
+const maxStoppedRefusals = 64
