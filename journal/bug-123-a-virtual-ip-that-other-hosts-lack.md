@@ -6,7 +6,7 @@
 
 **Cause.** Every host checks who may claim a virtual IP, and the command waited only for the VM's own. The controller supplies a host that has no reflector, but a host takes a session's hold time to find that out.
 
-**Fix.** After `--allow`, the controller gives the tenant's rights to each host that has one of its VMs, and fails if an agent that answers has not taken them.
+**Fix.** After `--allow`, the controller gives the tenant's rights to each host that has one of its VMs, and fails if an agent that answers has not taken them within 10 s.
 
 **Cost.** One call for each of the tenant's hosts. An agent that does not answer is passed over, so that one dead host does not fail the command; its host may drop the claims until the agent is back.
 

@@ -20,11 +20,11 @@ func TestATenantsHostsKnowOfAVirtualIPOnceItIsAllowed(t *testing.T) {
 	const allow = "vm virtual-ip lb --allow 100.64.9.9"
 	right := location.Right{Key: location.KeyOf(r.record("lb").NIC), Addr: netip.MustParseAddr("100.64.9.9")}
 
-	r.onLearn.Store("r1h0", func(*agentv1.LearnRequest) error { return errors.New("the table is full") })
-	r.expect(exitFailed, allow, "r1h0 has not taken it")
-
-	var knows atomic.Bool
+	var asked, knows atomic.Bool
 	r.onLearn.Store("r1h0", func(req *agentv1.LearnRequest) error {
+		if !asked.Swap(true) {
+			return errors.New("the request came too late")
+		}
 		knows.Store(slices.Contains(req.RightList().Rights, right))
 		return nil
 	})

@@ -93,7 +93,7 @@ func Run(ctx context.Context, inv *inventory.Inventory) {
 // GiveRights tells a tenant's hosts which of its VMs may hold which virtual IPs. Each of them checks that,
 // and takes seconds to find that its reflectors are silent.
 //
-// It passes over an agent that is silent, which gets the rights when it is back.
+// It tries until ctx ends, but passes over an agent that is silent, which gets the rights when it is back.
 func GiveRights(ctx context.Context, inv *inventory.Inventory, vni uint32) error {
 	_, rights := inv.RoutesOf([]uint32{vni}, time.Time{})
 	request := agentv1.LearnRequestOf(nil, rights)
@@ -105,13 +105,15 @@ func GiveRights(ctx context.Context, inv *inventory.Inventory, vni uint32) error
 	calls.SetLimit(maxParallelRights)
 	for _, host := range slices.DeleteFunc(inv.HostsOfTenant(vni), isSilent) {
 		calls.Go(func() error {
-			if teach(ctx, inv, host, request) {
-				return nil
+			for !teach(ctx, inv, host, request) {
+				if inv.Ask(ctx, host); isSilent(host) {
+					break
+				}
+				if !wait.For(ctx, roundInterval) {
+					return fmt.Errorf("%s has not taken it", host)
+				}
 			}
-			if inv.Ask(ctx, host); isSilent(host) || teach(ctx, inv, host, request) {
-				return ctx.Err()
-			}
-			return fmt.Errorf("%s has not taken it", host)
+			return nil
 		})
 	}
 	return calls.Wait()
