@@ -15,3 +15,5 @@ so a host cannot undo a rotation. The leader does not sign void permits again: i
 If the store begins again in the middle of a rotation, it refuses one write for each VM whose host has yet to read the new signature.
 
 **Tests.** `TestAHostKeepsItsSignaturesOverThoseOfABackupFromBeforeARotation`, `TestAHostMayReplaceASignatureOnlyByALaterAuthoritys`, and on real processes the end of `TestTheAuthorityIsRotatedWhileVMsMove`.
+
+An independent tester reran the case, and mixed the steps of rotations at random with restores, wipes and the loss of hosts. No record, stop or policy was lost.

@@ -10,3 +10,5 @@
 The protocol is the same. A backup must still be read [within a minute](bug-92-a-large-backup.md), which a store that is nearly full may exceed; that was not tried.
 
 **The test:** `replica.TestAPageOfLargeRecordsIsSmall`.
+
+An independent tester read the fix, and saw the test fail without it. The large backup was not repeated.

@@ -14,3 +14,5 @@ A stop is recorded over any record that would yield to the copy's permit.
 
 **Tests.** `TestARestoreKeepsTheLaterPolicyOfAVMThatHasDied`, `TestALostVMsLaterSettingsArePutBackUnderTheSamePermit` and `TestAShutdownIsRecordedOverAnOlderRecordFromABackup`.
 `TestABackupsDeletedVMDoesNotReplaceTheVMOfALostHost` covers a host that never returns.
+
+An independent tester reran both cases, and mixed changes of policy, stops and power cuts at random with restores. No policy was undone.

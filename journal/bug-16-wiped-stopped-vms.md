@@ -50,6 +50,12 @@ Two cases are refused by choice: a controller that returns only after the ledger
 To raise the register's mark meanwhile would let one that had missed an earlier deletion pass for current. The fix left to try is a second mark, for those deletions alone.
 See `TestAVMOutlastsAnotherVMsDeletionBetweenAWipeAndARestart`.
 
+An independent tester found a second case, on real processes. A VM is deleted while the host that had it last is declared down, and its record names an earlier host: it is a backup's, or that of a register which stood still
+while the VM moved. The tombstone is just above that record, and so below the host's permit. When the host returns, it puts the VM back, stopped. A higher tombstone would also lock out a newer VM with that MAC, so none was tried.
+The fix left to try is a serial in the tombstone, below which no VM of that name is put back. See `TestAVMThatIsDeletedAfterARestoreIsNotPutBackByALaterHost`.
+
+That tester found no other flaw with a frozen keeper, a dead agent, a false fence, a VM in doubt, audits before the fence, or a random mix of lost hosts, lost controllers' disks, wipes and restores.
+
 **A rotation of the authority** was suspected, by reading, of leaving the old signature in a host's record of a VM that does not run. It does not, since the last step restarts each agent, which then reads those records again
 (`TestAVMThatDoesNotRunIsPutBackWithTheNewAuthoritysSignature`). A restore across a rotation did, which is [bug 102](bug-102-a-restore-across-a-rotation.md). By reading, a host that was off from before a rotation until after a wipe is refused, and its VMs then depend on the registers.
 

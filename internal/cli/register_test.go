@@ -231,6 +231,35 @@ func TestAVMOutlastsAnotherVMsDeletionBetweenAWipeAndARestart(t *testing.T) {
 	}
 }
 
+// The tombstone is that of the backup's record, and so below the permit of the host that had the VM last.
+func TestAVMThatIsDeletedAfterARestoreIsNotPutBackByALaterHost(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 16, `the deleted VM has come back`)
+	defer bug.End()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h1")
+	backup := r.record("db")
+	for _, host := range []string{"r1h0", "r0h0"} {
+		r.expect(0, "vm stop db")
+		r.expect(0, "vm start db --at "+host)
+	}
+	kept := handover.Record(must.Get(r.ledger.VM(t.Context(), "db")))
+	r.afterPowerCut(func() {
+		r.store.Wipe()
+		_, _, err := r.ledger.Swap(t.Context(), must.Get(r.ledger.VM(t.Context(), "db")), backup)
+		must.Do(t, err)
+	})
+	r.expect(0, "host down r0h0")
+	r.await("db is deleted", func() bool { return r.run("vm delete db").code == 0 })
+
+	// This is what r0h0 writes when it returns.
+	deleted := must.Get(r.ledger.VM(t.Context(), "db"))
+	next, _ := handover.PutBack(handover.Record(deleted), kept, "r0h0")
+	if _, swapped, _ := r.ledger.Swap(t.Context(), deleted, next); swapped {
+		bug.Error("the deleted VM has come back")
+	}
+}
+
 // A controller that is held up between its reading of the census and its write must not write.
 func TestAWriteCanBeMadeToDependOnADocument(t *testing.T) {
 	t.Parallel()
