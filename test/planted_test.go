@@ -105,7 +105,7 @@ var checksInTheWay = map[string][]plant{
 }
 
 var (
-	noCheckOfTracking = plant{"agent/source/check.go", "c.sender.CheckTracking(c.ctx, limit)", "limit, error(nil)"}
+	noCheckOfTracking = plant{"agent/source/check.go", "c.sender.CheckTracking(ctx)", "context.Cause(ctx)"}
 	noCheckInThePause = plant{"agent/source/precopy.go", "c.checkInPause(watchdogEnds)", "error(nil)"}
 )
 

@@ -38,16 +38,24 @@ func (c *copier) checkTracking() error {
 		}
 		limit = precopy.Watchdog(c.policy())
 	}
+	if err := c.sender.WaitAcked(0); err != nil { // which is no part of the time
+		return err
+	}
+	ctx, cancel := context.WithTimeoutCause(c.ctx, limit, errPauseRanLate)
+	defer cancel()
 
 	// Nothing is sent meanwhile. A move that seemed to be in its first pass would be taken for stuck.
 	shown := make(chan struct{})
 	slow := time.AfterFunc(superviseEvery, func() { defer close(shown); c.progress.enter(control.Copied) })
-	alone, err := c.sender.CheckTracking(c.ctx, limit)
+	began := time.Now()
+	if err = c.sender.CheckTracking(ctx); err == nil {
+		c.checks.Timed(time.Since(began))
+	}
 	if !slow.Stop() {
 		<-shown
 	}
-	if err == nil && alone <= limit {
-		c.checks.Timed(alone)
+	if errors.Is(err, errPauseRanLate) {
+		return nil
 	}
 	return err
 }
@@ -55,7 +63,7 @@ func (c *copier) checkTracking() error {
 // checkInPause looks once more when the VM can write no more, if the pause was expected to have the time.
 // The pause is then called off unless the check ends before the watchdog does.
 func (c *copier) checkInPause(watchdogEnds time.Time) error {
-	if !c.checks.Fits(c.expectedPause(), c.policyForCheck()) {
+	if !c.checks.Fits(c.rehearsed, c.policyForCheck()) {
 		return nil
 	}
 	ctx, cancel := context.WithDeadlineCause(c.ctx, watchdogEnds, errPauseRanLate)
@@ -88,8 +96,11 @@ func (c *copier) whilePortHasRoom(ctx context.Context, check func(context.Contex
 	return check(ctx)
 }
 
-// policyForCheck leaves the hold out, so that one which is long by chance cannot cost the VM its check.
-func (c *copier) policyForCheck() fleet.Policy { return precopy.LeftForPause(c.planned, 0, c.warmUp) }
+// policyForCheck leaves the hold out, so that one which is long by chance cannot cost the VM its check. It
+// counts the warm-up on both sides of the pause: one in four outlasts its forecast, and the check must not take that slack.
+func (c *copier) policyForCheck() fleet.Policy {
+	return precopy.LeftForPause(c.planned, c.warmUp, c.warmUp)
+}
 
 // A memoryCheck compares the whole memory of a released copy with the pages that
 // were sent. The digest before the commit cannot see a write that tracking

@@ -207,7 +207,7 @@ func (c *copier) convergeAndPause() (lastPass, error) {
 func (c *copier) restAfterLatePause() {
 	if c.portNearlyFull {
 		c.checks.Overran()
-	} else if !c.checks.Blame(c.checkTook, c.expectedPause(), c.policyForCheck()) {
+	} else if !c.checks.Blame(c.checkTook, c.rehearsed, c.policyForCheck()) {
 		wait.For(c.ctx, c.rule.CalledOff())
 		return
 	}
@@ -353,13 +353,9 @@ var (
 	errHeldTooLong  = errors.New("the guest was not paused")
 )
 
-// expectedPause leaves out the check of the memory. The move may have proved its forecast wrong, and
-// its last pass may have been slow only because the host was busy.
-func (c *copier) expectedPause() time.Duration { return min(c.forecast.Pause, c.rehearsed) }
-
 // checkHold fails if the pause and the warm-up would no longer fit in what the hold has left of max_silence.
 func (c *copier) checkHold(held time.Duration) error {
-	pause := c.expectedPause()
+	pause := min(c.forecast.Pause, c.rehearsed) // the move was admitted by the first, and may have proved it wrong
 	if c.warmUp == 0 || held+pause+c.warmUp <= c.planned.MaxSilence {
 		return nil
 	}

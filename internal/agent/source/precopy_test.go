@@ -203,18 +203,19 @@ func TestNoStallOfADestinationCostsAVMItsCheck(t *testing.T) {
 	}
 }
 
-func TestAPauseIsCheckedWheneverItsForecastHasTheTime(t *testing.T) {
+// A check that is tried on hope alone costs the VM several long pauses, and is then dropped.
+func TestAPauseIsCheckedOnlyIfItHasShownThatItHasTheTime(t *testing.T) {
 	const ms = time.Millisecond
 	tests := []struct {
 		story                       string
 		forecast, rehearsed, warmUp time.Duration
 		want                        bool
 	}{
-		{"a busy host has slowed the last pass", 4 * ms, 20 * ms, 0, true},
+		{"a busy host has slowed the last pass", 4 * ms, 20 * ms, 0, false},
 		{"the passes have beaten their forecast", 20 * ms, 4 * ms, 0, true},
 		{"the last pages need the time", 20 * ms, 20 * ms, 0, false},
-		{"a warm-up leaves enough", 4 * ms, 4 * ms, 30 * ms, true},
-		{"a longer one does not", 4 * ms, 4 * ms, 40 * ms, false},
+		{"a warm-up leaves enough", 4 * ms, 4 * ms, 15 * ms, true},
+		{"a longer one could not outlast its forecast", 4 * ms, 4 * ms, 30 * ms, false},
 	}
 	for _, test := range tests {
 		c := newChecker(t, fleet.Policy{MaxSilence: 50 * ms})

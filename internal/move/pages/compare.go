@@ -6,15 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"runtime"
 	"sort"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
-	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -61,68 +57,41 @@ func (s *Sender) Compare(span memory.Span) error {
 
 // CheckTracking reads the source's whole memory while the VM runs. Every page that is not known to be
 // dirty must be what was sent, or the error is ErrMissedWrite. It must be called as Compare is.
-//
-// It returns how long the reading would take with the cores to itself, as it has them in a pause, however
-// busy the host was meanwhile. It leaves the rest unread once that is over limit.
-func (s *Sender) CheckTracking(ctx context.Context, limit time.Duration) (alone time.Duration, err error) {
+func (s *Sender) CheckTracking(ctx context.Context) error {
 	if err := s.WaitAcked(0); err != nil {
-		return 0, err
+		return err
 	}
-	return s.checkTracking(ctx, false, limit)
+	return s.checkTracking(ctx, false)
 }
 
 // CheckPaused is CheckTracking after the last pass, when it leaves no write unseen. The VM waits for it.
-func (s *Sender) CheckPaused(ctx context.Context) error {
-	_, err := s.checkTracking(ctx, true, fleet.Forever)
-	return err
-}
+func (s *Sender) CheckPaused(ctx context.Context) error { return s.checkTracking(ctx, true) }
 
-func (s *Sender) checkTracking(ctx context.Context, paused bool, limit time.Duration) (alone time.Duration, err error) {
+func (s *Sender) checkTracking(ctx context.Context, paused bool) error {
 	allocated, err := s.region.AllocatedSpans()
 	if err != nil {
-		return 0, err
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	worked := make([]time.Duration, len(s.channels))
 	for channel := range s.channels {
 		group.Go(func() error {
+			var bulk priority.Bulk
 			if !paused {
-				var bulk priority.Bulk
 				bulk.Begin()
-				defer bulk.End()
-				runtime.LockOSThread()
-				defer runtime.UnlockOSThread()
 			}
-			check, began := s.keys.Check.Hasher(), threadTime()
+			defer bulk.End()
+			check := s.keys.Check.Hasher()
 			for stripe := range stripes(s.region.Pages(), channel, len(s.channels)) {
 				for piece := range stripe.Pieces(trackingCheckPages) {
 					if err := cmp.Or(context.Cause(ctx), s.checkPiece(check, piece, allocated, paused)); err != nil {
 						return err
-					}
-					if paused {
-						continue // which has no time to read clocks
-					}
-					if worked[channel] = threadTime() - began; worked[channel] > limit {
-						return nil
 					}
 				}
 			}
 			return nil
 		})
 	}
-	err = group.Wait()
-	var all time.Duration
-	for _, one := range worked {
-		alone, all = max(alone, one), all+one
-	}
-	return max(alone, all/time.Duration(runtime.GOMAXPROCS(0))), err
-}
-
-// threadTime is how long the calling thread has had a core.
-func threadTime() time.Duration {
-	var used unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // every kernel has this clock
-	return time.Duration(used.Nano())
+	return group.Wait()
 }
 
 // checkPiece does not read a piece that is all holes.

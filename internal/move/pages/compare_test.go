@@ -24,19 +24,3 @@ func TestTheCheckInAPauseExcusesNoWrite(t *testing.T) {
 		t.Errorf("the memory differs from what was sent, and the check gave %v", err)
 	}
 }
-
-// The lock keeps the check from its cores, as a busy host would.
-func TestAReadingIsTimedWithoutItsWaits(t *testing.T) {
-	const wait = time.Second
-	p := join(t, standin(4*fleet.MiB, fleet.Workload{Seed: 1, Dirty: fleet.Dirty{Rate: 10 * fleet.MBps}}))
-	p.move(t, func() {})
-	must.Do(t, p.from.Resume(nil))
-	for differentPages(t, p.from.Memory(), p.to.Memory()) == 0 {
-		time.Sleep(time.Millisecond)
-	}
-	p.sender.deferred.protecting.Lock()
-	time.AfterFunc(wait, p.sender.deferred.protecting.Unlock)
-	if alone := must.Get(p.sender.CheckTracking(t.Context(), fleet.Forever)); alone <= 0 || alone > wait/2 {
-		t.Errorf("the reading is said to need %v", alone)
-	}
-}

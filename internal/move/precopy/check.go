@@ -25,7 +25,8 @@ func (r CheckRule) WorthTiming(allocated fleet.Bytes, policy fleet.Policy) bool 
 	return r.takes > scale(policy.MaxSilence, blamedCheckShare) && rereadRate.Time(allocated) < pauseLimit(policy)
 }
 
-// Timed takes how long the same reading needs by a measurement. That only ever makes the rule more hopeful.
+// Timed takes how long the same reading took while the VM ran, with all its waits for a core: a busy host
+// would keep a pause waiting too. That only ever makes the rule more hopeful.
 func (r *CheckRule) Timed(took time.Duration) { r.takes = min(r.takes, took) }
 
 // Fits reports whether a pause has the time for the check, given how long it would take without.
