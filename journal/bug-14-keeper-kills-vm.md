@@ -60,6 +60,9 @@ the writes, by one read through the page cache, which the client holds back unti
 - *It dies after small reads of 500 different blocks have failed in one move.* QEMU may be about to write what it did not read (`disk/unread.go`), and the list that the next keeper inherits is full. That keeper ends the guest.
 - *It dies between two wills:* as it releases its copy or resumes a released one, as an agent connects, or as a guest first runs. Each lasts as long as one step of the keeper's, and a resume as long as the hypervisor takes.
 
+An independent tester killed the agent of 31 stand-ins on four cores, and then a keeper. The guest was lost after gaps of 5 and 20 ms, and lived after 50 to 500 ms. Twenty-five quick restarts of the agent, and killing every deputy five times and then
+every keeper, lost no guest and left no second keeper or stray deputy. While the deputies started, no ping was lost, and the slowest took 14 ms.
+
 **What it cost.** A keeper can be ended only by SIGKILL. Each restart of an agent starts and ends a deputy for each VM. The memory of a staged copy that dies is sent again. An agent has one more descriptor for each VM, and about ten more for each are in flight, which the kernel counts against
 root's limit on open files in any process that lacks CAP_SYS_ADMIN and CAP_SYS_RESOURCE. A keeper reads its will back in a release, in one system call, and makes another after it has answered.
 QEMU's end of a disk's socket has the kernel's usual buffer, and no longer 1 MiB, which may slow large writes in a move. A keeper that dies in a stall or a pause leaves its guest silent until the next has started. A keeper that is replaced loses the console's

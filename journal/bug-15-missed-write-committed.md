@@ -1,6 +1,6 @@
 # Bug 15: a move commits a write that tracking has missed
 
-**State:** fixed in part. For a large VM no fix is possible, which is an exception under [the second promise](../docs/promises.md#2-identical-memory). A smaller one still moves unchecked once its pauses have run late again and again, and the attempt to end that kept a drain from finishing.
+**State:** fixed in part. For a large VM no fix is possible, which is an exception under [the second promise](../docs/promises.md#2-identical-memory). Some smaller ones still move unchecked. One attempt to end that was undone, and another kept a drain from finishing.
 
 **How it showed.** A test wrote to a VM's memory through its file, which tracking cannot see, seconds before the pause. The move committed, and the source deleted the only right copy. Its event said a plain `committed`, and the VM could be moved again.
 No natural way to miss a write is known.
@@ -19,8 +19,8 @@ a host that does nothing else. To check each page only when the guest first touc
 
 **Which pauses have the time.** At first, only those of a VM whose whole size could be read in a tenth of `max_silence`, and a check that ran late was skipped. An independent review found that the proof does not cover that. Now:
 
-- The check is expected to take as long as the first reading kept its threads busy, or as one thread needs for the allocated memory at 2 GB/s if that is less. A prepared copy is read for that purpose, unless the answer is plain.
-- A pause makes the check if that time and the rest of the pause fit in the half of `max_silence` that any pause has, and leave room for the guest's warm-up. The rest is the shorter of its forecast and its rehearsal.
+- The check is expected to take as long as the first reading did, or as one thread needs for the allocated memory at 2 GB/s if that is less. A prepared copy is read for that purpose, unless the answer is plain.
+- A pause makes the check if that time and its rehearsal fit in the half of `max_silence` that any pause has. A guest's warm-up counts twice there, since it often outlasts its forecast.
 - A check that runs late has its pause called off. The source logs a warning, and goes on without the check, after three pauses that had too little time for it, or six late ones in all whose check took over a tenth of `max_silence`.
   They do not count among the move's five, so the check makes no VM unmovable.
 - The check used to excuse a changed page that tracking had seen, although no pass follows the last. That now calls the pause off too.
@@ -31,12 +31,12 @@ a host that does nothing else. To check each page only when the guest first touc
   been given 4,096 frames (`source.TestALongCheckEndsBeforeTheVMsPortIsFull`).
 - The check hid the saving of the devices, which goes on beside it. So a checked guest taught the fleet too short a pause for others of its kind (`source.TestACheckDoesNotHideTheTimeThatTheDevicesTook`).
 
-**A third attempt** took up four cases that the proof does not cover. Now only a pause that has really been tried can cost a VM a check that would fit on an idle host.
+**A third attempt** took up four cases that the proof does not cover. Its answers to the first two were undone.
 
-| The check used to be left out | Now |
+| The check was left out | The attempt |
 | --- | --- |
-| if a busy host had slowed the first reading, or the last pass | The reading is timed by its threads' own clocks, which stand still while they wait for a core. A slow last pass does not count against the forecast. Reading again at a pause's priority was considered, but that would hold up the running guests. |
-| if it did not fit beside twice the guest's warm-up | The warm-up counts once. |
+| if a busy host had slowed the first reading, or the last pass | **Undone.** The reading was timed by its threads' own clocks, which stand still while they wait for a core. A slow last pass did not count against the forecast. Reading again at a pause's priority was considered, but that would hold up the running guests. |
+| if it did not fit beside twice the guest's warm-up | **Undone.** The warm-up counted once. |
 | if other VMs of the host got many frames | The forwarder counts each port's frames. A check that is given up for the VM's own now has its pause called off, as one of the three. |
 | after any three late pauses | A pause whose check ended in good time counts only among the six, whose rests outlast the 1.5 s for which a host may be slow. |
 
@@ -45,16 +45,36 @@ A drain of 24 stand-ins of 72 to 200 MiB, with the default policy, was played on
 | Rule | Busy loops beside it | Outcome | Moves that made the check | Pauses of those that committed | Median silence |
 | --- | --- | --- | --- | --- | --- |
 | before | 0 | drained in 12 s | 0 | 24 | 8 ms |
-| now | 0 | drained in 19 s | 13 | 54 | 26 ms |
-| now | 0 | drained in 16 s | 15 | 59 | 26 ms |
+| the whole attempt | 0 | drained in 19 s | 13 | 54 | 26 ms |
+| the whole attempt | 0 | drained in 16 s | 15 | 59 | 26 ms |
 | before | 8 | drained in 37 s | 0 | 24 | 6 ms |
-| now | 8 | drained in 36 s | 17 | 53 | 25 ms |
+| the whole attempt | 8 | drained in 36 s | 17 | 53 | 25 ms |
 | abort, and never drop the check | 8 | **not drained** in its 60 s | 19 of 23 | 34 | 26 ms |
 
-**What is left.** A move whose pauses have run late three or six times still commits without the check, and so finds a missed write just afterwards. In the runs above that was 7 to 9 moves of 24.
-If the host could not read the memory in time, the proof covers that. But it may have been able to a moment later, or it may have been the destination that stalled, and the source cannot tell.
+**Why half of it was undone.** An independent tester played the attempt and its parent in turn, on the same cores of a busy machine. A host that slows the first reading slows the pause's too. So the attempt
+paused VMs three to six times for half of their `max_silence`, and then often moved them unchecked after all.
 
-To abort there was tried, and is the last row: twelve attempts were aborted for five late pauses each, and one VM was still on the rack at the deadline. To abort in all but a move's last attempt was not built. A drain has no last attempt but by its deadline, and an attempt is
+| What was played | Rule | Pauses called off | Moves that dropped the check | Result of each run |
+| --- | --- | --- | --- | --- |
+| 24 stand-ins of 64 to 192 MiB, on four cores | before | 1 to 2 | 0 | drained in 11, 13, 15 and 17 s; median silence 6 to 10 ms |
+| | the whole attempt | 32 to 41 | 9 to 11 | 14, 18, 18 and 20 s; 26 ms |
+| | now | 2 to 3 | 0 | 15 and 19 s; 8 ms |
+| 8 moves of an emulated guest of 256 MiB with a `max_silence` of 200 ms, on two cores | before | 0 to 3 | 0 to 1 | median silence 153, 173 and 184 ms |
+| | the whole attempt | 27 to 31 | 7 to 8 | 168, 190 and 219 ms |
+| | now | 0 | 0 | 141 and 145 ms |
+| `linux`, on two cores, which are too few for it | before | 0 | 0 | drained in 12 s; worst silence 1.1 s |
+| | the whole attempt | 37 | 8 of 8 | 71 s; 24 s |
+
+On four cores that guest had no pause called off by either rule. Every rule had some silences over `max_silence` on cores this crowded, so those counts decide nothing. But tenants would meet the extra pauses in every busy drain, and a missed write has never been seen.
+The tester also replaced agents of 4cce483 under 1,000 pings a second, and went back and forth: the new table cost no packet, and the host was then drained.
+
+**What is left.** The proof does not cover these cases, in which a missed write is still committed, and found just afterwards.
+
+- The first reading, or the last pass, was slow because the host was busy. Nothing is logged then.
+- The check would fit if the guest's warm-up counted once. An emulated guest with the default policy is never checked.
+- Three or six pauses have run late. The host may have had the time a moment later, or it may have been the destination that stalled, and the source cannot tell.
+
+To abort in that last case was tried, and is the last row of the first table of runs: twelve attempts were aborted for five late pauses each, and one VM was still on the rack at the deadline. To abort in all but a move's last attempt was not built. A drain has no last attempt but by its deadline, and an attempt is
 only five more pauses on the same host, so that would be the present rule with a larger number. Any number leaves a spell that outlasts it.
 To make the check while the destination loads the devices would show which of the two is late. But a destination that dies after it has reported that it holds the VM leaves that in doubt, and this would stretch that window from a millisecond to the whole check.
 
@@ -67,7 +87,6 @@ is most of the lab's. Those pauses used to take about 4 ms. On a quiet machine `
 On three busy cores, a drain of 24 VMs of 32 to 128 MiB had a median silence of 11.0 and 11.9 ms, and 6.9 ms before this change. The worst was 23 and 32 ms, and 17 ms before. Each VM moved with its first pause.
 A prepared drain may be slower by the timed reading: `prepared-faults` took 1.8 to 3.0 s in three runs, and 1.4 and 2.8 s before.
 
-Since the third attempt, a busy host pays all that too, as the table shows, and a VM that only just fits is often paused four times. One run had a silence of 69 ms, and the others at most 33 ms. A checked guest whose warm-up outlasts its forecast has less slack.
 The forwarder looks into one more table for each frame that it delivers, which was not measured.
 
 A pause still ends, or is called off, by the same shares of `max_silence`. But one that is checked may leave only half of it for a stall in the commit, where a quiet VM used to leave nine tenths.
@@ -76,5 +95,5 @@ The judge was wrong: `max_slowdown` bounds throttling, and it had judged that se
 
 **Tests.** `TestAWriteThatWasMissedBeforeTheHotPassesStopsAnOrdinaryMove`, `TestAWriteThatWasMissedAfterTheLastCheckStopsTheMove`, `TestAMissedWriteStopsAMoveWhosePauseHasTheTimeToFindIt` and
 `TestAVMThatHasMovedWithAMissedWriteIsMarkedOnItsNewHost` in `internal/agent`; `source.TestAPauseWhoseCheckRunsLateIsCalledOffUntilTheCheckIsDropped`, `pages.TestTheCheckInAPauseExcusesNoWrite` and
-`precopy.TestAPauseChecksTheMemoryOnlyIfThePolicyHasTheTime`. `source.TestLateHandoversDoNotCostAVMItsCheck`, `source.TestAPauseIsCheckedWheneverItsForecastHasTheTime`, `source.TestABurstOfFramesDoesNotCostAVMItsCheck`,
-`pages.TestAReadingIsTimedWithoutItsWaits` and `forwarder.TestAPortCountsOnlyItsOwnFrames`. `source.TestNoStallOfADestinationCostsAVMItsCheck` is expected to fail. Two of the judge's planted bugs take the first two checks out too, so that they still reach the judge.
+`precopy.TestAPauseChecksTheMemoryOnlyIfThePolicyHasTheTime`. `source.TestLateHandoversDoNotCostAVMItsCheck`, `source.TestAPauseIsCheckedOnlyIfItHasShownThatItHasTheTime`, `source.TestABurstOfFramesDoesNotCostAVMItsCheck`
+and `forwarder.TestAPortCountsOnlyItsOwnFrames`. `source.TestNoStallOfADestinationCostsAVMItsCheck` is expected to fail. Two of the judge's planted bugs take the first two checks out too, so that they still reach the judge.
