@@ -113,12 +113,14 @@ func newDisk(dirs guestfile.Dirs, path string, c *chain, fileSystem int64, writa
 }
 
 // prepareToBoot takes the ID that the chain was opened with. An ID covers the backing files, which were
-// checked when it was given.
+// checked when it was given. The image itself may have been made a base image since.
 func (c *chain) prepareToBoot(dirs guestfile.Dirs, id fleet.DiskID) error {
-	if id == "" {
-		if err := c.checkBaseImages(dirs); err != nil {
-			return err
-		}
+	unchecked := c
+	if id != "" {
+		unchecked = &chain{layers: c.layers[:1]}
+	}
+	if err := unchecked.checkBaseImages(dirs); err != nil {
+		return err
 	}
 	if top := c.top(); top.shape.Format == Raw {
 		if err := checkRaw(top.file.Name(), top.header); err != nil {
