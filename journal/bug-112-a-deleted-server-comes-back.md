@@ -7,8 +7,12 @@
 **Cause.** [Bug 12](bug-12-restored-settings.md) was fixed only for VMs that Ferry boots. An external VM's record was believed at any age, by the loop that reconnects such VMs and by the repair of routes.
 
 **Fix.** For a record from before the store began again, a tombstone in the routes is the later news. The host does not connect that VM, no repair outbids the tombstone, and `ferry audit` says to delete the record.
+So is a later route to another place, since deleting such a VM and creating it again is how it moves.
 Nor is such a VM connected while another that runs has its address.
 
 **Cost.** After the store has begun again, a host that has lost an external VM reconnects it only once it has its routes. If every table has been lost too, nothing shows the deletion, and only that last check remains.
 
-**Tests.** `TestADeletedGatewayIsNotConnectedFromARestoredRecord` and `TestADeletedServersTombstoneIsNotOutbidAfterARestore`.
+**Tests.** `TestADeletedGatewayIsNotConnectedFromARestoredRecord`, `TestADeletedServersTombstoneIsNotOutbidAfterARestore` and `TestAMovedServersRouteIsNotOutbidAfterARestore`.
+
+**Review.** An independent tester repeated the case, also with the host rebooted, and the fix held. But it heeded only tombstones. If the VM had been created again behind FRR, or on a host whose agent was stopped,
+its former interface was connected and took the live server's packets. Behind FRR, `ferry audit` then found nothing wrong. That is mended too, and both cases pass.

@@ -42,6 +42,23 @@ func TestADeletedServersTombstoneIsNotOutbidAfterARestore(t *testing.T) {
 	}
 }
 
+// After the backup, the server was deleted and registered again behind another speaker.
+func TestAMovedServersRouteIsNotOutbidAfterARestore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, createServer)
+	before := r.record("server")
+	speaker := must.Get(r.ledger.Host(t.Context(), "frr")).Addr
+	former, present := location.At(before.NIC, speaker, before.Sequence), location.At(before.NIC, speaker.Next(), before.Sequence+2)
+	r.restoreWithRoutes(reflector.Difference{VM: "server", Want: &former, Has: &present, Hosts: []string{"r0h0", "r0h1", "r1h0"}})
+
+	r.expect(1, "audit", "server was at 10.0.9.10", "ferry vm delete server")
+	if after := r.record("server"); after.Sequence != before.Sequence {
+		t.Errorf("the server is advertised at its former place, at sequence %d", after.Sequence)
+	}
+}
+
 func TestAForgottenServerKeepsItsAddress(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
@@ -57,6 +74,7 @@ func TestAForgottenServerKeepsItsAddress(t *testing.T) {
 		t.Fatalf("the new VM has the server's address, %s", ip)
 	}
 	r.expect(2, "vm create other --ip "+server.IP.String(), "a server behind frr")
+	r.expect(2, "vm virtual-ip new --allow "+server.IP.String(), "a server behind frr")
 
 	ended := make(chan result, 1)
 	go func() { ended <- r.run(createServer + " --ip " + server.IP.String()) }()

@@ -123,6 +123,10 @@ func (c *Controller) repair(ctx context.Context, d reflector.Difference, by audi
 	if vm.Hypervisor == fleet.External && vm.Incarnation != c.fleet.Incarnation() && d.Has.Deleted() {
 		return fmt.Sprintf("%s was deleted, and the store has since gone back to an older record; run ferry vm delete %[1]s, and create it again if it should exist", vm.Name), false
 	}
+	// So is a route to another place: the VM was deleted, and created again there.
+	if vm.Hypervisor == fleet.External && vm.Incarnation != c.fleet.Incarnation() && d.Has.Sequence > d.Want.Sequence && d.Has.Host != d.Want.Host {
+		return fmt.Sprintf("%s was at %s before the store went back to an older record; start the agent there, or if it has none, run ferry vm delete %[1]s, and create it again where it is", vm.Name, d.Has.Host), false
+	}
 	// The route may be that of a host with a better claim, unless it only ties: it then leads to an old address.
 	if by == unattended && vm.Reclaimed && d.Has.Sequence > d.Want.Sequence {
 		if err := c.checkRunsNowhereElse(ctx, vm, false); err != nil {

@@ -87,6 +87,19 @@ func (c *Controller) forgottenServers(ctx context.Context, t *term) (servers []f
 	return servers, nil
 }
 
+// checkNoServerHas fails if one of the addresses is that of a forgotten server on that network.
+func (c *Controller) checkNoServerHas(ctx context.Context, t *term, vni uint32, addrs []netip.Addr) error {
+	servers, err := c.forgottenServers(ctx, t)
+	for _, server := range servers {
+		for _, addr := range addrs {
+			if server.VNI == vni && (addr == server.IP || addr == server.IP6) {
+				return errorf(connect.CodeInvalidArgument, "%s is the address of %s; choose a virtual IP that no VM has as its own", addr, server.Name)
+			}
+		}
+	}
+	return err
+}
+
 // reserveServers keeps the servers' addresses from the wanted VMs, unless one of those is that server.
 func reserveServers(book *address.Book, servers []fleet.Spec, wanted []*ferryv1.NewVM) {
 	for _, server := range servers {

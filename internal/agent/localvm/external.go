@@ -138,7 +138,8 @@ func (h *Host) checkWasNotDeleted(ctx context.Context, record handover.Record) e
 	if err := h.config.Routes.AwaitWhole(ctx); err != nil {
 		return fmt.Errorf("%s cannot connect %s: %w", h.config.Self.Name, vm.Name, err)
 	}
-	if last, found := h.config.Routes.Highest(location.KeyOf(vm.NIC)); found && last.Deleted() && last.Sequence > vm.Sequence {
+	// A later route to another host shows that it was also created again, which is how such a VM moves.
+	if last, found := h.config.Routes.Highest(location.KeyOf(vm.NIC)); found && last.Sequence > vm.Sequence && (last.Deleted() || last.Host != h.config.Self.Addr) {
 		return fmt.Errorf("%s was deleted, and the store has since gone back to an older record; run ferry vm delete %[1]s, and create it again if it should exist", vm.Name)
 	}
 	return nil

@@ -3,6 +3,7 @@ package localvm
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,10 +51,11 @@ func TestAGatewayIsAdoptedAlthoughItsDirectoryIsFull(t *testing.T) {
 	}
 }
 
-// deletedGateway stands for a restored record, and for a table that has the later tombstone.
+// deletedGateway stands for a restored record, and for a table that has a later route.
 type deletedGateway struct {
 	Ledger
 	*gatewayWire
+	movedTo netip.Addr // zero for a tombstone
 }
 
 func (deletedGateway) VM(context.Context, string) (ledger.Entry, error) {
@@ -63,14 +65,17 @@ func (deletedGateway) VM(context.Context, string) (ledger.Entry, error) {
 
 func (deletedGateway) AwaitWhole(context.Context) error { return nil }
 
-func (deletedGateway) Highest(key location.Key) (location.Route, bool) {
-	return location.Route{Key: key, Sequence: 2}, true
+func (g deletedGateway) Highest(key location.Key) (location.Route, bool) {
+	return location.Route{Key: key, Host: g.movedTo, Sequence: 2}, true
 }
 
 func TestADeletedGatewayIsNotConnectedFromARestoredRecord(t *testing.T) {
-	world := deletedGateway{gatewayWire: new(gatewayWire)}
-	h := NewHost(t.Context(), Config{Self: fleet.Host{Name: "A"}, Records: Records{Ledger: world}, Network: world.gatewayWire, Routes: world, ExternalsDir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})
-	if err := h.Boot(t.Context(), "gateway"); err == nil || !strings.Contains(err.Error(), "was deleted") {
-		t.Errorf("the boot ended with %v", err)
+	self := fleet.Host{Name: "A", Addr: netip.MustParseAddr("10.0.0.1")}
+	for _, movedTo := range []netip.Addr{{}, self.Addr.Next()} {
+		world := deletedGateway{gatewayWire: new(gatewayWire), movedTo: movedTo}
+		h := NewHost(t.Context(), Config{Self: self, Records: Records{Ledger: world}, Network: world.gatewayWire, Routes: world, ExternalsDir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})
+		if err := h.Boot(t.Context(), "gateway"); err == nil || !strings.Contains(err.Error(), "was deleted") {
+			t.Errorf("with a later route to %v, the boot ended with %v", movedTo, err)
+		}
 	}
 }
