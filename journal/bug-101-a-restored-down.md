@@ -11,3 +11,5 @@
 **Cost.** After a restore, each host that is really powered off must be declared down again. Until then drains wait for it, and say so.
 
 **Test.** `TestAHostThatABackupDeclaresDownIsNotSafeToPowerOff`.
+
+**Review.** An independent tester repeated the case, and tried old copies of the members' disks in place of a backup. The host was never called safe.

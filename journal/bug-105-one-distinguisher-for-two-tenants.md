@@ -12,3 +12,5 @@ VMs with the same MAC and IP, in two tenants of such a pair, on hosts whose addr
 **Cost.** Other speakers show distinguishers that no longer begin with the host's first byte. While only one reflector of a pair is upgraded, they hold each route under both. Ferry's own nodes ignore distinguishers.
 
 **Test.** `TestNoTwoTenantsShareADistinguisher`. `TestAMoveOnTheWire` has the new byte.
+
+**Review.** An independent tester repeated the case with FRR. Both tenants got every broadcast and unicast. A pair of reflectors of two releases was not tried.

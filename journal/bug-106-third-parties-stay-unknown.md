@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAServerBehindAThirdPartyIsStillRunningAfterTheStoreRestarts`.
+
+**Review.** An independent tester repeated the case with FRR, and the servers stayed `running`. So is one that was deleted, and whose record a restore has brought back: only `ferry audit` shows that ([bug 112](bug-112-a-deleted-server-comes-back.md)).

@@ -12,3 +12,6 @@ Once a store has been wiped or restored, such a report keeps that rack from bein
 **Cost.** An agent's status has the new field `refused_rack`. After a wipe or a restore, a host that lies can hold up another rack's drain until it is cordoned or declared down.
 
 **Tests.** `TestARestoreTakesNoHostOutOfItsRack` and `TestARackIsNotSafeWhileARestoredHostSaysThatItIsThere`.
+
+**Review.** An independent tester repeated the case, and then also emptied the controllers' disks. The rack was not called safe, with the agent running or stopped, and the advice worked.
+Until it is followed, a drain may still move VMs onto that host, and `ferry audit` says nothing of it.

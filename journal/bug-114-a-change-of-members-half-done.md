@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAChangeOfTheStoresMembersEndsWithARestartOfTheOtherDaemons` checks only that the guide has the step.
+
+**Review.** An independent tester repeated the case with the new step. A list and a move worked with the member that had stayed stopped.

@@ -13,3 +13,6 @@ That list ends if the store forgets anything. A stopped VM's route may then look
 **Cost.** The census has the new field `vacated`.
 
 **Tests.** `TestARouteToAHostsOldAddressIsRepairedUnasked` and `TestAHostsOldAddressIsNotTakenForAForgottenHost`.
+
+**Review.** An independent tester repeated all three cases, and they passed. The limit above is real: after a restore, even of a backup from after the change, creates and starts were refused
+until a host had been added at the old address and declared down. That worked, and the host could be removed once the stopped VM had been started.

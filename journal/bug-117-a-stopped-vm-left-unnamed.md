@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestADrainNamesAStoppedVMThatItHasToLeave`.
+
+**Review.** An independent tester repeated the case. The drain named the VM, and a second one gave it away once the dead host was fenced.
