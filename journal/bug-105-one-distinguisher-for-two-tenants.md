@@ -13,4 +13,4 @@ VMs with the same MAC and IP, in two tenants of such a pair, on hosts whose addr
 
 **Test.** `TestNoTwoTenantsShareADistinguisher`. `TestAMoveOnTheWire` has the new byte.
 
-**Review.** An independent tester repeated the case with FRR. Both tenants got every broadcast and unicast. A pair of reflectors of two releases was not tried.
+**Review.** An independent tester repeated the case with FRR. Both tenants got every broadcast and unicast. While the reflectors were upgraded one at a time, FRR gained the missing routes, and dropped a deleted VM's.
