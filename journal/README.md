@@ -235,6 +235,9 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 109: a create that is refused late destroys a running VM](bug-109-a-refused-create-destroys-a-vm.md) | Fixed. |
 | [Bug 110: a restore puts a host back in its old rack](bug-110-a-restored-rack.md) | Fixed. |
 | [Bug 111: a host that is launching a VM is called safe after a change of leader](bug-111-safe-while-it-launches.md) | Fixed. |
+| [Bug 125: a host vouches while it launches a VM that the store has forgotten](bug-125-vouching-while-it-launches.md) | Fixed. |
+| [Bug 126: a former leader's late request destroys a new VM of the same name](bug-126-a-late-stop.md) | Fixed. |
+| [Bug 127: a stray copy passes for a new VM of its name](bug-127-a-stray-passes-for-a-new-vm.md) | Fixed. |
 | [Bug 112: a restore connects a deleted external VM again](bug-112-a-deleted-server-comes-back.md) | Fixed. |
 | [Bug 113: a new VM gets the address of a forgotten server behind another speaker](bug-113-a-forgotten-servers-address.md) | Fixed. |
 | [Bug 114: the procedure for changing the store's members leaves the daemons with the old list](bug-114-a-change-of-members-half-done.md) | Fixed. |

@@ -80,7 +80,7 @@ func (a *api) find(name string) (*localvm.Copy, error) {
 }
 
 func (a *api) Start(ctx context.Context, req *connect.Request[agentv1.StartRequest]) (*connect.Response[agentv1.StartResponse], error) {
-	done, err := a.starts.begin(req.Msg.Vm, req.Msg.Term)
+	ctx, done, err := a.starts.begin(ctx, a.registration, req.Msg.Vm, req.Msg.Term)
 	if err != nil {
 		return reply[agentv1.StartResponse](nil, err)
 	}
@@ -90,6 +90,9 @@ func (a *api) Start(ctx context.Context, req *connect.Request[agentv1.StartReque
 
 func (a *api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest]) (*connect.Response[agentv1.StopResponse], error) {
 	vm, err := a.vms.FindAfterBoot(ctx, req.Msg.Vm)
+	if err == nil {
+		err = a.starts.checkMayStop(a.registration, req.Msg.Vm, req.Msg.Term)
+	}
 	if err != nil {
 		return reply[agentv1.StopResponse](nil, err)
 	}
@@ -117,8 +120,8 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 		a.log.Warn("cannot read the forwarder's counts", "error", err)
 	}
 	in, out := a.metrics.traffic()
-	status := &agentv1.StatusResponse{Incarnation: a.registration.incarnation(), Packets: packets, TenantIn: float64(in), TenantOut: float64(out)}
-	status.Starting = a.starts.report(req.Msg.Term) // before the copies, so that one which is launched meanwhile is not missed
+	status := &agentv1.StatusResponse{Packets: packets, TenantIn: float64(in), TenantOut: float64(out)}
+	status.Starting, status.Incarnation = a.starts.report(a.registration, req.Msg.Term) // before the copies, so that one which is launched meanwhile is not missed
 	if stopped := req.Msg.Stopped; stopped != nil {
 		a.vms.ExpectStopped(stopped.Digests)
 	}

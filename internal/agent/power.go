@@ -15,7 +15,10 @@ import (
 
 func (a *api) ShutDown(ctx context.Context, req *connect.Request[agentv1.ShutDownRequest]) (*connect.Response[agentv1.ShutDownResponse], error) {
 	vm, err := a.vms.Find(req.Msg.Vm)
-	if vm != nil {
+	if err == nil {
+		err = a.starts.checkMayStop(a.registration, req.Msg.Vm, req.Msg.Term)
+	}
+	if err == nil && vm != nil {
 		a.sender.GiveWay(vm, "the VM is being shut down")
 		err = vm.ShutDown(ctx, req.Msg.Sequence, time.Duration(req.Msg.GraceNs))
 	}

@@ -65,7 +65,7 @@ func TestADeletionStopsACopyThatIsStillBeingLaunched(t *testing.T) {
 	r := newRig(t)
 	must.Do(t, r.a.copy().Stop(t.Context()))
 	r.await("the copy to have gone", func() bool { return r.a.copy() == nil })
-	agent := &api{vms: r.a.mover().vms, sender: r.a.mover().sender}
+	agent := r.api()
 	stopped := make(chan error, 1)
 	stopDuringTheBoot := sync.OnceFunc(func() {
 		go func() {
@@ -220,7 +220,7 @@ func TestAVMThatRunsOrIsListedAsLostIsNotPutBackAsStopped(t *testing.T) {
 func TestAWipeDoesNotBringBackAVMThatWasDeletedWhileItRan(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	agent := &api{vms: r.a.mover().vms, sender: r.a.mover().sender}
+	agent := r.api()
 	must.Get(agent.Stop(t.Context(), connect.NewRequest(&agentv1.StopRequest{Vm: vmName})))
 	must.Do(t, agent.vms.CheckKept(t.Context(), vmName)) // before the controller has deleted the record
 	r.ledger.edit(func() { r.ledger.entry = wiped })

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -17,24 +19,88 @@ func TestANewLeaderLearnsOfEveryStartThatTheLastHasAskedFor(t *testing.T) {
 	r := newRig(t)
 	must.Do(t, r.a.copy().Stop(t.Context()))
 	r.await("the copy to have gone", func() bool { return r.a.copy() == nil })
-	agent := &api{vms: r.a.mover().vms}
+	agent := r.api()
 	start := func(ctx context.Context, term *agentv1.Term) error {
 		_, err := agent.Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vmName, Term: term}))
 		return err
 	}
+	report := func(term *agentv1.Term) []string {
+		vms, _ := agent.starts.report(agent.registration, term)
+		return vms
+	}
 	first, second := &agentv1.Term{Incarnation: "a", Number: 7}, &agentv1.Term{Incarnation: "a", Number: 8}
 
-	agent.starts.report(second)
-	agent.starts.report(first) // which was delayed
+	report(second)
+	report(first) // which was delayed
 	if start(t.Context(), first) == nil {
 		t.Fatal("a former leader's late request has booted the VM")
 	}
 
 	var reported []string
-	poll := sync.OnceFunc(func() { reported = agent.starts.report(&agentv1.Term{Incarnation: "a", Number: 9}) })
+	poll := sync.OnceFunc(func() { reported = report(&agentv1.Term{Incarnation: "a", Number: 9}) })
 	must.Do(t, start(context.WithValue(t.Context(), beforeCall{}, poll), second))
-	if !slices.Equal(reported, []string{vmName}) || len(agent.starts.report(nil)) > 0 {
-		t.Errorf("the host reported %v during the start, and %v after it", reported, agent.starts.report(nil))
+	if !slices.Equal(reported, []string{vmName}) || len(report(nil)) > 0 {
+		t.Errorf("the host reported %v during the start, and %v after it", reported, report(nil))
 	}
 	must.Do(t, start(t.Context(), &agentv1.Term{Incarnation: "b", Number: 1}))
+}
+
+// The store begins again while the host starts a VM for a leader that has frozen, and so cancels nothing.
+func TestAHostVouchesForNoStoreThatMayHaveForgottenAStart(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	must.Do(t, r.a.copy().Stop(t.Context()))
+	r.await("the copy to have gone", func() bool { return r.a.copy() == nil })
+	agent := r.api()
+	vouchesUnder := func(incarnation string) bool {
+		agent.registration.under.Store(incarnation)
+		_, vouched := agent.starts.report(agent.registration, nil)
+		return vouched == incarnation
+	}
+	start := func(incarnation string, meanwhile func()) error {
+		request := &agentv1.StartRequest{Vm: vmName, Term: &agentv1.Term{Incarnation: incarnation, Number: 1}}
+		_, err := agent.Start(context.WithValue(t.Context(), beforeCall{}, sync.OnceFunc(meanwhile)), connect.NewRequest(request))
+		return err
+	}
+
+	agent.registration.under.Store("a")
+	err := start("a", func() {
+		if !vouchesUnder("a") || vouchesUnder("b") {
+			t.Error("the host should vouch only for the store that has the start's record")
+		}
+		agent.starts.underWay[0].cancelled = time.Now().Add(-cancelledStartWait)
+		if !vouchesUnder("b") {
+			t.Error("a start that hangs keeps its host from vouching for good")
+		}
+	})
+	if err == nil || r.a.copy() != nil || !vouchesUnder("b") {
+		t.Fatalf("the start has not been called off: %v", err)
+	}
+
+	must.Do(t, start("c", func() {
+		if !vouchesUnder("c") {
+			t.Error("the host doubts a leader that has only heard of the new store first")
+		}
+	}))
+}
+
+func TestAFormerLeadersLateRequestStopsNoVM(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	agent := r.api()
+	wantRefusal := func(term *agentv1.Term) {
+		t.Helper()
+		_, errShutDown := agent.ShutDown(t.Context(), connect.NewRequest(&agentv1.ShutDownRequest{Vm: vmName, Sequence: fleet.MaxSequence, Term: term}))
+		_, errStop := agent.Stop(t.Context(), connect.NewRequest(&agentv1.StopRequest{Vm: vmName, Term: term}))
+		if errShutDown == nil || errStop == nil || r.a.copy() == nil {
+			t.Fatalf("the late requests of the term %v have ended with %v and %v", term, errShutDown, errStop)
+		}
+	}
+	first, second := &agentv1.Term{Incarnation: "a", Number: 7}, &agentv1.Term{Incarnation: "a", Number: 8}
+	agent.registration.under.Store("a")
+	must.Get(agent.Start(t.Context(), connect.NewRequest(&agentv1.StartRequest{Vm: vmName, Term: second})))
+	wantRefusal(first)
+	agent.registration.under.Store("b")
+	wantRefusal(second)
+	must.Get(agent.Stop(t.Context(), connect.NewRequest(&agentv1.StopRequest{Vm: vmName, Term: &agentv1.Term{Incarnation: "b", Number: 1}})))
 }

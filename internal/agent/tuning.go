@@ -51,3 +51,7 @@ const ledgerTimeSlack = 250 * time.Millisecond
 // maxRoutesAge is how long the controller's routes may have been on their way. It must be well under
 // the ten minutes for which a tombstone stays at least, or a deleted VM's route could return.
 const maxRoutesAge = time.Minute
+
+// cancelledStartWait is how long a host does not vouch because of a start that has been called off. One that
+// takes longer waits for its storage, and launches nothing afterwards, so it must not hold up the fleet. It is a guess.
+const cancelledStartWait = 10 * time.Second

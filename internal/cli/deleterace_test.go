@@ -74,3 +74,22 @@ func TestAHostIsNotSafeWhileItLaunchesAVMForAFormerLeader(t *testing.T) {
 		t.Error("the leader's poll ends no earlier term")
 	}
 }
+
+// r0h0 still runs a VM that was deleted while that host was wrongly declared down.
+func TestAStrayCopyPassesForNoNewVMOfItsName(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h0")
+	stray := runningCopy(r.record("web"))
+	r.expect(0, "vm delete web")
+	r.hold("r0h0", "web", stray)
+	r.afterLeaderRestarts()
+
+	r.expect(3, "vm create web --at r0h0", "ferry vm discard web r0h0")
+	r.expect(0, "vm create web --at r1h0")
+	r.expect(0, "vm stop web")
+	r.expect(3, "vm start web --at r0h0", "stray copy")
+	r.hold("r0h0", "web", nil)
+	r.expect(0, "vm start web --at r0h0")
+	r.wantBoots("web@r0h0 web@r1h0 web@r0h0")
+}

@@ -19,6 +19,9 @@ func (a listAgent) ShutDown(ctx context.Context, req *connect.Request[agentv1.Sh
 	if _, err := a.held(); err != nil {
 		return nil, err
 	}
+	if req.Msg.Term == nil {
+		a.rig.Error("a request to shut a VM down names no term")
+	}
 	if a.holds(req.Msg.Vm) {
 		a.rig.hold(a.host, req.Msg.Vm, nil)
 		a.rig.editRecord(req.Msg.Vm, func(vm *fleet.VM) { vm.Stopped = true })

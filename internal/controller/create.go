@@ -51,6 +51,9 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 		if err != nil {
 			return err
 		}
+		if err := c.checkNoStrayWaits(ctx, newRecords(vms)...); err != nil {
+			return err
+		}
 		if err := c.outbidForgottenRoutes(ctx, t, req.Vms, vms); err != nil {
 			return err
 		}
@@ -141,6 +144,15 @@ func (c *Controller) checkHostsAnswer(ctx context.Context, wanted []*ferryv1.New
 type newVM struct {
 	fleet.VM
 	existed bool
+}
+
+func newRecords(vms []newVM) (records []fleet.VM) {
+	for _, vm := range vms {
+		if !vm.existed {
+			records = append(records, vm.VM)
+		}
+	}
+	return records
 }
 
 // draft gives each VM a host and addresses. If one cannot have them, none is made.

@@ -168,7 +168,7 @@ func (c *Controller) shutDown(ctx context.Context, vm inventory.VM, grace time.D
 	defer c.fleet.Booting(vm.Name)()
 	agent, err := c.fleet.Agent(vm.Host)
 	if err == nil {
-		_, err = agent.ShutDown(ctx, connect.NewRequest(&agentv1.ShutDownRequest{Vm: vm.Name, Sequence: vm.Sequence, GraceNs: int64(grace)}))
+		_, err = agent.ShutDown(ctx, connect.NewRequest(&agentv1.ShutDownRequest{Vm: vm.Name, Sequence: vm.Sequence, GraceNs: int64(grace), Term: c.fleet.Term()}))
 		if vm.State != ferryv1.Lost {
 			noteAction(ctx, vm.Name, err)
 		}
@@ -354,6 +354,9 @@ func (c *Controller) assign(ctx context.Context, t *term, vm fleet.VM, options s
 			return err
 		}
 		host, err := newSite(room).placeAgain(vm.Spec, options.at, vm.Host)
+		if err == nil && host != vm.Host {
+			err = c.checkNoStrayWaits(ctx, fleet.VM{Spec: vm.Spec, Host: host})
+		}
 		if err != nil && options.mayStay {
 			next, err = c.stay(ctx, vm)
 		} else if err == nil {

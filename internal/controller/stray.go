@@ -49,7 +49,7 @@ func (c *Controller) DiscardCopy(ctx context.Context, req *ferryv1.DiscardCopyRe
 	}
 	agent, err := c.fleet.Agent(req.Host)
 	if err == nil {
-		_, err = agent.Stop(ctx, connect.NewRequest(&agentv1.StopRequest{Vm: req.Vm}))
+		_, err = agent.Stop(ctx, connect.NewRequest(&agentv1.StopRequest{Vm: req.Vm, Term: c.fleet.Term()}))
 		noteAction(ctx, req.Vm, err)
 	}
 	if err != nil {
@@ -66,6 +66,24 @@ func (c *Controller) claimIsRefused(ctx context.Context, vm, host string) bool {
 	err := c.reassert(ctx, vm, host)
 	// The host finds most contradictions itself. Only the store finds a deleted VM's tombstone.
 	return connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition || ledger.DeniedAsDeleted(err)
+}
+
+// checkNoStrayWaits is for VMs that are about to be given to hosts. A host that runs a stray copy
+// under one of those names would take that copy for the VM, and boot nothing.
+func (c *Controller) checkNoStrayWaits(ctx context.Context, vms ...fleet.VM) error {
+	var unsure []string // a report may be from before a deletion, and a new leader has none
+	for _, vm := range vms {
+		if host, _ := c.fleet.Host(vm.Host); runs(host, vm.Name) || host.Report.Asked.IsZero() {
+			unsure = append(unsure, vm.Host)
+		}
+	}
+	c.fleet.Ask(ctx, unsure...)
+	for _, vm := range vms {
+		if host, _ := c.fleet.Host(vm.Host); runs(host, vm.Name) {
+			return errorf(connect.CodeFailedPrecondition, "%s cannot boot on %s, which runs a stray copy of that name\n  try: choose another host with --at; or %s", vm.Name, vm.Host, strayCure(vm.Name, vm.Host))
+		}
+	}
+	return nil
 }
 
 // strayCure is the advice for a copy that runs on a host to which the ledger does not give it.

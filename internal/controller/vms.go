@@ -179,7 +179,7 @@ func (c *Controller) stop(ctx context.Context, vm fleet.VM, fenced bool) error {
 			return err
 		}
 		// A host that is declared down is asked all the same, in case it is not.
-		_, err = agent.Stop(ctx, connect.NewRequest(&agentv1.StopRequest{Vm: vm.Name}))
+		_, err = agent.Stop(ctx, connect.NewRequest(&agentv1.StopRequest{Vm: vm.Name, Term: c.fleet.Term()}))
 		if err == nil || !down(host) {
 			noteAction(ctx, vm.Name, err)
 		}

@@ -165,7 +165,7 @@ func (Stage) EnumDescriptor() ([]byte, []int) {
 type StartRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	// The host refuses the request once a later leader has asked for its status. Left out: not known.
+	// The host refuses the request once it has heard from a later leader, or the store has begun again. Left out: not known.
 	Term          *Term `protobuf:"bytes,2,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -305,8 +305,10 @@ func (*StartResponse) Descriptor() ([]byte, []int) {
 }
 
 type StopRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	// As in StartRequest.
+	Term          *Term `protobuf:"bytes,2,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,13 @@ func (x *StopRequest) GetVm() string {
 		return x.Vm
 	}
 	return ""
+}
+
+func (x *StopRequest) GetTerm() *Term {
+	if x != nil {
+		return x.Term
+	}
+	return nil
 }
 
 type StopResponse struct {
@@ -388,8 +397,10 @@ type ShutDownRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	// A copy with a higher sequence is left running.
-	Sequence      uint32 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	GraceNs       int64  `protobuf:"varint,3,opt,name=grace_ns,json=graceNs,proto3" json:"grace_ns,omitempty"`
+	Sequence uint32 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	GraceNs  int64  `protobuf:"varint,3,opt,name=grace_ns,json=graceNs,proto3" json:"grace_ns,omitempty"`
+	// As in StartRequest.
+	Term          *Term `protobuf:"bytes,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +454,13 @@ func (x *ShutDownRequest) GetGraceNs() int64 {
 		return x.GraceNs
 	}
 	return 0
+}
+
+func (x *ShutDownRequest) GetTerm() *Term {
+	if x != nil {
+		return x.Term
+	}
+	return nil
 }
 
 type ShutDownResponse struct {
@@ -4022,14 +4040,16 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04Term\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\"\x0f\n" +
-	"\rStartResponse\"\x1d\n" +
+	"\rStartResponse\"G\n" +
 	"\vStopRequest\x12\x0e\n" +
-	"\x02vm\x18\x01 \x01(\tR\x02vm\"\x0e\n" +
-	"\fStopResponse\"X\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12(\n" +
+	"\x04term\x18\x02 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\"\x0e\n" +
+	"\fStopResponse\"\x82\x01\n" +
 	"\x0fShutDownRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x19\n" +
-	"\bgrace_ns\x18\x03 \x01(\x03R\agraceNs\"\x12\n" +
+	"\bgrace_ns\x18\x03 \x01(\x03R\agraceNs\x12(\n" +
+	"\x04term\x18\x04 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\"\x12\n" +
 	"\x10ShutDownResponse\"&\n" +
 	"\x14ConfirmAbsentRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\"\x17\n" +
@@ -4465,92 +4485,94 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	3,  // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
-	15, // 1: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
-	20, // 2: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
-	21, // 3: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
-	25, // 4: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
-	3,  // 5: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
-	67, // 6: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
-	28, // 7: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	68, // 8: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	69, // 9: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
-	22, // 10: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
-	23, // 11: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
-	29, // 12: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
-	29, // 13: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
-	30, // 14: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
-	30, // 15: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
-	37, // 16: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
-	41, // 17: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
-	39, // 18: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
-	37, // 19: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
-	70, // 20: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	48, // 21: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	47, // 22: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	48, // 23: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	71, // 24: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	72, // 25: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	73, // 26: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	74, // 27: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	54, // 28: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	55, // 29: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
-	0,  // 30: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	56, // 31: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	57, // 32: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	46, // 33: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
-	1,  // 34: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	55, // 35: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
-	27, // 36: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
-	46, // 37: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	2,  // 38: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	5,  // 39: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	7,  // 40: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
-	9,  // 41: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
-	11, // 42: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
-	13, // 43: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
-	16, // 44: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
-	18, // 45: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
-	24, // 46: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	31, // 47: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
-	33, // 48: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
-	35, // 49: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	38, // 50: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
-	42, // 51: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
-	44, // 52: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	49, // 53: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
-	51, // 54: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	53, // 55: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	59, // 56: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	61, // 57: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	63, // 58: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	65, // 59: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	4,  // 60: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	6,  // 61: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	8,  // 62: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	10, // 63: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	12, // 64: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	14, // 65: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	17, // 66: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	19, // 67: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	26, // 68: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	32, // 69: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
-	34, // 70: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
-	36, // 71: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	40, // 72: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	43, // 73: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
-	45, // 74: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	50, // 75: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	52, // 76: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	58, // 77: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	60, // 78: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	62, // 79: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	64, // 80: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	66, // 81: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	60, // [60:82] is the sub-list for method output_type
-	38, // [38:60] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	3,  // 1: ferry.agent.v1.StopRequest.term:type_name -> ferry.agent.v1.Term
+	3,  // 2: ferry.agent.v1.ShutDownRequest.term:type_name -> ferry.agent.v1.Term
+	15, // 3: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
+	20, // 4: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
+	21, // 5: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
+	25, // 6: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
+	3,  // 7: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
+	67, // 8: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	28, // 9: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
+	68, // 10: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	69, // 11: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	22, // 12: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
+	23, // 13: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
+	29, // 14: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
+	29, // 15: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
+	30, // 16: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
+	30, // 17: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
+	37, // 18: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
+	41, // 19: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
+	39, // 20: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
+	37, // 21: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
+	70, // 22: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	48, // 23: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	47, // 24: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	48, // 25: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	71, // 26: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	72, // 27: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	73, // 28: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	74, // 29: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	54, // 30: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	55, // 31: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,  // 32: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	56, // 33: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	57, // 34: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	46, // 35: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,  // 36: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	55, // 37: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	27, // 38: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
+	46, // 39: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	2,  // 40: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	5,  // 41: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	7,  // 42: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
+	9,  // 43: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
+	11, // 44: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
+	13, // 45: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
+	16, // 46: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
+	18, // 47: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
+	24, // 48: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	31, // 49: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
+	33, // 50: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
+	35, // 51: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	38, // 52: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
+	42, // 53: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
+	44, // 54: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	49, // 55: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
+	51, // 56: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	53, // 57: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	59, // 58: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	61, // 59: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	63, // 60: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	65, // 61: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	4,  // 62: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	6,  // 63: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	8,  // 64: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	10, // 65: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	12, // 66: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	14, // 67: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	17, // 68: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	19, // 69: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	26, // 70: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	32, // 71: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
+	34, // 72: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
+	36, // 73: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	40, // 74: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	43, // 75: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
+	45, // 76: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	50, // 77: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	52, // 78: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	58, // 79: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	60, // 80: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	62, // 81: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	64, // 82: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	66, // 83: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	62, // [62:84] is the sub-list for method output_type
+	40, // [40:62] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }

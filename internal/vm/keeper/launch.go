@@ -49,6 +49,9 @@ func LaunchOn(ctx context.Context, config Config, spec fleet.Spec, label []byte,
 	if err := config.StopNotes.Remove(spec.Name); err != nil {
 		return nil, fmt.Errorf("launch %s: remove the note of its last shutdown: %w", spec.Name, err)
 	}
+	if ctx.Err() != nil { // the storage may have taken any time
+		return nil, fmt.Errorf("launch %s: %w", spec.Name, context.Cause(ctx))
+	}
 	socket := filepath.Join(config.Dir, rand.Text()[:10]+socketSuffix)
 	c, err := launch(ctx, tap, order{
 		Machine:   hypervisor.Machine{Spec: spec, Staged: staged, Memory: memory, Witness: config.Witness, Dir: config.Dir, GuestDirs: config.GuestDirs},

@@ -1,0 +1,14 @@
+# Bug 127: a stray copy passes for a new VM of its name
+
+**State:** fixed.
+
+**How it showed.** An independent tester deleted a VM whose host was wrongly declared down, brought that host back, and created another VM of that name there. The command exited 0 and booted nothing.
+The new VM was listed as `running`, `ferry audit` agreed, and `ferry vm discard` refused. If the new VM had been given the old one's MAC, the deleted guest took its place.
+
+**Cause.** A host that is asked to boot a VM succeeds at once if it runs a copy of that name.
+
+**Fix.** Before a create or a start gives a VM to a host, the controller refuses if that host reports a running copy of the name, and says how to discard it.
+
+**Cost.** One more call to the host if its last report has such a copy, or it has yet to report to this leader.
+
+**Test.** `cli.TestAStrayCopyPassesForNoNewVMOfItsName`.
