@@ -12,3 +12,5 @@ When the refusal came, the first command destroyed that running VM, deleted its 
 **Cost.** One more write for a refused create. If the host cannot confirm, the record stays.
 
 **Test.** `TestARefusedCreateDestroysNoVMThatRunsByThen`.
+
+An independent tester repeated both cases on real processes, and the running VM was left alone each time.

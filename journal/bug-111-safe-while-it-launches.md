@@ -12,3 +12,5 @@ an earlier one's start (`agent/starts.go`). So a request that is still on its wa
 **Cost.** The agents' API has the new fields `term` and `starting`. A start that is overtaken by a change of leader is refused, and has to be repeated. An agent of release 0.1 has this bug until it is upgraded.
 
 **Tests.** `agent.TestANewLeaderLearnsOfEveryStartThatTheLastHasAskedFor` and `cli.TestAHostIsNotSafeWhileItLaunchesAVMForAFormerLeader`.
+
+An independent tester repeated the case 3 times, and each drain waited for the VM and moved it. The same launch, with a store that went back, showed [bug 125](bug-125-vouching-while-it-launches.md).

@@ -11,3 +11,5 @@
 **Cost.** One more write and one more call for a VM that has not moved since it booted. A deletion waits for a boot. A host of release 0.1 does not wait, and so has this bug until it is upgraded.
 
 **Tests.** `agent.TestADeletionStopsACopyThatIsStillBeingLaunched` and `cli.TestNoLateBootOutlastsADeletion`.
+
+An independent tester repeated the case 16 times, and no VM ran on. Beside it lay [bug 126](bug-126-a-late-stop.md) and [bug 127](bug-127-a-stray-passes-for-a-new-vm.md).

@@ -89,6 +89,11 @@ func TestAnOldAgentThatComesBackIsGivenNoSignedSettings(t *testing.T) {
 		}
 	}
 	r.expect(3, "move web --dry-run --to "+oldHost, "too old", "upgrade that host")
+
+	r.expect(0, "cordon r0")
+	r.expect(0, "cordon r1")
+	r.expect(0, "uncordon "+oldHost)
+	r.expect(3, "vm reboot web", "left running", "too old")
 }
 
 func TestARestoredRecordsSettingsAreNotChangedBeforeItsHostHasReported(t *testing.T) {
