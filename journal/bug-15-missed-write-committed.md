@@ -67,6 +67,7 @@ paused VMs three to six times for half of their `max_silence`, and then often mo
 
 On four cores that guest had no pause called off by either rule. Every rule had some silences over `max_silence` on cores this crowded, so those counts decide nothing. But tenants would meet the extra pauses in every busy drain, and a missed write has never been seen.
 The tester also replaced agents of 4cce483 under 1,000 pings a second, and went back and forth: the new table cost no packet, and the host was then drained.
+A stand-in of 3 GiB with a `max_silence` of 4 s and 30,000 requests a second had three pauses of up to 240 ms called off for its frames, moved unchecked, and lost none.
 
 **What is left.** The proof does not cover these cases, in which a missed write is still committed, and found just afterwards.
 

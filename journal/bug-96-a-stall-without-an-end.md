@@ -19,3 +19,5 @@ A timer in the kernel was considered. Only the hypervisor could own one that sig
 **What it cost.** An agent has one more descriptor for each VM that it throttles. An agent that is late with an order may cut one stall short.
 
 **Tests.** `TestAStallEndsWithoutItsKeeper`, `TestAGuardThatActsLateRunsNoPausedStandinOrQEMU`, `TestAGuardEndsWithItsThrottle` and `TestAGuestIsNotToldOfAStallThatItsAgentHasEnded` in `internal/vm/keeper`.
+
+An independent tester played `limits-slowdown` once more on the fix, and it passed, stopped keeper included. `TestAStallEndsWithoutItsKeeper` failed with the guard taken out, and passed 45 times under the race detector on crowded cores. A throttled QEMU was not tried.
