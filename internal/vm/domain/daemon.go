@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 
@@ -62,10 +63,32 @@ func (k *domainKeeper) followConnection(ctx context.Context, socket libvirt.Daem
 	k.update(func() { k.daemon = daemon })
 	status, _ := daemon.Status(handle) // after an error, the events end too
 	k.update(func() { k.suspended = status == libvirt.Paused || status == libvirt.PausedForMove })
-	for event := range events {
-		if event.Dom.UUID == handle.UUID {
-			k.update(func() { k.hear(event) })
+	for recheck := time.Tick(tendInterval); ; {
+		select {
+		case event, open := <-events:
+			if !open {
+				return
+			}
+			if event.Dom.UUID == handle.UUID {
+				k.update(func() { k.hear(event) })
+			}
+		case <-recheck:
+			k.recheckSuspended(daemon, handle)
 		}
+	}
+}
+
+// recheckSuspended is for a guest that has been resumed at QEMU's monitor. The next libvirt takes it for
+// paused until it has asked QEMU, and sends no event then. No event may be heard during this call.
+func (k *domainKeeper) recheckSuspended(daemon *libvirt.Conn, handle virt.Domain) {
+	k.mu.Lock()
+	suspended := k.state().Suspended
+	k.mu.Unlock()
+	if !suspended {
+		return
+	}
+	if status, _ := daemon.Status(handle); status == libvirt.Running {
+		k.update(func() { k.suspended = false })
 	}
 }
 
