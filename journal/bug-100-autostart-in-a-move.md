@@ -17,4 +17,7 @@ leave what [bug 17](bug-17-autostart-before-settling.md) came from, and the comm
 
 **The cost.** Ferry replaces a link of libvirt's. During a move, the command waits for up to 30 s.
 
+**An independent tester** repeated the first case, and the command failed, as it should. After a power cut of the source, in the copy or at the commit, a parked flag booted nothing even without the hook, and the flag came back on the domain's host alone.
+So it did when libvirtd was killed in the move, and after a `recover`.
+
 **Tests.** `TestAutostartThatIsTurnedOffDuringAMoveStaysOff`. `TestAutostartThatIsTurnedOffAsADomainArrivesStaysOff` is marked as expected to fail.

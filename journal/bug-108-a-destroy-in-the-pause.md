@@ -12,4 +12,6 @@ After the release the guest is the destination's, and may already run there. The
 
 **The cost.** The keeper reads one file of `/proc` in the pause.
 
+**An independent tester** repeated the first case, held the pause until libvirt had sent SIGKILL, and killed the keeper or libvirtd after the command. The guest never ran on the destination. If libvirtd dies, the command fails, QEMU still ends, and the domain is `lost`.
+
 **Tests.** `TestADomainThatIsDestroyedInThePauseRunsNowhere`.

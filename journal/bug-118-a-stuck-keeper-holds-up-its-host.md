@@ -13,4 +13,6 @@ since the keeper got stuck, and then knows nothing of the copy. Nothing is lost,
 
 **Cost.** One more call to each keeper when the store restarts.
 
+**An independent tester** repeated the first case. The other VMs moved and started, and the stuck one moved once its keeper ran again.
+
 **Tests.** `TestAStuckKeeperDoesNotKeepItsHostFromVouchingAfterTheStoreRestarts`. The one for a wipe is expected to fail.

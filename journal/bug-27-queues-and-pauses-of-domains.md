@@ -37,5 +37,9 @@ no vCPU can run. Ferry's own last look at the paths, for [bug 19](bug-19-a-domai
 It does so only behind an open gate, once the attempt has failed and can no longer be released, which is where it already ran the guest for a moment for [bug 71](bug-71-a-command-after-libvirtd-restarts.md). It must be able to read `qemu.conf`,
 and find no `lock_manager` there. `TestASentDomainRunsAgainWithoutLibvirtUnlessItHasLeases` and the second half of `TestALibvirtThatFreezesOrDiesInThePauseKeepsNoDomainPaused` show it.
 
+**An independent tester found** that such a guest could be listed as `suspended` for good. The next libvirtd takes it for paused until it has asked QEMU, and sends no event then. A keeper now asks libvirt again each second
+while it takes its guest for suspended: `TestADomainThatRunsAgainWithoutLibvirtIsNotListedAsSuspended`. The tester also killed the source's libvirtd at random moments of 50 moves, and with the keeper while the domain was in doubt, and found no second copy and no lost guest.
+`ferry recover --resume` still reports a failure while libvirtd is away, although the guest then runs.
+
 **Open: any other libvirtd that dies or freezes in the pause.** One that is frozen holds QEMU's only monitor, so nobody else can command QEMU; the first half of that test expects the bug. One with a lock manager gives up a paused
 domain's leases in `virtlockd` or sanlock, and only libvirt takes them again. On the destination, the next libvirtd kills a QEMU whose job was open, so a guest that had been resumed without it would be lost.

@@ -13,4 +13,6 @@ An interface that is plugged in again is a new one, even with the same MAC, and 
 
 **The cost.** None. A TAP that an older agent has attached in this way stays attached until its domain is shut off or the interface is unplugged.
 
+**An independent tester** repeated the first case, and the other domain got no frame. The keepers of the last release note the index too.
+
 **Tests.** `TestATAPThatHasAnUnpluggedOnesNameJoinsNoTenant`.
