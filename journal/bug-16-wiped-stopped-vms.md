@@ -50,9 +50,9 @@ Two cases are refused by choice: a controller that returns only after the ledger
 To raise the register's mark meanwhile would let one that had missed an earlier deletion pass for current. The fix left to try is a second mark, for those deletions alone.
 See `TestAVMOutlastsAnotherVMsDeletionBetweenAWipeAndARestart`.
 
-An independent tester found a second case, on real processes. A VM is deleted while the host that had it last is declared down, and its record names an earlier host: it is a backup's, or that of a register which stood still
-while the VM moved. The tombstone is just above that record, and so below the host's permit. When the host returns, it puts the VM back, stopped. A higher tombstone would also lock out a newer VM with that MAC, so none was tried.
-The fix left to try is a serial in the tombstone, below which no VM of that name is put back. See `TestAVMThatIsDeletedAfterARestoreIsNotPutBackByALaterHost`.
+An independent tester found a second case on real processes, which is fixed. A VM is deleted while the host that had it last is declared down, and its record names an earlier host: it is a backup's, or that of a register which stood still
+while the VM moved. The tombstone is just above that record, and so below the host's permit. When the host returned, it put the VM back, stopped. A higher sequence would also lock out a newer VM with that MAC.
+So such a tombstone now has a serial that covers every earlier permit, and the store lets no host put back a stopped VM of that name under one (`TestAVMThatIsDeletedAfterARestoreIsNotPutBackByALaterHost`). A copy that still runs can claim its record as before.
 
 That tester found no other flaw with a frozen keeper, a dead agent, a false fence, a VM in doubt, audits before the fence, or a random mix of lost hosts, lost controllers' disks, wipes and restores.
 

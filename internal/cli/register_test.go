@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -231,11 +232,9 @@ func TestAVMOutlastsAnotherVMsDeletionBetweenAWipeAndARestart(t *testing.T) {
 	}
 }
 
-// The tombstone is that of the backup's record, and so below the permit of the host that had the VM last.
+// The backup's record has a lower sequence than the permit of the host that had the VM last.
 func TestAVMThatIsDeletedAfterARestoreIsNotPutBackByALaterHost(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 16, `the deleted VM has come back`)
-	defer bug.End()
 	r := newRig(t)
 	r.expect(0, "vm create db --at r0h1")
 	backup := r.record("db")
@@ -255,8 +254,9 @@ func TestAVMThatIsDeletedAfterARestoreIsNotPutBackByALaterHost(t *testing.T) {
 	// This is what r0h0 writes when it returns.
 	deleted := must.Get(r.ledger.VM(t.Context(), "db"))
 	next, _ := handover.PutBack(handover.Record(deleted), kept, "r0h0")
-	if _, swapped, _ := r.ledger.Swap(t.Context(), deleted, next); swapped {
-		bug.Error("the deleted VM has come back")
+	host := r.store.Client(pki.Host, "r0h0")
+	if _, swapped, err := host.Swap(t.Context(), deleted, next); swapped || !ledger.DeniedAsDeleted(err) {
+		t.Errorf("the deleted VM has come back, or was refused for another reason: %v", err)
 	}
 }
 

@@ -15,7 +15,10 @@ import (
 
 // noteDeletion notes the hosts that are away, and may keep a record of the VM, which has been deleted.
 // The caller must then call heraldDeletions. See census.Absence.
-func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM) error {
+//
+// If the record was unproven, any host that has not reported may keep a later one. The tombstones
+// then cover every permit that has been issued so far.
+func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM, wasUnproven bool) error {
 	if !vm.Hypervisor.Abilities().Boots {
 		return nil
 	}
@@ -24,8 +27,26 @@ func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM) error {
 		h, _ := c.fleet.Host(name)
 		return !h.HasAgent() || !h.Down && !h.Report.Silent()
 	})
+	var unheard []string
+	if wasUnproven && c.fleet.StoreHasEverForgotten() {
+		for _, h := range c.fleet.Hosts("") {
+			if h.HasAgent() && !h.Vouched { // even a fenced one keeps its disk
+				unheard = append(unheard, h.Name)
+			}
+		}
+	}
+	serial := vm.Permit.Serial
+	if len(unheard) > 0 {
+		serial = max(serial, c.fleet.HighestSerial())
+	}
 	for _, nic := range vm.Identities() {
-		absence.Tombstones = append(absence.Tombstones, ledger.Tombstone{Name: vm.Name, NIC: nic, Sequence: vm.Sequence + 1, PermitSerial: vm.Permit.Serial})
+		absence.Tombstones = append(absence.Tombstones, ledger.Tombstone{Name: vm.Name, NIC: nic, Sequence: vm.Sequence + 1, PermitSerial: serial})
+	}
+	if len(unheard) > 0 {
+		absence.Hosts = append(absence.Hosts, unheard...)
+		if err := c.ledger.Bury(ctx, absence.Tombstones...); err != nil {
+			return err
+		}
 	}
 	return census.NoteAbsence(ctx, c.ledger, absence)
 }

@@ -83,12 +83,13 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 		if known {
 			addresses.Add(vm)
 		}
+		wasUnproven := c.fleet.IsUnproven(vm)
 		deletes.Go(func() error {
 			defer t.jobs.Unprepare(ctx, name, "the VM is being deleted")()
 			err := c.delete(ctx, name, req.Fenced)
 			someMayBeGone.CompareAndSwap(false, !isRefusal(err))
 			if err == nil && known {
-				err = c.noteDeletion(ctx, vm)
+				err = c.noteDeletion(ctx, vm, wasUnproven)
 			}
 			if err != nil {
 				return err

@@ -28,7 +28,7 @@ type Tombstone struct {
 	fleet.NIC
 	Sequence uint32 `json:"sequence"` // one above the VM's last
 
-	PermitSerial int64 `json:"permit_serial,omitzero"` // of the VM's last permit, if that is known
+	PermitSerial int64 `json:"permit_serial,omitzero"` // at least that of the VM's last permit, if that is known
 }
 
 // ErrExists is in the error of a Create that found a name taken.

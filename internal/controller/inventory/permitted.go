@@ -24,6 +24,13 @@ func (inv *Inventory) AboveForgottenPermits(vm fleet.VM) fleet.VM {
 	return vm
 }
 
+// HighestSerial is at least that of any permit from before the store began again, and below that of any yet to be issued.
+func (inv *Inventory) HighestSerial() int64 {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.serialFloor
+}
+
 // NoteReserved takes in the highest serial that an earlier leader may have issued.
 func (inv *Inventory) NoteReserved(serial int64) {
 	inv.mu.Lock()

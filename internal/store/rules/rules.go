@@ -44,11 +44,13 @@ type newRoute struct {
 
 	absent       bool  // the VM has no record, so it must be above the floor too
 	permitSerial int64 // unless a host shows a permit that is newer than the floor
+
+	isPutBack bool // by a host that has no running copy
 }
 
 func routesOf(vm versions[fleet.VM], sequence uint32, permitSerial int64, refusal connect.Code) (routes []newRoute) {
 	for _, nic := range vm.next.Identities() {
-		routes = append(routes, newRoute{vm.next.Name, nic, sequence, refusal, vm.old == nil, permitSerial})
+		routes = append(routes, newRoute{vm.next.Name, nic, sequence, refusal, vm.old == nil, permitSerial, permitSerial != 0 && vm.next.Stopped})
 	}
 	return routes
 }
@@ -315,6 +317,10 @@ func aboveTombstones(ctx context.Context, r Records, added []newRoute) (guards [
 		if route := added[i]; json.Unmarshal(record.Value, &tombstone) == nil && route.sequence <= tombstone.Sequence {
 			return nil, connect.NewError(route.refusal, fmt.Errorf("%s is at sequence %d, but the VM with its MAC %s %s at %d",
 				route.vm, route.sequence, route.nic.MAC, ledgerv1.WasDeleted, tombstone.Sequence))
+		}
+		// The record that was deleted may have been a backup's, with a lower sequence than the VM had reached.
+		if route := added[i]; route.isPutBack && route.vm == tombstone.Name && route.permitSerial <= tombstone.PermitSerial {
+			return nil, connect.NewError(route.refusal, fmt.Errorf("%s %s after that permit was issued", route.vm, ledgerv1.WasDeleted))
 		}
 		guards = append(guards, &ledgerv1.Change{Old: record})
 	}
