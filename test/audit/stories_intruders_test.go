@@ -6,11 +6,14 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"net"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -139,5 +142,47 @@ func letCertificatesAge(s *shift) {
 	together(restarts...)()
 	if s.comesToRest() {
 		s.moveEveryVM()
+	}
+}
+
+// lookForATokensSecret does so on every daemon's disk and in its log, and at a server that poses as a controller.
+func lookForATokensSecret(s *shift) {
+	actAsOnARealCluster()
+	token := s.token("--role", "operator", "--name", "tess")
+	fields := strings.Split(token, ":")
+	secret := fields[len(fields)-1]
+
+	impostor := s.nodes["r2h1"]
+	identity := filepath.Join(*impostor.flag("certs"), "identity.pem")
+	var listener net.Listener
+	inside(impostor.space, func() {
+		config := &tls.Config{Certificates: []tls.Certificate{get(tls.LoadX509KeyPair(identity, identity))}, NextProtos: []string{"http/1.1"}}
+		listener = get(tls.Listen("tcp", ":7407", config))
+	})
+	defer listener.Close()
+	var calls, bytesTold atomic.Int64
+	go func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			calls.Add(1)
+			size, _ := conn.Read(make([]byte, 1))
+			bytesTold.Add(int64(size))
+			conn.Close()
+		}
+	}()
+	fields[3] = impostor.addr().String()
+	s.joinFails("P124", "by an impostor", strings.Join(fields, ":"))
+	s.require("P124", calls.Load() > 0 && bytesTold.Load() == 0, "a host that poses as a controller had %d calls, and was told something in %d", calls.Load(), bytesTold.Load())
+
+	for _, when := range []string{"before", "after"} {
+		found, _ := exec.Command("grep", "-rlFe", secret, filepath.Join(home, "lab")).Output()
+		s.require("P124", len(found) == 0 && !strings.Contains(s.insist("events").Out, secret), "%s its use, a token's secret is in the events or in %q", when, found)
+		if when == "before" {
+			joined, _ := s.join(token)
+			s.require("P124", joined.Exit == 0, "%v: %s", joined, joined.Stderr)
+		}
 	}
 }

@@ -122,6 +122,20 @@ var stories = map[string]story{
 	"tools-lab-verdict": {play: tamperWithALabsRun},
 	"tools-lab-killed":  {play: killALab},
 	"tools-simulation":  {play: replayASeed},
+
+	"tenants-forgeries":  {play: forgeFrames, standIns: 1},
+	"tenants-flood":      {play: floodATenant, standIns: 1},
+	"tenants-virtual-ip": {play: shareAVirtualIP, standIns: 1},
+	"tenants-replugged":  {play: replugAnInterface, standIns: 1},
+	"tenants-mtu":        {play: narrowAHostsLink, standIns: 1},
+	"drains-refused":     {play: refuseAWholeDrain, standIns: 3},
+	"drains-prepared":    {play: changeAPreparedRack, standIns: 3},
+	"drains-scheduled":   {play: endangerASchedule, standIns: 2},
+	"hosts-keeper-stuck": {play: stopAKeeperForLong, standIns: 2},
+	"routes-slow-way":    {play: delayTheWayToTheReflectors, standIns: 1, unheld: true},
+	"routes-unread":      {play: moveWhileAnEndpointReadsNothing, standIns: 4},
+	"security-tokens":    {play: lookForATokensSecret},
+	"answers-metrics":    {play: readTheMetrics, standIns: 2},
 }
 
 func TestStories(t *testing.T) {
