@@ -170,3 +170,42 @@ func readTheMetrics(s *shift) {
 	is(s.leader(), 0, `ferry_controller_vms\{state="(?:in-doubt|lost|unknown|moving)"\}`)
 	s.countTAPs()
 }
+
+// prepareOverAThinLink measures what a preparation takes of 100 Mb/s, while it copies and while it refreshes.
+func prepareOverAThinLink(s *shift) {
+	const link, headers = 100e6 / 8, 1.06
+	source := s.nodes["r0h0"]
+	takes := func(when string, most float64) {
+		before, since := source.sent(), now()
+		sleep(8)
+		share := (source.sent() - before) / float64(now()-since) / link
+		s.t.Logf("%s, a preparation took %.2f of its link", when, share)
+		s.require("P101", share <= most*headers, "%s, a preparation took %.2f of its link", when, share)
+	}
+	s.insist("vm", "create", "load", "--count", "4", "--memory", "32MiB", "--dirty-rate", "1MB/s", "--at", source.name, "--max-silence", "1s")
+	s.insist("drain", source.name, "--prepare", "--id", "ahead", "--detach")
+	sleep(2)
+	takes("while it copied", 0.9)
+	s.expect("P59", succeeds, "attach", "ahead")
+	sleep(5)
+	takes("while it refreshed", 0.1)
+}
+
+// crowdADrainsLink orders other moves over a link of 100 Mb/s that a drain needs for most of its time.
+func crowdADrainsLink(s *shift) {
+	s.insist("vm", "create", "early", "--count", "4", "--memory", "32MiB", "--at", "r0h0", "--max-silence", "1s")
+	s.insist("vm", "create", "later", "--count", "4", "--memory", "32MiB", "--at", "r0h1", "--max-silence", "1s")
+	for _, newLeader := range []bool{false, true} {
+		id := s.newID("promised")
+		s.insist("drain", "r0h0", "--exclude", "r0", "--exclude", "r1h1", "--exclude", "r2", "--deadline", "20s", "--id", id, "--detach") // it needs 11 s
+		if newLeader {
+			s.inflict(blow{kind: "kill", on: s.leader()})()
+		}
+		s.run("move", "later", "--to", "r1h0", "--deadline", "18s")
+		s.run("move", "later", "--to", "r1h0", "--deadline", "60s")
+		drain := s.run("attach", id)
+		s.require("P56", drain.Job().Outcome == "drained", "later jobs have taken the time of %v: %.600s", drain, drain.Out)
+		s.insist("undrain", "r0h0", "--return")
+		s.insist("move", "later", "--to", "r0h1")
+	}
+}
