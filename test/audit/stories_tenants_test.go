@@ -259,6 +259,8 @@ func replugAnInterface(s *shift) {
 		undo()
 		s.require("P95", eventually(15, func() bool { return p.reaches(s.vms[0].ip) }), "after %q, an interface that has returned is not connected", kind)
 	}
+	get(p.host.shell(fmt.Sprintf("ip link set %s netns %d; nsenter -n -t %[2]d ip link set %[1]s netns $$", p.name, p.pid))) // bug 121
+	s.require("P95", eventually(15, func() bool { return p.reaches(s.vms[0].ip) }), "an interface that was away for an instant is not connected")
 	s.expect("P95", refused, "move", p.name)
 }
 
