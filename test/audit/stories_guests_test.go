@@ -203,6 +203,23 @@ func killAGuestsKeeper(s *shift) {
 	}
 }
 
+// killAKeeperAndItsAgent kills a keeper whose agent is dead, or frozen and then thawed, or frozen and then killed (bug 14).
+func killAKeeperAndItsAgent(s *shift) {
+	v := s.vms[0]
+	for _, kind := range []string{"kill", "freeze", "freeze-kill", "freeze-kill"} {
+		sleep(3) // for the disk to leave the keeper's path
+		host := s.hostOf(v)
+		undo := s.inflict(blow{kind: kind, on: host})
+		sleep(1)
+		s.inflict(blow{kind: "kill-keeper", on: host, vm: v.name})()
+		sleep(1)
+		undo()
+		sleep(3)
+		s.require("B4", len(s.hostsWithCopies(v.name)) == 1, "%s has died with its keeper, under a %s of its agent", v.name, kind)
+		s.comesToRest()
+	}
+}
+
 // stallAGuestsStorage stops the server of a guest's files, and then asks for a move.
 func stallAGuestsStorage(s *shift) {
 	v, files := s.vms[0], filepath.Join(home, "server")

@@ -137,6 +137,7 @@ var stories = map[string]story{
 	"security-tokens":      {play: lookForATokensSecret},
 	"limits-preparation":   {play: prepareOverAThinLink, fleet: "host_link: 100Mbit"},
 	"limits-promised-time": {play: crowdADrainsLink, fleet: "host_link: 100Mbit"},
+	"guests-orphaned":      {play: killAKeeperAndItsAgent, guests: 1},
 	"answers-metrics":      {play: readTheMetrics, standIns: 2},
 }
 
