@@ -256,6 +256,9 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 122: inputs and outcomes that were not checked](bug-122-unchecked-inputs-and-outcomes.md) | Fixed. |
 | [Bug 123: a virtual IP is allowed before the other hosts know of it](bug-123-a-virtual-ip-that-other-hosts-lack.md) | Fixed. |
 | [Bug 124: a dry run ignores the MTU](bug-124-a-dry-run-ignores-the-mtu.md) | Fixed. |
+| [Bug 128: a move wakes a sleeping domain, and freezes it until the job's deadline](bug-128-a-sleeping-guest.md) | Fixed. |
+| [Bug 129: a domain that is off its tenant's network is listed as running](bug-129-an-interface-plugged-in-again.md) | Fixed. |
+| [Bug 130: a renamed domain is adopted "on your own network", and is on none](bug-130-a-renamed-domain.md) | Fixed. |
 
 ## Writing an entry
 

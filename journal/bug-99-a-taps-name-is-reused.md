@@ -9,7 +9,7 @@ The next agent attached that TAP: it got 15 of 15 pings that the tenant sent to 
 
 **The fix.** The agent goes by the index too. A TAP that has gone also no longer keeps the domain's later interfaces from being connected.
 
-An interface that is plugged in again is a new one, even with the same MAC, and is on the bridge that the command names. [The guide](../docs/libvirt.md) now says so. Ferry does not report that until the domain's next move.
+An interface that is plugged in again is a new one, even with the same MAC, and is on the bridge that the command names. [The guide](../docs/libvirt.md) now says so. Ferry reports that since [bug 129](bug-129-an-interface-plugged-in-again.md).
 
 **The cost.** None. A TAP that an older agent has attached in this way stays attached until its domain is shut off or the interface is unplugged.
 

@@ -184,6 +184,7 @@ func describeCopy(spec fleet.Spec, now localvm.State) *agentv1.Copy {
 	c := &agentv1.Copy{Vm: spec.Name, Gate: string(now.Gate), Sequence: now.Label.Sequence, Move: now.Label.Move.ID, Memory: int64(spec.Memory), InDoubt: now.InDoubt}
 	c.DiskError = now.DiskFault != ""
 	c.Suspended = now.Suspended
+	c.Unplugged = now.Unplugged
 	c.Paused = now.Paused
 	if now.Leaving.ID != "" {
 		c.Move, c.To = now.Leaving.ID, now.Leaving.To

@@ -81,7 +81,8 @@ func recordsOf(hosts []inventory.Host) (records []fleet.Host) {
 	return records
 }
 
-// auditDomains finds the adopted domains that libvirt has started or moved elsewhere, and what moves have left of them.
+// auditDomains finds the adopted domains that libvirt has started or moved elsewhere, those that are off
+// their tenant's network, and what moves have left of them.
 func (c *Controller) auditDomains() (wrong []*ferryv1.WrongRecord) {
 	for _, h := range c.fleet.Hosts("") {
 		for _, vm := range c.fleet.Strayed(h.Name) {
@@ -90,6 +91,16 @@ func (c *Controller) auditDomains() (wrong []*ferryv1.WrongRecord) {
 				Remedy: fmt.Sprintf("if it is meant to run there: ferry vm adopt %s --at %s; if not, end that copy with virsh", vm.Name, h.Name),
 			})
 		}
+		for _, held := range h.Report.Copies {
+			if held.Unplugged && !h.Report.Silent() {
+				wrong = append(wrong, unplugged(held.Vm))
+			}
+		}
+		for _, domain := range h.Report.Unmanaged {
+			if old, found := c.fleet.FormerName(h.Name, domain.Name, domain.Uuid); found && !h.Report.Silent() {
+				wrong = append(wrong, renamed(old, domain.Name))
+			}
+		}
 		for _, leftover := range h.Report.Leftovers {
 			if b := inventory.LeftoverBlocker(h.Name, leftover); !leftover.Ending && !h.Report.Silent() {
 				wrong = append(wrong, &ferryv1.WrongRecord{Vm: b.Subject, Problem: b.Reason, Remedy: b.Cure})
@@ -97,6 +108,20 @@ func (c *Controller) auditDomains() (wrong []*ferryv1.WrongRecord) {
 		}
 	}
 	return wrong
+}
+
+func unplugged(vm string) *ferryv1.WrongRecord {
+	return &ferryv1.WrongRecord{
+		Vm: vm, Problem: fmt.Sprintf("an interface of %s has been unplugged, and is off its tenant's network even if it was plugged in again", vm),
+		Remedy: fmt.Sprintf("run ferry vm release %s, and adopt it again", vm),
+	}
+}
+
+func renamed(old, name string) *ferryv1.WrongRecord {
+	return &ferryv1.WrongRecord{
+		Vm: old, Problem: fmt.Sprintf("the domain %s was adopted as %s, and its interfaces on tenants' networks reach nothing under its new name", name, old),
+		Remedy: fmt.Sprintf("run ferry vm release %s, and then adopt %s", old, name),
+	}
 }
 
 // withSilentAgents adds the hosts whose copies could not be checked. An agent whose answer is

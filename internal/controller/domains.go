@@ -144,7 +144,13 @@ func (c *Controller) adopt(ctx context.Context, t *term, domain foundDomain, wis
 		if err := wishes.CheckSame(vm.Spec, domain.Domain); err != nil {
 			return err
 		}
+		if vm.State == ferryv1.Unplugged && vm.Host == domain.host {
+			return refusalFor(unplugged(vm.Name))
+		}
 		return c.adoptAgain(ctx, t, vm, domain)
+	}
+	if old, found := c.fleet.FormerName(domain.host, domain.Name, domain.Uuid); found {
+		return refusalFor(renamed(old, domain.Name))
 	}
 	defer c.fleet.Booting(domain.Name)()
 	vms := []newVM{{}}
@@ -159,6 +165,10 @@ func (c *Controller) adopt(ctx context.Context, t *term, domain foundDomain, wis
 		return err
 	}
 	return c.bootNew(ctx, vms[0])
+}
+
+func refusalFor(wrong *ferryv1.WrongRecord) error {
+	return fmt.Errorf("%s; %s", wrong.Problem, wrong.Remedy)
 }
 
 func (c *Controller) draftDomain(ctx context.Context, domain foundDomain, wishes adoption.Wishes) (vm fleet.VM, err error) {

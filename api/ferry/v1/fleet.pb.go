@@ -289,6 +289,7 @@ type VM struct {
 	// `running`, `moving`, `stopped`, `in-doubt`, `lost` (its host holds no copy),
 	// `disk-error` (it waits for storage that is full or failing),
 	// `suspended` (libvirt has the domain paused),
+	// `unplugged` (the domain has lost an interface that was on a tenant's network),
 	// `disconnected` (it is external, and its interface is missing), or
 	// `unknown` (its host has not vouched for it lately).
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`

@@ -65,6 +65,10 @@ const (
 	// Suspended is the state of a domain that libvirt has paused, and not for a move. In every other way it is Running.
 	Suspended = "suspended"
 
+	// Unplugged is the state of a domain that has lost an interface which was on a tenant's network. One that is
+	// plugged in again is not on that network. In every other way it is Running.
+	Unplugged = "unplugged"
+
 	// Disconnected is the state of an External VM whose interface is missing.
 	Disconnected = "disconnected"
 )
@@ -76,7 +80,9 @@ const DefaultGrace = time.Minute
 const MaxConsoleInput = 4096
 
 // Runs reports whether a VM in that state is alive on its host, and in no move.
-func Runs(state string) bool { return state == Running || state == DiskError || state == Suspended }
+func Runs(state string) bool {
+	return state == Running || state == DiskError || state == Suspended || state == Unplugged
+}
 
 // The kinds of Blocker that keep a host from being powered off. Those of a plan
 // are listed in job.proto.

@@ -87,6 +87,7 @@ type State struct {
 
 	DiskFault string // why the guest is waiting for its storage, if it is
 	Suspended bool   // libvirt has the domain paused, and not for a move
+	Unplugged bool   // the domain has lost an interface that was on a tenant's network
 	Paused    bool   // a move has paused the copy, and is not known to have resumed it
 }
 

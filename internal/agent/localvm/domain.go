@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/domain/tap"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -138,12 +139,16 @@ func (c *Copy) ReceiveDomain(offer libvirt.Offer) (*domain.Receiving, error) {
 	return receiving, nil
 }
 
-// watchDomain keeps the State's Suspended true. It returns when the copy has ended or the agent stops.
+// watchDomain keeps the State's Suspended and Unplugged true. It returns when the copy has ended or the agent stops.
+//
+// Each must be seen twice, since libvirt tells of a move's resume a moment late, and the TAPs of a domain that ends go first.
 func (h *Host) watchDomain(c *Copy) {
-	for before := false; c.Domain() != nil && wait.For(h.ctx, diskWatchInterval) && c.State().Gate != ""; {
+	var wasSuspended, wasUnplugged bool
+	for c.Domain() != nil && wait.For(h.ctx, diskWatchInterval) && c.State().Gate != "" {
 		if suspended, err := c.Domain().Suspended(); err == nil {
-			c.update(func(s *State) { s.Suspended = suspended && before }) // libvirt tells of a move's resume a moment late
-			before = suspended
+			unplugged := c.State().Gate == fleet.Running && slices.ContainsFunc(c.Domain().TAPs(), tap.TAP.IsGone)
+			c.update(func(s *State) { s.Suspended, s.Unplugged = suspended && wasSuspended, unplugged && wasUnplugged })
+			wasSuspended, wasUnplugged = suspended, unplugged
 		}
 	}
 }

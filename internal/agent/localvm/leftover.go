@@ -1,6 +1,8 @@
 package localvm
 
 import (
+	"slices"
+
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -17,7 +19,8 @@ func (h *Host) Leftovers() []domain.Leftover { return h.config.Domains.Leftovers
 func (h *Host) keepResolvingLeftovers() {
 	for round, ok := 0, true; ok; round, ok = round+1, wait.For(h.ctx, leftoverInterval) {
 		for _, joined := range h.config.Domains.UnkeptJoined() {
-			if round%stoppedDomainRounds != 0 && !h.RunsUnmanaged(joined.Name) {
+			isIt := func(d libvirt.Active) bool { return d.Name == joined.Name || d.UUID == joined.UUID } // it may have been renamed
+			if round%stoppedDomainRounds != 0 && !slices.ContainsFunc(h.UnmanagedDomains(), isIt) {
 				continue
 			}
 			if err := h.unjoinIfReleased(joined); err != nil {

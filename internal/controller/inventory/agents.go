@@ -463,6 +463,8 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.DiskError
 	case h.report.CopyOf(vm.Name).GetSuspended():
 		return ferryv1.Suspended
+	case h.report.CopyOf(vm.Name).GetUnplugged():
+		return ferryv1.Unplugged
 	}
 	return ferryv1.Running
 }

@@ -70,6 +70,20 @@ func (inv *Inventory) HasRestarted(vm fleet.VM) bool {
 	return slices.ContainsFunc(inv.restarted(vm.Host), func(other fleet.VM) bool { return other.Name == vm.Name })
 }
 
+// FormerName finds the record by which a host keeps a domain off its bridges, if the domain has been renamed since.
+func (inv *Inventory) FormerName(host, name, uuid string) (old string, found bool) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	if h := inv.hosts[host]; h != nil {
+		for other := range fleet.InOrder(h.vms) {
+			if vm := inv.vms[other]; other != name && vm.Hypervisor == fleet.Libvirt && vm.Domain.UUID == uuid && vm.Attached() {
+				return other, true
+			}
+		}
+	}
+	return "", false
+}
+
 // restarted lists a host's adopted domains that have ended, and that libvirt now runs there again. A
 // domain of another host is left to an operator, or any host could take a stopped VM's addresses.
 func (inv *Inventory) restarted(name string) (vms []fleet.VM) {

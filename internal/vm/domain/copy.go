@@ -79,6 +79,9 @@ func Take(ctx context.Context, config Config, spec fleet.Spec, label []byte) (*C
 	if err := n.inspect(daemon); err != nil {
 		return nil, err
 	}
+	if err := config.rejoin(daemon, spec); err != nil {
+		return nil, err
+	}
 	return launch(ctx, n)
 }
 

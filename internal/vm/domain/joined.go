@@ -3,6 +3,8 @@ package domain
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -18,6 +20,27 @@ func (c Config) noteJoined(vm fleet.Spec) error {
 		joined.MACs = append(joined.MACs, nic.MAC)
 	}
 	return c.Markers.WriteJoined(joined)
+}
+
+// rejoining keeps rejoin and Unjoin apart. The agent goes by a domain's name, and that may have changed.
+var rejoining sync.Mutex
+
+// rejoin is noteJoined for a domain that runs. The hook may have taken out interfaces for an earlier adoption,
+// and those that are not to join now get their bridges back.
+func (c Config) rejoin(daemon *libvirt.Conn, vm fleet.Spec) error {
+	rejoining.Lock()
+	defer rejoining.Unlock()
+	left, found := c.Markers.ReadJoined(vm.Domain.UUID)
+	if !found {
+		return nil
+	}
+	for _, nic := range vm.NICs() {
+		left.MACs = slices.DeleteFunc(left.MACs, func(mac fleet.MAC) bool { return mac == nic.MAC })
+	}
+	if err := giveBackBridges(daemon, left); err != nil {
+		return err
+	}
+	return c.noteJoined(vm)
 }
 
 // UnkeptJoined returns the domains that the hook keeps off their bridges, and that have no keeper.
@@ -37,6 +60,11 @@ func (c Config) Unjoin(ctx context.Context, joined libvirt.Joined) error {
 	daemon, err := c.Daemon.Dial(ctx)
 	if err != nil {
 		return err
+	}
+	rejoining.Lock()
+	defer rejoining.Unlock()
+	if now, _ := c.Markers.ReadJoined(joined.UUID); now.Name != joined.Name {
+		return nil // it has been adopted under another name meanwhile
 	}
 	if err := c.Markers.RemoveJoined(joined.UUID); err != nil {
 		return err

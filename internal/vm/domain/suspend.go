@@ -34,6 +34,10 @@ func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Dom
 			}
 		case libvirt.GuestResumed:
 			s.halted = false
+		case libvirt.GuestFellAsleep: // offer looks for one that was asleep before
+			if k.sending == s {
+				k.abortSending(libvirt.Asleep(domain))
+			}
 		case libvirt.PassBegan:
 			if s.halted && !s.switching {
 				k.keepSuspended(s)

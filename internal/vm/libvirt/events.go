@@ -37,6 +37,7 @@ type QEMUEvent string
 const (
 	GuestStopped       QEMUEvent = "STOP"
 	GuestResumed       QEMUEvent = "RESUME"
+	GuestFellAsleep    QEMUEvent = "SUSPEND"
 	PassBegan          QEMUEvent = "MIGRATION_PASS"
 	SwitchingOver      QEMUEvent = "MIGRATION pre-switchover"
 	MigrationCompleted QEMUEvent = "MIGRATION completed"

@@ -57,6 +57,15 @@ func (m Markers) IsJoined(id string) bool {
 	return err == nil
 }
 
+// ReadJoined returns that of one domain.
+func (m Markers) ReadJoined(id string) (joined Joined, found bool) {
+	if m == "" {
+		return joined, false
+	}
+	text, err := os.ReadFile(m.joinedDir().path(id))
+	return joined, errors.Join(err, json.Unmarshal(text, &joined)) == nil && strings.EqualFold(joined.UUID, id)
+}
+
 // AllJoined returns those of all domains.
 func (m Markers) AllJoined() (all []Joined) {
 	if m == "" {
@@ -64,9 +73,7 @@ func (m Markers) AllJoined() (all []Joined) {
 	}
 	files, _ := os.ReadDir(string(m.joinedDir())) // most hosts have no such directory
 	for _, file := range files {
-		var joined Joined
-		text, err := os.ReadFile(m.joinedDir().path(file.Name()))
-		if errors.Join(err, json.Unmarshal(text, &joined)) == nil && strings.EqualFold(joined.UUID, file.Name()) {
+		if joined, found := m.ReadJoined(file.Name()); found {
 			all = append(all, joined)
 		}
 	}

@@ -94,6 +94,21 @@ func (c *Conn) Status(domain virt.Domain) (Status, error) {
 	return Running, nil
 }
 
+// checkAwake fails if the guest has suspended itself to memory. QEMU would wake it in order to pause it, and the
+// daemon would miss that pause and wait for it for ever.
+func (c *Conn) checkAwake(domain virt.Domain) error {
+	state, _, err := c.DomainGetState(domain, 0)
+	if err == nil && virt.DomainState(state) == virt.DomainPmsuspended {
+		return Asleep(domain)
+	}
+	return err
+}
+
+// Asleep is the error for such a guest.
+func Asleep(domain virt.Domain) error {
+	return fmt.Errorf("the guest of %s is asleep, and libvirt can move only one that is awake; run `virsh dompmwakeup %[1]s` on its host", domain.Name)
+}
+
 // HasCrashed reports whether a domain is shut off because its QEMU has died.
 func (c *Conn) HasCrashed(domain virt.Domain) (bool, error) {
 	state, reason, err := c.DomainGetState(domain, 0)

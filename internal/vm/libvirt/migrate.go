@@ -93,6 +93,9 @@ func (c *Conn) CheckMovable(domain virt.Domain) error {
 	if err := definition.CheckMovable(); err != nil {
 		return err
 	}
+	if err := c.checkAwake(domain); err != nil {
+		return err
+	}
 	if err := c.checkRecords(domain); err != nil {
 		return err
 	}

@@ -49,6 +49,12 @@ func Find(name string, guest fleet.MAC, queues int) (TAP, error) {
 	return t, nil
 }
 
+// IsGone reports whether the device is known to have been removed. One that is plugged in again is another.
+func (t TAP) IsGone() bool {
+	_, err := netlink.LinkByIndex(t.Index)
+	return errors.As(err, new(netlink.LinkNotFoundError))
+}
+
 // Take takes the device out of its bridge, and makes room for the frames of a pause. It can be repeated.
 //
 // libvirtd puts the device back whenever it starts. So the device gets a pin, with which it can join

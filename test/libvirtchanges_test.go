@@ -1,0 +1,98 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// In these tests an adopted domain changes in a way that Ferry must notice.
+
+// sleepyImage boots the ticker, which suspends itself to memory once its mark is S.
+func (l *libvirtLab) sleepyImage(name string) (path string) {
+	path = l.image(name, 'A')
+	code := slices.Concat(ticker[:len(ticker)-3], []byte{
+		0x3c, 'S', 0x75, 7, // cmp al,'S'; jne
+		0xba, 0x04, 0x06, 0xb8, 0x00, 0x24, 0xef, // enter S3
+		0xf4, 0xeb, // hlt; and again
+	})
+	disk := must.Get(os.ReadFile(filepath.Join(l.behind, name)))
+	copy(disk, append(code, byte(7-(len(code)+1))))
+	must.Do(l.t, os.WriteFile(filepath.Join(l.behind, name), disk, 0o644))
+	return path
+}
+
+func TestAGuestThatIsAsleepIsLeftAsleep(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	image := l.sleepyImage("db.raw")
+	here.start("db", strings.Replace(domainXML("db", diskXML(image, "raw", "vda", "")), "<devices>", "<pm><suspend-to-mem enabled='yes'/></pm><devices>", 1))
+	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
+	const cure = "virsh dompmwakeup db"
+	l.at(trace.Copying, func() {
+		here.sh(`mark() { printf $1 | dd of=%s bs=1 seek=1024 conv=notrunc; }
+			mark S; until virsh domstate db | grep pmsuspended; do sleep 0.05; done; mark W`, image)
+		here.sh("while virsh domjobinfo db | grep Outgoing; do sleep 0.05; done") // until the keeper has ended the attempt
+	})
+	if history := l.moveUntilRefused(cure); !strings.Contains(history.String(), cure) {
+		t.Fatalf("a guest that fell asleep in the copy was moved: %v", history)
+	}
+	there.awaitRefusal("asleep", cure)
+	if state := here.state("db"); !strings.HasPrefix(state, "pmsuspended") {
+		t.Fatalf("the domain is %s", state)
+	}
+	here.sh(cure)
+	here.awaitTicks("db")
+	l.ferry("move", "db", "--to", there.name)
+	there.awaitTicks("db")
+}
+
+// wantFailure runs a command that must fail, and say that.
+func (l *libvirtLab) wantFailure(text string, args ...string) {
+	l.t.Helper()
+	if r := l.try(args...); r.code == 0 || !strings.Contains(r.stdout+r.stderr, text) {
+		l.t.Errorf("ferry %s must fail with %q: %v", strings.Join(args, " "), text, r)
+	}
+}
+
+// tapOf is a shell's word for the directory of a domain's only TAP.
+func tapOf(name string) string {
+	return "/sys/class/net/$(virsh domiflist " + name + " | grep -o 'vnet[0-9]*')"
+}
+
+func TestAnInterfaceThatIsPluggedInAgainIsReported(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.obligingImage("db.raw"), "raw", "vda", ""), onATenantsNetwork...)
+	here.sh(`virsh detach-interface db bridge --mac %s; while virsh domiflist db | grep vnet; do sleep 0.05; done
+		virsh attach-interface db bridge tenant --mac %[1]s --model virtio`, domainMAC)
+	l.eventually("the domain is listed as unplugged", func() bool { return l.vm("db").State == "unplugged" })
+	const cure = "ferry vm release db"
+	adopt := append([]string{"vm", "adopt", "db", "--at", here.name, "--max-silence", "10s"}, onATenantsNetwork...)
+	l.wantFailure(cure, "audit")
+	l.wantFailure(cure, adopt...)
+	there.awaitRefusal("unplugged", cure)
+
+	l.ferry("vm", "release", "db")
+	l.ferry(adopt...)
+	here.sh("grep -x 4789 %s/netdev_group; test ! -e %[1]s/master", tapOf("db"))
+	l.ferry("move", "db", "--to", there.name)
+}
+
+func TestARenamedDomainIsNotLeftOnNoNetwork(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""), onATenantsNetwork...)
+	here.sh("virsh destroy db")
+	l.eventually("the domain is stopped", func() bool { return l.vm("db").State == "stopped" })
+	here.sh("virsh domrename db db2; virsh start db2")
+	const cure = "ferry vm release db,"
+	l.wantFailure(cure, "vm", "adopt", "db2", "--at", here.name)
+	l.eventuallySays("audit", cure)
+
+	l.ferry("vm", "release", "db")
+	l.ferry("vm", "adopt", "db2", "--at", here.name)
+	here.sh("test -e %s/master", tapOf("db2"))
+}
