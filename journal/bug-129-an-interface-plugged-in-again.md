@@ -6,7 +6,7 @@
 
 **The cause.** Ferry found a domain's TAPs once, when it took the domain, and never looked at them again.
 
-**The fix.** The agent looks each second. A domain that has lost such a TAP is `unplugged`, and `ferry audit` names it. The dry run of its move and a second `ferry vm adopt` refuse it. All give the cure: release the domain, and adopt it again.
+**The fix.** The agent looks each second. A domain that has lost such a TAP, or whose TAP has lost the forwarder's filter, is `unplugged`, and `ferry audit` names it. The dry run of its move and a second `ferry vm adopt` refuse it. All give the cure: release the domain, and adopt it again.
 
 Connecting the new TAP was only considered. The operator has named a bridge for it, and the guest is on that bridge before Ferry can know.
 

@@ -80,6 +80,9 @@ func TestAnInterfaceThatIsPluggedInAgainIsReported(t *testing.T) {
 	l.ferry(adopt...)
 	here.sh("grep -x 4789 %s/netdev_group; test ! -e %[1]s/master", tapOf("db"))
 	l.ferry("move", "db", "--to", there.name)
+
+	there.sh("tc qdisc del dev $(basename %s) clsact", tapOf("db"))
+	l.eventually("a TAP without its filter counts as unplugged", func() bool { return l.vm("db").State == "unplugged" })
 }
 
 func TestARenamedDomainIsNotLeftOnNoNetwork(t *testing.T) {

@@ -51,7 +51,7 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 		asks.Go(func() {
 			needs, err := a.domains.NeedsOf(ctx, vm.Spec())
 			if vm.State().Unplugged {
-				err = fmt.Errorf("an interface of %s that was on a tenant's network has been unplugged; run `ferry vm release %[1]s`, and adopt it again", name)
+				err = fmt.Errorf("an interface of %s that was on a tenant's network has been unplugged, or has lost Ferry's tc filter; run `ferry vm release %[1]s`, and adopt it again", name)
 			}
 			mu.Lock()
 			defer mu.Unlock()

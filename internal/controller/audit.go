@@ -112,7 +112,7 @@ func (c *Controller) auditDomains() (wrong []*ferryv1.WrongRecord) {
 
 func unplugged(vm string) *ferryv1.WrongRecord {
 	return &ferryv1.WrongRecord{
-		Vm: vm, Problem: fmt.Sprintf("an interface of %s has been unplugged, and is off its tenant's network even if it was plugged in again", vm),
+		Vm: vm, Problem: fmt.Sprintf("an interface of %s is off its tenant's network: it has been unplugged, if only for a moment, or has lost Ferry's tc filter", vm),
 		Remedy: fmt.Sprintf("run ferry vm release %s, and adopt it again", vm),
 	}
 }

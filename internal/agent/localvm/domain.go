@@ -146,7 +146,7 @@ func (h *Host) watchDomain(c *Copy) {
 	var wasSuspended, wasUnplugged bool
 	for c.Domain() != nil && wait.For(h.ctx, diskWatchInterval) && c.State().Gate != "" {
 		if suspended, err := c.Domain().Suspended(); err == nil {
-			unplugged := c.State().Gate == fleet.Running && slices.ContainsFunc(c.Domain().TAPs(), tap.TAP.IsGone)
+			unplugged := c.State().Gate == fleet.Running && c.port.InterfaceRemoved()
 			c.update(func(s *State) { s.Suspended, s.Unplugged = suspended && wasSuspended, unplugged && wasUnplugged })
 			wasSuspended, wasUnplugged = suspended, unplugged
 		}
@@ -224,9 +224,16 @@ func (d *domainPorts) Expect(source netip.Addr) error {
 	return d.each(func(port Port) error { return port.Expect(source) })
 }
 
-func (d *domainPorts) Deliver() error         { return d.each(Port.Deliver) }
-func (d *domainPorts) Redirect() error        { return d.each(Port.Redirect) }
-func (d *domainPorts) InterfaceRemoved() bool { return false }
+func (d *domainPorts) Deliver() error  { return d.each(Port.Deliver) }
+func (d *domainPorts) Redirect() error { return d.each(Port.Redirect) }
+
+// InterfaceRemoved also counts a TAP that went while no agent ran, and so has no port.
+func (d *domainPorts) InterfaceRemoved() bool {
+	d.mu.Lock()
+	ports := slices.Clone(d.ports) // a pause must not wait for the kernel's answers
+	d.mu.Unlock()
+	return slices.ContainsFunc(d.kept.TAPs(), tap.TAP.IsGone) || slices.ContainsFunc(ports, Port.InterfaceRemoved)
+}
 
 // Delivered is not asked of a domain, whose pause is QEMU's.
 func (d *domainPorts) Delivered() uint64 { return 0 }
