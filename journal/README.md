@@ -259,6 +259,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 128: a move wakes a sleeping domain, and freezes it until the job's deadline](bug-128-a-sleeping-guest.md) | Fixed. |
 | [Bug 129: a domain that is off its tenant's network is listed as running](bug-129-an-interface-plugged-in-again.md) | Fixed. |
 | [Bug 130: a renamed domain is adopted "on your own network", and is on none](bug-130-a-renamed-domain.md) | Fixed. |
+| [Bug 131: `ferry vm adopt` fails because Ferry adopts the same domain](bug-131-two-adoptions-at-once.md) | Fixed. |
 
 ## Writing an entry
 

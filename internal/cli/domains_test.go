@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -44,7 +46,14 @@ func TestAReleasedDomainIsNotAdoptedFromARestoredRecord(t *testing.T) {
 		return r.copies["r0h0"]["restarted"] != nil
 	})
 	r.wantBoots("released@r0h0 restarted@r0h0 restarted@r0h0")
-	r.expect(exitRefused, "host check r0h0", "may have been released")
+	r.expect(exitRefused, "host check r0h0 --wait 0s", "may have been released")
+
+	// Half way through this adoption, the domain looks like one that libvirt has started again.
+	var polls atomic.Int32
+	r.onConfirmAbsent.Store("released", func() {
+		r.onPoll.Store("r0h0", func(*agentv1.StatusRequest) { polls.Add(1) })
+		eventually(time.Minute, func() bool { return polls.Load() >= 2 })
+	})
 	r.expect(0, "vm adopt released --at r0h0")
 	r.wantBoots("released@r0h0 restarted@r0h0 restarted@r0h0 released@r0h0")
 }

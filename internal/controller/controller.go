@@ -63,6 +63,7 @@ type Controller struct {
 	savingVouched sync.Mutex
 
 	backingFiles backingFiles
+	adopting     sync.Map // see takeAdoptionTurn
 
 	sharedHostList   atomic.Pointer[fleet.Edition] // see shareHostListNow
 	stalledHostLists sync.Map                      // has the hosts that have failed to show their lists

@@ -136,7 +136,29 @@ func (c *Controller) describeDomains(ctx context.Context, host string) ([]*agent
 	return answer.Msg.Domains, nil
 }
 
+// takeAdoptionTurn keeps an operator's adoption of a domain and Ferry's own from undoing each
+// other's steps. If one is under way, it returns only a channel that is closed when that has ended.
+func (c *Controller) takeAdoptionTurn(name string) (done func(), other <-chan struct{}) {
+	ended := make(chan struct{})
+	if earlier, busy := c.adopting.LoadOrStore(name, ended); busy {
+		return nil, earlier.(chan struct{})
+	}
+	return func() {
+		c.adopting.Delete(name)
+		close(ended)
+	}, nil
+}
+
 func (c *Controller) adopt(ctx context.Context, t *term, domain foundDomain, wishes adoption.Wishes) error {
+	done, other := c.takeAdoptionTurn(domain.Name)
+	for ; other != nil; done, other = c.takeAdoptionTurn(domain.Name) {
+		select {
+		case <-other:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	defer done()
 	if vm, exists := c.currentVMs(ctx, domain.Name)[domain.Name]; exists {
 		if vm.Hypervisor != fleet.Libvirt || vm.Domain.UUID != domain.Uuid {
 			return fmt.Errorf("there is already a different VM of that name, on %s; delete or release that VM, or rename the domain", vm.Host)
@@ -288,6 +310,11 @@ func (c *Controller) checkNotStrayed(vm fleet.VM) error {
 
 // followRestart takes back a domain that libvirt has started again on its own host, as after a reboot.
 func (c *Controller) followRestart(ctx context.Context, record fleet.VM) {
+	done, other := c.takeAdoptionTurn(record.Name)
+	if other != nil {
+		return // a later poll looks again
+	}
+	defer done()
 	ctx, cancel := context.WithTimeout(ctx, followRestartTimeout)
 	defer cancel()
 	err := func() error {
