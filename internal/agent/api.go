@@ -399,6 +399,9 @@ func (a *api) Reassert(ctx context.Context, req *connect.Request[agentv1.Reasser
 	if err := a.vms.CheckKept(ctx, req.Msg.Vm); err != nil {
 		return reply[agentv1.ReassertResponse](nil, err)
 	}
+	if err := a.vms.CheckJoined(req.Msg.Vm); err != nil {
+		return reply[agentv1.ReassertResponse](nil, err)
+	}
 	vm, err := a.find(req.Msg.Vm)
 	if err != nil {
 		return reply[agentv1.ReassertResponse](nil, err)

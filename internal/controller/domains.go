@@ -362,6 +362,21 @@ func (c *Controller) checkMayDelete(ctx context.Context, req *ferryv1.DeleteVMsR
 	return nil
 }
 
+// announceRelease follows the removal of a domain's record. If the domain is shut off, its host keeps it off its
+// bridges until it has read that, and so would vouch for the record if a restore brought it back.
+func (c *Controller) announceRelease(ctx context.Context, vm fleet.VM) error {
+	host, _ := c.fleet.Host(vm.Host)
+	if vm.Hypervisor != fleet.Libvirt || !vm.Attached() || !host.HasAgent() || host.Down && host.Report.Silent() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, announceReleaseTimeout)
+	defer cancel()
+	if err := c.haveRecordRead(ctx, vm); err != nil && connect.CodeOf(err) != connect.CodeNotFound { // as it is with no copy
+		return errorf(connect.CodeAborted, "%s is no longer Ferry's, but %s may still keep it off its bridges: %v\n  try: see that the agent and libvirt run there; the agent then gives them back by itself", vm.Name, vm.Host, messageOf(err))
+	}
+	return nil
+}
+
 // onlyLibvirtBoots is the answer to a request to boot a domain.
 func onlyLibvirtBoots(vm inventory.VM) error {
 	if vm.State == ferryv1.InDoubt {

@@ -100,6 +100,9 @@ const (
 // maxGrace bounds how long a guest may be given to shut down, since it cannot be moved meanwhile.
 const maxGrace = time.Hour
 
+// announceReleaseTimeout is how long `ferry vm release` waits for a host to give a domain its bridges back. It is a guess.
+const announceReleaseTimeout = 30 * time.Second
+
 // followRestartTimeout bounds one try at taking back a domain that libvirt has started again. It is a
 // guess, with room for an emulated host.
 const followRestartTimeout = 30 * time.Second

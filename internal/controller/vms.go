@@ -94,7 +94,7 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 			if err != nil {
 				return err
 			}
-			return c.forgetReboots(ctx, name)
+			return cmp.Or(c.forgetReboots(ctx, name), c.announceRelease(ctx, vm))
 		})
 	}
 	err = deletes.Wait()

@@ -47,6 +47,19 @@ func (h *Host) resolve(leftover domain.Leftover) error {
 	return err
 }
 
+// CheckJoined gives a domain that is shut off its bridges back at once, if it has been released.
+func (h *Host) CheckJoined(vm string) error {
+	for _, joined := range h.config.Domains.UnkeptJoined() {
+		if joined.Name != vm {
+			continue
+		}
+		if err := h.unjoinIfReleased(joined); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // unjoinIfReleased is for a domain that was released while it was shut off, or has gone to another host. A first
 // look comes without the VM's room, so as not to hold up the agent that is taking the domain back.
 func (h *Host) unjoinIfReleased(joined libvirt.Joined) error {
