@@ -12,3 +12,5 @@ nothing kept its frames from the host's own stack, and it was listed as `running
 **Cost.** One more netlink request a second for each external VM. Until it is connected again the interface is unfiltered, like any new one.
 
 **Tests.** `TestAnInterfaceThatLeavesAndReturnsCountsAsRemoved`.
+
+**Tried again.** An independent tester repeated the round trip, removed the filter and the qdisc by hand, and put an `ingress` qdisc in their place. The VM was connected again each time. Churn of other interfaces and filters for 15 s caused no false removal.

@@ -14,3 +14,5 @@ An independent tester found these four.
 **Cost.** A script that passes an empty flag to mean its default now exits 2.
 
 **Tests.** `TestAnOrderWithAMalformedDurationIsRefused`, `TestAnAdoptionThatFailsIsNotRecordedAsDone`, `TestAnEmptyFlagIsBadInput` and `TestAThirdPartysNamesAreChecked`.
+
+**Tried again.** An independent tester repeated the empty flags, and searched the documents, the tests and the commands that Ferry prints for one that passes an empty flag. None was found. An empty entry in a list is refused too, and completion still works.

@@ -11,3 +11,5 @@
 **Cost.** One call for each of the tenant's hosts. An agent that does not answer is passed over, so that one dead host does not fail the command; its host may drop the claims until the agent is back.
 
 **Tests.** `TestATenantsHostsKnowOfAVirtualIPOnceItIsAllowed`.
+
+**Tried again.** An independent tester allowed and revoked an address in turn with both reflectors frozen, and allowed it with another host's agent frozen or killed. The other host took the claims after each `--allow`, and none after a `--revoke`.

@@ -13,3 +13,6 @@ If 64 hosts, or all that are open, refuse a stopped VM, it stays where it is, an
 **Cost.** One call for each such stopped VM and host. As with other obstacles, a host that does not answer the question is taken to have none, and an older agent names none.
 
 **Tests.** `TestAHostWhoseLinkIsTooSmallIsGivenNoVM`.
+
+**Tried again.** An independent tester repeated the case, and drained running and stopped VMs of such a tenant into a fleet where one host could carry them. All went to that host.
+`ferry vm create` and `ferry vm start` still choose a host without asking it, and so may fail, naming the MTU, though another would do. `--at` is the way on.
