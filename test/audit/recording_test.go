@@ -138,12 +138,23 @@ func (s *shift) compareMemories(v *tenantVM, p record.Phase) {
 		if source == nil || destination == nil {
 			return
 		}
-		if had, has := source.memory(), destination.memory(); had != nil && has != nil {
+		if had, has := source.memory(), destination.memory(); had != nil && has != nil && !s.resumedByAnother(p) {
 			if s.count("memories compared"); !bytes.Equal(had, has) {
 				s.broken("P6", "%s differs between %s and %s at the commit", v.name, p.From, p.To)
 			}
 		}
 	})
+}
+
+// resumedByAnother reports whether the agent that the audit holds at a commit has been killed, and the next has resumed the VM.
+func (s *shift) resumedByAnother(p record.Phase) bool {
+	var killed bool
+	s.write(func(r *record.Record) {
+		killed = slices.ContainsFunc(r.Faults, func(f *record.Fault) bool {
+			return (f.Kind == "kill" || f.Kind == "freeze-kill") && f.Nodes[0] == p.To && f.To > p.At
+		})
+	})
+	return killed && slices.ContainsFunc(readRuns()[p.VM], func(r *record.Run) bool { return r.Host == p.To && r.From > p.At })
 }
 
 // routeTables are the endpoints' kernels' tables, and what each held when it was last read.
