@@ -14,3 +14,5 @@ And the host refuses every boot from a file that is a base image, whether or not
 **Tests.** `TestARestoredVMDoesNotBootFromWhatHasBecomeABaseImage` and `TestADiskThatHasBecomeABaseImageIsNotBooted`.
 
 **Review.** An independent tester repeated the case, also with the overlay's VM running and with its host dead, and the boot was refused. But it went ahead if no VM on record had an overlay of the image just then. The host's check was added for that.
+
+A second tester repeated all three cases, and each boot was refused.

@@ -13,3 +13,5 @@ such a start is waiting for storage, and launches nothing afterwards.
 **Cost.** After the store has begun again, a host whose storage hangs in a launch vouches 10 s later. An agent of release 0.1 has this bug until it is upgraded.
 
 **Test.** `agent.TestAHostVouchesForNoStoreThatMayHaveForgottenAStart`.
+
+A second tester repeated the case 3 times, and one copy ran. In about 700 creates, starts, reboots, stops, deletions and drains, across changes of leader and restarts of the store, the fix refused none.

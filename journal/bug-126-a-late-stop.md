@@ -12,3 +12,5 @@ When the packets passed again, 3 s after the cut, the first request arrived and 
 **Cost.** A new field in both requests. A controller or an agent of release 0.1 has this bug until it is upgraded.
 
 **Test.** `agent.TestAFormerLeadersLateRequestStopsNoVM`.
+
+A second tester repeated the case twice, and the new VM ran on. No stop or deletion was refused for its term across changes of leader and restarts of the store.

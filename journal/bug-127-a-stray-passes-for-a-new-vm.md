@@ -12,3 +12,5 @@ The new VM was listed as `running`, `ferry audit` agreed, and `ferry vm discard`
 **Cost.** One more call to the host if its last report has such a copy, or it has yet to report to this leader.
 
 **Test.** `cli.TestAStrayCopyPassesForNoNewVMOfItsName`.
+
+A second tester repeated both cases. Each create was refused, and the stray could be discarded. With one host dead, a create across a change of leader took 3 to 5 s, as a deletion did.

@@ -53,6 +53,7 @@ See `TestAVMOutlastsAnotherVMsDeletionBetweenAWipeAndARestart`.
 An independent tester found a second case on real processes, which is fixed. A VM is deleted while the host that had it last is declared down, and its record names an earlier host: it is a backup's, or that of a register which stood still
 while the VM moved. The tombstone is just above that record, and so below the host's permit. When the host returned, it put the VM back, stopped. A higher sequence would also lock out a newer VM with that MAC.
 So such a tombstone now has a serial that covers every earlier permit, and the store lets no host put back a stopped VM of that name under one (`TestAVMThatIsDeletedAfterARestoreIsNotPutBackByALaterHost`). A copy that still runs can claim its record as before.
+Both cases were then repeated on real processes, also with one more wipe before the host returned, and the VM stayed deleted. That host's other VM came back, as did a new VM with the deleted one's name and MAC.
 
 That tester found no other flaw with a frozen keeper, a dead agent, a false fence, a VM in doubt, audits before the fence, or a random mix of lost hosts, lost controllers' disks, wipes and restores.
 
