@@ -231,15 +231,15 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 101: a backup makes a running host pass for powered off](bug-101-a-restored-down.md) | Fixed. |
 | [Bug 103: a host that comes back on the old release gets records that it cannot read](bug-103-an-old-host-comes-back.md) | Fixed. |
 | [Bug 105: two tenants can share a route distinguisher](bug-105-one-distinguisher-for-two-tenants.md) | Fixed. |
-| [Bug 106: a server behind another speaker is `unknown` for good](bug-106-third-parties-stay-unknown.md) | Fixed. |
+| [Bug 106: a server behind another speaker is `unknown` for good](bug-106-third-parties-stay-unknown.md) | Fixed in part. |
 | [Bug 109: a create that is refused late destroys a running VM](bug-109-a-refused-create-destroys-a-vm.md) | Fixed. |
-| [Bug 110: a restore puts a host back in its old rack](bug-110-a-restored-rack.md) | Fixed. |
+| [Bug 110: a restore puts a host back in its old rack](bug-110-a-restored-rack.md) | Fixed in part. |
 | [Bug 111: a host that is launching a VM is called safe after a change of leader](bug-111-safe-while-it-launches.md) | Fixed. |
 | [Bug 125: a host vouches while it launches a VM that the store has forgotten](bug-125-vouching-while-it-launches.md) | Fixed. |
 | [Bug 126: a former leader's late request destroys a new VM of the same name](bug-126-a-late-stop.md) | Fixed. |
 | [Bug 127: a stray copy passes for a new VM of its name](bug-127-a-stray-passes-for-a-new-vm.md) | Fixed. |
 | [Bug 112: a restore connects a deleted external VM again](bug-112-a-deleted-server-comes-back.md) | Fixed. |
-| [Bug 113: a new VM gets the address of a forgotten server behind another speaker](bug-113-a-forgotten-servers-address.md) | Fixed. |
+| [Bug 113: a new VM gets the address of a forgotten server behind another speaker](bug-113-a-forgotten-servers-address.md) | Fixed in part. |
 | [Bug 114: the procedure for changing the store's members leaves the daemons with the old list](bug-114-a-change-of-members-half-done.md) | Fixed. |
 | [Bug 102: a restore across a rotation voids the hosts' permits](bug-102-a-restore-across-a-rotation.md) | Fixed. |
 | [Bug 107: a backup overrules what a host without a copy knows](bug-107-a-backup-over-a-hosts-record.md) | Fixed. |
@@ -248,7 +248,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 108: a domain that is destroyed in its pause runs on at the destination](bug-108-a-destroy-in-the-pause.md) | Fixed. |
 | [Bug 119: a destination that is late is said to be unable to run a domain](bug-119-a-late-destination-is-refused.md) | Fixed. |
 | [Bug 115: a VM that a restore brings back writes to a base image](bug-115-a-restored-vm-writes-a-base-image.md) | Fixed. |
-| [Bug 116: after a restart of the store, a host's new address leaves its VMs deaf](bug-116-an-old-address-taken-for-a-host.md) | Fixed. |
+| [Bug 116: after a restart of the store, a host's new address leaves its VMs deaf](bug-116-an-old-address-taken-for-a-host.md) | Fixed in part. |
 | [Bug 117: a drain leaves a stopped VM behind without a word](bug-117-a-stopped-vm-left-unnamed.md) | Fixed. |
 | [Bug 118: once the store has begun again, a stuck keeper holds up its whole host](bug-118-a-stuck-keeper-holds-up-its-host.md) | Fixed in part. |
 | [Bug 120: a restore adopts a released domain again](bug-120-a-released-domain-comes-back.md) | Fixed. |

@@ -1,6 +1,6 @@
 # Bug 106: a server behind another speaker is `unknown` for good
 
-**State:** fixed.
+**State:** fixed in part.
 
 **How it showed.** An independent tester restarted the whole store. `ferry vm list` then had every server behind FRR as `unknown`, while a repeated `ferry vm create` said `running`.
 
@@ -12,4 +12,7 @@
 
 **Test.** `TestAServerBehindAThirdPartyIsStillRunningAfterTheStoreRestarts`.
 
-**Review.** An independent tester repeated the case with FRR, and the servers stayed `running`. So is one that was deleted, and whose record a restore has brought back: only `ferry audit` shows that ([bug 112](bug-112-a-deleted-server-comes-back.md)).
+**Review.** An independent tester repeated the case with FRR, and the servers stayed `running`.
+
+**Still open.** The tester also found that a server is listed as `running` if it was deleted, and a restore has brought its record back. Only `ferry audit` shows that ([bug 112](bug-112-a-deleted-server-comes-back.md)),
+because a VM's state does not take the routes into account. No fix has been tried. `TestADeletedServerIsNotListedAsRunningAfterARestore` shows it, and is expected to fail.

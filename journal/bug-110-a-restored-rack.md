@@ -1,6 +1,6 @@
 # Bug 110: a restore puts a host back in its old rack
 
-**State:** fixed.
+**State:** fixed in part.
 
 **How it showed.** An independent tester took a backup, moved a host to the rack r0, and restored the backup. `ferry drain r0` then moved a VM onto that host, and called r0 safe to power off.
 
@@ -14,4 +14,7 @@ Once a store has been wiped or restored, such a report keeps that rack from bein
 **Tests.** `TestARestoreTakesNoHostOutOfItsRack` and `TestARackIsNotSafeWhileARestoredHostSaysThatItIsThere`.
 
 **Review.** An independent tester repeated the case, and then also emptied the controllers' disks. The rack was not called safe, with the agent running or stopped, and the advice worked.
-Until it is followed, a drain may still move VMs onto that host, and `ferry audit` says nothing of it.
+But `ferry audit` said nothing of that host. It now names it, and exits 1 (`TestAnAuditNamesARestoredHostThatSaysItIsInAnotherRack`).
+
+**Still open.** Until the advice is followed, a drain may move VMs onto that host, because plans go by the records' racks. They run there, and the rack is not called safe. No fix has been tried.
+`TestADrainMovesNoVMToARestoredHostThatSaysItIsInTheRack` shows it, and is expected to fail.

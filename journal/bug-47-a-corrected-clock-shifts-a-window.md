@@ -34,6 +34,7 @@ The heartbeats also sum up the hosts' corrections, and a job that is by a guess 
   come before the order. The deadline shifts by the step. `TestAnOrderByAGuessKeepsItsDeadlineThroughAStepAndARebootOfTheStore` shows it, and is expected to fail. To refuse such orders would avoid it, but would refuse the drain
   of a rack that is cut off just when a controller starts.
 - Two hosts answer, but fewer than two know the time, as when the others have rebooted too. One host that disagrees with the controller's clock looks the same whether it lies or the clock was stepped, so the guess stands.
+  `TestAJobKeepsItsDeadlineThroughAStepAndARebootOfTheStoreAndAllHostsButOne` shows it, and is expected to fail.
 
 **Cost.** A change of leader takes one more call, or half a second if most hosts do not answer. A job's record has the new field `by_guessed_clock`. While only one host answers a new leader, a move that it has taken over finishes only if that host has the time that the leader has guessed. An agent of release 0.1 has none.
 Unless two of the first hosts to answer late agree, such jobs wait two seconds for more.

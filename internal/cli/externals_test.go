@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
@@ -8,6 +9,7 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -84,6 +86,72 @@ func TestAForgottenServerKeepsItsAddress(t *testing.T) {
 	r.mu.Unlock()
 	if got := <-ended; got.code != 0 {
 		t.Errorf("%+v", got)
+	}
+}
+
+// After the backup, the VM was deleted, and a server was registered with its address.
+func TestADeletedVMDoesNotBootWithAForgottenServersAddress(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, "vm create deleted --at r0h0")
+	r.expect(0, "vm create kept --at r0h0")
+	r.expect(0, "vm stop deleted kept")
+	deleted := r.record("deleted")
+	server := fleet.NIC{VNI: deleted.VNI, MAC: fleet.MAC{2, 0x77, 5: 9}, IP: deleted.IP}
+	route := location.At(server, must.Get(r.ledger.Host(t.Context(), "frr")).Addr, 1)
+	r.restoreWithRoutes(reflector.Difference{Has: &route, Hosts: []string{"r0h0", "r0h1", "r1h0"}})
+	r.awaitVouching()
+
+	for _, verb := range []string{"start", "reboot", "create"} {
+		r.expect(3, "vm "+verb+" deleted", "a server behind frr", "ferry vm delete deleted")
+	}
+	r.expect(0, "vm start kept")
+	r.wantBoots("deleted@r0h0 kept@r0h0 proof@r1h0 kept@r0h0")
+}
+
+// The server took over the VM's MAC too, so its route passes for the VM's own.
+func TestADeletedVMDoesNotBootWithAForgottenServersMAC(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 113, "has booted with the server's MAC")
+	defer bug.End()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, "vm create deleted --at r0h0")
+	r.expect(0, "vm stop deleted")
+	vm := r.record("deleted")
+	former := location.At(vm.NIC, rigHost("r0h0", 1).Addr, vm.Sequence)
+	present := location.At(vm.NIC, must.Get(r.ledger.Host(t.Context(), "frr")).Addr, vm.Sequence+2)
+	r.restoreWithRoutes(reflector.Difference{VM: "deleted", Want: &former, Has: &present, Hosts: []string{"r0h0", "r0h1", "r1h0"}})
+	r.awaitVouching()
+
+	ended := make(chan result, 1)
+	go func() { ended <- r.run("vm start deleted") }()
+	r.await("the start is refused, or the VM boots", func() bool { return len(ended) > 0 || !r.record("deleted").Stopped })
+	r.mu.Lock()
+	r.wrongRoutes = nil
+	r.mu.Unlock()
+	if got := <-ended; !r.record("deleted").Stopped {
+		bug.Errorf("the deleted VM has booted with the server's MAC: %+v", got)
+	}
+}
+
+// The server was deleted after the backup, so every host has its tombstone.
+func TestADeletedServerIsNotListedAsRunningAfterARestore(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 106, "the deleted server is listed as running")
+	defer bug.End()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, createServer)
+	before := r.record("server")
+	route := location.At(before.NIC, must.Get(r.ledger.Host(t.Context(), "frr")).Addr, before.Sequence)
+	tombstone := location.Route{Key: route.Key, Sequence: before.Sequence + 1}
+	r.restoreWithRoutes(reflector.Difference{VM: "server", Want: &route, Has: &tombstone, Hosts: []string{"r0h0", "r0h1", "r1h0"}})
+
+	r.expect(1, "audit", "server was deleted")
+	if list := r.expect(0, "vm list server"); strings.Contains(list, "running") {
+		bug.Errorf("the deleted server is listed as running:\n%s", list)
 	}
 }
 

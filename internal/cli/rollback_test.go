@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -335,4 +337,37 @@ func TestARackIsNotSafeWhileARestoredHostSaysThatItIsThere(t *testing.T) {
 		return strings.Contains(r.run("host check r0 --wait 0s").stdout, "r0h1 says that it is in r0")
 	})
 	r.expect(3, "host check r0 --wait 0s", "ferry cordon r0h1")
+}
+
+// restoreRackThatOnlyTheHostKnows returns once the leader has heard that r0h1 is in r0.
+func (r *rig) restoreRackThatOnlyTheHostKnows() {
+	r.restoreRack(func() {
+		must.Do(r, os.RemoveAll(r.disk))
+		r.refusedRacks.Store("r0h1", "r0")
+	})
+	r.awaitVouching()
+}
+
+func TestAnAuditNamesARestoredHostThatSaysItIsInAnotherRack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.restoreRackThatOnlyTheHostKnows()
+	r.expect(1, "audit", "r0h1 says that it is in r0", "ferry cordon r0h1")
+	r.refusedRacks.Store("r0h1", "r1") // some other setting is refused
+	r.await("the audit is clean", func() bool { return r.run("audit").code == 0 })
+}
+
+func TestADrainMovesNoVMToARestoredHostThatSaysItIsInTheRack(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 110, "would move web to r0h1")
+	defer bug.End()
+	r := newRig(t)
+	r.restoreRackThatOnlyTheHostKnows()
+	r.expect(0, "vm create web --at r0h0")
+	r.expect(0, "cordon r1h0")
+
+	got := r.run("drain r0 --dry-run")
+	if regexp.MustCompile(`web .* r0h0 +r0h1 `).MatchString(got.stdout) {
+		bug.Errorf("the drain would move web to r0h1, which is in r0:\n%s", got.stdout)
+	}
 }

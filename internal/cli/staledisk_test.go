@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -302,6 +304,34 @@ func TestAHostsOldAddressIsNotTakenForAForgottenHost(t *testing.T) {
 	r.expect(0, "cordon r0h1")
 	r.expect(0, "host check r0h1")
 	r.expect(0, "vm start off")
+}
+
+// The backup is from after the change, but a host that the store has forgotten might have taken the address since.
+func TestAHostsOldAddressIsNotTakenForAForgottenHostAfterARestore(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 116, "(?s)is refused.*10.0.0.3")
+	defer bug.End()
+	r := newRig(t)
+	r.expect(0, "vm create off --at r1h0")
+	r.expect(0, "vm stop off")
+	r.store.Restart()
+	r.afterLeaderRestarts()
+	r.awaitVouching()
+	r.expect(0, "vm delete proof")
+	r.expect(0, "host readdress r1h0 --addr 10.0.0.50")
+	r.mu.Lock()
+	r.nextHops = []string{rigHost("r1h0", 3).Addr.String()}
+	r.mu.Unlock()
+	r.restoreWithRoutes()
+
+	var got result
+	r.await("the hosts have shown their routes", func() bool {
+		got = r.run("vm start off")
+		return got.code == 0 || strings.Contains(got.stdout+got.stderr, "10.0.0.3")
+	})
+	if got.code != 0 {
+		bug.Errorf("the start is refused: %+v", got)
+	}
 }
 
 // A restore has put the host's old address back for a while, and the route that was made then has the record's sequence.

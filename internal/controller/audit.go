@@ -34,6 +34,7 @@ func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequ
 		return nil, err
 	}
 	misplaced = append(misplaced, c.auditDomains()...)
+	contradictory = append(contradictory, c.auditRacks()...)
 	found, err := c.routes.Audit(ctx, recordsOf(c.fleet.Hosts("")))
 	if err != nil {
 		return nil, connect.NewError(connect.CodeAborted, err)
@@ -122,6 +123,20 @@ func renamed(old, name string) *ferryv1.WrongRecord {
 		Vm: old, Problem: fmt.Sprintf("the domain %s was adopted as %s, and its interfaces on tenants' networks reach nothing under its new name", name, old),
 		Remedy: fmt.Sprintf("run ferry vm release %s, and then adopt %s", old, name),
 	}
+}
+
+// auditRacks finds the hosts whose records may have been put back in a former rack.
+func (c *Controller) auditRacks() (wrong []*ferryv1.WrongRecord) {
+	if !c.fleet.StoreHasEverForgotten() {
+		return nil
+	}
+	for _, h := range c.fleet.Hosts("") {
+		if rack := h.Report.RefusedRack; rack != "" && rack != h.Rack && !h.Down {
+			b := inventory.InAnotherRack(h, rack)
+			wrong = append(wrong, &ferryv1.WrongRecord{Problem: b.Reason, Remedy: b.Cure})
+		}
+	}
+	return wrong
 }
 
 // withSilentAgents adds the hosts whose copies could not be checked. An agent whose answer is

@@ -35,6 +35,15 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 		return nil, err
 	}
 	existing := c.currentVMs(ctx, names...) // before Booting, which hides their states
+	var records []fleet.VM
+	for _, name := range names {
+		if vm, exists := existing[name]; exists {
+			records = append(records, vm.VM)
+		}
+	}
+	if err := c.checkNoServerIsRival(ctx, t, records); err != nil {
+		return nil, err
+	}
 	defer c.fleet.Booting(names...)()
 	if err := c.checkHostsAnswer(ctx, req.Vms); err != nil {
 		return nil, err

@@ -100,6 +100,38 @@ func (c *Controller) checkNoServerHas(ctx context.Context, t *term, vni uint32, 
 	return err
 }
 
+// checkNoServerIsRival is checkNoRivalRuns for forgotten servers. It takes all of a command's VMs, so that
+// the routes are compared once, and it passes over those that the command will not boot afresh.
+func (c *Controller) checkNoServerIsRival(ctx context.Context, t *term, vms []fleet.VM) error {
+	var own audit.Addresses
+	mayBoot := false
+	for _, vm := range vms {
+		if state := c.fleet.State(vm); vm.Hypervisor.Abilities().Boots && !ferryv1.Runs(state) && state != ferryv1.Moving {
+			own.Add(vm)
+			mayBoot = true
+		}
+	}
+	if !mayBoot {
+		return nil
+	}
+	servers, err := c.forgottenServers(ctx, t)
+	for _, server := range servers {
+		if vm, address := own.Find(server.NIC); address != "" {
+			return errorf(connect.CodeFailedPrecondition, "%s cannot boot, because %s has its address %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s, and register the server again", vm.Name, server.Name, address)
+		}
+	}
+	return err
+}
+
+// checkNoServerIsRivalOfNamed is checkNoServerIsRival for the names of VMs and groups. Those that are
+// wrong are left for eachVM to refuse.
+func (c *Controller) checkNoServerIsRivalOfNamed(ctx context.Context, t *term, names []string) error {
+	if vms, err := c.fleet.VMsNamed(names); err == nil && len(names) > 0 {
+		return c.checkNoServerIsRival(ctx, t, vms)
+	}
+	return nil
+}
+
 // reserveServers keeps the servers' addresses from the wanted VMs, unless one of those is that server.
 func reserveServers(book *address.Book, servers []fleet.Spec, wanted []*ferryv1.NewVM) {
 	for _, server := range servers {

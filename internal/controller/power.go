@@ -47,6 +47,11 @@ func (c *Controller) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (
 	if err := c.checkGroupsAreWhole(ctx, req.Names); err != nil && (!req.ToStartAgain || !isRepeated(ctx)) {
 		return nil, err
 	}
+	if req.ToStartAgain && !isRepeated(ctx) {
+		if err := c.checkNoServerIsRivalOfNamed(ctx, t, req.Names); err != nil {
+			return nil, err
+		}
+	}
 	vms, err := c.eachVM(ctx, req.Names, func(name string) error {
 		defer t.jobs.Unprepare(ctx, name, "the VM is being stopped")()
 		if req.ToStartAgain {
@@ -70,6 +75,9 @@ func (c *Controller) StartVMs(ctx context.Context, req *ferryv1.StartVMsRequest)
 		return nil, err
 	}
 	if _, err := c.fleet.HostsOf(req.At); err != nil {
+		return nil, err
+	}
+	if err := c.checkNoServerIsRivalOfNamed(ctx, t, req.Names); err != nil {
 		return nil, err
 	}
 	options := startOptions{at: req.At, fenced: req.Fenced, newDisk: req.NewDisk}

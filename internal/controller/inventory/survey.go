@@ -57,7 +57,7 @@ func (inv *Inventory) survey(ctx context.Context, place string) (unheardWitnesse
 		case oneHost && h.Rack == place:
 			blockers = append(blockers, ambiguousName(h.Name, place))
 		case everForgot && !oneHost && h.Report.RefusedRack == place && h.Rack != place && !h.Down:
-			blockers = append(blockers, inAnotherRack(h, place))
+			blockers = append(blockers, InAnotherRack(h, place))
 		case !mayBeInPlace(h):
 		case !plan.In(h.Host, place):
 			if h.holdsVMs() {
@@ -151,7 +151,8 @@ func ambiguousName(host, name string) *ferryv1.Blocker {
 	}
 }
 
-func inAnotherRack(h Host, rack string) *ferryv1.Blocker {
+// InAnotherRack is the blocker of a host whose agent names that rack, and whose record does not.
+func InAnotherRack(h Host, rack string) *ferryv1.Blocker {
 	return &ferryv1.Blocker{
 		Kind: ferryv1.BlockedByHost, Subject: h.Name,
 		Reason: fmt.Sprintf("%s says that it is in %s, and its record, which may be from a backup, has it in %s", h.Name, rack, h.Rack),

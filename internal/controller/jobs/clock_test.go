@@ -234,6 +234,32 @@ func TestAnOrderByAGuessKeepsItsDeadlineThroughAStepAndARebootOfTheStore(t *test
 	})
 }
 
+// The one host that has the time looks the same as one that lies.
+func TestAJobKeepsItsDeadlineThroughAStepAndARebootOfTheStoreAndAllHostsButOne(t *testing.T) {
+	bug := knownbug.Expect(t, 47, `has .* left, want an hour`)
+	defer bug.End()
+	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
+		s.hold()
+		s.leadByTheStoresUptime()
+		s.submit(&ferryv1.Order{Id: "drain", Drain: "r0", Deadline: durationpb.New(2 * time.Hour)})
+		s.depose()
+		s.putClocksBack(time.Hour)
+		s.store.reboot()
+		s.with(func() {
+			s.timeless = map[string]bool{}
+			for _, host := range hostNames[1:] {
+				s.timeless[host] = true
+			}
+		})
+		s.lead()
+		job, err := s.Get("drain")
+		s.must(err)
+		if left := time.Until(job.Due.AsTime()); (left - time.Hour).Abs() > time.Minute {
+			bug.Errorf("the job has %v left, want an hour", left)
+		}
+	})
+}
+
 func TestAJobThatHadNoLeaderAtItsDeadlineBlamesNoHost(t *testing.T) {
 	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
 		s.with(func() { s.dead["r0h1"] = true })

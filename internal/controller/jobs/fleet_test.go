@@ -56,6 +56,7 @@ type stage struct {
 	learned  map[string][]fleet.MAC // by host: the routes that the controller has given it
 	deaf     string                 // a host that only the controller cannot reach
 	ahead    *time.Duration         // of the ledger's time as the hosts have it; nil if they have none
+	timeless map[string]bool        // the hosts that have lost that time
 	rebooted string                 // a host that has lost its routes
 	copies   map[string]string      // each VM's host
 	moves    map[string]*act
@@ -324,7 +325,7 @@ func (a actor) Status(ctx context.Context, _ *connect.Request[agentv1.StatusRequ
 	incarnation, err := a.ledger.Incarnation(ctx)
 	status := &agentv1.StatusResponse{Incarnation: incarnation}
 	a.with(func() {
-		if a.ahead != nil {
+		if a.ahead != nil && !a.timeless[a.host] {
 			status.LedgerTimeNs = time.Now().Add(*a.ahead).UnixNano()
 		}
 		for vm, host := range a.copies {
