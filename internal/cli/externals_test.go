@@ -176,3 +176,17 @@ func TestARestoredVMDoesNotBootFromWhatHasBecomeABaseImage(t *testing.T) {
 func (r *rig) awaitVouching() {
 	r.await("every host has reported", func() bool { return r.run("vm create proof --at r1h0").code == 0 })
 }
+
+// The host has rebooted, and a job or a script keeps asking it what it holds.
+func TestAnExternalVMIsReconnectedOnAHostThatIsAskedAllTheTime(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create gateway --at r0h0 --interface eth1 --mac 02:77:00:00:00:09")
+	r.hold("r0h0", "gateway", nil)
+	r.await("the gateway is connected again", func() bool {
+		r.run("host check r0h0 --wait 0s")
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.copies["r0h0"]["gateway"] != nil
+	})
+}

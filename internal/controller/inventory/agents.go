@@ -110,10 +110,12 @@ func (inv *Inventory) ExpireReports() {
 	defer inv.mu.Unlock()
 	for _, h := range inv.hosts { // any order
 		h.report.Asked = time.Time{}
+		h.polled = time.Time{}
 	}
 }
 
-// due picks the hosts to ask at this tick: those that have waited longest.
+// due picks the hosts to poll at this tick: those that have waited longest. That a command or a job
+// has asked a host does not count, since only a poll reconnects its VMs.
 func (inv *Inventory) due() (names []string) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
@@ -123,14 +125,15 @@ func (inv *Inventory) due() (names []string) {
 		case !h.HasAgent() || h.asking:
 		case !h.Down && (h.report.Silent() || inv.unsure(h)):
 			troubled = append(troubled, h)
-		case time.Since(h.report.Asked) >= pollEvery || h.stopsChanged.After(h.report.Asked):
+		case time.Since(h.polled) >= pollEvery || h.stopsChanged.After(h.report.Asked):
 			others = append(others, h)
 		}
 	}
 	for _, hosts := range [][]*host{troubled, others} {
-		slices.SortFunc(hosts, func(a, b *host) int { return a.report.Asked.Compare(b.report.Asked) })
+		slices.SortFunc(hosts, func(a, b *host) int { return a.polled.Compare(b.polled) })
 		for _, h := range hosts[:min(len(hosts), int(pollsPerSecond*pollTick/time.Second))] {
 			h.asking = true
+			h.polled = time.Now()
 			names = append(names, h.Name)
 		}
 	}

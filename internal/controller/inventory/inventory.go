@@ -89,6 +89,7 @@ type host struct {
 	agent  agentv1.AgentServiceClient
 	report Report
 	asking bool
+	polled time.Time // when the last poll began
 
 	stopsChanged time.Time // the record of a stopped VM has come, gone or changed; the host is told at once
 }
