@@ -21,6 +21,7 @@ Two labs shared six cores of a busy machine, at times with a third. A lab has 8 
 | 95c4dec | 7201 | Fifteen new stories, not counting the runs in which they were being mended | 15 | 1 |
 | 45619df | 7202 | Five stories of rounds, and those nearest to the fixes since: the store, domains, keepers and limits | 51 | 1 |
 | 5a3f12b | 7203 | Two stories of rounds, and stories of wipes, restores, disks, tenants and keepers. Eight more were called off. | 17 | 3 |
+| 1308411 | 7204 | Rounds of an upgrade, and six short stories. Rounds with losses were called off. | 7 | 2 |
 
 The stories of the first and third rows had 1,479 moves of the client's VMs, 1,538 faults, 14,887 commands and 3,007,724 requests. They compared 1,178 memories byte for byte, and looked for 250,236 confirmed writes on disks.
 
@@ -32,15 +33,16 @@ The stories of the first and third rows had 1,479 moves of the client's VMs, 1,5
 | `routes-slow-way` | P22: routes took 812 to 836 ms, with 800 ms on the new host's way to the control plane. | Ferry's: bug 56. No request was lost. With only its way to the reflectors so slow, they took under 40 ms. |
 | `rounds-hosts`, seed 7201 | P29: a silence of 0.75 s | The audit's. The VM was not paused, and the client sent it 3 requests where 110 were due. Another lab was being built on the same cores. |
 | `rounds-upgrade`, seed 7203 | P6: a guest's memories differed. | The audit's. It killed the agent that it held at the commit, and the next one resumed the guest 0.27 s before the comparison ended. Ferry's own check found no difference. |
-| The same run, and `rounds-losses` | P21, P27, P29 and P68: moves, commands and replies timed out. | The machine's, whose load had risen above 500. The client stood still too, and a new lab could not start. The last `ferry events` found no leader, so the judge missed every event. These runs show nothing about time. |
+| The same run, and `rounds-losses` | P21, P27, P29 and P68: moves, commands and replies timed out. | The machine's, whose load had risen above 500, and whose own host took a quarter or more of its time. The client stood still too, and a new lab could not start. The last `ferry events` found no leader, so the judge missed every event. These runs show nothing about time. |
+| `rounds-upgrade` and `domains-life`, seed 7204 | P21 and P29: no controller led for over 20 s, and VMs were silent. | The machine's, it seems, which was overloaded again. The client sent at most 4 requests in each silence, and the store was too slow for a controller to take over. |
 
 ## Checks that were changed
 
-- **P6.** A comparison at the commit is dropped if the audit has killed the destination's agent since, and the VM has run there. A VM that runs changes its memory. This has not been through a run.
+- **P6.** A comparison at the commit is dropped if the audit has killed the destination's agent since, and the VM has run there. A VM that runs changes its memory. No run since is known to have met that case.
 
 ## Each promise
 
-This is the result of the latest runs that tried the promise, but for the two on an overloaded machine. "Held" means only that they found no case against it, and a note says how little of it was tried. A promise that is held or not checked
+This is the result of the latest runs that tried the promise, but for the four that failed on an overloaded machine. "Held" means only that they found no case against it, and a note says how little of it was tried. A promise that is held or not checked
 here may have a test elsewhere, or a bug in [the known issues](../README.md#known-issues) that no story provokes. Of those, bugs 27, 47, 68 and 69 were not tried, nor what is left of 15, 16, 26, 33, 71, 100 and 118.
 
 | Promise | Result | Note |
