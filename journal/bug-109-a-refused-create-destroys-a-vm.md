@@ -9,6 +9,8 @@ When the refusal came, the first command destroyed that running VM, deleted its 
 
 **Fix.** It withdraws only the record that it wrote, and destroys nothing. It marks that record as stopped, has the host confirm that it holds no copy, and then deletes that very record.
 
+At first it took the record from before the VM's disk was identified for its own, and so left that of a VM with a disk. That was found by reading, and is mended (`TestARefusedCreateOfAVMWithADiskLeavesNoRecord`).
+
 **Cost.** One more write for a refused create. If the host cannot confirm, the record stays.
 
 **Test.** `TestARefusedCreateDestroysNoVMThatRunsByThen`.

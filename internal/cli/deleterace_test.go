@@ -93,3 +93,14 @@ func TestAStrayCopyPassesForNoNewVMOfItsName(t *testing.T) {
 	r.expect(0, "vm start web --at r0h0")
 	r.wantBoots("web@r0h0 web@r1h0 web@r0h0")
 }
+
+// Its disk is put on record before the boot, with a new permit.
+func TestARefusedCreateOfAVMWithADiskLeavesNoRecord(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.refuseBootAfter.Store("db", func() {})
+	r.expect(3, "vm create db --at r0h0 --disk /d")
+	if left := r.record("db"); left.Name != "" {
+		t.Errorf("the refusal has left %+v", left)
+	}
+}

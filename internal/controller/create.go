@@ -291,12 +291,12 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 // bootNew boots a VM whose record has just been written. If its host refuses, the
 // VM will never boot, so its name is freed again.
 func (c *Controller) bootNew(ctx context.Context, vm newVM) error {
-	_, err := c.start(ctx, vm.VM)
+	record, err := c.start(ctx, vm.VM)
 	if err == nil {
 		return nil
 	}
 	if bootWasRefused(err) && !vm.existed {
-		if err := c.withdrawRecord(ctx, vm.VM); err != nil {
+		if err := c.withdrawRecord(ctx, record); err != nil {
 			slog.Warn("cannot delete the record of a VM that failed to boot", "vm", vm.Name, "error", err)
 		}
 	}
