@@ -226,36 +226,36 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 95: a drain's deadline leaves out the wait for a leader](bug-95-a-drains-wait-for-a-leader.md) | Fixed. |
 | [Bug 96: a stopped keeper leaves a throttled VM stalled](bug-96-a-stall-without-an-end.md) | Fixed. |
 | [Bug 97: a move that is cancelled as it begins can crash libvirtd](bug-97-a-hang-up-crashes-libvirtd.md) | Fixed. |
-| [Bug 104: a store of large records cannot be backed up](bug-104-a-page-of-large-records.md) | Fixed. |
 | [Bug 98: a VM that is deleted while it boots runs on](bug-98-deleted-while-it-boots.md) | Fixed. |
+| [Bug 99: an agent that restarts puts another domain's TAP on a tenant's network](bug-99-a-taps-name-is-reused.md) | Fixed. |
+| [Bug 100: a move undoes `virsh autostart --disable`](bug-100-autostart-in-a-move.md) | Fixed in part. |
 | [Bug 101: a backup makes a running host pass for powered off](bug-101-a-restored-down.md) | Fixed. |
+| [Bug 102: a restore across a rotation voids the hosts' permits](bug-102-a-restore-across-a-rotation.md) | Fixed. |
 | [Bug 103: a host that comes back on the old release gets records that it cannot read](bug-103-an-old-host-comes-back.md) | Fixed. |
+| [Bug 104: a store of large records cannot be backed up](bug-104-a-page-of-large-records.md) | Fixed. |
 | [Bug 105: two tenants can share a route distinguisher](bug-105-one-distinguisher-for-two-tenants.md) | Fixed. |
 | [Bug 106: a server behind another speaker is `unknown` for good](bug-106-third-parties-stay-unknown.md) | Fixed in part. |
+| [Bug 107: a backup overrules what a host without a copy knows](bug-107-a-backup-over-a-hosts-record.md) | Fixed. |
+| [Bug 108: a domain that is destroyed in its pause runs on at the destination](bug-108-a-destroy-in-the-pause.md) | Fixed. |
 | [Bug 109: a create that is refused late destroys a running VM](bug-109-a-refused-create-destroys-a-vm.md) | Fixed. |
 | [Bug 110: a restore puts a host back in its old rack](bug-110-a-restored-rack.md) | Fixed in part. |
 | [Bug 111: a host that is launching a VM is called safe after a change of leader](bug-111-safe-while-it-launches.md) | Fixed. |
-| [Bug 125: a host vouches while it launches a VM that the store has forgotten](bug-125-vouching-while-it-launches.md) | Fixed. |
-| [Bug 126: a former leader's late request destroys a new VM of the same name](bug-126-a-late-stop.md) | Fixed. |
-| [Bug 127: a stray copy passes for a new VM of its name](bug-127-a-stray-passes-for-a-new-vm.md) | Fixed. |
 | [Bug 112: a restore connects a deleted external VM again](bug-112-a-deleted-server-comes-back.md) | Fixed. |
 | [Bug 113: a new VM gets the address of a forgotten server behind another speaker](bug-113-a-forgotten-servers-address.md) | Fixed in part. |
 | [Bug 114: the procedure for changing the store's members leaves the daemons with the old list](bug-114-a-change-of-members-half-done.md) | Fixed. |
-| [Bug 102: a restore across a rotation voids the hosts' permits](bug-102-a-restore-across-a-rotation.md) | Fixed. |
-| [Bug 107: a backup overrules what a host without a copy knows](bug-107-a-backup-over-a-hosts-record.md) | Fixed. |
-| [Bug 99: an agent that restarts puts another domain's TAP on a tenant's network](bug-99-a-taps-name-is-reused.md) | Fixed. |
-| [Bug 100: a move undoes `virsh autostart --disable`](bug-100-autostart-in-a-move.md) | Fixed in part. |
-| [Bug 108: a domain that is destroyed in its pause runs on at the destination](bug-108-a-destroy-in-the-pause.md) | Fixed. |
-| [Bug 119: a destination that is late is said to be unable to run a domain](bug-119-a-late-destination-is-refused.md) | Fixed. |
 | [Bug 115: a VM that a restore brings back writes to a base image](bug-115-a-restored-vm-writes-a-base-image.md) | Fixed. |
 | [Bug 116: after a restart of the store, a host's new address leaves its VMs deaf](bug-116-an-old-address-taken-for-a-host.md) | Fixed in part. |
 | [Bug 117: a drain leaves a stopped VM behind without a word](bug-117-a-stopped-vm-left-unnamed.md) | Fixed. |
 | [Bug 118: once the store has begun again, a stuck keeper holds up its whole host](bug-118-a-stuck-keeper-holds-up-its-host.md) | Fixed in part. |
+| [Bug 119: a destination that is late is said to be unable to run a domain](bug-119-a-late-destination-is-refused.md) | Fixed. |
 | [Bug 120: a restore adopts a released domain again](bug-120-a-released-domain-comes-back.md) | Fixed. |
 | [Bug 121: an interface that leaves and returns at once is never connected again](bug-121-an-interface-that-returns-at-once.md) | Fixed. |
 | [Bug 122: inputs and outcomes that were not checked](bug-122-unchecked-inputs-and-outcomes.md) | Fixed. |
 | [Bug 123: a virtual IP is allowed before the other hosts know of it](bug-123-a-virtual-ip-that-other-hosts-lack.md) | Fixed. |
 | [Bug 124: a dry run ignores the MTU](bug-124-a-dry-run-ignores-the-mtu.md) | Fixed. |
+| [Bug 125: a host vouches while it launches a VM that the store has forgotten](bug-125-vouching-while-it-launches.md) | Fixed. |
+| [Bug 126: a former leader's late request destroys a new VM of the same name](bug-126-a-late-stop.md) | Fixed. |
+| [Bug 127: a stray copy passes for a new VM of its name](bug-127-a-stray-passes-for-a-new-vm.md) | Fixed. |
 | [Bug 128: a move wakes a sleeping domain, and freezes it until the job's deadline](bug-128-a-sleeping-guest.md) | Fixed. |
 | [Bug 129: a domain that is off its tenant's network is listed as running](bug-129-an-interface-plugged-in-again.md) | Fixed. |
 | [Bug 130: a renamed domain is adopted "on your own network", and is on none](bug-130-a-renamed-domain.md) | Fixed. |

@@ -2,7 +2,7 @@
 
 **State:** fixed.
 
-**How it showed.** The test of bug 120 failed twice in about 40 runs under load. `ferry vm adopt` exited 1, because "the record has just changed".
+**How it showed.** No tester found it: the test of bug 120 failed twice in about 40 runs under load. `ferry vm adopt` exited 1, because "the record has just changed".
 
 **Cause.** Half way through an adoption, a domain looks like one that libvirt has started again. The leader then began to take it back by itself, and replaced the record under the operator's command.
 

@@ -140,3 +140,11 @@ rewritten, and so swings by several records, depending on when etcd's own commit
   had discarded its replies. The guest now has the client's address for good.
 - In one, the guest got a request late or never. With 14 guests on two cores that happened in every run that booted: one request was lost at a pause, and up to a TAP's worth came behind later ones. That is what
   `guesttap` does for [a guest that takes no frame for 3 s](../docs/qemu.md), which a starved one is. **So this test still fails if its guest gets no processor for that long.**
+
+## A machine that lost half its time
+
+For ten minutes the test machine's vCPUs lost from a quarter to most of their time to their host, beside other labs. Labs then needed one to two minutes to boot, stores lost their majorities, and some twenty lab tests failed.
+None of those failures was traced further, and no test was changed for them. Two others came under lighter load.
+
+- `TestStandIns` found no leader after its wipe of the store. Its logs show every daemon seconds late, and the store's members then losing each other with no fault. That the machine starved them is inferred.
+- **`TestABlockDeviceIsNotGivenToASecondVM` once exited 1 for a create that should have been refused with nothing changed. That is not explained,** and 240 runs on two crowded cores did not repeat it.
