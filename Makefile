@@ -78,12 +78,14 @@ test: unit
 test-all: test-ci test-simulation test-hosts
 
 # test-ci is what .ci/run runs: check, test, the unit tests under the race detector, and
-# all the other lab tests.
+# all the other lab tests. ./test shares out every core, so the audit's labs run after it.
 test-ci: check test
 	go test -race -run '^$$' $(UNITS) >/dev/null # compile first: tests would stall beside the compilers
 	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
 	@echo "go test (the lab tests that are not in test/core.txt)"
-	@$(LABS) -skip '$(CORE_LABS)' $(filter-out %/hosts %/simulation,$(shell go list ./test/...))
+	@$(LABS) -skip '$(CORE_LABS)' ./test
+	@echo "go test (the audit, and the other packages under test)"
+	@go test -count=1 -timeout 3h -p 1 -parallel $(PACKAGES_AT_ONCE) $(filter-out %/test %/hosts %/simulation,$(shell go list ./test/...))
 
 test-simulation:
 	go test -count=1 -timeout 3h ./test/simulation -steps 1000000

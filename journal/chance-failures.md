@@ -148,3 +148,14 @@ None of those failures was traced further, and no test was changed for them. Two
 
 - `TestStandIns` found no leader after its wipe of the store. Its logs show every daemon seconds late, and the store's members then losing each other with no fault. That the machine starved them is inferred.
 - **`TestABlockDeviceIsNotGivenToASecondVM` once exited 1 for a create that should have been refused with nothing changed. That is not explained,** and 240 runs on two crowded cores did not repeat it.
+
+## Two packages that each took the whole machine
+
+CI then failed in the same way with nothing else on the machine: ten of `TestDrains`, and two of the audit's episodes, lost their stores or leaders in the first minute of its last stage.
+`go test` had started `./test`, which shares out every core, together with `./test/audit`, which started seven more labs at once. When we repeated that, no core was ever idle for half a minute, 200 to 480 threads waited for one,
+and the vCPUs lost 11 to 28% of their time to their host. Guests, agents and probers have priority over a lab's store, so the store is what starves.
+
+- The audit now runs after `./test`, with one lab for every eight cores. That makes CI about five minutes longer.
+- `./test` gives out the second half of the machine only while a fifth of the cores' time is idle.
+
+No test's limits, workload or seed changed. The one other failure of that run was [bug 133](bug-133-a-registers-old-stop.md).

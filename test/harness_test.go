@@ -13,16 +13,19 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	ferrylab "github.com/tallowmere/ferry/internal/lab"
 	"github.com/tallowmere/ferry/internal/lab/fit"
 	"github.com/tallowmere/ferry/internal/lab/judge"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // workDir holds the binaries and the labs. It is on a real disk, as the store's
@@ -69,6 +72,15 @@ func binary(t testing.TB, flags ...string) string {
 var (
 	machine = thisMachine()
 	shares  = semaphore.NewWeighted(1000)
+	taken   atomic.Int64 // of the shares, by the tests that have begun
+	turn    sync.Mutex   // held by the test that is next to begin
+)
+
+// The shares are reckoned for fast cores. So the second half of them is given out only while leastIdle
+// of the cores' time goes unused: labs that starve their stores never recover. Both figures are guesses.
+const (
+	leastIdle  = 0.2
+	idleWindow = 500 * time.Millisecond
 )
 
 // thisMachine counts only the cores that taskset or a container's quota leaves to
@@ -83,10 +95,42 @@ func thisMachine() fit.Resources {
 func reserve(t *testing.T, cores float64, memory fleet.Bytes) {
 	t.Parallel()
 	share := int64(math.Ceil(1000 * min(1, max(cores/machine.Cores, 1.5*float64(memory)/float64(machine.Memory)))))
-	if err := shares.Acquire(t.Context(), share); err != nil {
-		t.Fatal(err)
+	turn.Lock()
+	defer turn.Unlock()
+	binary(t) // first, or the earliest labs would all be let in while none has begun
+	must.Do(t, shares.Acquire(t.Context(), share))
+	for others := taken.Load(); others > 0 && others+share > 500 && idlePart() < leastIdle; {
+		others = taken.Load()
 	}
-	t.Cleanup(func() { shares.Release(share) })
+	taken.Add(share)
+	t.Cleanup(func() {
+		taken.Add(-share)
+		shares.Release(share)
+	})
+}
+
+// idlePart measures for how much of the next idleWindow the tests' cores are idle.
+func idlePart() float64 {
+	idleBefore, allBefore := coreTicks()
+	time.Sleep(idleWindow)
+	idle, all := coreTicks()
+	return (idle - idleBefore) / (all - allBefore)
+}
+
+// coreTicks sums the counters of the cores that the tests may use. Time that a virtual machine loses to its host is not idle.
+func coreTicks() (idle, all float64) {
+	var own unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &own) // if this fails, no core counts, and no test waits
+	for line := range strings.Lines(string(must.Get(os.ReadFile("/proc/stat")))) {
+		var core int
+		var user, nice, system, unused, waiting, irq, softIRQ, stolen float64
+		_, err := fmt.Sscanf(line, "cpu%d %g %g %g %g %g %g %g %g", &core, &user, &nice, &system, &unused, &waiting, &irq, &softIRQ, &stolen)
+		if err == nil && !strings.HasPrefix(line, "cpu ") && own.IsSet(core) {
+			idle += unused + waiting
+			all += user + nice + system + unused + waiting + irq + softIRQ + stolen
+		}
+	}
+	return idle, all
 }
 
 // A lab is one test's: a scenario, and a directory to play it in.
