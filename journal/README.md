@@ -261,6 +261,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 130: a renamed domain is adopted "on your own network", and is on none](bug-130-a-renamed-domain.md) | Fixed. |
 | [Bug 131: `ferry vm adopt` fails because Ferry adopts the same domain](bug-131-two-adoptions-at-once.md) | Fixed. |
 | [Bug 132: a host that is asked often never gets its external VMs back](bug-132-asked-and-never-polled.md) | Fixed. |
+| [Bug 133: a controller's old record makes a lost VM a stopped one](bug-133-a-registers-old-stop.md) | Fixed. |
 
 ## Writing an entry
 

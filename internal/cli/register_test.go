@@ -190,6 +190,33 @@ func TestAVMThatIsDeletedAfterARestoreIsNotPutBack(t *testing.T) {
 	}
 }
 
+// The register has a stop, and has missed the start that followed. The host, which has lost the VM since, knows of no stop.
+func TestARegistersOldStopDoesNotMakeALostVMAStoppedOne(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	backup := r.record("db")
+	r.expect(0, "vm stop db")
+	r.expect(0, "vm create other --at r0h0") // which waits for the register
+	register := must.Get(os.ReadFile(r.disk + ".vms"))
+	r.expect(0, "vm start db --at r0h0")
+	r.afterPowerCut(func() {
+		r.store.Wipe()
+		_, _, err := r.ledger.Swap(t.Context(), must.Get(r.ledger.VM(t.Context(), "db")), backup)
+		must.Do(t, err)
+		must.Do(t, os.WriteFile(r.disk+".vms", register, 0o600))
+	})
+	r.hold("r0h0", "db", nil)
+	r.hold("r0h0", "other", nil)
+	r.setDead("r0h0", false)
+	r.register(rigHost("r0h0", 1))
+	r.await("a VM can be created", func() bool { return r.run("vm create new --at r1h0").code == 0 })
+	if r.record("db").Stopped || !r.exists("other") {
+		t.Fatalf("after the restore there are:\n%s", r.expect(0, "vm list"))
+	}
+	r.expect(0, "vm list db", "lost")
+}
+
 func TestABackupsDeletedVMDoesNotReplaceTheVMOfALostHost(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -121,6 +121,9 @@ func (t *Taker) putBackVMs(ctx context.Context) error {
 	writes.SetLimit(putBackAtOnce)
 	for _, vm := range fleet.InOrder(kept) {
 		found, exists := t.fleet.VM(vm.Name)
+		if exists && t.hostDeniesStop(found, vm) {
+			vm.Stopped = false
+		}
 		old := ledger.Entry{VM: found, Exists: exists, Incarnation: census.Incarnation}
 		next, needed := handover.PutBack(handover.Record(old), handover.Record{VM: vm, Exists: true}, vm.Host)
 		claimed := found.Incarnation == census.Incarnation // by a host that runs it
@@ -137,6 +140,14 @@ func (t *Taker) putBackVMs(ctx context.Context) error {
 		}
 	})
 	return err
+}
+
+// hostDeniesStop reports whether the VM's host has reported, and has left its record as that of a running VM. A host puts
+// back a stop that still holds, so the register has missed a start. A later disk is news that the host lacked.
+func (t *Taker) hostDeniesStop(found, registered fleet.VM) bool {
+	h, known := t.fleet.Host(registered.Host)
+	leftRunning := found.Host == registered.Host && !found.Stopped && !found.Move.UnderWay()
+	return known && !h.Down && leftRunning && found.DiskGeneration >= registered.DiskGeneration
 }
 
 // mayHaveCopy reports whether one of the VM's own hosts holds a copy. No other host has a say. A standby has
