@@ -262,6 +262,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 131: `ferry vm adopt` fails because Ferry adopts the same domain](bug-131-two-adoptions-at-once.md) | Fixed. |
 | [Bug 132: a host that is asked often never gets its external VMs back](bug-132-asked-and-never-polled.md) | Fixed. |
 | [Bug 133: a controller's old record makes a lost VM a stopped one](bug-133-a-registers-old-stop.md) | Fixed. |
+| [Bug 141: two creates boot a lost VM on a host that is safe to power off](bug-141-two-creates-boot-on-a-closed-host.md) | Fixed. |
+| [Bug 142: a lost VM is listed as running after a refused command](bug-142-a-lost-vm-listed-as-running.md) | Fixed. |
 
 ## Writing an entry
 

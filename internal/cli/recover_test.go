@@ -3,8 +3,10 @@ package cli
 import (
 	"testing"
 
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
 )
 
 const createDB = "vm create db --at r0h0 --disk /var/lib/ferry/images/db.img"
@@ -163,4 +165,33 @@ func TestRecoverNamesAKeeperThatDoesNotAnswer(t *testing.T) {
 	r.expect(0, createDB)
 	r.hold("r0h0", "db", &agentv1.Copy{Vm: "db", Gate: string(fleet.GateUnknown), Sequence: r.record("db").Sequence})
 	r.expect(3, "recover db --boot", "the keeper of db on r0h0 does not answer")
+}
+
+// duringCreate runs do while a create of db, and of a VM whose boot is held up and then refused, is under way.
+func (r *rig) duringCreate(do func()) {
+	r.Helper()
+	r.refuseBootAfter.Store("slow", do)
+	db := ferryv1.VMOf(r.record("db"), "").Spec
+	wanted := []*ferryv1.NewVM{{Spec: db}, {Spec: &ferryv1.Spec{Name: "slow", Memory: db.Memory}, At: "r1h0"}}
+	if _, err := r.api(pki.Operator).CreateVMs(r.Context(), &ferryv1.CreateVMsRequest{Vms: wanted}); err == nil {
+		r.Fatal("the create succeeded")
+	}
+	if _, waits := r.refuseBootAfter.Load("slow"); waits {
+		r.Fatal("the create ended before its boots")
+	}
+}
+
+// One create hides the VM's state from the other.
+func TestTwoCreatesDoNotBootALostVMOnAClosedHost(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.hold("r0h0", "db", nil)
+	r.expect(0, "cordon r0h0")
+	var second result
+	r.duringCreate(func() { second = r.run("vm create db --at r0h0") })
+	r.wantBoots("db@r0h0")
+	if second.code != 3 {
+		t.Errorf("the second create ended with %+v", second)
+	}
 }

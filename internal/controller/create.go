@@ -127,7 +127,8 @@ func (c *Controller) ensureRunning(ctx context.Context, t *term, vm inventory.VM
 	case host.Report.Silent():
 		return nil, ownerSilent(vm.VM)
 	case host.Report.CopyOf(vm.Name) == nil:
-		if err := c.checkMayBoot(ctx, vm.VM, false); err != nil {
+		// It may be lost, and another command may be hiding that.
+		if err := cmp.Or(c.checkHostIsOpen(vm.VM), c.checkMayBoot(ctx, vm.VM, false)); err != nil {
 			return nil, err
 		}
 	}

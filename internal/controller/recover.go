@@ -164,6 +164,9 @@ func (c *Controller) recoverByBooting(ctx context.Context, vm inventory.VM, fenc
 		return nil, err
 	}
 	defer c.fleet.Booting(vm.Name)()
+	if err := c.checkHostIsOpen(vm.VM); err != nil && vm.State == ferryv1.Lost {
+		return nil, err
+	}
 	record, err := c.reboot(ctx, vm.VM)
 	if err != nil {
 		return nil, err
@@ -229,12 +232,21 @@ func (c *Controller) checkLostMayBoot(ctx context.Context, vm inventory.VM, fenc
 	if to, _ := c.fleet.Host(vm.Move.To); vm.Move.UnderWay() && to.Report.Silent() && !fenced {
 		return errorf(connect.CodeFailedPrecondition, "%s may be running on %s, which is declared down and does not answer\n  try: confirm that %[2]s is powered off, and then run ferry recover %[1]s --boot --fenced", vm.Name, to.Name)
 	}
-	if host, _ := c.fleet.Host(vm.Host); host.Cordoned || host.Down {
+	if err := c.checkHostIsOpen(vm.VM); err != nil {
+		return err
+	}
+	return c.checkMayBoot(ctx, vm.VM, fenced)
+}
+
+// checkHostIsOpen is for a VM that is to be booted where it was lost, which the store does not count as an arrival.
+// The answer holds only for a caller that has said Booting, which keeps the host from being called safe to power off.
+func (c *Controller) checkHostIsOpen(vm fleet.VM) error {
+	if host, _ := c.fleet.Host(vm.Host); vm.Hypervisor != fleet.External && (host.Cordoned || host.Down) {
 		return errorf(connect.CodeFailedPrecondition, `%s is lost, and cannot be booted again because %s is cordoned or declared down
   try: ferry status, to see what holds %[2]s; then reopen it, and repeat this command
   To boot it on another host: ferry vm start %[1]s`, vm.Name, vm.Host)
 	}
-	return c.checkMayBoot(ctx, vm.VM, fenced)
+	return nil
 }
 
 // reboot boots a VM afresh on the host that owns it, and returns its new record. The

@@ -377,6 +377,7 @@ func (inv *Inventory) SetBooted(name string, booted bool) {
 	inv.unbooted[name] = true
 	if booted {
 		delete(inv.unbooted, name)
+		inv.arrived[name] = time.Now()
 	}
 }
 
@@ -458,8 +459,8 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.Moving
 	case h.HasAgent() && !h.report.Answered() || inv.stale[vm.Name] || fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
 		return ferryv1.Unknown
-	case h.report.Asked.After(h.vms[vm.Name]) && h.report.CopyOf(vm.Name) == nil:
-		return ferryv1.Unknown // the host has yet to vouch, or the VM would be lost
+	case h.report.Asked.After(inv.arrived[vm.Name]) && h.report.CopyOf(vm.Name) == nil:
+		return ferryv1.Unknown // it would be lost, but the host has yet to vouch, or to report since the last command
 	case inv.unbooted[vm.Name] && vm.Move.ID == "" && h.report.CopyOf(vm.Name) == nil:
 		return ferryv1.Unknown // the record only lets the host boot it
 	case h.report.CopyOf(vm.Name).GetDiskError():

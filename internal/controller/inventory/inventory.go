@@ -43,6 +43,7 @@ type Inventory struct {
 	unbooted    map[string]bool // VMs whose records allow a boot that their hosts have not confirmed
 	rebooting   map[string]int  // how many are between a VM's stop and its start
 	handingOver map[*fleet.VM]bool
+	arrived     map[string]time.Time // by VM: when its host may last have gained a copy
 	hosts       map[string]*host
 	spread      map[string]spreadCount // by group
 	tenants     map[uint32]*tenant     // by VNI
@@ -99,7 +100,7 @@ func New(store *ledger.Client, dial Dial) *Inventory {
 	inv := &Inventory{
 		dial: dial, changed: make(chan struct{}, 1),
 		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, ahead: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, unbooted: map[string]bool{}, hosts: map[string]*host{},
-		spread: map[string]spreadCount{}, tenants: map[uint32]*tenant{}, handingOver: map[*fleet.VM]bool{},
+		spread: map[string]spreadCount{}, tenants: map[uint32]*tenant{}, handingOver: map[*fleet.VM]bool{}, arrived: map[string]time.Time{},
 	}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv
@@ -145,13 +146,18 @@ func (inv *Inventory) apply(u ledger.Update) {
 	for _, name := range u.DeletedVMs {
 		inv.remove(name)
 		delete(inv.unbooted, name)
+		delete(inv.arrived, name)
 	}
 	for _, vm := range u.VMs {
 		if !u.Reset && inv.vms[vm.Name].Move != vm.Move {
 			inv.moveChanges++
 		}
 		changed := time.Now()
-		if old, known := inv.vms[vm.Name]; known && onlySettingsDiffer(old, vm) {
+		old, known := inv.vms[vm.Name]
+		if !known || mayBringCopy(old, vm) {
+			inv.arrived[vm.Name] = changed
+		}
+		if known && onlySettingsDiffer(old, vm) {
 			changed = inv.hosts[vm.Host].vms[vm.Name]
 		}
 		appeared := inv.appearedAt(vm)
@@ -170,6 +176,11 @@ func onlySettingsDiffer(old, next fleet.VM) bool {
 	return old == next
 }
 
+// mayBringCopy reports whether a change of a record may mean that its host has gained a copy.
+func mayBringCopy(old, next fleet.VM) bool {
+	return old.Host != next.Host || old.Move != next.Move || old.Stopped != next.Stopped || old.Incarnation != next.Incarnation
+}
+
 // reset forgets the records. If the store may have lost writes it remembers the
 // hosts that have agents, so that a rack is not taken for empty or open meanwhile.
 func (inv *Inventory) reset(incarnation string) {
@@ -184,6 +195,7 @@ func (inv *Inventory) reset(incarnation string) {
 	clear(inv.tenants)
 	clear(inv.underWay)
 	clear(inv.stale)
+	clear(inv.arrived)
 	for name, h := range inv.hosts {
 		h.vms = map[string]time.Time{}
 		h.used = 0

@@ -283,6 +283,28 @@ func TestAVMIsNotCalledRunningUntilItsHostHasAnsweredThisLeader(t *testing.T) {
 	})
 }
 
+func TestALostVMIsNotCalledRunningAfterAChangeThatBootsNothing(t *testing.T) {
+	moved := vmOn("r0h0", "db")
+	moved.Move = fleet.Move{ID: "m", From: "r0h1", To: "r0h0", State: fleet.Settled}
+	withRig(t, allHosts, []fleet.VM{moved}, func(_ *testing.T, r *rig) {
+		r.says("r0h0", answer{incarnation: firstIncarnation})
+		for _, change := range []func(){
+			func() { r.Booting("db")() }, // a command that is refused
+			func() {
+				moved.Sequence += 2 // an audit's repair
+				r.apply(ledger.Update{VMs: []fleet.VM{moved}})
+			},
+		} {
+			r.awaitPoll()
+			r.wantState("db", "lost")
+			change()
+			r.wantState("db", "unknown")
+		}
+		r.SetBooted("db", true)
+		r.wantState("db", "running")
+	})
+}
+
 func TestAVMIsNotCalledRunningBeforeItsHostHasBootedIt(t *testing.T) {
 	withRig(t, allHosts, nil, func(_ *testing.T, r *rig) {
 		r.SetBooted("db", false)
