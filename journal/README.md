@@ -264,6 +264,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 133: a controller's old record makes a lost VM a stopped one](bug-133-a-registers-old-stop.md) | Fixed. |
 | [Bug 141: two creates boot a lost VM on a host that is safe to power off](bug-141-two-creates-boot-on-a-closed-host.md) | Fixed. |
 | [Bug 142: a lost VM is listed as running after a refused command](bug-142-a-lost-vm-listed-as-running.md) | Fixed. |
+| [Bug 134: a restored member overrules writes that were confirmed without it](bug-134-a-restore-overrules-a-waiver.md) | Fixed in part. |
 
 ## Writing an entry
 

@@ -61,6 +61,9 @@ func newCluster(c roster.Cluster, place int) roster.Cluster {
 	if c.WholeSince == c.Epoch {
 		c.WholeSince = epoch
 	}
+	if c.Origin.Backup == c.Epoch {
+		c.Origin.Backup = epoch
+	}
 	c.Incarnation, c.Epoch = rand.Text(), epoch
 	return c
 }

@@ -20,11 +20,38 @@ import (
 
 func TestARestoreHoldsIfTheOtherMembersStartFirst(t *testing.T) {
 	t.Parallel()
-	t.Run("and wait", func(t *testing.T) { restoreLast(t, (*cluster).waitsFor) })
-	t.Run("and are told not to wait", func(t *testing.T) { restoreLast(t, (*cluster).waive) })
+	t.Run("and wait", func(t *testing.T) { restoreLast(t, func(c *cluster, _ []byte) { c.waitsFor(2) }) })
+	t.Run("and are told not to wait, once it is repeated", func(t *testing.T) { restoreLast(t, goOnAndRestoreAgain) })
 }
 
-func restoreLast(t *testing.T, meanwhile func(*cluster, ...int)) {
+// goOnAndRestoreAgain begins without the restored member, whose backup must then overrule no write until it is restored again.
+func goOnAndRestoreAgain(c *cluster, backup []byte) {
+	c.waive(2)
+	c.settle()
+	must.Work(c.ledger.Create(c.Context(), filler(3, must.Get(c.ledger.Incarnation(c.Context())))))
+	advises := func(advice string) func() bool {
+		return func() bool {
+			answer := store.AskAll(c.Context(), c.http, c.addrs)[2]
+			if answer.Serving() {
+				c.Fatal("the backup has overruled a confirmed write, or has been dropped")
+			}
+			return strings.Contains(answer.Trouble, advice)
+		}
+	}
+	c.start(2)
+	c.until("the restored member to stay out", advises("this member holds a backup"))
+	if !must.Get(c.ledger.VM(c.Context(), "filler-3")).Exists {
+		c.Fatal("a confirmed write is lost")
+	}
+	c.playAll("kill 0 1 2", "start 0 1 2")
+	c.until("the store to ask for the restore again", advises("restore again at "+c.addrs[2].String()))
+
+	c.playAll("kill 0 1 2")
+	c.restore(2, backup)
+	c.playAll("start 0 1")
+}
+
+func restoreLast(t *testing.T, meanwhile func(c *cluster, backup []byte)) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	incarnation := must.Get(c.ledger.Incarnation(t.Context()))
@@ -42,7 +69,7 @@ func restoreLast(t *testing.T, meanwhile func(*cluster, ...int)) {
 	shell("cp -a --sparse=always %s %s", c.path("data", 2), c.path("copy", 2))
 	c.start(0)
 	c.start(1)
-	meanwhile(c, 2)
+	meanwhile(c, backup.Bytes())
 	c.start(2)
 	c.settle()
 	if !must.Get(c.ledger.VM(t.Context(), "filler-0")).Exists || must.Get(c.ledger.VM(t.Context(), "filler-1")).Exists {

@@ -156,6 +156,9 @@ func considerFounding(self Report, others []Report) Step {
 	if !proven || len(c.passedOver()) > 0 || cluster.Origin.Epoch == 0 {
 		cluster.WholeSince = cluster.Epoch
 	}
+	if !proven { // a disk that is waived may hold a backup, which must not overrule what is written from now on
+		cluster.Origin.Backup = cluster.Epoch
+	}
 	return Step{
 		Action: Found, Source: c.source, Cluster: cluster, Reluctant: intact && len(missing) > 0 && !self.waives(missing),
 		Why: fmt.Sprintf("the disk of %s is the most recent that can be used", c.source.Addr),

@@ -72,7 +72,7 @@ func whileWaiting(self Report, answered []Report) Step {
 			return Step{Action: Stay, Why: fmt.Sprintf("waiting for the store to begin again from the backup at %s", restored.Addr)}
 		}
 		if self.Disk.Restored && self.Disk.Restore.Name != "" && !leader.Cluster.Origin.knows(self.Disk) {
-			return Step{Action: Stay, Why: "this member holds a backup, and the store has gone on from a restore that seems later; stop every member and restore again, or empty this member's data directory"}
+			return Step{Action: Stay, Why: "this member holds a backup, and the store has gone on from a restore or a `ferry store begin` that seems later; stop every member and restore again, or empty this member's data directory"}
 		}
 		if _, seated := SeatOf(leader.Seats, self); seated {
 			return Step{Action: Join, Why: fmt.Sprintf("%s has a seat for it", leader.Addr), Leader: leader}
@@ -89,7 +89,9 @@ func keeps(c Cluster, disk Position) bool {
 
 // unusedRestore finds a member with a restored backup that the cluster did not begin from.
 func unusedRestore(c Cluster, members []Report) (Report, bool) {
-	return find(members, func(r Report) bool { return r.Stage == Waiting && r.Disk.Restored && r.Disk.Compare(c.Origin) > 0 })
+	return find(members, func(r Report) bool {
+		return r.Stage == Waiting && r.Disk.Restored && r.Disk.Compare(c.Origin) > 0 && !c.Origin.descendsFrom(r.Disk)
+	})
 }
 
 func whileSeated(self Report, answered []Report) Step {

@@ -10,6 +10,7 @@ import (
 // written since. But a machine that remembers nothing has only its clock to take an epoch from, and a new
 // restore can then rank as such a copy does. So each restore has a name too, and each disk lists those that
 // are over. A restore that ranks too low and is in no list is left to the operator. Names never rank a disk.
+// To begin without a disk ranks as a restore does, since it is the operator's later word on which records count.
 
 // maxPastRestores bounds a report. To forget a restore only makes an old copy of its disk ask for the operator.
 const maxPastRestores = 32
@@ -69,7 +70,7 @@ func (c census) restoreInDoubt() string {
 		return fmt.Sprintf("different backups have been restored at %s and %s; stop the member whose backup you do not want, empty its data directory, and start it", rival.Addr, best.Addr)
 	}
 	if c.source.Disk.Restore.Digest != best.Disk.Restore.Digest && c.source.Disk.descendsFrom(best.Disk) {
-		return fmt.Sprintf("the restore at %s seems older than the last one that %s knows, but a clock may have been wrong; stop every member and restore again at %[1]s, or empty its data directory to give the backup up", best.Addr, c.source.Addr)
+		return fmt.Sprintf("the restore at %s seems older than the last restore or `ferry store begin` that %s knows, but a clock may have been wrong; stop every member and restore again at %[1]s, or empty its data directory to give the backup up", best.Addr, c.source.Addr)
 	}
 	return ""
 }

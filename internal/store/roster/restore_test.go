@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 func restoredDisk(name, backup string, epoch int64) Position {
@@ -60,6 +62,35 @@ func TestARestoreThatTheStoreNeverSawIsNeitherUsedNorDropped(t *testing.T) {
 				t.Errorf("after %q, lapsed %v: the leader's step is %s, because %s", past, lapsed, step.Action, step.Why)
 			}
 		}
+	}
+}
+
+// stepAfterAWaiver is what the leader does on meeting a disk without which an operator had the store begin, at epoch 61.
+func stepAfterAWaiver(t *testing.T, present, absent Position) Step {
+	founder, others := reports("w0 w0 -")
+	founder.Disk, founder.LastEpoch, founder.Waived = present, 60, founder.Members[2:]
+	founding := Next(founder, others)
+	if founding.Action != Found {
+		t.Fatalf("the store does not begin, because %s", founding.Why)
+	}
+	leader, others := reports("V v w0")
+	leader.Cluster, others[0].Cluster, others[1].Disk = founding.Cluster, founding.Cluster, absent
+	return Next(leader, others)
+}
+
+func TestARestoreDoesNotOverruleAStoreThatBeganWithoutIt(t *testing.T) {
+	for _, present := range []Position{{}, {Epoch: 30}, restoredDisk("first", "a", 40)} {
+		if step := stepAfterAWaiver(t, present, restoredDisk("second", "a", 50)); step.Action != Stay {
+			t.Errorf("from %+v: got %s, because %s", present, step.Action, step.Why)
+		}
+	}
+}
+
+func TestARestoreByAFastClockDoesNotOverruleAStoreThatBeganWithoutIt(t *testing.T) {
+	bug := knownbug.Expect(t, 134, "an operator has restored a backup")
+	defer bug.End()
+	if step := stepAfterAWaiver(t, Position{Epoch: 30}, restoredDisk("early", "a", 70)); step.Action != Stay {
+		bug.Errorf("got %s, because %s", step.Action, step.Why)
 	}
 }
 

@@ -125,7 +125,7 @@ type Position struct {
 	// and no cluster has served yet. It outranks every disk that does not descend from it.
 	Restored bool `json:"restored,omitzero"`
 
-	Backup     int64  `json:"backup,omitzero"`      // the epoch of the last restore from which it descends
+	Backup     int64  `json:"backup,omitzero"`      // the epoch of the last restore or waiver from which it descends
 	WholeSince int64  `json:"whole_since,omitzero"` // its cluster's
 	Confirmed  uint64 `json:"confirmed,omitzero"`   // an index that it knows a majority to have had
 
