@@ -265,6 +265,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 141: two creates boot a lost VM on a host that is safe to power off](bug-141-two-creates-boot-on-a-closed-host.md) | Fixed. |
 | [Bug 142: a lost VM is listed as running after a refused command](bug-142-a-lost-vm-listed-as-running.md) | Fixed. |
 | [Bug 134: a restored member overrules writes that were confirmed without it](bug-134-a-restore-overrules-a-waiver.md) | Fixed in part. |
+| [Bug 135: a VM is placed on a host whose MTU is too small](bug-135-a-host-with-a-small-mtu.md) | Fixed. |
 
 ## Writing an entry
 

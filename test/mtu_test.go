@@ -36,3 +36,16 @@ func TestAHostWhoseLinkIsTooSmallIsGivenNoVM(t *testing.T) {
 		t.Errorf("the stopped VM belongs to %s", host)
 	}
 }
+
+func TestAVMBootsOnAHostWhoseLinkIsLargeEnough(t *testing.T) {
+	l := newLab(t, fourHosts).up()
+	l.ferry("network", "create", "big", "--subnet", "10.9.0.0/24", "--mtu", "8000")
+	l.ferry("vm", "create", "old", "--tenant", "big", "--memory", "4MiB", "--at", "r0h0")
+	l.ferry("vm", "stop", "old", "--force")
+	l.ferry("vm", "create", "ballast", "--memory", "64MiB", "--at", "r0h1") // so that r0h0 is the emptier
+	if out, err := exec.Command("nsenter", fmt.Sprint("--target=", l.pid("r0h0")), "--net", "ip", "link", "set", "eth0", "mtu", "1600").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	l.eventually("r0h0 has reported its MTU, and the VM starts elsewhere", func() bool { return l.try("vm", "start", "old", "--at", "r0").code == 0 })
+	l.ferry("vm", "create", "new", "--tenant", "big", "--memory", "4MiB", "--at", "r0")
+}

@@ -153,6 +153,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 	status.LacksRoutes = a.routes.Overdue()
 	status.ReadsSignedSettings = true
 	status.RefusedRack = a.registration.refusedRack()
+	status.LinkMtu = a.kernel.LinkMTU()
 	status.CutOff = a.routes.CutOff()
 	status.NoSession = a.routes.Sessions() == 0
 	status.RoutesSince = a.routes.FilledUnder()

@@ -230,6 +230,9 @@ func satisfies(have, want fleet.Spec) bool {
 
 func (c *Controller) draftOne(ctx context.Context, spec fleet.Spec, at string, site *site, book *address.Book) (fleet.VM, error) {
 	vm := fleet.VM{Spec: spec, Host: at, Sequence: 1, Incarnation: c.fleet.Incarnation()}
+	if network, own := book.Network(spec.Tenant); own { // for its MTU
+		spec.Network = network.Network
+	}
 	var err error
 	if _, isHost := c.fleet.Host(at); spec.Hypervisor != fleet.External {
 		vm.Host, err = site.place(spec, at)

@@ -36,6 +36,8 @@ func (s *site) placeAgain(vm fleet.Spec, at, home string) (string, error) {
 			return free(a) > free(b) // the host that the refusal names
 		case a.IsTooOldFor(&vm) != b.IsTooOldFor(&vm):
 			return b.IsTooOldFor(&vm)
+		case mayCarry(vm, a) != mayCarry(vm, b):
+			return mayCarry(vm, a)
 		case a.Name == home || b.Name == home:
 			return a.Name == home
 		case a.TooOld != b.TooOld:
@@ -116,6 +118,13 @@ func free(h *plan.Host) fleet.Bytes { return h.Memory - h.Used }
 func fits(vm fleet.Spec, h *plan.Host) bool {
 	hasAccelerator := vm.Guest.Accelerator != fleet.KVM || h.Accelerator == fleet.KVM
 	return free(h) >= vm.Memory && max(h.FreeVCPUs(), 0) >= vm.Guest.CPUs && hasAccelerator
+}
+
+// mayCarry is false if the host would refuse the VM for its network's MTU. A report
+// can be out of date, so this only ranks hosts, and the refusal is left to them.
+func mayCarry(vm fleet.Spec, h *plan.Host) bool {
+	mtu := vm.Network.OrDefault().MTU
+	return mtu <= fleet.DefaultMTU || h.LinkMTU == 0 || h.LinkMTU >= mtu+fleet.TunnelOverhead
 }
 
 // roomFor is how many VMs like this one the host could take, by its memory and by its vCPUs.

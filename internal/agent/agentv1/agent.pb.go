@@ -1465,7 +1465,9 @@ type StatusResponse struct {
 	// The rack that the agent is set to, if the store refuses its settings.
 	RefusedRack string `protobuf:"bytes,70,opt,name=refused_rack,json=refusedRack,proto3" json:"refused_rack,omitempty"`
 	// The VMs that it has been told to start, and may be launching.
-	Starting      []string `protobuf:"bytes,71,rep,name=starting,proto3" json:"starting,omitempty"`
+	Starting []string `protobuf:"bytes,71,rep,name=starting,proto3" json:"starting,omitempty"`
+	// The MTU of the host's interface to other hosts, lately. Zero: not known.
+	LinkMtu       uint32 `protobuf:"varint,80,opt,name=link_mtu,json=linkMtu,proto3" json:"link_mtu,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1638,6 +1640,13 @@ func (x *StatusResponse) GetStarting() []string {
 		return x.Starting
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetLinkMtu() uint32 {
+	if x != nil {
+		return x.LinkMtu
+	}
+	return 0
 }
 
 type Allowance struct {
@@ -4123,7 +4132,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaa\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd2\n" +
 	"\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
@@ -4150,7 +4159,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0fdiscarded_moves\x18( \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x04r\x02(@R\x0ediscardedMoves\x124\n" +
 	"\thost_list\x18@ \x01(\v2\x17.ferry.agent.v1.EditionR\bhostList\x12*\n" +
 	"\frefused_rack\x18F \x01(\tB\a\xbaH\x04r\x02(@R\vrefusedRack\x12L\n" +
-	"\bstarting\x18G \x03(\tB0\xbaH-\x92\x01*\x10\x80 \"%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\bstarting\x1a:\n" +
+	"\bstarting\x18G \x03(\tB0\xbaH-\x92\x01*\x10\x80 \"%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\bstarting\x12&\n" +
+	"\blink_mtu\x18P \x01(\rB\v\xbaH\b*\x06\x18\xff\xff\xff\xff\aR\alinkMtu\x1a:\n" +
 	"\fPacketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aX\n" +

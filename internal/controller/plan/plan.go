@@ -30,6 +30,7 @@ type Host struct {
 	Groups    map[string]int // how many VMs of each group
 
 	In, Out fleet.Rate // tenants' traffic on its link, which moves cannot use
+	LinkMTU int        // by its last report; zero if that did not say
 	Silent  bool       // its agent does not answer, or LacksRoutes
 
 	LacksRoutes bool // no reflector has sent it the routes, so no VM could run there

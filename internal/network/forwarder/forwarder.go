@@ -32,6 +32,7 @@ import (
 	"os"
 	"reflect"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
@@ -56,6 +57,7 @@ type Forwarder struct {
 
 	firewall       *firewall
 	hasGroupedTAPs bool // only Tend uses it
+	linkMTU        atomic.Uint32
 
 	rights      []location.Right // as SetRights last set them
 	knowsRights bool             // the kernel has those, and no others

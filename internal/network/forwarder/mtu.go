@@ -38,6 +38,15 @@ func (f *Forwarder) checkMTU(nic fleet.NIC) error {
 	return nil
 }
 
+// LinkMTU is the MTU of the host's link when Tend last looked, or zero. It never waits for the kernel.
+func (f *Forwarder) LinkMTU() uint32 { return f.linkMTU.Load() }
+
+func (f *Forwarder) noteLinkMTU() {
+	if link, err := f.linkWith(f.self); err == nil { // checkMTU reports the error to whoever needs the MTU
+		f.linkMTU.Store(uint32(link.MTU))
+	}
+}
+
 func (f *Forwarder) linkWith(wanted netip.Addr) (*netlink.LinkAttrs, error) {
 	for {
 		addrs, err := f.links.AddrList(nil, netlink.FAMILY_V4)

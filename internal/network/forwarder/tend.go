@@ -13,7 +13,9 @@ import (
 // Tend puts back what others remove from the kernel, and removes what has lost its owner, until ctx ends.
 func (f *Forwarder) Tend(ctx context.Context, log *slog.Logger) {
 	var arrivals map[uint32]time.Time
+	f.noteLinkMTU()
 	for wait.For(ctx, tendInterval) {
+		f.noteLinkMTU()
 		var err error
 		arrivals, err = f.distrustLastHosts(arrivals, time.Now())
 		if err := errors.Join(err, f.mend()); err != nil {
