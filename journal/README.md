@@ -266,6 +266,9 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 142: a lost VM is listed as running after a refused command](bug-142-a-lost-vm-listed-as-running.md) | Fixed. |
 | [Bug 134: a restored member overrules writes that were confirmed without it](bug-134-a-restore-overrules-a-waiver.md) | Fixed in part. |
 | [Bug 135: a VM is placed on a host whose MTU is too small](bug-135-a-host-with-a-small-mtu.md) | Fixed. |
+| [Bug 136: `ferry authority check` overlooks a silent host that the store has forgotten](bug-136-a-rotation-past-a-forgotten-host.md) | Fixed. |
+| [Bug 137: a refusal says that the store has been restored, after a plain restart](bug-137-restored-after-a-restart.md) | Fixed. |
+| [Bug 138: settings that are changed while the ledger is not whole do not reach the registers](bug-138-settings-between-two-wipes.md) | Open. |
 
 ## Writing an entry
 

@@ -68,7 +68,7 @@ func (m *mover) storeChanged(incarnation string) {
 		// waiting for its turn would keep its VM from claiming its record.
 		now := vm.State()
 		if move := m.sender.Find(now.Leaving.ID); move != nil && now.Gate == fleet.Running && now.Label.Incarnation != incarnation {
-			move.Postpone(errors.New("the store has been restored since the move began"))
+			move.Postpone(errors.New("the store has restarted or been restored since the move began"))
 		}
 		vm.Recheck()
 	}

@@ -69,6 +69,7 @@ func controllerCommand() *cobra.Command {
 		g.Go(func() error { return node.Serve(ctx, fleet.ControllerPort, relay.Serve(node.Store, c.Handler())) })
 		server := enroll.Server{Authority: authority, Identity: node.Identity, Ledger: store, Store: node.Store, Reflectors: reflectors, Certs: node.Certs}
 		server.IsForgotten = c.IsForgotten
+		server.ForgottenHosts = c.ForgottenHosts
 		server.MaySignSettings = c.MaySignSettings
 		server.Record = func(ctx context.Context, author, kind, subject string) error {
 			return events.Post(ctx, store, author, kind, subject)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -112,4 +113,33 @@ func TestARestoredRecordsSettingsAreNotChangedBeforeItsHostHasReported(t *testin
 	r.expect(3, "vm virtual-ip db --revoke 100.64.0.200", "later settings")
 	r.expect(0, "host down r0h0 --fenced")
 	r.expect(0, "vm policy db --max-silence 1s")
+}
+
+// A register stands still until the ledger is whole. The VM's host has the change, and is then lost with the store.
+func TestSettingsThatAreChangedBetweenTwoWipesOutlastTheirHost(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 138, "has its former policy")
+	defer bug.End()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r1h0")
+	claimed := r.record("db")
+	r.afterPowerCut(func() {
+		r.store.Wipe()
+		empty := must.Get(r.ledger.VM(t.Context(), "db"))
+		claimed.Incarnation = empty.Incarnation
+		_, _, err := r.ledger.Swap(t.Context(), empty, claimed)
+		must.Do(t, err)
+	})
+	r.expect(0, "vm policy db --max-silence 1s")
+	changed := r.record("db")
+	r.afterPowerCut(func() {
+		r.store.Wipe()
+		r.hold("r1h0", "db", nil)
+	})
+	if r.fenceAndComplete(); !r.exists("db") {
+		t.Fatal("the VM is gone")
+	}
+	if r.record("db").Policy != changed.Policy {
+		bug.Error("the VM has its former policy")
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -355,4 +356,36 @@ func TestADriftedRecordRisesAboveItsCopy(t *testing.T) {
 		r.run("audit")
 		return r.record("web").Permit.Sequence > held.Sequence
 	})
+}
+
+func TestARefusalAfterARestartDoesNotSayThatTheStoreWasRestored(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r1h0")
+	r.expect(0, "vm stop db")
+	r.afterPowerCut(r.store.Restart)
+	r.expect(3, "vm start db", "has restarted or been restored", "r0h0")
+	r.expect(0, "host down r0h0")
+	r.expect(3, "vm start db", "has restarted or been restored", "--fenced")
+}
+
+func TestARotationWaitsForASilentHostThatTheStoreHasForgotten(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for _, host := range []string{"r0h0", "r0h1", "r1h0"} { // the check would dial their addresses, which are not on loopback
+		r.setDead(host, true)
+		r.await(host+" is removed", func() bool {
+			return r.run("host down "+host+" --fenced").code == 0 && r.run("host remove "+host).code == 0
+		})
+	}
+	r.cutOffSinceTheRestore()
+	r.await("the controller's disk has that host alone", func() bool {
+		list, _ := os.ReadFile(r.disk) // there may be none yet
+		return strings.Contains(string(list), "127.0.0.99") && !strings.Contains(string(list), "10.0.0.")
+	})
+	r.stopController()
+	r.store.Wipe()
+	r.startController()
+	r.await("the host is listed", func() bool { return strings.Contains(r.run("host list").stdout, contradictedHost) })
+	r.expect(3, "authority check trusted", "host "+contradictedHost+" cannot be asked")
 }

@@ -64,6 +64,16 @@ func (c *Controller) IsForgotten(host string) bool {
 	return known && h.Forgotten
 }
 
+// ForgottenHosts lists the hosts for which IsForgotten is true.
+func (c *Controller) ForgottenHosts() (hosts []fleet.Host) {
+	for _, h := range c.fleet.Hosts("") {
+		if h.Forgotten {
+			hosts = append(hosts, h.Host)
+		}
+	}
+	return hosts
+}
+
 // CheckMayPrune fails unless this controller leads, and every VM that exists has a record that is above its tombstone.
 func (c *Controller) CheckMayPrune(ctx context.Context) error {
 	if _, err := c.leading(); err != nil {

@@ -88,7 +88,7 @@ func (s Server) Survey(ctx context.Context, req *enrollv1.SurveyRequest) (*enrol
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 	}
-	hosts, errHosts := s.Ledger.Hosts(ctx)
+	hosts, errHosts := s.allHosts(ctx)
 	old, errPermits := s.vmsWithOldPermits(ctx)
 	if err := errors.Join(errHosts, errPermits); err != nil {
 		return nil, unavailable(err)
@@ -122,6 +122,21 @@ func (s Server) Survey(ctx context.Context, req *enrollv1.SurveyRequest) (*enrol
 		}
 	}
 	return resp, probes.Wait()
+}
+
+// allHosts includes those that the store has lost. It lists them first, so as to miss none that registers meanwhile.
+func (s Server) allHosts(ctx context.Context) ([]fleet.Host, error) {
+	var forgotten []fleet.Host
+	if s.ForgottenHosts != nil {
+		forgotten = s.ForgottenHosts()
+	}
+	hosts, err := s.Ledger.Hosts(ctx)
+	for _, host := range forgotten {
+		if !slices.ContainsFunc(hosts, func(h fleet.Host) bool { return h.Name == host.Name }) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts, err
 }
 
 // probe learns from a TLS handshake who issued a daemon's certificate, and which issuers the daemon

@@ -62,6 +62,9 @@ type Server struct {
 	// IsForgotten, unless it is nil, reports whether the controller remembers a host that the store has lost.
 	IsForgotten func(host string) bool
 
+	// ForgottenHosts, unless it is nil, lists those hosts.
+	ForgottenHosts func() []fleet.Host
+
 	// Record, unless it is nil, is told who has made a token or revoked a certificate, and for whom.
 	Record func(ctx context.Context, author, kind, subject string) error
 
