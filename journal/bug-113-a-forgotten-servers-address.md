@@ -18,4 +18,4 @@ The tester also found by reading that `ferry vm start` booted a deleted VM which
 (`TestADeletedVMDoesNotBootWithAForgottenServersAddress`).
 
 **Still open.** If the server has taken over the deleted VM's MAC too, its route passes for that VM's own, and `ferry vm start` boots the VM. This was found by reading, and no fix has been tried.
-`TestADeletedVMDoesNotBootWithAForgottenServersMAC` shows it, and is expected to fail. By reading, nor are a restored VM's virtual IPs compared with the servers' addresses.
+`TestADeletedVMDoesNotBootWithAForgottenServersMAC` shows it, and is expected to fail. By reading, nor are a restored VM's virtual IPs compared with the servers' addresses, and [bug 143](bug-143-a-deleted-vms-route.md)'s check of a drain or a stop does not know a forgotten server.

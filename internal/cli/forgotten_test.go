@@ -191,6 +191,34 @@ func TestNoVMBootsWithTheAddressOfOneThatRuns(t *testing.T) {
 	}
 }
 
+// The reflectors would announce the route of a record that had been renewed.
+func TestADeletedVMsRecordIsNotRenewedWithTheAddressOfOneThatRuns(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for _, command := range []string{"vm create stopped --at r0h0", "vm create lost --at r0h1", "vm create other --at r0h0", "vm create new --at r1h0", "vm stop stopped other"} {
+		r.expect(0, command)
+	}
+	live := r.record("new")
+	r.hold("r0h1", "lost", nil)
+	r.editRecord("stopped", func(vm *fleet.VM) { vm.IP = live.IP })
+	r.editRecord("lost", func(vm *fleet.VM) { vm.IP, vm.Incarnation = live.IP, "earlier" })
+	stopped, lost := r.record("stopped"), r.record("lost")
+
+	r.expect(3, "vm stop lost", "new has its address", "ferry vm delete lost")
+	r.expect(0, "drain r0h0", "new has its address")
+	if r.record("stopped") != stopped || r.record("lost") != lost || r.record("other").Host == "r0h0" {
+		t.Errorf("after the drain there are:\n%s", r.expect(0, "vm list"))
+	}
+
+	// Nor does a return renew one, or wait for it.
+	r.editRecord("other", func(vm *fleet.VM) { vm.IP = live.IP })
+	other := r.record("other")
+	r.expect(0, "undrain r0h0 --return", "new has its address")
+	if r.record("other") != other {
+		t.Errorf("after the return there are:\n%s", r.expect(0, "vm list"))
+	}
+}
+
 func TestANetworkWithNoVMOutlastsAWipeUnlessItWasDeleted(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/audit"
 	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -147,7 +149,12 @@ func (c *Controller) checkMayStop(ctx context.Context, vm inventory.VM) error {
 	case host.Report.Silent():
 		return ownerSilent(vm.VM)
 	case host.Report.CopyOf(vm.Name) == nil:
-		return c.checkRunsNowhereElse(ctx, vm.VM, false)
+		if err := c.checkRunsNowhereElse(ctx, vm.VM, false); err != nil || !vm.Stale {
+			return err
+		}
+		if rival, shared := c.findRival(vm.VM, false); rival != "" {
+			return errorf(connect.CodeFailedPrecondition, "%s does not run, and is left as it is, because %s has its %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s", vm.Name, rival, shared)
+		}
 	}
 	return nil
 }
@@ -379,6 +386,9 @@ func (c *Controller) assign(ctx context.Context, t *term, vm fleet.VM, options s
 func (c *Controller) reassign(ctx context.Context, vm fleet.VM, to string) error {
 	if err := c.checkRunsNowhereElse(ctx, vm, false); err != nil {
 		return err
+	}
+	if rival, shared := c.findRival(vm, false); rival != "" {
+		return fmt.Errorf("%w, because %s has its %s; delete it if a restore has brought it back", jobs.ErrMustStay, rival, shared)
 	}
 	if err := c.confirmAbsent(ctx, vm); err != nil {
 		return err

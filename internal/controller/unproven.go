@@ -141,10 +141,19 @@ func (c *Controller) checkMayBoot(ctx context.Context, vm fleet.VM, fenced bool)
 // checkNoRivalRuns is for a VM that a restore has brought back from its deletion. Another VM may
 // since have been given its addresses or its device.
 func (c *Controller) checkNoRivalRuns(vm fleet.VM, newDisk bool) error {
+	if rival, shared := c.findRival(vm, !newDisk); rival != "" {
+		return errorf(connect.CodeFailedPrecondition, "%s cannot boot, because %s has its %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s; or stop %[2]s first", vm.Name, rival, shared)
+	}
+	return nil
+}
+
+// findRival returns a VM that may be running with one of this one's addresses, or with its device, and what they share.
+// Even a VM that stays stopped must not be renewed beside one, since the reflectors would announce its route.
+func (c *Controller) findRival(vm fleet.VM, orDevice bool) (name, what string) {
 	var own audit.Addresses
 	own.Add(vm)
 	shared := func(other fleet.VM) string {
-		if !newDisk && vm.Guest.DiskID.IsDevice() && other.Guest.DiskID == vm.Guest.DiskID {
+		if orDevice && vm.Guest.DiskID.IsDevice() && other.Guest.DiskID == vm.Guest.DiskID {
 			return "block device"
 		}
 		if other.VNI != vm.VNI && other.Hypervisor != fleet.Libvirt {
@@ -157,10 +166,10 @@ func (c *Controller) checkNoRivalRuns(vm fleet.VM, newDisk bool) error {
 	}
 	for _, rival := range c.fleet.VMs(func(other fleet.VM) bool { return other.Name != vm.Name && !other.IsShutDown() && shared(other) != "" }) {
 		if c.fleet.State(rival) != ferryv1.Lost {
-			return errorf(connect.CodeFailedPrecondition, "%s cannot boot, because %s has its %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s; or stop %[2]s first", vm.Name, rival.Name, shared(rival))
+			return rival.Name, shared(rival)
 		}
 	}
-	return nil
+	return "", ""
 }
 
 // checkRunsNowhereElse must pass before a VM is booted afresh, and before its record gets a new

@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -170,9 +171,12 @@ func (r *Runner) openWindow(j *job.Job) {
 	}
 }
 
+// ErrMustStay is wrapped by a reassignment that is not worth repeating, on any host. The job shows the whole error.
+var ErrMustStay = errors.New("the VM is stopped, and stays")
+
 func (r *Runner) reassignStopped(a job.Reassign) {
-	if a.AskFor != nil && r.refuses(a.To, a.VM.Name) {
-		r.update(func(*job.State, time.Time) { a.AskFor.NoteRefusal(a) })
+	if a.Ask && r.refuses(a.To, a.VM.Name) {
+		r.update(func(*job.State, time.Time) { a.Job.NoteRefusal(a) })
 		return
 	}
 	if err := r.reassign(r.term, a.VM, a.To); err == nil {
@@ -180,6 +184,8 @@ func (r *Runner) reassignStopped(a job.Reassign) {
 			Author: events.Ferry, Kind: "vm.reassign", Subjects: []string{a.VM.Name}, Outcome: events.Done,
 			Details: map[string]string{"tenant": a.VM.Tenant, "from": a.VM.Host, "to": a.To},
 		})
+	} else if errors.Is(err, ErrMustStay) {
+		r.update(func(*job.State, time.Time) { a.Job.NoteStay(a.VM.Name, err.Error()) })
 	} else if wait.For(r.term, surveyInterval) {
 		slog.Warn("could not give a stopped VM to another host, and will try again", "vm", a.VM.Name, "to", a.To, "error", err)
 	}

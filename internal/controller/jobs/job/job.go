@@ -56,6 +56,7 @@ type Job struct {
 	excluded     []string                   // hosts to which no VM may go
 
 	refusedStopped map[string][]string // by stopped VM, the hosts that have said that they could not run it
+	staying        map[string]string   // for each stopped VM that no host may be given, why not
 
 	Tasks []*Task
 	ByVM  map[string]*Task

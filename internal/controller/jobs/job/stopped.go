@@ -13,11 +13,12 @@ import (
 // Reassign gives a stopped VM to another host, if its record is still as it was. It is
 // repeated at every turn until it has had its effect.
 type Reassign struct {
-	VM fleet.VM
-	To string
+	Job *Job
+	VM  fleet.VM
+	To  string
 
-	// AskFor, unless it is nil, is a drain for which the host must first be asked whether it could run the VM.
-	AskFor *Job
+	// Ask means that the host must first be asked whether it could run the VM.
+	Ask bool
 }
 
 // NoteRefusal keeps a drain from offering a stopped VM to that host again.
@@ -28,10 +29,18 @@ func (j *Job) NoteRefusal(a Reassign) {
 	j.refusedStopped[a.VM.Name] = append(j.refusedStopped[a.VM.Name], a.To)
 }
 
+// NoteStay has the job leave a stopped VM where it is, and say why.
+func (j *Job) NoteStay(vm, why string) {
+	if j.staying == nil {
+		j.staying = map[string]string{}
+	}
+	j.staying[vm] = why
+}
+
 // mayOffer reports whether the host is still worth asking to take the stopped VM.
 func (j *Job) mayOffer(vm, host string) bool {
 	refused := j.refusedStopped[vm]
-	return len(refused) < maxStoppedRefusals && !slices.Contains(refused, host)
+	return j.staying[vm] == "" && len(refused) < maxStoppedRefusals && !slices.Contains(refused, host)
 }
 
 func (Reassign) action() {}
@@ -57,6 +66,9 @@ func (j *Job) planForStopped(vm VM, v *View) string {
 	}
 	if !canReassign(vm) {
 		return "the VM has been shut down"
+	}
+	if why := j.staying[vm.Name]; why != "" {
+		return why
 	}
 	if j.IsReturn() {
 		return ferryv1.ToReassign
@@ -111,11 +123,7 @@ func (j *Job) reassignments(v *View) (all []Reassign) {
 	for i, vm := range stopped {
 		for k := range min(len(open), maxStoppedRefusals) {
 			if to := open[(i+k)%len(open)].Name; j.mayOffer(vm.Name, to) {
-				reassign := Reassign{VM: vm, To: to}
-				if hasLargeMTU(vm.Spec) {
-					reassign.AskFor = j
-				}
-				all = append(all, reassign)
+				all = append(all, Reassign{Job: j, VM: vm, To: to, Ask: hasLargeMTU(vm.Spec)})
 				break
 			}
 		}
@@ -128,7 +136,7 @@ func (j *Job) reassignments(v *View) (all []Reassign) {
 func (s *State) homecomings(j *Job, v *View) (all []Reassign) {
 	for _, t := range j.Tasks {
 		vm := v.VMs[t.VM.Name]
-		switch why := s.whyNotHome(t, v); {
+		switch why := cmp.Or(s.whyNotHome(t, v), j.staying[t.VM.Name]); {
 		case t.State != TaskSkipped || vm.State != ferryv1.Stopped:
 		case why != "":
 			t.SetState(TaskSkipped, why)
@@ -136,7 +144,7 @@ func (s *State) homecomings(j *Job, v *View) (all []Reassign) {
 			t.To = vm.Host
 			t.SetState(TaskSkipped, ferryv1.HomeAgain)
 		case j.Has(t.Within) && vm.Hypervisor.Abilities().Boots:
-			all = append(all, Reassign{VM: vm.VM, To: t.Within})
+			all = append(all, Reassign{Job: j, VM: vm.VM, To: t.Within})
 		}
 	}
 	return all
