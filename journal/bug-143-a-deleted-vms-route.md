@@ -5,7 +5,7 @@
 **How it showed.** An independent tester restored a backup with a VM that had since been deleted, and whose IP address or MAC had gone to another. After a drain of the deleted VM's host, or a `ferry vm stop` of it,
 the other VM was listed as `running` and answered no more.
 
-**Cause.** A restored record changes no route. Both commands renewed it, and the reflectors then announced it. [Bug 12](bug-12-restore-rolls-back-settings.md) had guarded only boots.
+**Cause.** A restored record changes no route. Both commands renewed it, and the reflectors then announced it. [Bug 12](bug-12-restored-settings.md) had guarded only boots.
 
 **Fix.** Neither renews such a record while another VM that may be running has one of its addresses (`findRival`). The stop is refused. A drain or a return leaves the stopped VM where it is, says why, and goes on.
 
