@@ -17,5 +17,9 @@ Such a route is never buried unless its speaker is declared down.
 The tester also found by reading that `ferry vm start` booted a deleted VM which the restore had brought back with that address. A start, a reboot or a repeated create of such a VM is now refused
 (`TestADeletedVMDoesNotBootWithAForgottenServersAddress`).
 
-**Still open.** If the server has taken over the deleted VM's MAC too, its route passes for that VM's own, and `ferry vm start` boots the VM. This was found by reading, and no fix has been tried.
-`TestADeletedVMDoesNotBootWithAForgottenServersMAC` shows it, and is expected to fail. By reading, nor are a restored VM's virtual IPs compared with the servers' addresses, and [bug 143](bug-143-a-deleted-vms-route.md)'s check of a drain or a stop does not know a forgotten server.
+Two more cases were found by reading, and are fixed. If the server had taken over the deleted VM's MAC too, its route passed for that VM's own. But a VM that Ferry boots is never behind another speaker, so a later route
+that leads there now counts as a server's (`TestADeletedVMDoesNotBootWithAForgottenServersMAC`). And a restored VM's virtual IPs are compared with the servers' addresses too (`TestADeletedVMDoesNotBootWithAForgottenServersAddressAsAVirtualIP`).
+Neither has been repeated with FRR.
+
+**Still open.** A drain renews the deleted VM's record, whose route then takes the server's address as in [bug 143](bug-143-a-deleted-vms-route.md). By reading, so does `ferry vm stop` if that VM is lost.
+The check of a boot was considered for it, but would compare all routes once for each stopped VM, and hold up a drain while no reflector answers. `TestADrainDoesNotRenewADeletedVMWithAForgottenServersAddress` shows the renewal, and is expected to fail.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -110,11 +111,41 @@ func TestADeletedVMDoesNotBootWithAForgottenServersAddress(t *testing.T) {
 	r.wantBoots("deleted@r0h0 kept@r0h0 proof@r1h0 kept@r0h0")
 }
 
-// The server took over the VM's MAC too, so its route passes for the VM's own.
+// restoreBesideAServer brings back a stopped VM, as edited, and forgets a server whose address is 100.64.0.200.
+func (r *rig) restoreBesideAServer(edit func(vm *fleet.VM, server netip.Addr)) {
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, "vm create deleted --at r0h0")
+	r.expect(0, "vm stop deleted")
+	server := fleet.NIC{VNI: r.record("deleted").VNI, MAC: fleet.MAC{2, 0x77, 5: 9}, IP: netip.MustParseAddr("100.64.0.200")}
+	r.editRecord("deleted", func(vm *fleet.VM) { edit(vm, server.IP) })
+	route := location.At(server, must.Get(r.ledger.Host(r.Context(), "frr")).Addr, 1)
+	r.restoreWithRoutes(reflector.Difference{Has: &route, Hosts: []string{"r0h0", "r0h1", "r1h0"}})
+	r.awaitVouching()
+}
+
+func TestADeletedVMDoesNotBootWithAForgottenServersAddressAsAVirtualIP(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.restoreBesideAServer(func(vm *fleet.VM, server netip.Addr) { vm.Virtual = fleet.AddrsOf(server) })
+	r.expect(3, "vm start deleted", "a server behind frr", "100.64.0.200")
+}
+
+func TestADrainDoesNotRenewADeletedVMWithAForgottenServersAddress(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 113, "has renewed the record")
+	defer bug.End()
+	r := newRig(t)
+	r.restoreBesideAServer(func(vm *fleet.VM, server netip.Addr) { vm.IP = server })
+	before := r.record("deleted")
+	r.expect(0, "drain r0h0")
+	if r.record("deleted") != before {
+		bug.Error("the drain has renewed the record, and so its route")
+	}
+}
+
+// The server took over the VM's MAC too, so its route could pass for the VM's own.
 func TestADeletedVMDoesNotBootWithAForgottenServersMAC(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 113, "has booted with the server's MAC")
-	defer bug.End()
 	r := newRig(t)
 	r.expect(0, "host add frr --addr 10.0.9.9")
 	r.expect(0, "vm create deleted --at r0h0")
@@ -132,7 +163,7 @@ func TestADeletedVMDoesNotBootWithAForgottenServersMAC(t *testing.T) {
 	r.wrongRoutes = nil
 	r.mu.Unlock()
 	if got := <-ended; !r.record("deleted").Stopped {
-		bug.Errorf("the deleted VM has booted with the server's MAC: %+v", got)
+		t.Errorf("the deleted VM has booted with the server's MAC: %+v", got)
 	}
 }
 

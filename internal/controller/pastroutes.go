@@ -79,7 +79,10 @@ func (c *Controller) forgottenServers(ctx context.Context, t *term) (servers []f
 		return nil, errorf(connect.CodeFailedPrecondition, "the store may have forgotten a server behind another speaker, and the routes cannot be read: %v\n  try: check that a reflector is up, and repeat this command", err)
 	}
 	for _, d := range found.Differences {
-		if d.Forgotten() && !d.Has.Deleted() && speakers[d.Has.Host] != "" {
+		// A VM that Ferry boots is never behind another speaker, so a later route there is a server's, with that VM's MAC.
+		vm, known := c.fleet.VM(d.VM)
+		tookOverMAC := known && d.Ahead() && vm.Hypervisor.Abilities().Boots
+		if (d.Forgotten() || tookOverMAC) && !d.Has.Deleted() && speakers[d.Has.Host] != "" {
 			name := fmt.Sprintf("a server behind %s that the store has forgotten (%s)", speakers[d.Has.Host], d.Has.MAC)
 			servers = append(servers, fleet.Spec{Name: name, NIC: nicOf(*d.Has)})
 		}
@@ -104,19 +107,27 @@ func (c *Controller) checkNoServerHas(ctx context.Context, t *term, vni uint32, 
 // the routes are compared once, and it passes over those that the command will not boot afresh.
 func (c *Controller) checkNoServerIsRival(ctx context.Context, t *term, vms []fleet.VM) error {
 	var own audit.Addresses
-	mayBoot := false
+	var mayBoot []fleet.VM
 	for _, vm := range vms {
 		if state := c.fleet.State(vm); vm.Hypervisor.Abilities().Boots && !ferryv1.Runs(state) && state != ferryv1.Moving {
 			own.Add(vm)
-			mayBoot = true
+			mayBoot = append(mayBoot, vm)
 		}
 	}
-	if !mayBoot {
+	if len(mayBoot) == 0 {
 		return nil
 	}
 	servers, err := c.forgottenServers(ctx, t)
 	for _, server := range servers {
-		if vm, address := own.Find(server.NIC); address != "" {
+		vm, address := own.Find(server.NIC)
+		for _, other := range mayBoot {
+			for _, ip := range other.Virtual.All() {
+				if other.VNI == server.VNI && (ip == server.IP || ip == server.IP6) {
+					vm.Name, address = other.Name, ip.String()
+				}
+			}
+		}
+		if address != "" {
 			return errorf(connect.CodeFailedPrecondition, "%s cannot boot, because %s has its address %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s, and register the server again", vm.Name, server.Name, address)
 		}
 	}
