@@ -270,6 +270,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 137: a refusal says that the store has been restored, after a plain restart](bug-137-restored-after-a-restart.md) | Fixed. |
 | [Bug 138: settings that are changed while the ledger is not whole do not reach the registers](bug-138-settings-between-two-wipes.md) | Open. |
 | [Bug 143: a drain or a stop of a deleted VM takes a running VM's address](bug-143-a-deleted-vms-route.md) | Fixed. |
+| [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
 
 ## Writing an entry
 

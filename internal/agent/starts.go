@@ -4,22 +4,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 )
 
 // starts is the requests to start VMs that the host is working on. A new leader cannot know what the
 // last has asked for. So its poll either lists such a request, or has the host refuse it when it comes.
-// A former leader's request to stop a VM is refused too: the name may be another VM's by now.
+// A request to stop a VM is refused too if it is a former leader's, or has been overtaken: the name may be another VM's by now.
 type starts struct {
 	mu           sync.Mutex
 	underWay     []*start
 	latest       *agentv1.Term // of any poll or request
 	incarnations []string      // under which the host has been registered
+
+	// Of the latest term: the last request to start or stop each VM, and one that stands for all those that have been dropped.
+	lastRequests map[string]int64
+	lastDropped  int64
 }
+
+// mostLastRequests bounds the memory that names take. It is a guess.
+const mostLastRequests = 1000
 
 type start struct {
 	vm        string
@@ -38,6 +48,7 @@ func (s *starts) begin(ctx context.Context, r *registration, vm string, term *ag
 	if isOver {
 		return nil, nil, fmt.Errorf("the controller that asked for %s to be started no longer leads", vm)
 	}
+	s.noteRequest(vm, term)
 	ctx, cancel := context.WithCancelCause(ctx)
 	this := &start{vm: vm, under: []string{incarnation, term.GetIncarnation()}, cancel: cancel}
 	s.underWay = append(s.underWay, this)
@@ -49,14 +60,37 @@ func (s *starts) begin(ctx context.Context, r *registration, vm string, term *ag
 	}, nil
 }
 
-// checkMayStop must come after the copy has been found. If it passes, no later leader has booted that copy.
+// checkMayStop must come after the copy has been found. If it passes, no later request has booted that copy.
 func (s *starts) checkMayStop(r *registration, vm string, term *agentv1.Term) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if _, isOver := s.hear(r, term); isOver {
 		return fmt.Errorf("the controller that asked for %s to be stopped no longer leads", vm)
 	}
+	if s.noteRequest(vm, term) {
+		return connect.NewError(connect.CodeOutOfRange, fmt.Errorf("a later request has overtaken the one to stop %s", vm))
+	}
 	return nil
+}
+
+// noteRequest is for a request of the latest term. It needs the lock.
+func (s *starts) noteRequest(vm string, term *agentv1.Term) (overtaken bool) {
+	request := term.GetRequest()
+	if request == 0 {
+		return false
+	}
+	if request < max(s.lastRequests[vm], s.lastDropped) {
+		return true
+	}
+	if len(s.lastRequests) >= mostLastRequests {
+		s.lastDropped = slices.Max(slices.Collect(maps.Values(s.lastRequests)))
+		s.lastRequests = nil
+	}
+	if s.lastRequests == nil {
+		s.lastRequests = map[string]int64{}
+	}
+	s.lastRequests[vm] = request
+	return false
 }
 
 // report names the VMs that are being started, and ends all terms before that one. It also returns the
@@ -96,6 +130,9 @@ func (s *starts) hear(r *registration, term *agentv1.Term) (incarnation string, 
 	case term.Incarnation != incarnation && slices.Contains(s.incarnations, term.Incarnation),
 		term.Incarnation == s.latest.GetIncarnation() && term.Number < s.latest.GetNumber():
 		return incarnation, true
+	}
+	if term.Incarnation != s.latest.GetIncarnation() || term.Number != s.latest.GetNumber() {
+		s.lastRequests, s.lastDropped = nil, 0
 	}
 	s.latest = term
 	return incarnation, false

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -82,6 +83,36 @@ func TestAHostVouchesForNoStoreThatMayHaveForgottenAStart(t *testing.T) {
 			t.Error("the host doubts a leader that has only heard of the new store first")
 		}
 	}))
+}
+
+// The leader has given up a request, and has since deleted the VM and created another of its name.
+func TestARequestThatHasBeenOvertakenStopsNoVM(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	agent := r.api()
+	agent.registration.under.Store("a")
+	request := func(n int64) *agentv1.Term { return &agentv1.Term{Incarnation: "a", Number: 7, Request: n} }
+	stop := func(vm string, term *agentv1.Term) error {
+		_, err := agent.Stop(t.Context(), connect.NewRequest(&agentv1.StopRequest{Vm: vm, Term: term}))
+		return err
+	}
+	wantRefusal := func() {
+		t.Helper()
+		_, errShutDown := agent.ShutDown(t.Context(), connect.NewRequest(&agentv1.ShutDownRequest{Vm: vmName, Sequence: fleet.MaxSequence, Term: request(1)}))
+		errStop := stop(vmName, request(2))
+		if connect.CodeOf(errShutDown) != connect.CodeOutOfRange || connect.CodeOf(errStop) != connect.CodeOutOfRange || r.a.copy() == nil {
+			t.Fatalf("the late requests have ended with %v and %v", errShutDown, errStop)
+		}
+	}
+	must.Get(agent.Start(t.Context(), connect.NewRequest(&agentv1.StartRequest{Vm: vmName, Term: request(3)})))
+	wantRefusal()
+	must.Do(t, stop("another", request(1)))
+
+	for n := range int64(2 * mostLastRequests) {
+		must.Do(t, agent.starts.checkMayStop(agent.registration, fmt.Sprint("vm", n), request(4+n)))
+	}
+	wantRefusal()
+	must.Do(t, stop(vmName, &agentv1.Term{Incarnation: "a", Number: 8, Request: 1})) // the next leader counts afresh
 }
 
 func TestAFormerLeadersLateRequestStopsNoVM(t *testing.T) {

@@ -75,6 +75,18 @@ func TestAHostIsNotSafeWhileItLaunchesAVMForAFormerLeader(t *testing.T) {
 	}
 }
 
+func TestADeletionWhoseRequestIsOvertakenAsksAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h0")
+	r.expect(0, "vm stop web") // so that one request is all that it takes
+	r.overtaken.Store("web", true)
+	r.expect(0, "vm delete web")
+	if _, left := r.overtaken.Load("web"); left || r.exists("web") {
+		t.Error("the host was not asked, or the VM is still there")
+	}
+}
+
 // r0h0 still runs a VM that was deleted while that host was wrongly declared down.
 func TestAStrayCopyPassesForNoNewVMOfItsName(t *testing.T) {
 	t.Parallel()

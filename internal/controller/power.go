@@ -183,7 +183,10 @@ func (c *Controller) shutDown(ctx context.Context, vm inventory.VM, grace time.D
 	defer c.fleet.Booting(vm.Name)()
 	agent, err := c.fleet.Agent(vm.Host)
 	if err == nil {
-		_, err = agent.ShutDown(ctx, connect.NewRequest(&agentv1.ShutDownRequest{Vm: vm.Name, Sequence: vm.Sequence, GraceNs: int64(grace), Term: c.fleet.Term()}))
+		err = c.repeatWhileOvertaken(func(term *agentv1.Term) error {
+			_, err := agent.ShutDown(ctx, connect.NewRequest(&agentv1.ShutDownRequest{Vm: vm.Name, Sequence: vm.Sequence, GraceNs: int64(grace), Term: term}))
+			return err
+		})
 		if vm.State != ferryv1.Lost {
 			noteAction(ctx, vm.Name, err)
 		}

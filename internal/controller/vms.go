@@ -180,7 +180,10 @@ func (c *Controller) stop(ctx context.Context, vm fleet.VM, fenced bool) error {
 			return err
 		}
 		// A host that is declared down is asked all the same, in case it is not.
-		_, err = agent.Stop(ctx, connect.NewRequest(&agentv1.StopRequest{Vm: vm.Name, Term: c.fleet.Term()}))
+		err = c.repeatWhileOvertaken(func(term *agentv1.Term) error {
+			_, err := agent.Stop(ctx, connect.NewRequest(&agentv1.StopRequest{Vm: vm.Name, Term: term}))
+			return err
+		})
 		if err == nil || !down(host) {
 			noteAction(ctx, vm.Name, err)
 		}
@@ -194,6 +197,20 @@ func (c *Controller) stop(ctx context.Context, vm fleet.VM, fenced bool) error {
 	}
 	return nil
 }
+
+// repeatWhileOvertaken is for a request to stop whichever VM has a name. A host refuses one that another has
+// overtaken, since it cannot know whether the caller still waits.
+func (c *Controller) repeatWhileOvertaken(send func(*agentv1.Term) error) (err error) {
+	for range mostOvertakings {
+		if err = send(c.fleet.Term()); connect.CodeOf(err) != connect.CodeOutOfRange {
+			break
+		}
+	}
+	return err
+}
+
+// mostOvertakings is far more than the commands that are ever at work on one VM.
+const mostOvertakings = 100
 
 // SetPolicy changes VMs' policies, one by one.
 func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyRequest) (*ferryv1.SetPolicyResponse, error) {

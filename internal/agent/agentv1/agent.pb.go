@@ -217,9 +217,12 @@ func (x *StartRequest) GetTerm() *Term {
 
 // A Term is one leader's. Under one incarnation of the store, a later one has a higher number.
 type Term struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   string                 `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Number        int64                  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation string                 `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Number      int64                  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Counts the leader's requests. One to stop a VM fails with OUT_OF_RANGE if a later one to start or stop a VM
+	// of that name has overtaken it. Zero: not known.
+	Request       int64 `protobuf:"varint,3,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +267,13 @@ func (x *Term) GetIncarnation() string {
 func (x *Term) GetNumber() int64 {
 	if x != nil {
 		return x.Number
+	}
+	return 0
+}
+
+func (x *Term) GetRequest() int64 {
+	if x != nil {
+		return x.Request
 	}
 	return 0
 }
@@ -4054,10 +4064,11 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\"internal/agent/agentv1/agent.proto\x12\x0eferry.agent.v1\x1a\x1bbuf/validate/validate.proto\"H\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12(\n" +
-	"\x04term\x18\x02 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\"@\n" +
+	"\x04term\x18\x02 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\"Z\n" +
 	"\x04Term\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x03R\x06number\"\x0f\n" +
+	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x18\n" +
+	"\arequest\x18\x03 \x01(\x03R\arequest\"\x0f\n" +
 	"\rStartResponse\"G\n" +
 	"\vStopRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12(\n" +

@@ -388,8 +388,14 @@ func (inv *Inventory) BeginTerm(incarnation string, number int64) {
 	inv.term.Store(&agentv1.Term{Incarnation: incarnation, Number: number})
 }
 
-// Term is the last in which this controller has led, or nil.
-func (inv *Inventory) Term() *agentv1.Term { return inv.term.Load() }
+// Term is the last in which this controller has led, or nil. Each call numbers one more request.
+func (inv *Inventory) Term() *agentv1.Term {
+	term := inv.term.Load()
+	if term == nil {
+		return nil
+	}
+	return &agentv1.Term{Incarnation: term.Incarnation, Number: term.Number, Request: inv.requests.Add(1)}
+}
 
 // Rebooting says that a VM is to be started again on its host, until done is called.
 func (inv *Inventory) Rebooting(name string) (done func()) {

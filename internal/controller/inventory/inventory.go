@@ -58,6 +58,7 @@ type Inventory struct {
 	sawSignedSettings bool // in any record, ever
 
 	term      atomic.Pointer[agentv1.Term]
+	requests  atomic.Int64
 	clockTerm context.Context // the last term whose clock has been set
 }
 
