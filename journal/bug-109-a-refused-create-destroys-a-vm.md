@@ -16,3 +16,6 @@ At first it took the record from before the VM's disk was identified for its own
 **Test.** `TestARefusedCreateDestroysNoVMThatRunsByThen`.
 
 An independent tester repeated both cases on real processes, and the running VM was left alone each time.
+
+Another found that the record was still deleted if other commands had booted the VM and stopped it meanwhile, since a stop changes neither its sequence nor its permit. Such a record now stays
+(`TestARefusedCreateDeletesNoVMThatHasRunAndStopped`). That was shown with stand-ins for the agents, and not on real processes.

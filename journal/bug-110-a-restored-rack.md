@@ -18,3 +18,5 @@ But `ferry audit` said nothing of that host. It now names it, and exits 1 (`Test
 
 **Still open.** Until the advice is followed, a drain may move VMs onto that host, because plans go by the records' racks. They run there, and the rack is not called safe. No fix has been tried.
 `TestADrainMovesNoVMToARestoredHostThatSaysItIsInTheRack` shows it, and is expected to fail.
+
+An independent tester checked that the audit's test fails without its fix.

@@ -21,5 +21,8 @@ Two more cases were found by reading, and are fixed. If the server had taken ove
 that leads there now counts as a server's (`TestADeletedVMDoesNotBootWithAForgottenServersMAC`). And a restored VM's virtual IPs are compared with the servers' addresses too (`TestADeletedVMDoesNotBootWithAForgottenServersAddressAsAVirtualIP`).
 Neither has been repeated with FRR.
 
+Another independent tester found two more ways to that address: `ferry recover --boot` of a deleted VM that the backup has as running, and `ferry vm adopt --join`. Both are now refused, at the same cost
+(`TestADeletedVMIsNotRecoveredWithAForgottenServersAddress` and `TestADomainIsNotAdoptedWithAForgottenServersAddress`). They were shown with stand-ins for the agents, and not on real processes.
+
 **Still open.** A drain renews the deleted VM's record, whose route then takes the server's address as in [bug 143](bug-143-a-deleted-vms-route.md). By reading, so does `ferry vm stop` if that VM is lost.
 The check of a boot was considered for it, but would compare all routes once for each stopped VM, and hold up a drain while no reflector answers. `TestADrainDoesNotRenewADeletedVMWithAForgottenServersAddress` shows the renewal, and is expected to fail.

@@ -12,3 +12,6 @@
 A guest that falls asleep just as QEMU comes to its pause may still be woken. If libvirt then waits for that pause, the keeper ends the wait after ten seconds, as after any abort.
 
 **Tests.** `TestAGuestThatIsAsleepIsLeftAsleep`.
+
+**Review.** An independent tester repeated the case: the move was refused, and the guest woke on request. Ten guests that were told to sleep late in a move did so on the destination, and woke there.
+None fell asleep just at the pause. The test fails without the check for a sleeping guest, and passed 20 times under load.

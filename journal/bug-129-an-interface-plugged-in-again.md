@@ -13,3 +13,6 @@ Connecting the new TAP was only considered. The operator has named a bridge for 
 **The cost.** There is a new state, and an agent's report has the field `unplugged`. The state shows two or three seconds late. A drain is now refused for such a domain, whose move would have failed.
 
 **Tests.** `TestAnInterfaceThatIsPluggedInAgainIsReported`.
+
+**Review.** An independent tester repeated the case, also with no agent or keeper running, and the domain was `unplugged`. It stayed `running` through restarts of libvirtd, the agent and the keeper, and through `virsh reset` and `virsh domif-setlink`.
+The test fails without either half of the fix, and passed 20 times under load.

@@ -12,3 +12,6 @@ An adoption gives its bridge back to each interface that the hook has taken out 
 **The cost.** A renamed domain needs one `ferry vm release`. Until then its old name is listed as `stopped`.
 
 **Tests.** `TestARenamedDomainIsNotLeftOnNoNetwork`.
+
+**Review.** An independent tester repeated the case, renamed the domain back, deleted the old name, and adopted the new one with `--join` right after the release. Each time the interface ended on the right network.
+The test fails without the refusal, and passed 20 times under load.

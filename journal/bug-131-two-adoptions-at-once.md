@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestAReleasedDomainIsNotAdoptedFromARestoredRecord` now holds the adoption at that point for two polls.
+
+**Review.** An independent tester read the fix, and checked that the test fails without it.

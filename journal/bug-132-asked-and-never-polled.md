@@ -11,3 +11,5 @@
 **Cost.** A host that is asked anyway gets one more call a second.
 
 **Test.** `TestAnExternalVMIsReconnectedOnAHostThatIsAskedAllTheTime`.
+
+**Review.** An independent tester read the fix, and checked that the test fails without it. The soak's seed was not played again.

@@ -13,3 +13,6 @@ backup's record as it was. The controller then put its own stop back over it.
 **Cost.** A VM without a marked disk that was stopped after the backup is listed as `lost`, if its host has come back without its own disk. `ferry recover --boot` starts it.
 
 **Test.** `TestARegistersOldStopDoesNotMakeALostVMAStoppedOne`.
+
+**Review.** An independent tester repeated the case on real processes, with registers from before the start. The VM was `stopped` without the fix, and `lost` with it. VMs whose stops still held were `stopped`.
+A VM that has died and whose settings have changed since the backup comes back as `stopped`, as it did before.

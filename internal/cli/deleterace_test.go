@@ -54,6 +54,25 @@ func TestARefusedCreateDestroysNoVMThatRunsByThen(t *testing.T) {
 	}
 }
 
+// A stop changes neither the record's sequence nor its permit.
+func TestARefusedCreateDeletesNoVMThatHasRunAndStopped(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.refuseBootAfter.Store("db", func() {
+		for _, command := range []string{"vm create db --at r0h0 --disk /d", "vm stop db"} {
+			if got := r.run(command); got.code != 0 {
+				t.Errorf("%s: %+v", command, got)
+			}
+		}
+	})
+	if got := r.run("vm create db --at r0h0 --disk /d"); got.code == 0 {
+		t.Error("the refused create has succeeded")
+	}
+	if left := r.record("db"); !left.IsShutDown() {
+		t.Errorf("the stopped VM's record is %+v", left)
+	}
+}
+
 // The last leader has told the host to start the VM, and the host's storage is slow.
 func TestAHostIsNotSafeWhileItLaunchesAVMForAFormerLeader(t *testing.T) {
 	t.Parallel()

@@ -21,7 +21,11 @@ func (a listAgent) domains() []*agentv1.UnmanagedDomain {
 func (a listAgent) DescribeDomains(context.Context, *connect.Request[agentv1.DescribeDomainsRequest]) (*connect.Response[agentv1.DescribeDomainsResponse], error) {
 	response := new(agentv1.DescribeDomainsResponse)
 	for _, d := range a.domains() {
-		response.Domains = append(response.Domains, &agentv1.Domain{Name: d.Name, Uuid: d.Uuid, Memory: int64(64 * fleet.MiB), Cpus: 1})
+		domain := &agentv1.Domain{Name: d.Name, Uuid: d.Uuid, Memory: int64(64 * fleet.MiB), Cpus: 1}
+		if card, has := a.rig.interfaces.Load(d.Name); has {
+			domain.Interfaces = append(domain.Interfaces, card.(*agentv1.DomainInterface))
+		}
+		response.Domains = append(response.Domains, domain)
 	}
 	return connect.NewResponse(response), nil
 }

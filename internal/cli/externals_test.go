@@ -111,6 +111,48 @@ func TestADeletedVMDoesNotBootWithAForgottenServersAddress(t *testing.T) {
 	r.wantBoots("deleted@r0h0 kept@r0h0 proof@r1h0 kept@r0h0")
 }
 
+// As above, but the backup has the VM running, so it passes for lost.
+func TestADeletedVMIsNotRecoveredWithAForgottenServersAddress(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, "vm create deleted --at r0h0")
+	r.expect(0, "vm create kept --at r0h0")
+	r.stopController()
+	r.hold("r0h0", "deleted", nil)
+	r.hold("r0h0", "kept", nil)
+	r.restoreWithServerAt(r.record("deleted").NIC)
+
+	r.expect(3, "recover deleted --boot --fenced", "a server behind frr", "ferry vm delete deleted")
+	r.expect(0, "recover kept --boot --fenced")
+	r.wantBoots("deleted@r0h0 kept@r0h0 proof@r1h0 kept@r0h0")
+}
+
+func TestADomainIsNotAdoptedWithAForgottenServersAddress(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, "vm create first --at r0h0")
+	first := r.record("first")
+	server := first.NIC
+	server.IP = first.IP.Next()
+	r.restoreWithServerAt(server)
+	r.interfaces.Store("db", &agentv1.DomainInterface{Mac: []byte{0x52, 0x54, 0, 0, 0, 1}, Bridge: "br0"})
+	r.unmanaged.Store("r0h0", []*agentv1.UnmanagedDomain{{Name: "db", Uuid: firstUUID}})
+
+	adopt := "vm adopt db --at r0h0 --join br0=" + first.Tenant + " --ip 52:54:00:00:00:01="
+	r.expect(1, adopt+server.IP.String(), "a server behind frr")
+	r.expect(0, adopt+r.record("proof").IP.Next().String())
+}
+
+// restoreWithServerAt has the store forget a server behind frr that has the interface's network and address.
+func (r *rig) restoreWithServerAt(nic fleet.NIC) {
+	server := fleet.NIC{VNI: nic.VNI, MAC: fleet.MAC{2, 0x77, 5: 9}, IP: nic.IP}
+	route := location.At(server, must.Get(r.ledger.Host(r.Context(), "frr")).Addr, 1)
+	r.restoreWithRoutes(reflector.Difference{Has: &route, Hosts: []string{"r0h0", "r0h1", "r1h0"}})
+	r.awaitVouching()
+}
+
 // restoreBesideAServer brings back a stopped VM, as edited, and forgets a server whose address is 100.64.0.200.
 func (r *rig) restoreBesideAServer(edit func(vm *fleet.VM, server netip.Addr)) {
 	r.expect(0, "host add frr --addr 10.0.9.9")

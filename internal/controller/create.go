@@ -315,6 +315,9 @@ func (c *Controller) withdrawRecord(ctx context.Context, vm fleet.VM) error {
 	if err != nil || !entry.Exists || entry.VM.Permit != vm.Permit || entry.VM.Sequence != vm.Sequence || entry.VM.Move.ID != "" {
 		return err
 	}
+	if entry.VM.IsShutDown() { // it has run meanwhile
+		return nil
+	}
 	entry, barred, err := c.barBoots(ctx, entry)
 	if err != nil || !barred {
 		return err

@@ -57,13 +57,19 @@ func (c *Controller) AdoptDomains(ctx context.Context, req *ferryv1.AdoptDomains
 	if err := c.checkNamesAreKnownOrFree(ctx, names); err != nil {
 		return nil, err
 	}
+	var servers []fleet.Spec
+	if len(req.Join) > 0 {
+		if servers, err = c.forgottenServers(ctx, t); err != nil {
+			return nil, err
+		}
+	}
 
 	failures := make([]error, len(found))
 	var adoptions errgroup.Group
 	adoptions.SetLimit(maxParallelVMs)
 	for i, domain := range found {
 		adoptions.Go(func() error {
-			failures[i] = c.adopt(ctx, t, domain, wishes)
+			failures[i] = c.adopt(ctx, t, domain, wishes, servers)
 			return nil
 		})
 	}
@@ -149,7 +155,7 @@ func (c *Controller) takeAdoptionTurn(name string) (done func(), other <-chan st
 	}, nil
 }
 
-func (c *Controller) adopt(ctx context.Context, t *term, domain foundDomain, wishes adoption.Wishes) error {
+func (c *Controller) adopt(ctx context.Context, t *term, domain foundDomain, wishes adoption.Wishes, forgottenServers []fleet.Spec) error {
 	done, other := c.takeAdoptionTurn(domain.Name)
 	for ; other != nil; done, other = c.takeAdoptionTurn(domain.Name) {
 		select {
@@ -177,7 +183,7 @@ func (c *Controller) adopt(ctx context.Context, t *term, domain foundDomain, wis
 	defer c.fleet.Booting(domain.Name)()
 	vms := []newVM{{}}
 	err := t.jobs.WithRoom(func(plan.Fleet) (err error) { // which also keeps others from handing out addresses
-		if vms[0].VM, err = c.draftDomain(ctx, domain, wishes); err != nil {
+		if vms[0].VM, err = c.draftDomain(ctx, domain, wishes, forgottenServers); err != nil {
 			return err
 		}
 		t.jobs.ForgetHomes([]string{domain.Name})
@@ -193,7 +199,7 @@ func refusalFor(wrong *ferryv1.WrongRecord) error {
 	return fmt.Errorf("%s; %s", wrong.Problem, wrong.Remedy)
 }
 
-func (c *Controller) draftDomain(ctx context.Context, domain foundDomain, wishes adoption.Wishes) (vm fleet.VM, err error) {
+func (c *Controller) draftDomain(ctx context.Context, domain foundDomain, wishes adoption.Wishes, forgottenServers []fleet.Spec) (vm fleet.VM, err error) {
 	spec, joining, err := wishes.Draft(domain.Domain)
 	if err != nil {
 		return vm, err
@@ -205,6 +211,9 @@ func (c *Controller) draftDomain(ctx context.Context, domain foundDomain, wishes
 	book, err := c.addressBook(ctx, tenants)
 	if err != nil {
 		return vm, err
+	}
+	for _, server := range forgottenServers {
+		reserveServer(book, tenants, server)
 	}
 	for i, attachment := range joining {
 		seen := fleet.Spec{Name: spec.Name, Tenant: attachment.Tenant, NIC: attachment.NIC}

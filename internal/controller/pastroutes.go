@@ -150,10 +150,17 @@ func reserveServers(book *address.Book, servers []fleet.Spec, wanted []*ferryv1.
 			spec, err := w.Spec.Fleet()
 			return err == nil && spec.Hypervisor == fleet.External && spec.MAC == server.MAC
 		})
-		for tenant := range tenantsOf(wanted) { // any order
-			if !isWanted && book.VNI(tenant) == server.VNI {
-				book.Reserve(tenant, server.Name, server.NIC)
-			}
+		if !isWanted {
+			reserveServer(book, tenantsOf(wanted), server)
+		}
+	}
+}
+
+// reserveServer keeps a server's addresses from whichever of the tenants has its network.
+func reserveServer(book *address.Book, tenants map[string]bool, server fleet.Spec) {
+	for tenant := range tenants { // any order
+		if book.VNI(tenant) == server.VNI {
+			book.Reserve(tenant, server.Name, server.NIC)
 		}
 	}
 }
