@@ -271,6 +271,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 138: settings that are changed while the ledger is not whole do not reach the registers](bug-138-settings-between-two-wipes.md) | Open. |
 | [Bug 143: a drain or a stop of a deleted VM takes a running VM's address](bug-143-a-deleted-vms-route.md) | Fixed. |
 | [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
+| [Bug 146: a VM's reboot makes its old rack safe to power off while routes still lead there](bug-146-safe-after-a-reboot.md) | Fixed. |
+| [Bug 147: a deleted VM that a restore has brought back boots with another's virtual IP](bug-147-a-restored-vm-and-a-virtual-ip.md) | Fixed. |
 
 ## Writing an entry
 

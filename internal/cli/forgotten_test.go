@@ -191,6 +191,23 @@ func TestNoVMBootsWithTheAddressOfOneThatRuns(t *testing.T) {
 	}
 }
 
+func TestNoVMBootsIfOneThatRunsHasItsAddressAsAVirtualIPOrTheReverse(t *testing.T) {
+	t.Parallel()
+	for _, holder := range []string{"old", "new"} {
+		r := newRig(t)
+		r.expect(0, "vm create old --at r0h0")
+		r.expect(0, "vm create new --at r1h0")
+		r.expect(0, "vm virtual-ip old new --allow 100.64.0.99") // which they may share
+		r.expect(0, "vm reboot old")
+		r.expect(0, "vm stop old")
+		r.expect(0, "audit")
+		taken := r.record(map[string]string{"old": "new", "new": "old"}[holder]).IP
+		r.editRecord(holder, func(vm *fleet.VM) { vm.Virtual = fleet.AddrsOf(taken) })
+		r.expect(3, "vm start old", fmt.Sprint("new has its address ", taken))
+		r.expect(1, "audit", fmt.Sprint("both have the address ", taken))
+	}
+}
+
 // The reflectors would announce the route of a record that had been renewed.
 func TestADeletedVMsRecordIsNotRenewedWithTheAddressOfOneThatRuns(t *testing.T) {
 	t.Parallel()

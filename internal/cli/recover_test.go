@@ -195,3 +195,17 @@ func TestTwoCreatesDoNotBootALostVMOnAClosedHost(t *testing.T) {
 		t.Errorf("the second create ended with %+v", second)
 	}
 }
+
+// The reflectors have lost the store, and know only the VM's first route.
+func TestARackIsNotSafeWhileRoutesLeadThereThoughItsVMHasBeenRebooted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.lastSequence.Store(r.record("db").Sequence)
+	r.moveTo("db", "r1h0")
+	r.expect(0, "cordon r0")
+	r.expect(0, "vm reboot db")
+	r.expect(3, "host check r0 --wait 0", "confirmed the latest routes")
+	r.lastSequence.Store(0)
+	r.expect(0, "host check r0")
+}

@@ -119,15 +119,7 @@ func (c *Controller) checkNoServerIsRival(ctx context.Context, t *term, vms []fl
 	}
 	servers, err := c.forgottenServers(ctx, t)
 	for _, server := range servers {
-		vm, address := own.Find(server.NIC)
-		for _, other := range mayBoot {
-			for _, ip := range other.Virtual.All() {
-				if other.VNI == server.VNI && (ip == server.IP || ip == server.IP6) {
-					vm.Name, address = other.Name, ip.String()
-				}
-			}
-		}
-		if address != "" {
+		if vm, address := own.FindRival(fleet.VM{Spec: server}); address != "" {
 			return errorf(connect.CodeFailedPrecondition, "%s cannot boot, because %s has its address %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s, and register the server again", vm.Name, server.Name, address)
 		}
 	}

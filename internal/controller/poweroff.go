@@ -243,9 +243,13 @@ func copyBlocker(target, host string, held *agentv1.Copy, vm fleet.VM, incarnati
 
 // movedRoutes says where every VM that ever moved is now. The ledger keeps only
 // a VM's last move, so any of them may have come from the rack that is about to
-// lose power.
+// lose power. A fresh boot erases even that move, and leaves only a higher sequence.
 func (c *Controller) movedRoutes() (routes []location.Route) {
-	for _, vm := range c.fleet.VMs(func(vm fleet.VM) bool { return vm.Move != (fleet.Move{}) }) {
+	incarnation := c.fleet.Incarnation()
+	mayHaveMoved := func(vm fleet.VM) bool {
+		return vm.Move != (fleet.Move{}) || vm.Sequence > 1 && vm.Incarnation == incarnation && !vm.Stopped && vm.Hypervisor != fleet.External
+	}
+	for _, vm := range c.fleet.VMs(mayHaveMoved) {
 		if home, known := c.fleet.Host(vm.Host); known && !c.orphaned(vm, home) {
 			for _, nic := range vm.NICs() {
 				routes = append(routes, location.At(nic, home.Addr, vm.Sequence))

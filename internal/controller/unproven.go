@@ -159,7 +159,7 @@ func (c *Controller) findRival(vm fleet.VM, orDevice bool) (name, what string) {
 		if other.VNI != vm.VNI && other.Hypervisor != fleet.Libvirt {
 			return "" // which is nearly every VM, and only a domain has several NICs
 		}
-		if _, address := own.Find(other.NICs()...); address != "" {
+		if _, address := own.FindRival(other); address != "" {
 			return "address " + address
 		}
 		return ""

@@ -71,7 +71,10 @@ func Records(vms []fleet.VM, tombstones []ledger.Tombstone) (problems []Problem)
 
 // Addresses finds VMs that share a MAC or an IP address within one tenant's
 // network. The zero value is empty.
-type Addresses struct{ owners map[address]Owner }
+type Addresses struct {
+	owners  map[address]Owner
+	virtual map[address]Owner // one of the VMs that may hold each
+}
 
 // An Owner is the VM that has an address.
 type Owner struct {
@@ -116,12 +119,33 @@ func (a *Addresses) Find(nics ...fleet.NIC) (other Owner, shared string) {
 	return Owner{}, ""
 }
 
-// Add notes a VM's addresses, and returns what Find would have returned before.
+// FindRival is Find for a whole VM. It also finds an address that is one VM's own, and the other's virtual IP.
+func (a *Addresses) FindRival(vm fleet.VM) (other Owner, shared string) {
+	if other, shared := a.Find(vm.NICs()...); shared != "" {
+		return other, shared
+	}
+	for _, address := range addressesOf(vm.NICs()) {
+		if other, taken := a.virtual[address]; taken {
+			return other, address.String()
+		}
+	}
+	for _, ip := range vm.Virtual.All() {
+		if other, taken := a.owners[address{vni: vm.VNI, ip: ip}]; taken {
+			return other, ip.String()
+		}
+	}
+	return Owner{}, ""
+}
+
+// Add notes a VM's addresses, and returns what FindRival would have returned before.
 func (a *Addresses) Add(vm fleet.VM) (other Owner, shared string) {
 	if a.owners == nil {
-		a.owners = map[address]Owner{}
+		a.owners, a.virtual = map[address]Owner{}, map[address]Owner{}
 	}
-	other, shared = a.Find(vm.NICs()...)
+	other, shared = a.FindRival(vm)
+	for _, ip := range vm.Virtual.All() {
+		a.virtual[address{vni: vm.VNI, ip: ip}] = Owner{vm.Name, vm.Host, vm.Sequence}
+	}
 	for _, address := range addressesOf(vm.NICs()) {
 		a.owners[address] = Owner{vm.Name, vm.Host, vm.Sequence}
 	}
