@@ -144,7 +144,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 13: a late duplicate of a write undoes a later one](bug-13-late-duplicate.md) | Fixed. |
 | [Bug 14: a keeper's death kills its VM](bug-14-keeper-kills-vm.md) | Fixed in part. |
 | [Bug 15: a move commits a write that tracking has missed](bug-15-missed-write-committed.md) | Fixed in part. |
-| [Bug 16: a wipe loses stopped VMs](bug-16-wiped-stopped-vms.md) | Fixed in part. |
+| [Bug 16: a wipe loses stopped VMs](bug-16-wiped-stopped-vms.md) | Fixed. |
 | [Bug 17: `recover --resume` runs a domain beside one that libvirt has booted](bug-17-autostart-before-settling.md) | Fixed. |
 | [Bug 18: a `virsh` command in mid-copy runs on the sealed source](bug-18-commands-in-a-move.md) | Fixed. |
 | [Bug 19: a domain is committed onto another backing file or a replaced image](bug-19-a-domains-disks.md) | Fixed. |

@@ -1,6 +1,6 @@
 # Bug 16: a wipe loses stopped VMs
 
-**State:** fixed in part.
+**State:** fixed.
 
 **How it showed.** By reading, and then in tests. After a wipe, stopped VMs and the networks that had no running VM were gone, and their addresses could be given out again.
 A disk image that had been rolled back still passed for the VM's own.
@@ -46,9 +46,13 @@ No fix can cover the loss of every controller that has seen the last deletion, o
 controller and host that heard of it has lost its disk or is fenced. A deletion that was never confirmed, or that an older controller made during an upgrade, leaves no mark until the next one.
 Two cases are refused by choice: a controller that returns only after the ledger is whole, and a VM that was created with the name and the chosen MAC of one whose tombstone the store still has.
 
-**Still open.** If a VM is deleted while the ledger is not whole, and the store begins again before it is, every register is older than the mark, and nothing is put back.
-To raise the register's mark meanwhile would let one that had missed an earlier deletion pass for current. The fix left to try is a second mark, for those deletions alone.
-See `TestAVMOutlastsAnotherVMsDeletionBetweenAWipeAndARestart`.
+**A deletion between two losses** was the last part. If a VM was deleted while the ledger was not whole, and the store began again before it was, every register was older than the mark, and nothing was put back.
+To raise the register's mark meanwhile would let one that had missed an earlier deletion pass for current. So the mark rises as before, and an *interim* goes with it, in the census, on the controllers' disks and in the
+hosts' lists (`controller/census/deletions.go`). It names the VMs that were deleted meanwhile, and gives the last deletion that it does not cover. A register that has that one puts back all but the named VMs.
+Two interims merge into all their names and the later of those deletions. A mark that comes without an interim is such a deletion itself, so one that is dropped or heard of late only puts registers out of use.
+
+The interim ends when the ledger is whole, and the registers follow within half a second. It also ends beyond 5,000 VMs, so that the census fits its document. A second loss in that half second, or after that many deletions,
+still puts nothing back. A VM that a partly refused `ferry vm delete` has named counts as deleted. This part has been tested with the real controller and store in one process, and not on a lab.
 
 An independent tester found a second case on real processes, which is fixed. A VM is deleted while the host that had it last is declared down, and its record names an earlier host: it is a backup's, or that of a register which stood still
 while the VM moved. The tombstone is just above that record, and so below the host's permit. When the host returned, it put the VM back, stopped. A higher sequence would also lock out a newer VM with that MAC.
@@ -68,4 +72,4 @@ A deletion also waits for the heralds. The ledger becomes whole up to half a sec
 `TestAHostPutsBackAVMThatHadDiedBeforeTheStoreLostIt` and the three after it, `TestAVMThatWasDeletedWhileItsHostWasAwayStaysDeletedThroughAWipe`, `TestAVMThatWasTakenFromAnAbsentHostAndThenDeletedStaysDeleted`,
 `TestADrainedHostKeepsAStoppedVMsRecordUntilTheNextHostHasIt`, `TestANetworkWithNoVMOutlastsAWipeUnlessItWasDeleted`, `TestADiskThatWasRolledBackIsRefused`, and on real processes `TestAStoppedVMOutlastsADrainAndAWipe`
 and `TestAVMDoesNotBootFromAnImageThatWasRolledBack`.
-For the registers: `TestAStoppedVMOutlastsAWipeAndTheLossOfItsHost`, those in `cli/register_test.go` and `census/register_test.go`, and on real processes `TestAVMOutlastsAWipeTogetherWithItsHost`.
+For the registers: `TestAStoppedVMOutlastsAWipeAndTheLossOfItsHost`, those in `cli/register_test.go`, `census/register_test.go` and `census/deletions_test.go`, and on real processes `TestAVMOutlastsAWipeTogetherWithItsHost`.

@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -235,11 +234,9 @@ func TestABackupsDeletedVMDoesNotReplaceTheVMOfALostHost(t *testing.T) {
 	}
 }
 
-// A register does not follow a ledger that is not whole, so the deletion puts it out of use.
+// A register does not follow a ledger that is not whole, so it still has the deleted VM.
 func TestAVMOutlastsAnotherVMsDeletionBetweenAWipeAndARestart(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 16, `the VM of the lost host is gone`)
-	defer bug.End()
 	r := newRig(t)
 	r.expect(0, "vm create db --at r0h0")
 	r.expect(0, "vm create web --at r1h0")
@@ -255,7 +252,41 @@ func TestAVMOutlastsAnotherVMsDeletionBetweenAWipeAndARestart(t *testing.T) {
 		t.Error("the deleted VM has come back")
 	}
 	if !r.exists("db") {
-		bug.Error("the VM of the lost host is gone")
+		t.Error("the VM of the lost host is gone")
+	}
+}
+
+// deleteAfterAWipe deletes a VM that its host has put back, while r0h0 has yet to report.
+func (r *rig) deleteAfterAWipe(vm fleet.VM) {
+	r.Helper()
+	_, _, err := r.ledger.Swap(r.Context(), must.Get(r.ledger.VM(r.Context(), vm.Name)), vm)
+	must.Do(r, err)
+	r.await("the VM is deleted", func() bool { return r.run("vm delete "+vm.Name).code == 0 })
+}
+
+// No tombstone is left, so only the controller's disk, or else the hosts' lists, say which VM was deleted.
+func TestAVMOutlastsAnotherVMsDeletionBetweenTwoWipes(t *testing.T) {
+	t.Parallel()
+	for _, witness := range []string{"the controller", "the hosts"} {
+		t.Run(witness, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t)
+			r.expect(0, "vm create db --at r0h0")
+			r.expect(0, "vm create web --at r1h0")
+			web, writeOldDisk := r.record("web"), r.copyDisk()
+			r.afterPowerCut(r.store.Wipe)
+			r.deleteAfterAWipe(web)
+			r.afterPowerCut(func() {
+				if r.store.Wipe(); witness == "the hosts" {
+					writeOldDisk(r.disk)
+				} else {
+					r.hostLists.Clear()
+				}
+			})
+			if r.fenceAndComplete(); r.exists("web") || !r.exists("db") {
+				t.Errorf("after the second wipe there are:\n%s", r.expect(0, "vm list"))
+			}
+		})
 	}
 }
 

@@ -53,7 +53,7 @@ func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM, wasUnproven 
 
 // heraldDeletions must follow the deletion of VMs, even if the caller has given up. A controller that
 // has missed it, and outlives this one's disk, then learns from the hosts that its register is out of date.
-func (c *Controller) heraldDeletions(call context.Context) error {
+func (c *Controller) heraldDeletions(call context.Context, vms ...string) error {
 	t, err := c.leading()
 	if err != nil {
 		return err
@@ -62,7 +62,7 @@ func (c *Controller) heraldDeletions(call context.Context) error {
 	if err := c.hearHeraldsOnce(ctx); err != nil {
 		return err
 	}
-	current, err := c.census.Update(ctx, (*census.Census).NoteDeletion)
+	current, err := c.census.Update(ctx, func(next *census.Census) { next.NoteDeletion(vms) })
 	if err != nil {
 		return err
 	}

@@ -326,7 +326,7 @@ func (c *Controller) withdrawRecord(ctx context.Context, vm fleet.VM) error {
 		return err
 	}
 	_, _, err = c.ledger.Delete(ctx, entry)
-	return errors.Join(err, c.heraldDeletions(ctx))
+	return errors.Join(err, c.heraldDeletions(ctx, vm.Name))
 }
 
 // boot has a VM's host boot it, unless it runs already.

@@ -99,7 +99,7 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 	}
 	err = deletes.Wait()
 	if someMayBeGone.Load() {
-		err = cmp.Or(err, c.heraldDeletions(ctx))
+		err = cmp.Or(err, c.heraldDeletions(ctx, req.Names...))
 	}
 	c.raiseSurvivors(ctx, &addresses)
 	return &ferryv1.DeleteVMsResponse{}, err

@@ -53,8 +53,9 @@ type Census struct {
 
 	// LastDeletion rises after each deletion of VMs. It was DeletionBefore when the earlier incarnations
 	// ended. The store's tombstones cover the deletions since.
-	LastDeletion   int64 `json:"last_deletion,omitzero"`
-	DeletionBefore int64 `json:"deletion_before,omitzero"`
+	LastDeletion   int64   `json:"last_deletion,omitzero"`
+	DeletionBefore int64   `json:"deletion_before,omitzero"`
+	Interim        Interim `json:"interim,omitzero"`
 
 	// Witnesses names the controllers that have yet to put back VMs from their registers, and PuttingBack
 	// means that they may. Completed means that their turn has passed, under this incarnation.
@@ -98,9 +99,10 @@ type memory struct {
 	EditionDigest string        `json:"edition_digest,omitzero"`
 	EditionSince  int64         `json:"edition_since,omitzero"`
 
-	Moves        int64 `json:"moves,omitzero"`
-	Reserved     int64 `json:"reserved,omitzero"`
-	LastDeletion int64 `json:"last_deletion,omitzero"`
+	Moves        int64   `json:"moves,omitzero"`
+	Reserved     int64   `json:"reserved,omitzero"`
+	LastDeletion int64   `json:"last_deletion,omitzero"`
+	Interim      Interim `json:"interim,omitzero"`
 
 	Networks []fleet.TenantNetwork `json:"networks,omitempty"`
 	Absences []Absence             `json:"absences,omitempty"`
@@ -120,6 +122,7 @@ func (c *Census) NoteAllReported() {
 	c.Confirmed = true
 	c.Short = false
 	c.Witnesses, c.PuttingBack, c.Completed = nil, false, true
+	c.Interim = Interim{} // the registers follow the ledger again, and the names may be given out
 }
 
 // Raise makes every earlier copy of the ledger recognisably old.
@@ -153,7 +156,7 @@ func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 	*c = Census{
 		Incarnation: incarnation, Count: c.Count, CountFound: c.Count, Missing: c.Missing, Controllers: c.Controllers, Edition: c.Edition, EditionDigest: c.EditionDigest,
 		EditionSince: c.EditionSince, Moves: c.Moves, MovesFound: c.Moves, Reserved: c.Reserved, ReservedBefore: c.Reserved, Permitted: c.Permitted,
-		LastDeletion: c.LastDeletion, DeletionBefore: c.LastDeletion, Vacated: c.Vacated,
+		LastDeletion: c.LastDeletion, DeletionBefore: c.LastDeletion, Interim: c.Interim, Vacated: c.Vacated,
 		Short: fromBackup || c.Count > 0 && !c.IsWhole(), Forgot: fromBackup, ForgotEarlier: c.Forgot || c.ForgotEarlier,
 	}
 	if c.Count == 0 {
@@ -166,7 +169,7 @@ func (c *Census) begin(incarnation string, fromBackup bool, now int64) {
 // decides a host's address, so an older one adds only hosts of which nothing else is known.
 func (c *Census) add(m memory, isRecorded func(host string) bool) {
 	c.noteReserved(m.Reserved)
-	c.noteEarlierDeletion(m.LastDeletion)
+	c.noteEarlierDeletions(m.LastDeletion, m.Interim)
 	switch {
 	case m.Count > c.CountFound, m.Count == c.CountFound && m.Moves > c.MovesFound:
 		c.noteLoss(m.Count)
@@ -188,7 +191,7 @@ func (c *Census) putBackDropped(m memory) {
 		c.Edition, c.EditionDigest, c.EditionSince = m.Edition, m.EditionDigest, m.EditionSince
 	}
 	c.Moves = max(c.Moves, m.Moves)
-	c.LastDeletion = max(c.LastDeletion, m.LastDeletion)
+	c.addDeletions(m.LastDeletion, m.Interim)
 }
 
 // noteLoss is for a store that has come back with less than it had at that count.

@@ -22,8 +22,9 @@ type List struct {
 	Hosts   []fleet.Host  `json:"hosts"`
 
 	// These are the census's.
-	Reserved     int64 `json:"reserved,omitzero"`
-	LastDeletion int64 `json:"last_deletion,omitzero"`
+	Reserved     int64   `json:"reserved,omitzero"`
+	LastDeletion int64   `json:"last_deletion,omitzero"`
+	Interim      Interim `json:"interim,omitzero"`
 
 	since int64 // the first edition that had these hosts
 }
@@ -82,7 +83,7 @@ func (c *Census) Learn(l List, isRecorded func(host string) bool) {
 	}
 	c.noteLoss(l.Count)
 	c.noteReserved(l.Reserved)
-	c.noteEarlierDeletion(l.LastDeletion)
+	c.noteEarlierDeletions(l.LastDeletion, l.Interim)
 	c.Remembered = max(c.Remembered, l.Count)
 	c.expect(l.Hosts, true, isRecorded)
 	c.noteEdition(l.Edition)

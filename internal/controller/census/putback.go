@@ -34,27 +34,7 @@ const (
 
 	// putBackAtOnce bounds the writes that are under way. It is a guess.
 	putBackAtOnce = 32
-
-	// deletionEditions is how far a deletion raises the edition. A leader that has missed the deletion begins far
-	// fewer editions than that before the hosts have reported, so its own cannot hide the list that tells of it.
-	deletionEditions = 1 << 20
 )
-
-// NoteDeletion must follow the deletion of VMs, and come before anybody is told of it. It puts every
-// register that still has them out of use.
-func (c *Census) NoteDeletion() {
-	c.NoteGivenOut()
-	c.LastDeletion = max(c.LastDeletion+1, c.Count)
-	if c.IsWhole() && c.Heard && c.Edition.Number > 0 { // or else this might hide a lost edition
-		c.Edition.Number += deletionEditions
-	}
-}
-
-// noteEarlierDeletion takes in the last deletion of an earlier incarnation.
-func (c *Census) noteEarlierDeletion(last int64) {
-	c.LastDeletion = max(c.LastDeletion, last)
-	c.DeletionBefore = max(c.DeletionBefore, last)
-}
 
 func (c Census) awaitsWitness(controller string) bool {
 	return c.PuttingBack && slices.Contains(c.Witnesses, controller)
@@ -110,7 +90,7 @@ func (t *Taker) putBackVMs(ctx context.Context) error {
 	kept, lastDeletion, err := t.register.load()
 	if err != nil {
 		slog.Error("this controller cannot read its records of the VMs, and puts none back", "error", err)
-	} else if len(kept) > 0 && lastDeletion < census.DeletionBefore {
+	} else if len(kept) > 0 && census.hasMissedDeletion(lastDeletion) {
 		slog.Warn("this controller has missed the deletion of a VM, and so puts no VMs back")
 		kept = nil
 	}
@@ -177,7 +157,7 @@ func (t *Taker) putBackVM(ctx context.Context, old ledger.Entry, next fleet.VM, 
 			return err
 		}
 		var census Census
-		if json.Unmarshal(document, &census) != nil || census.Incarnation != old.Incarnation || !census.awaitsWitness(t.self) || lastDeletion < census.DeletionBefore {
+		if json.Unmarshal(document, &census) != nil || census.Incarnation != old.Incarnation || !census.awaitsWitness(t.self) || census.mayHaveDeleted(next.Name, lastDeletion) {
 			return nil
 		}
 		_, swapped, err := t.ledger.Swap(ledger.WhileUnchanged(ctx, old.Incarnation, ledger.Document{Key: documentKey, Value: document}), old, next)

@@ -162,7 +162,7 @@ func (t *Taker) Learn(ctx context.Context, l List) (Census, error) {
 // Publish returns the list that the hosts are to keep. The ledger has its edition before any host does.
 func (t *Taker) Publish(ctx context.Context, authority *pki.Authority) (List, error) {
 	census, hosts, err := t.update(ctx, nil)
-	list := List{census.Edition, census.Count, hosts, census.Reserved, census.LastDeletion, census.EditionSince}
+	list := List{census.Edition, census.Count, hosts, census.Reserved, census.LastDeletion, census.Interim, census.EditionSince}
 	digest := list.Digest(authority)
 	if err != nil || digest == census.EditionDigest {
 		return list, err
@@ -231,7 +231,7 @@ func (t *Taker) update(ctx context.Context, edit func(*Census)) (Census, []fleet
 	if err != nil {
 		return Census{}, nil, err
 	}
-	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.EditionDigest, census.EditionSince, census.Moves, census.Reserved, census.LastDeletion, networks, absences})
+	t.remember(memory{incarnation, census.Count, hosts, census.Controllers, census.Edition, census.EditionDigest, census.EditionSince, census.Moves, census.Reserved, census.LastDeletion, census.Interim, networks, absences})
 	return census, hosts, nil
 }
 
