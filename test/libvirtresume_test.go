@@ -55,7 +55,7 @@ func TestRecoveryDoesNotSayThatADomainRunsBeforeLibvirtHasResumedIt(t *testing.T
 	l.try("cancel", "struck") // or the job would move the domain once it is recovered
 	l.eventually("the domain is in doubt", func() bool { return l.vm("db").State == "in-doubt" })
 	here.kill(here.pids("libvirtd")...)
-	if r := l.try("recover", "db", "--resume", "--fenced"); r.code == 0 || !strings.Contains(r.String(), "libvirt has not resumed it") {
+	if r := l.try("recover", "db", "--resume", "--fenced"); r.code != 1 || !strings.Contains(r.String(), "libvirt has not resumed it") {
 		t.Errorf("libvirtd is down, and ferry recover gave: %v", r)
 	}
 	here.startLibvirt()

@@ -384,7 +384,9 @@ func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverR
 	ctx, cancel := context.WithTimeout(ctx, recoverTimeout)
 	defer cancel()
 	now := vm.State()
-	if move := a.sender.Find(now.Leaving.ID); move != nil && now.Gate == fleet.Released {
+	move := a.sender.Find(now.Leaving.ID)
+	recovers := move != nil && now.Gate == fleet.Released
+	if recovers {
 		if err := move.Recover(ctx, req.Msg.Fenced); err != nil {
 			return reply[agentv1.RecoverResponse](nil, fmt.Errorf("%s was not recovered: %w", req.Msg.Vm, err))
 		}
@@ -392,6 +394,9 @@ func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverR
 	sequence, err := vm.Reassert(ctx)
 	if err == nil && vm.Domain() != nil {
 		err = vm.Domain().AwaitRunning(ctx)
+	}
+	if err != nil && recovers && !errors.Is(err, localvm.ErrStoreUnavailable) {
+		err = connect.NewError(connect.CodeAborted, err) // and no refusal, since the recovery goes on
 	}
 	return reply(&agentv1.RecoverResponse{Sequence: sequence}, err)
 }

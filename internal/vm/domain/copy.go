@@ -421,7 +421,7 @@ func (c *Copy) AwaitRunning(ctx context.Context) error {
 			break
 		}
 	}
-	return fmt.Errorf("%s belongs to this host again, but libvirt has not resumed it, or does not answer. Ferry keeps trying; libvirtd's log there says why. "+
+	return fmt.Errorf("%s belongs to this host again and may be running, but libvirt has not resumed it, or does not answer. Ferry keeps trying; libvirtd's log there says why. "+
 		"If the other copy was destroyed, libvirt may have given the disks to root", c.spec.Name)
 }
 
