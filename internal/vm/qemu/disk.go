@@ -31,6 +31,9 @@ func nodeName(kind string, layer int) string { return fmt.Sprint(kind, layer) }
 // layerOptions describes a layer's format node, with a file of the given kind.
 func layerOptions(layers []disk.Layer, n int, kind string) Object {
 	node := Object{"node-name": nodeName(formatNode, n), "driver": layers[n].Format, "file": nodeName(kind, n), "read-only": n > 0, "discard": "unmap"}
+	if layers[n].Format == disk.Raw && n == 0 && kind == directNode {
+		node["size"] = layers[n].Size() // the image may have been grown, and the keeper would serve none of the new part
+	}
 	if layers[n].Format == disk.Qcow2 {
 		node["lazy-refcounts"] = false // or a copy that opens the image would have to repair it
 		node["backing"] = nil          // whatever the header says by now

@@ -35,6 +35,9 @@ type Layer struct {
 	alignment   int64
 }
 
+// Size is how much of the layer this copy serves.
+func (l Layer) Size() int64 { return l.size }
+
 // Check says why this host cannot serve an image, or returns nil. It takes no lock.
 func Check(dirs guestfile.Dirs, path string, id fleet.DiskID) error {
 	return runErrand(path, func() error {
