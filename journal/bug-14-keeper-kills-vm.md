@@ -55,13 +55,22 @@ the writes, by one read through the page cache, which the client holds back unti
 
 - *The keeper dies together with the holder of its will.* That is before it has started a deputy, which it does as soon as its agent, its last deputy or the last keeper has gone, or while it is stuck and so has not noticed that, or if both are killed.
   It starts at most one deputy in 100 ms. At first it waited a second, to spare an agent that restarts the competition, and did not replace a deputy that was killed. That was found by reading.
-  A deputy for every VM at all times would close all but the last, for a process of some megabytes each. That was not tried. QEMU cannot hold the will: a guest that broke out could read it, and take the port and the userfaultfd.
+  A frozen agent that is then killed is such a holder. A deputy for every VM at all times was tried: see below. QEMU cannot hold the will: a guest that broke out could read it, and take the port and the userfaultfd.
 - *It dies in a discard on NFS, or in any write or discard on another network file system.* The next keeper ends the guest, and says why. The client has forgotten such a discard, so nothing shows when it is over.
 - *It dies after small reads of 500 different blocks have failed in one move.* QEMU may be about to write what it did not read (`disk/unread.go`), and the list that the next keeper inherits is full. That keeper ends the guest.
 - *It dies between two wills:* as it releases its copy or resumes a released one, as an agent connects, or as a guest first runs. Each lasts as long as one step of the keeper's, and a resume as long as the hypervisor takes.
 
 An independent tester killed the agent of 31 stand-ins on four cores, and then a keeper. The guest was lost after gaps of 5 and 20 ms, and lived after 50 to 500 ms. Twenty-five quick restarts of the agent, and killing every deputy five times and then
 every keeper, lost no guest and left no second keeper or stray deputy. While the deputies started, no ping was lost, and the slowest took 14 ms.
+
+**A standing deputy was tried, and dropped.** The audit lost guests when it froze an agent, killed a keeper, and then killed the agent. So each keeper was given a deputy at all times, which shared the agent's locker, and
+became the keeper once both had ended. The agent emptied the old locker when it had replaced a keeper. That saved a stand-in in the audit's case, three times of three, for 1.2 MB of private memory and eight threads for each VM.
+
+But it breaks the third rule, since two processes can then start a keeper. When the agent was killed just after it had started a successor, the deputy started another, and the guest had two keepers. The next agent
+released the copy through one. The other was then killed, its deputy resumed the guest, and **the released copy answered requests**, three times of three. In a move that is a second running copy, which is worse than the bug.
+
+Two other ways were only considered. A deputy that starts when the agent seems frozen, or one holder for a whole host, has the same race. Without the lifeline the guest would run on with no keeper, where no agent could find or stop it.
+What is left to try is a lock on the will that a successor takes and holds, with the successor itself emptying the old locker once its own will has a holder. That changes how every keeper is replaced, and needs the reviews' thousands of kills again.
 
 **What it cost.** A keeper can be ended only by SIGKILL. Each restart of an agent starts and ends a deputy for each VM. The memory of a staged copy that dies is sent again. An agent has one more descriptor for each VM, and about ten more for each are in flight, which the kernel counts against
 root's limit on open files in any process that lacks CAP_SYS_ADMIN and CAP_SYS_RESOURCE. A keeper reads its will back in a release, in one system call, and makes another after it has answered.
