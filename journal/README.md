@@ -262,8 +262,6 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 131: `ferry vm adopt` fails because Ferry adopts the same domain](bug-131-two-adoptions-at-once.md) | Fixed. |
 | [Bug 132: a host that is asked often never gets its external VMs back](bug-132-asked-and-never-polled.md) | Fixed. |
 | [Bug 133: a controller's old record makes a lost VM a stopped one](bug-133-a-registers-old-stop.md) | Fixed. |
-| [Bug 141: two creates boot a lost VM on a host that is safe to power off](bug-141-two-creates-boot-on-a-closed-host.md) | Fixed. |
-| [Bug 142: a lost VM is listed as running after a refused command](bug-142-a-lost-vm-listed-as-running.md) | Fixed. |
 | [Bug 134: a restored member overrules writes that were confirmed without it](bug-134-a-restore-overrules-a-waiver.md) | Fixed in part. |
 | [Bug 135: a VM is placed on a host whose MTU is too small](bug-135-a-host-with-a-small-mtu.md) | Fixed. |
 | [Bug 136: `ferry authority check` overlooks a silent host that the store has forgotten](bug-136-a-rotation-past-a-forgotten-host.md) | Fixed. |
@@ -275,6 +273,11 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 147: a deleted VM that a restore has brought back boots with another's virtual IP](bug-147-a-restored-vm-and-a-virtual-ip.md) | Fixed. |
 | [Bug 139: `ferry recover --resume` exits 3 after it has resumed the VM](bug-139-a-recovery-called-refused.md) | Fixed. |
 | [Bug 140: a guest is shown more of a grown raw image than its copy can serve](bug-140-a-grown-raw-image.md) | Fixed. |
+| [Bug 141: two creates boot a lost VM on a host that is safe to power off](bug-141-two-creates-boot-on-a-closed-host.md) | Fixed. |
+| [Bug 142: a lost VM is listed as running after a refused command](bug-142-a-lost-vm-listed-as-running.md) | Fixed. |
+| [Bug 143: a drain or a stop of a deleted VM takes a running VM's address](bug-143-a-deleted-vms-route.md) | Fixed. |
+| [Bug 144: a move turns `virsh reboot` into a power-off](bug-144-a-reboot-lost-in-a-move.md) | Fixed in part. |
+| [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
 
 ## Writing an entry
 

@@ -51,6 +51,39 @@ func TestAGuestThatIsAsleepIsLeftAsleep(t *testing.T) {
 	there.awaitTicks("db")
 }
 
+// obedientImage boots the ticker, which changes a mark of P to R, and then powers off.
+func (l *libvirtLab) obedientImage(name string) (path string) {
+	path = l.image(name, 'A')
+	code := slices.Concat(ticker[:len(ticker)-3], []byte{
+		0x3c, 'P', 0x75, 26, // cmp al,'P'; jne
+		0xc6, 0x06, 0x00, 0x90, 'R', // mov byte [0x9000],'R'
+		0xb8, 0x01, 0x03, 0xbb, 0x00, 0x90, 0xb9, 0x03, 0x00, 0xba, 0x80, 0x00, 0xcd, 0x13, // write 0x9000 to sector 3
+		0xba, 0x04, 0x06, 0xb8, 0x00, 0x20, 0xef, // enter S5
+		0xf4, 0xeb, // hlt; and again
+	})
+	disk := must.Get(os.ReadFile(filepath.Join(l.behind, name)))
+	copy(disk, append(code, byte(7-(len(code)+1))))
+	must.Do(l.t, os.WriteFile(filepath.Join(l.behind, name), disk, 0o644))
+	return path
+}
+
+// The guest obeys the power button when the test says so.
+func TestAMoveWaitsForAGuestToObeyAReboot(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	image := l.obedientImage("db.raw")
+	here.adopt(diskXML(image, "raw", "vda", ""))
+	here.sh("virsh reboot db --mode acpi")
+	if history := l.moveUntilRefused("virsh reboot"); l.vm("db").Host != here.name {
+		t.Fatalf("the guest was moved before it had obeyed, and so will stay shut off: %v", history)
+	}
+	here.sh("printf P | dd of=%s bs=1 seek=1024 conv=notrunc", image)
+	l.eventually("the guest has rebooted", func() bool {
+		return !here.succeeds("grep fakereboot /run/libvirt/qemu/db.xml") && strings.Contains(here.ticks("db"), "R")
+	})
+	l.ferry("move", "db", "--to", there.name)
+	there.awaitTicks("db")
+}
+
 // wantFailure runs a command that must fail, and say that.
 func (l *libvirtLab) wantFailure(text string, args ...string) {
 	l.t.Helper()

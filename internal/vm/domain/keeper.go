@@ -61,6 +61,8 @@ type domainKeeper struct {
 	inbound   *os.File                   // the stream, while a staged copy is being loaded
 	staging   bool                       // a request is filling the staged copy
 
+	reboot rebootWait
+
 	unasked    bool      // the last keeper has died in a move, and may have missed a suspend; see suspend.go
 	abortBegan time.Time // when tend, whose own this is, first found libvirt still sending after a failure
 

@@ -168,6 +168,9 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	if err := checkReadyToSend(job, domain); err != nil {
 		return nil, err
 	}
+	if err := k.checkNotRebooting(n); err != nil { // the job would keep libvirt from resetting the guest
+		return nil, err
+	}
 	if err := n.Config.checkSource(job, n.Spec); err != nil {
 		return nil, err
 	}
@@ -203,7 +206,10 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	if err != nil {
 		return nil, fmt.Errorf("libvirt will not move %s: %w", domain.Name, err)
 	}
-	// The operator may have changed the flag until the job began.
+	// The operator may have ordered a reboot, or changed the flag, until the job began.
+	if err := k.checkNotRebooting(n); err != nil {
+		return nil, err
+	}
 	parked := libvirt.IsAutostartParked(domain.Name)
 	if flag, err := job.DomainGetAutostart(domain); err != nil || (flag != 0) != parked {
 		return nil, cmp.Or(err, libvirt.ErrEdited)

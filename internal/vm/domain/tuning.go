@@ -67,6 +67,10 @@ const (
 	// stuckTimeout is how long the keeper of a staged copy may be silent before it is replaced.
 	stuckTimeout = 5 * time.Second
 
+	// rebootGrace is how long moves wait for a guest to obey `virsh reboot`. It outlasts the 90 s for which systemd,
+	// inside the guest, waits for a service. A reboot that is pending rebootMemory later is taken for another.
+	rebootGrace, rebootMemory = 2 * time.Minute, time.Hour
+
 	// runningWait is how long an operator who has recovered a domain waits to see it run.
 	runningWait = 5 * time.Second
 

@@ -51,6 +51,12 @@ func (d Daemon) Active() (domains []Active) {
 	return domains
 }
 
+// OwesReboot reports whether the daemon will reset a domain's guest when that powers off. No call tells that.
+func (d Daemon) OwesReboot(name string) bool {
+	status, _ := os.ReadFile(filepath.Join(d.pidFiles(), name+".xml")) // the domain may be ending
+	return strings.Contains(string(status), "\n  <fakereboot/>\n")
+}
+
 // A Description is what there is to know of an active domain before it is adopted.
 type Description struct {
 	*Definition
