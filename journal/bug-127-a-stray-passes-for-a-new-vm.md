@@ -14,3 +14,6 @@ The new VM was listed as `running`, `ferry audit` agreed, and `ferry vm discard`
 **Test.** `cli.TestAStrayCopyPassesForNoNewVMOfItsName`.
 
 A second tester repeated both cases. Each create was refused, and the stray could be discarded. With one host dead, a create across a change of leader took 3 to 5 s, as a deletion did.
+
+A third tester found another way in. A drain gave a stopped VM to a host with such a stray, which then passed for it. A drain now offers the VM to another host, and a return leaves it where it is and says why
+(`TestAStoppedVMIsNotGivenToAHostWithAStrayCopyOfItsName`).

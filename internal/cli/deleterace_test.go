@@ -125,6 +125,29 @@ func TestAStrayCopyPassesForNoNewVMOfItsName(t *testing.T) {
 	r.wantBoots("web@r0h0 web@r1h0 web@r0h0")
 }
 
+func TestAStoppedVMIsNotGivenToAHostWithAStrayCopyOfItsName(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h0")
+	r.expect(0, "vm stop web")
+	stray := func(host string) {
+		r.hold(host, "web", runningCopy(r.record("web")))
+		r.afterLeaderRestarts()
+	}
+	stray("r0h1") // which the drain would try first
+	r.expect(0, "drain r0h0")
+	if host := r.record("web").Host; host != "r1h0" {
+		t.Fatalf("the drain has left the VM with %s", host)
+	}
+
+	stray("r0h0")
+	r.expect(0, "undrain r0h0 --return", "stray copy")
+	r.expect(0, "drain r1h0", "could not run it")
+	if host := r.record("web").Host; host != "r1h0" {
+		t.Errorf("the VM has been given to %s", host)
+	}
+}
+
 // Its disk is put on record before the boot, with a new permit.
 func TestARefusedCreateOfAVMWithADiskLeavesNoRecord(t *testing.T) {
 	t.Parallel()

@@ -393,6 +393,9 @@ func (c *Controller) reassign(ctx context.Context, vm fleet.VM, to string) error
 	if rival, shared := c.findRival(vm, false); rival != "" {
 		return fmt.Errorf("%w, because %s has its %s; delete it if a restore has brought it back", jobs.ErrMustStay, rival, shared)
 	}
+	if c.checkNoStrayWaits(ctx, fleet.VM{Spec: vm.Spec, Host: to}) != nil {
+		return fmt.Errorf("%w: %s runs a stray copy of that name; see `ferry audit`", jobs.ErrUnfitHost, to)
+	}
 	if err := c.confirmAbsent(ctx, vm); err != nil {
 		return err
 	}

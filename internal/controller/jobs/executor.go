@@ -171,8 +171,11 @@ func (r *Runner) openWindow(j *job.Job) {
 	}
 }
 
-// ErrMustStay is wrapped by a reassignment that is not worth repeating, on any host. The job shows the whole error.
-var ErrMustStay = errors.New("the VM is stopped, and stays")
+// A reassignment that is not worth repeating wraps one of these. The job may show the whole error.
+var (
+	ErrMustStay  = errors.New("the VM is stopped, and stays")                 // whatever the host
+	ErrUnfitHost = errors.New("the VM is stopped, and a host cannot take it") // but a drain may try another
+)
 
 func (r *Runner) reassignStopped(a job.Reassign) {
 	if a.Ask && r.refuses(a.To, a.VM.Name) {
@@ -184,8 +187,14 @@ func (r *Runner) reassignStopped(a job.Reassign) {
 			Author: events.Ferry, Kind: "vm.reassign", Subjects: []string{a.VM.Name}, Outcome: events.Done,
 			Details: map[string]string{"tenant": a.VM.Tenant, "from": a.VM.Host, "to": a.To},
 		})
-	} else if errors.Is(err, ErrMustStay) {
-		r.update(func(*job.State, time.Time) { a.Job.NoteStay(a.VM.Name, err.Error()) })
+	} else if errors.Is(err, ErrMustStay) || errors.Is(err, ErrUnfitHost) {
+		r.update(func(*job.State, time.Time) {
+			if errors.Is(err, ErrUnfitHost) && a.Job.IsDrain() {
+				a.Job.NoteRefusal(a)
+			} else {
+				a.Job.NoteStay(a.VM.Name, err.Error())
+			}
+		})
 	} else if wait.For(r.term, surveyInterval) {
 		slog.Warn("could not give a stopped VM to another host, and will try again", "vm", a.VM.Name, "to", a.To, "error", err)
 	}
