@@ -278,6 +278,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 143: a drain or a stop of a deleted VM takes a running VM's address](bug-143-a-deleted-vms-route.md) | Fixed. |
 | [Bug 144: a move turns `virsh reboot` into a power-off](bug-144-a-reboot-lost-in-a-move.md) | Fixed in part. |
 | [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
+| [Bug 149: a VM is started on a host as it is removed](bug-149-a-vm-on-a-removed-host.md) | Fixed. |
 
 ## Writing an entry
 

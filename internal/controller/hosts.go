@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -73,7 +75,7 @@ func checkHostNames(host fleet.Host) error {
 
 // RemoveHost forgets a host. An agent that still has its certificate may register again.
 func (c *Controller) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostRequest) (*ferryv1.RemoveHostResponse, error) {
-	ctx, _, err := c.begin(ctx)
+	ctx, t, err := c.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -81,11 +83,8 @@ func (c *Controller) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostRequ
 	if !known {
 		return nil, errorf(connect.CodeNotFound, "no host is named %q; see `ferry host list`", req.Name)
 	}
-	held := c.fleet.VMs(func(vm fleet.VM) bool {
-		return vm.Host == req.Name || vm.Move.UnderWay() && (vm.Move.From == req.Name || vm.Move.To == req.Name)
-	})
-	if len(held) > 0 {
-		return nil, errorf(connect.CodeFailedPrecondition, "%s still has VMs, such as %s; first drain the host, or delete its VMs", req.Name, held[0].Name)
+	if err := c.checkHasNoVMs(req.Name); err != nil {
+		return nil, err
 	}
 	current, err := c.completeCensus(ctx)
 	if err != nil {
@@ -94,15 +93,34 @@ func (c *Controller) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostRequ
 	if !current.IsWhole() && c.isUnvouched(req.Name) {
 		return nil, errorf(connect.CodeFailedPrecondition, "%s has not reported since the store was wiped or restored, and may run VMs that the ledger does not show\n  try: start its agent; or confirm that it is powered off, and run ferry host down %[1]s --fenced; then repeat this command", req.Name)
 	}
-	// Every controller hears of a record that is deleted, and then forgets the host.
-	if err := c.recordForgottenHosts(ctx, []inventory.Host{host}); err != nil {
-		return nil, err
-	}
-	if err := c.ledger.RemoveHost(ctx, req.Name); err != nil {
+	err = t.jobs.WithRoom(func(plan.Fleet) error { // so that no VM is placed meanwhile
+		if err := cmp.Or(c.fleet.Sync(ctx), c.checkHasNoVMs(req.Name)); err != nil {
+			return err
+		}
+		// Every controller hears of a record that is deleted, and then forgets the host.
+		if err := c.recordForgottenHosts(ctx, []inventory.Host{host}); err != nil {
+			return err
+		}
+		if err := c.ledger.RemoveHost(ctx, req.Name); err != nil {
+			return err
+		}
+		return c.fleet.Sync(ctx)
+	})
+	if err != nil {
 		return nil, err
 	}
 	_, err = c.census.Update(ctx, func(next *census.Census) { next.Overrule(req.Name) })
 	return &ferryv1.RemoveHostResponse{}, err
+}
+
+func (c *Controller) checkHasNoVMs(host string) error {
+	held := c.fleet.VMs(func(vm fleet.VM) bool {
+		return vm.Host == host || vm.Move.UnderWay() && (vm.Move.From == host || vm.Move.To == host)
+	})
+	if len(held) > 0 {
+		return errorf(connect.CodeFailedPrecondition, "%s still has VMs, such as %s; first drain the host, or delete its VMs", host, held[0].Name)
+	}
+	return nil
 }
 
 // recordForgottenHosts writes the records that the store has lost, so that an operator's order can change them.
