@@ -279,6 +279,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 144: a move turns `virsh reboot` into a power-off](bug-144-a-reboot-lost-in-a-move.md) | Fixed in part. |
 | [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
 | [Bug 149: a VM is started on a host as it is removed](bug-149-a-vm-on-a-removed-host.md) | Fixed. |
+| [Bug 153: a missed write is not reported if the source is away at the commit](bug-153-missed-write-unreported.md) | Fixed in part. |
 
 ## Writing an entry
 

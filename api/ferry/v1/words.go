@@ -161,6 +161,13 @@ func (m *Task) Damaged() bool {
 	return a.GetOutcome() == Committed && a.Digest != 0 && a.Frozen != 0 && a.Digest != a.Frozen
 }
 
+// Unheard reports whether the VM moved, and its source did not say how that went. Such an attempt
+// has only what the ledger shows, and so no result of the whole-memory check.
+func (m *Task) Unheard() bool {
+	a := m.LastAttempt()
+	return a.GetOutcome() == Committed && a.Pauses == 0 && a.Frozen == 0
+}
+
 // NotIdentical reports whether the attempt was aborted because the copy differed from the VM.
 func (a *Attempt) NotIdentical() bool { return strings.Contains(a.GetReason(), trace.NotIdentical) }
 

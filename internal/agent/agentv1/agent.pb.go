@@ -1729,7 +1729,9 @@ type Copy struct {
 	// A move has paused the copy. Its gate still says "running" until it is released.
 	Paused bool `protobuf:"varint,22,opt,name=paused,proto3" json:"paused,omitempty"`
 	// The domain has lost an interface that was on a tenant's network.
-	Unplugged     bool `protobuf:"varint,23,opt,name=unplugged,proto3" json:"unplugged,omitempty"`
+	Unplugged bool `protobuf:"varint,23,opt,name=unplugged,proto3" json:"unplugged,omitempty"`
+	// The source of the move that brought the copy has found that a write was missed.
+	Damaged       bool `protobuf:"varint,24,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1837,6 +1839,13 @@ func (x *Copy) GetPaused() bool {
 func (x *Copy) GetUnplugged() bool {
 	if x != nil {
 		return x.Unplugged
+	}
+	return false
+}
+
+func (x *Copy) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
 	}
 	return false
 }
@@ -4184,7 +4193,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\tdevicesNs\x12-\n" +
 	"\n" +
 	"warm_up_ns\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\xab\x03\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\xc5\x03\n" +
 	"\x04Copy\x128\n" +
 	"\x02vm\x18\x01 \x01(\tB(\xbaH%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\x02vm\x12)\n" +
 	"\x04gate\x18\x02 \x01(\tB\x15\xbaH\x12r\x102\x0e^[a-z-]{1,32}$R\x04gate\x12#\n" +
@@ -4198,7 +4207,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"disk_error\x18\b \x01(\bR\tdiskError\x12\x1c\n" +
 	"\tsuspended\x18\x15 \x01(\bR\tsuspended\x12\x16\n" +
 	"\x06paused\x18\x16 \x01(\bR\x06paused\x12\x1c\n" +
-	"\tunplugged\x18\x17 \x01(\bR\tunplugged\"a\n" +
+	"\tunplugged\x18\x17 \x01(\bR\tunplugged\x12\x18\n" +
+	"\adamaged\x18\x18 \x01(\bR\adamaged\"a\n" +
 	"\aEdition\x12+\n" +
 	"\afounded\x18\x01 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\afounded\x12)\n" +
 	"\x06number\x18\x02 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\x06number\"\x84\x01\n" +

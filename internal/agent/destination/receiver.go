@@ -281,7 +281,7 @@ func (r *Receiver) noteMissedWrite(ctx context.Context, hello stream.Hello, from
 	if move := vm.State().Label.Move; move.ID != hello.Move || move.From != from {
 		return false
 	}
-	return vm.Do(ctx, func() error { vm.NoteMissedWrite(); return nil }) == nil
+	return vm.Do(ctx, func() error { vm.NoteDamage(); return nil }) == nil
 }
 
 // answerWithoutCopy speaks of a move that has no staged copy here.

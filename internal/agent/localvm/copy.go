@@ -110,6 +110,9 @@ type Label struct {
 	// seeing it. That could happen again in any move, and be noticed only after the commit.
 	MissedWrite bool `json:"missed_write,omitzero"`
 
+	// Damaged means that the write was missed in the move that brought the copy, which thus lacks it.
+	Damaged bool `json:"damaged,omitzero"`
+
 	// Bursts is the VM's rhythm, as last found here or on the host that the VM came from.
 	Bursts precopy.Bursts `json:"bursts,omitzero"`
 }
@@ -153,7 +156,7 @@ func (l Label) applyTo(launched fleet.Spec) fleet.Spec {
 // withLabel returns the copy's label as a step of a handover changes it.
 func (c *Copy) withLabel(next handover.Label) Label {
 	old := c.State().Label
-	return Label{Label: next, Policy: old.Policy, Virtual: old.Virtual, Signed: old.Signed, MissedWrite: old.MissedWrite, Bursts: old.Bursts}
+	return Label{Label: next, Policy: old.Policy, Virtual: old.Virtual, Signed: old.Signed, MissedWrite: old.MissedWrite, Damaged: old.Damaged, Bursts: old.Bursts}
 }
 
 // NoteMissedWrite sets the label's MissedWrite, for as long as the copy lives. Only the
@@ -163,6 +166,12 @@ func (c *Copy) NoteMissedWrite() {
 	if err := c.holder.Relabel(c.State().Label.bytes()); err != nil {
 		c.log.Error("the next agent will not know that a write to the VM was missed", "error", err)
 	}
+}
+
+// NoteDamage is NoteMissedWrite for a copy that has arrived without the write.
+func (c *Copy) NoteDamage() {
+	c.update(func(s *State) { s.Label.Damaged = true })
+	c.NoteMissedWrite()
 }
 
 // Keeper returns the keeper of a VM that Ferry has booted, and nil for any other.

@@ -31,6 +31,9 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 			if m.Damaged() {
 				fmt.Fprintf(w, "  %s FAILED its memory check: it runs on %s without a write that it made on %s; ask its tenant to restart it\n", m.Vm, m.To, m.From)
 			}
+			if m.Unheard() {
+				fmt.Fprintf(w, "  %s has not reported a memory check of %s; if one fails later, ferry events shows vm.damaged\n", m.From, m.Vm)
+			}
 		}
 		replaced(w, job)
 		beyondPolicy(w, job)

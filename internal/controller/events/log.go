@@ -84,6 +84,7 @@ type Log struct {
 	newest   *batch            // the last to be queued
 	moves    map[string]*owed  // by VM
 	stages   map[string]string // the latest that was recorded, by the key of its draft
+	damaged  map[string]bool   // by VM and host: what NoteDamaged has told in this term
 }
 
 // A batch is what goes into one write to the ledger.
@@ -96,7 +97,7 @@ type batch struct {
 // Open takes over the log for a term of ledger.Client.Lead, and finishes what the last
 // leader left. Nothing is written until Run.
 func Open(term context.Context, store *ledger.Client, leader string) (*Log, error) {
-	l := &Log{term: term, store: store, capacity: capacity, wake: make(chan struct{}, 1), moves: map[string]*owed{}, stages: map[string]string{}}
+	l := &Log{term: term, store: store, capacity: capacity, wake: make(chan struct{}, 1), moves: map[string]*owed{}, stages: map[string]string{}, damaged: map[string]bool{}}
 	incarnation, err := store.Incarnation(term)
 	if err != nil {
 		return nil, err

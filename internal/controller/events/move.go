@@ -162,6 +162,24 @@ func (l *Log) finish(o *owed, report trace.Report) {
 	delete(l.moves, vm)
 }
 
+const missedWrite = "the whole-memory check failed: a write was missed, so the VM's memory may be corrupt"
+
+// NoteDamaged appends an event for each of the VMs, unless this term has. A move's outcome does not wait for
+// a source that is silent, so this may be the only word of its check.
+func (l *Log) NoteDamaged(vms []fleet.VM) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, vm := range vms {
+		if key := vm.Name + "/" + vm.Host; !l.damaged[key] {
+			l.damaged[key] = true
+			l.add(&ferryv1.Event{
+				Author: Ferry, Kind: "vm.damaged", Subjects: []string{vm.Name}, Reason: missedWrite,
+				Details: map[string]string{"tenant": vm.Tenant, "host": vm.Host, "memory": "damaged"},
+			})
+		}
+	}
+}
+
 func outcomeEvent(notice *ferryv1.Event, report trace.Report) *ferryv1.Event {
 	details := maps.Clone(notice.Details)
 	delete(details, "max_silence")
@@ -171,7 +189,7 @@ func outcomeEvent(notice *ferryv1.Event, report trace.Report) *ferryv1.Event {
 	}
 	if report.MissedAWrite() {
 		details["memory"] = "damaged"
-		report.Reason = "the whole-memory check failed: a write was missed, so the VM's memory may be corrupt"
+		report.Reason = missedWrite
 	}
 	return &ferryv1.Event{
 		Author: notice.Author, Kind: MoveOutcome, Subjects: notice.Subjects, Details: details,

@@ -281,6 +281,20 @@ func (inv *Inventory) DownButRunningVMs() (names []string) {
 	return names
 }
 
+// Damaged lists the VMs whose hosts say that a move has left them without a write.
+func (inv *Inventory) Damaged() (vms []fleet.VM) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	for name, h := range inv.hosts { // any order
+		for _, held := range h.report.Copies {
+			if held.Damaged && inv.vms[held.Vm].Host == name && inv.hasFreshReport(h, inv.vms[held.Vm]) {
+				vms = append(vms, inv.vms[held.Vm])
+			}
+		}
+	}
+	return vms
+}
+
 // disconnected lists the External VMs that the host's agent should have and has not.
 func (inv *Inventory) disconnected(name string) (vms []fleet.VM) {
 	inv.mu.RLock()

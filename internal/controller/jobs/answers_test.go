@@ -11,6 +11,8 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 func (s *stage) cancel(id string) {
@@ -104,4 +106,55 @@ func TestAMoveThatGoesOnUnheardIsUnknownAndThenCommitted(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMissedWriteIsReportedAlthoughItsSourceWasAwayAtTheCommit(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0", "b": "r0h1"}, func(t *testing.T, s *stage) {
+		s.commitUnheard()
+		if job := s.expect("j", ferryv1.Committed); !job.Moves[0].Unheard() {
+			t.Errorf("the job does not show that the check is missing: %v", job)
+		}
+		s.with(func() { s.state = func(held *agentv1.Copy) { held.Damaged = held.Vm == "a" } })
+		time.Sleep(time.Minute)
+		list, err := s.events.List(t.Context(), &ferryv1.ListEventsRequest{})
+		s.must(err)
+		var damaged []string
+		for _, event := range list.Events {
+			if event.Details["memory"] == "damaged" {
+				damaged = append(damaged, event.Subjects...)
+			}
+		}
+		if got := strings.Join(damaged, " "); got != "a" {
+			t.Errorf("the events call %q damaged, want a once", got)
+		}
+	})
+}
+
+func TestAJobShowsTheFailedCheckOfASourceThatWasAwayAtTheCommit(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		bug := knownbug.Expect(t, 153, "does not show the damage")
+		defer bug.End()
+		s.commitUnheard()
+		s.with(func() {
+			for _, move := range s.moves {
+				move.report = trace.Report{Outcome: trace.Moved, Digest: 7, Frozen: 8}
+			}
+			s.dead["r0h0"] = false
+		})
+		if job := s.expect("j", ferryv1.Committed); !job.Moves[0].Damaged() {
+			bug.Errorf("the job does not show the damage: %v", job)
+		}
+	})
+}
+
+// commitUnheard has job j move a from r0h0, which falls silent just before the commit.
+func (s *stage) commitUnheard() {
+	release := s.hold()
+	s.submit(&ferryv1.Order{Id: "j", Move: []string{"a"}, To: "r1h0"})
+	s.awaitOpen("a")
+	time.Sleep(time.Second) // for the move to be allowed to finish
+	s.with(func() { s.dead["r0h0"] = true })
+	time.Sleep(time.Second)
+	release()
+	time.Sleep(time.Second)
 }

@@ -64,6 +64,7 @@ type stage struct {
 	fate     func(vm, to string) (abort *trace.Report) // nil lets a move commit
 	late     map[string]*agentv1.SendRequest           // unless nil: by VM, the orders that their sources have yet to read
 	watch    func() []precopy.Point                    // how a VM writes; nil for not at all
+	state    func(*agentv1.Copy)                       // unless nil, it adds to what a host says of a copy
 }
 
 // An act is one move, which goes on whether or not anybody listens.
@@ -330,11 +331,19 @@ func (a actor) Status(ctx context.Context, _ *connect.Request[agentv1.StatusRequ
 		}
 		for vm, host := range a.copies {
 			if host == a.host {
-				status.Copies = append(status.Copies, &agentv1.Copy{Vm: vm})
+				status.Copies = append(status.Copies, a.describe(vm))
 			}
 		}
 	})
 	return connect.NewResponse(status), err
+}
+
+func (a actor) describe(vm string) *agentv1.Copy {
+	held := &agentv1.Copy{Vm: vm}
+	if a.state != nil {
+		a.state(held)
+	}
+	return held
 }
 
 func (a actor) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {

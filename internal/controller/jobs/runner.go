@@ -210,6 +210,7 @@ func (r *Runner) Run() {
 	r.work.Go(func() { r.every(forecastInterval, r.forecast) })
 	r.work.Go(func() { r.every(watchInterval, r.watchSchedules) })
 	r.work.Go(func() { r.every(preparedProfileInterval, r.profilePrepared) })
+	r.work.Go(func() { r.every(damageInterval, func() { r.events.NoteDamaged(r.fleet.Damaged()) }) })
 	r.work.Go(func() { r.every(pruneInterval, r.prune) })
 
 	for ticks := time.Tick(tick); r.term.Err() == nil; {

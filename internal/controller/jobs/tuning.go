@@ -62,6 +62,7 @@ const (
 	watchInterval              = 2 * time.Second        // of each schedule's dry run
 	reopenInterval             = 500 * time.Millisecond // of a schedule that is refused inside its window
 	forecastInterval           = time.Second            // of each job's end
+	damageInterval             = time.Second            // of the search for VMs that lack a write
 	pruneInterval              = 10 * time.Second       // of the history
 )
 
