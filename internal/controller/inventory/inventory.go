@@ -402,6 +402,9 @@ func (inv *Inventory) describe(vm fleet.VM) VM {
 	if h := inv.hosts[vm.Host]; inv.hasFreshReport(h, vm) {
 		described.RunsOnHost = fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.Running
 	}
+	if h := inv.hosts[vm.Host]; h != nil && vm.Move.UnderWay() && h.report.Answered() {
+		described.Released = fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.Released
+	}
 	described.GroupSpread, described.GroupSpreadRacks = inv.spread[vm.Group].hosts > 0, inv.spread[vm.Group].racks > 0
 	// A host's word counts only for a VM that was bound for it.
 	if to := inv.hosts[vm.Move.To]; to != nil && vm.Move.State == fleet.Aborted && slices.Contains(to.report.Spares, vm.Name) {

@@ -158,3 +158,46 @@ func (s *stage) commitUnheard() {
 	release()
 	time.Sleep(time.Second)
 }
+
+func TestNoVMIsMovedWhileAnotherOfItsSpreadGroupIsInDoubt(t *testing.T) {
+	tests := []struct {
+		name      string
+		meanwhile func(*stage)
+		want      string
+	}{
+		{"the doubt lasts", func(*stage) {}, ferryv1.Partial},
+		{"a new leader", (*stage).elect, ferryv1.Partial},
+		{"the source dies", func(s *stage) { s.with(func() { s.dead["r0h0"] = true }) }, ferryv1.Drained},
+		{"the VM is recovered", func(s *stage) { s.edit("a", func(vm *fleet.VM) { vm.Move.State = fleet.Aborted }) }, ferryv1.Drained},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			onStage(t, map[string]string{"a": "r0h0", "b": "r0h1"}, func(t *testing.T, s *stage) {
+				s.edit("a", func(vm *fleet.VM) { vm.Policy.Spread = true })
+				s.fate = func(vm, _ string) *trace.Report {
+					if vm != "a" {
+						return nil
+					}
+					s.state = func(held *agentv1.Copy) {
+						if held.Vm == "a" {
+							held.Gate, held.InDoubt = string(fleet.Released), true
+						}
+					}
+					return &trace.Report{Outcome: trace.InDoubt}
+				}
+				s.submit(&ferryv1.Order{Id: "move", Move: []string{"a"}})
+				s.expect("move", ferryv1.InDoubt)
+				s.submit(&ferryv1.Order{Id: "drain", Drain: "r0h1"})
+				time.Sleep(20 * time.Second)
+				if move := s.record("b").Move; move.ID != "" {
+					t.Fatalf("b has had a move while a is paused: %+v", move)
+				}
+				test.meanwhile(s)
+				job := s.expect("drain", test.want)
+				if reason := job.Moves[0].Reason; strings.Contains(reason, "ferry recover a") != (test.want == ferryv1.Partial) {
+					t.Errorf("the drain has ended %s, with the reason %q", job.Outcome, reason)
+				}
+			})
+		})
+	}
+}

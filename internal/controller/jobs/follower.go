@@ -85,7 +85,10 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			err = attempt.ErrUnknownMove
 		}
-		f.runner.pacer.loseContact(f.ticket)
+		inDoubt := report != nil && report.Outcome == trace.InDoubt
+		if !inDoubt {
+			f.runner.pacer.loseContact(f.ticket)
+		}
 		f.runner.update(func(*job.State, time.Time) {
 			job.ReleaseLinks(f.task, f.attempt)
 			f.attempt.RecordLastWord(report)
@@ -97,16 +100,30 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 				return
 			}
 		}
-		if report != nil && report.Outcome == trace.InDoubt {
+		if inDoubt {
 			f.runner.events.NoteDoubt(f.vm, f.attempt.ID, *report)
 		}
 		f.runner.update(func(*job.State, time.Time) { f.attempt.RecordEnd(report, err) })
+		if inDoubt {
+			f.leavePaused(ctx)
+		}
 		if report != nil || !wait.For(ctx, tick) {
 			return
 		}
 		// A source that has restarted must not start the move again under the same id.
 		first = nil
 	}
+}
+
+// leavePaused is for a move that has been reported in doubt. Its ticket holds up the VM's group until
+// the source's status does.
+func (f *follower) leavePaused(ctx context.Context) {
+	f.runner.fleet.Ask(ctx, f.attempt.From)
+	f.runner.with(func(s *job.State, _ time.Time) {
+		s.NoteLeftPaused(f.runner.fleet.View(s.Scope()))
+		f.runner.pacer.setLeftPaused(s.LeftPaused())
+	})
+	f.runner.pacer.loseContact(f.ticket)
 }
 
 // notice says what the move's present job may do to the VM. It needs the runner's lock.

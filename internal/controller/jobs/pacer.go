@@ -121,6 +121,10 @@ func (p *pacer) loseContact(ticket *turns.Ticket) {
 	p.with(func(time.Time) { p.queue.LoseContact(ticket) })
 }
 
+func (p *pacer) setLeftPaused(byGroup map[string]string) {
+	p.with(func(time.Time) { p.queue.SetLeftPaused(byGroup) })
+}
+
 func (p *pacer) turnOf(ticket *turns.Ticket) *control.Window {
 	var turn control.Window
 	p.with(func(now time.Time) { turn = p.queue.TurnOf(ticket, now) })

@@ -222,6 +222,7 @@ func (r *Runner) Run() {
 			} else if len(view.Fleet) >= largeFleet {
 				rest = min(time.Since(now), tick)
 			}
+			r.pacer.setLeftPaused(s.LeftPaused())
 		}) // which ends by executing the actions that Reconcile asked for
 		time.Sleep(rest)
 

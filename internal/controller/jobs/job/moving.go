@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -192,6 +193,8 @@ func (s *State) cancelReason(task, next *Task, t turn) string {
 		return a.To + " has been cordoned or declared down"
 	case t.view.joinsItsGroup(task):
 		return "another VM of " + task.VM.Group + " has come too near " + a.To
+	case a.Progress.Stage == control.Ready && s.whyGroupWaits(task) != "":
+		return s.whyGroupWaits(task) // it would get no turn, and its VM may be throttled while it waits
 	case slices.Contains(task.Parent.excluded, a.To):
 		return a.To + " has joined a rack that is excluded"
 	case next != nil && next != task && (notBegun || task.Parent.Ahead || !next.mayEndOn(to)):

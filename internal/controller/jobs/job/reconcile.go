@@ -27,6 +27,7 @@ func (s *State) Reconcile(v *View, now time.Time) (placed bool) {
 	t := turn{view: v, derated: s.health.Derate(v.Fleet), now: now}
 
 	// Learn what has happened.
+	s.NoteLeftPaused(v)
 	s.takeOverCopies(t)
 	s.reviewAttempts(t)
 	s.updateJobs(t)

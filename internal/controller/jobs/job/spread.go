@@ -1,6 +1,11 @@
 package job
 
-import "github.com/tallowmere/ferry/internal/controller/plan"
+import (
+	"fmt"
+
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
 
 // Spread is a rule about a pair of VMs, so it binds a move if either of the two asks for it. It is
 // checked at every turn until the pause, since a prepared copy waits for hours.
@@ -36,4 +41,30 @@ func (v *View) joinsItsGroup(t *Task) bool {
 		}
 	}
 	return others > 0
+}
+
+// NoteLeftPaused finds the VMs that a move has left paused on a source that answers, as one in doubt is.
+// Such a source has ended its reports, so turns cannot tell when the pause is over.
+func (s *State) NoteLeftPaused(v *View) {
+	s.leftPaused = map[string]string{} // a new one, since LeftPaused has given the last away
+	for name, task := range s.moving { // any order
+		vm := v.VMs[name]
+		to := v.Destinations[name]
+		hasResumed := !to.Silent && to.Gate == fleet.Running
+		if vm.Group != "" && vm.Released && !task.Attempt.IsReporting() && !hasResumed {
+			s.leftPaused[vm.Group] = max(s.leftPaused[vm.Group], name)
+		}
+	}
+}
+
+// LeftPaused names, by group, one of the VMs that NoteLeftPaused has found. The map never changes.
+func (s *State) LeftPaused() map[string]string { return s.leftPaused }
+
+// whyGroupWaits says why the task's VM may not be paused for now. It is empty if it may.
+func (s *State) whyGroupWaits(t *Task) string {
+	other := s.leftPaused[t.VM.Group]
+	if other == "" || other == t.VM.Name || !t.VM.MustSpread() || t.Parent.Ahead {
+		return ""
+	}
+	return fmt.Sprintf("%s of the spread group %s is paused, and in doubt; bring its destination back, or run ferry recover %[1]s", other, t.VM.Group)
 }

@@ -25,6 +25,8 @@ type State struct {
 	lastEnd time.Time        // of any drain: a check that began before it may be out of date
 	moving  map[string]*Task // by VM: the tasks that have an attempt
 
+	leftPaused map[string]string // by group: see NoteLeftPaused
+
 	unprepared map[string]int // by VM: how many callers of Unprepare are not done yet
 
 	health    *health.Tracker

@@ -80,6 +80,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 			task.SetState(TaskSkipped, a.draft.planForStopped(vm, v))
 		case here != nil && !task.SatisfiedBy(here.Host) && !waitsItsTurn(task, v, running):
 			task.From = here.Name
+			task.SetState(TaskQueued, s.whyGroupWaits(task))
 			t.checkProven(task, vm)
 			t.wanted = append(t.wanted, &task.Transfer)
 			takenOver[task.VM.Name] = true

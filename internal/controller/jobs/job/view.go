@@ -71,6 +71,9 @@ type VM struct {
 	// RunsOnHost means that Host has said so, since the record last changed.
 	RunsOnHost bool
 
+	// Released means that Host answers, and last said that its copy is released, and so paused.
+	Released bool
+
 	SpareAt string // the host that has kept the memory of its last move, if one has
 }
 

@@ -117,6 +117,10 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 		s.failIfStuck(task, TaskAborted, vm.unprovenReason()+"; "+vm.unprovenCure(), t)
 		return
 	}
+	if reason := s.whyGroupWaits(task); reason != "" {
+		s.failIfStuck(task, TaskAborted, reason, t)
+		return
+	}
 	task.Held = !task.Profiled || task.Parent.windowInDoubt || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) || s.mightPauseWithItsGroup(task)
 	switch {
 	case !task.Blocked():

@@ -19,6 +19,8 @@ type Queue struct {
 	moves   []*Ticket // oldest first
 	waiting []*Ticket // those that are ready and have no turn, in order of arrival
 
+	leftPaused map[string]string // see SetLeftPaused
+
 	pace       float64 // handovers a second; zero for no limit
 	measuredAt time.Time
 	unanswered bool          // by every reflector, at the last measurement
@@ -87,8 +89,11 @@ func (q *Queue) Report(t *Ticket, vm fleet.Spec, stage control.Stage, now time.T
 	}
 }
 
-// LoseContact is for a move whose source no longer reports. Its keeper or its destination
-// ends any pause in good time, so it soon holds up no other move.
+// SetLeftPaused names, by group, a VM that is known to be paused although its source no longer reports.
+func (q *Queue) SetLeftPaused(byGroup map[string]string) { q.leftPaused = byGroup }
+
+// LoseContact is for a move whose source no longer reports. It soon holds up no other move: its keeper
+// or its destination ends most pauses in good time, and SetLeftPaused is for the rest.
 func (q *Queue) LoseContact(t *Ticket) {
 	t.stage = min(t.stage, control.Converging)
 	q.waiting = without(q.waiting, t)
@@ -260,6 +265,9 @@ func (q *Queue) routeIsComing(now time.Time) bool {
 
 // groupIsBusy reports whether another VM of the move's spread group may be paused.
 func (q *Queue) groupIsBusy(t *Ticket, now time.Time) bool {
+	if q.leftPaused[t.group] != "" {
+		return true
+	}
 	return t.group != "" && slices.ContainsFunc(q.moves, func(other *Ticket) bool {
 		return other != t && other.group == t.group && other.mayBePaused(now)
 	})
