@@ -281,6 +281,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 149: a VM is started on a host as it is removed](bug-149-a-vm-on-a-removed-host.md) | Fixed. |
 | [Bug 153: a missed write is not reported if the source is away at the commit](bug-153-missed-write-unreported.md) | Fixed in part. |
 | [Bug 154: a VM is paused while another of its spread group is in doubt](bug-154-spread-beside-a-doubt.md) | Fixed. |
+| [Bug 158: after two restores, one sequence is given to two hosts](bug-158-sequence-after-two-restores.md) | Open. |
 
 ## Writing an entry
 
