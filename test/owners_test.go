@@ -123,3 +123,26 @@ func TestARebootLeavesAVMRunningWhoseDiskWouldBeRefused(t *testing.T) {
 	must.Do(t, os.Rename(ours+".own", ours))
 	l.ferry("vm", "reboot", "--force", "db")
 }
+
+// Bug 150. Once the image has been replaced, the running guest holds the only copy of its disk.
+func TestARebootLeavesAVMRunningThatItsHostWouldNotBoot(t *testing.T) {
+	l := newLab(t, "fleet: {racks: 1, hosts_per_rack: 1, host_memory: 1GiB}").up()
+	image, blank := filepath.Join(filepath.Dir(l.file), "db.img"), make([]byte, 1<<20)
+	must.Do(t, os.WriteFile(image, blank, 0o600))
+	l.ferry(blankGuest("db", "bank", image)...)
+	wantLeftRunning := func(reason string) {
+		t.Helper()
+		if r := l.try("vm", "reboot", "--force", "db"); r.code != 3 || !strings.Contains(r.String(), reason) || l.vm("db").State != "running" {
+			t.Fatalf("db is %s, after: %v", l.vm("db").State, r)
+		}
+	}
+
+	file := must.Get(os.OpenFile(image, os.O_WRONLY, 0))
+	must.Get(file.WriteString("KDMV"))
+	must.Do(t, file.Close())
+	wantLeftRunning("looks like a VMDK image")
+
+	must.Do(t, os.Remove(image))
+	must.Do(t, os.WriteFile(image, blank, 0o600))
+	wantLeftRunning("a copy or a replacement")
+}

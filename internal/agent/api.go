@@ -25,6 +25,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // api answers the controller. agent.proto says what each call means.
@@ -277,6 +278,9 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 			err = a.admitDomain(ctx, record.VM.Spec, req.Msg.Needs[name])
 		} else {
 			err = keeper.Admit(record.VM.Spec, a.guestDirs)
+		}
+		if guest := record.VM.Guest; err == nil && req.Msg.ToBoot && guest.Disk != "" {
+			err = disk.CheckBoot(a.guestDirs, guest.Disk, guest.DiskID, record.VM.DiskGeneration)
 		}
 		if err == nil {
 			err = a.kernel.CheckMTUs(record.VM.NICs())

@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -196,15 +197,43 @@ func (c *Controller) checkMayStartAgain(ctx context.Context, t *term, vm invento
 			return err
 		}
 	}
-	if host, _ := c.fleet.Host(vm.Host); !host.Cordoned && !host.Down {
+	host, _ := c.fleet.Host(vm.Host)
+	hasCopy := host.Report.CopyOf(vm.Name) != nil
+	if hasCopy { // even on a closed host, since the copy may hold a disk that no path leads to
+		if err := c.checkHostWouldBoot(ctx, vm.Host, vm.Name); err != nil {
+			return err
+		}
+	}
+	if !host.Cordoned && !host.Down {
 		return nil
 	}
-	return t.jobs.WithRoom(func(room plan.Fleet) error {
-		if _, err := newSite(room).place(vm.Spec, ""); err != nil {
+	var next string
+	err := t.jobs.WithRoom(func(room plan.Fleet) (err error) {
+		if next, err = newSite(room).place(vm.Spec, ""); err != nil {
 			return fmt.Errorf("%s is cordoned, and %s", vm.Host, messageOf(err))
 		}
 		return nil
 	})
+	if other, _ := c.fleet.Host(next); err != nil || !hasCopy || !other.HasAgent() {
+		return err
+	}
+	return c.checkHostWouldBoot(ctx, next, vm.Name)
+}
+
+// checkHostWouldBoot has a host look at the VM's disk, kernel and machine, as it does for a boot.
+func (c *Controller) checkHostWouldBoot(ctx context.Context, host, vm string) error {
+	agent, err := c.fleet.Agent(host)
+	if err != nil {
+		return err
+	}
+	answer, err := agent.Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{Vms: []string{vm}, ToBoot: true}))
+	if err != nil {
+		return fromAgent("check that "+vm+" could boot", host, err)
+	}
+	if obstacle := answer.Msg.Obstacles[vm]; obstacle != "" {
+		return fmt.Errorf("on %s, %s\n  try: mend that; or, to shut it down all the same, ferry vm stop %s", host, obstacle, vm)
+	}
+	return nil
 }
 
 // checkSourceHasLetGo fails if the copy that the VM's last move left behind may still lock the

@@ -112,9 +112,31 @@ func newDisk(dirs guestfile.Dirs, path string, c *chain, fileSystem int64, writa
 	return d, nil
 }
 
-// prepareToBoot takes the ID that the chain was opened with. An ID covers the backing files, which were
-// checked when it was given. The image itself may have been made a base image since.
 func (c *chain) prepareToBoot(dirs guestfile.Dirs, id fleet.DiskID) error {
+	if err := c.checkBootable(dirs, id); err != nil {
+		return err
+	}
+	return c.lockAlone(dirs)
+}
+
+// CheckBoot says why a guest that passes Check could not boot from its disk. It takes no lock, so the guest may still be running.
+func CheckBoot(dirs guestfile.Dirs, path string, id fleet.DiskID, generation uint32) error {
+	if err := CheckGeneration(dirs, path, id, generation); err != nil {
+		return err
+	}
+	return runErrand(path, func() error {
+		c, err := openChain(dirs, path, id)
+		if err != nil {
+			return err
+		}
+		defer c.close()
+		return c.checkBootable(dirs, id)
+	})
+}
+
+// checkBootable takes the ID that the chain was opened with. An ID covers the backing files, which were
+// checked when it was given. The image itself may have been made a base image since.
+func (c *chain) checkBootable(dirs guestfile.Dirs, id fleet.DiskID) error {
 	unchecked := c
 	if id != "" {
 		unchecked = &chain{layers: c.layers[:1]}
@@ -123,11 +145,9 @@ func (c *chain) prepareToBoot(dirs guestfile.Dirs, id fleet.DiskID) error {
 		return err
 	}
 	if top := c.top(); top.shape.Format == Raw {
-		if err := checkRaw(top.file.Name(), top.header); err != nil {
-			return err
-		}
+		return checkRaw(top.file.Name(), top.header)
 	}
-	return c.lockAlone(dirs)
+	return nil
 }
 
 // Layers describes the image, and then each backing file in turn.
