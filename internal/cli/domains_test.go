@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,4 +61,26 @@ func TestAReleasedDomainIsNotAdoptedFromARestoredRecord(t *testing.T) {
 	})
 	r.expect(0, "vm adopt released --at r0h0")
 	r.wantBoots("released@r0h0 restarted@r0h0 restarted@r0h0 released@r0h0")
+}
+
+// Bug 151.
+func TestADomainThatStartsWithAnEditedInterfaceDoesNotPassForStopped(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	mac := []byte{0x52, 0x54, 0, 0, 0, 1}
+	r.interfaces.Store("db", &agentv1.DomainInterface{Mac: mac, Bridge: "br0"})
+	r.unmanaged.Store("r0h0", []*agentv1.UnmanagedDomain{{Name: "db", Uuid: firstUUID}})
+	r.expect(0, "vm adopt db --at r0h0 --join br0=acme --ip 52:54:00:00:00:01=100.64.0.9")
+
+	r.stopController()
+	r.interfaces.Store("db", &agentv1.DomainInterface{Mac: mac, Bridge: "br0", Obstacle: "its port is isolated"})
+	r.hold("r0h0", "db", nil)
+	r.startController()
+	r.await("db is listed as unplugged", func() bool { return strings.Contains(r.run("vm list db").stdout, "unplugged") })
+	r.expect(1, "audit", "was edited or removed")
+	r.expect(exitRefused, "vm delete db", "libvirt runs db")
+	r.expect(exitRefused, "vm release db", "shut db down")
+
+	r.unmanaged.Delete("r0h0")
+	r.expect(0, "vm release db")
 }

@@ -101,6 +101,9 @@ func (c *Controller) auditDomains() (wrong []*ferryv1.WrongRecord) {
 			if old, found := c.fleet.FormerName(h.Name, domain.Name, domain.Uuid); found && !h.Report.Silent() {
 				wrong = append(wrong, renamed(old, domain.Name))
 			}
+			if vm, _ := c.fleet.VM(domain.Name); vm.Host == h.Name && c.runsEdited(vm) {
+				wrong = append(wrong, edited(vm.Name))
+			}
 		}
 		for _, leftover := range h.Report.Leftovers {
 			if b := inventory.LeftoverBlocker(h.Name, leftover); !leftover.Ending && !h.Report.Silent() {
@@ -115,6 +118,13 @@ func unplugged(vm string) *ferryv1.WrongRecord {
 	return &ferryv1.WrongRecord{
 		Vm: vm, Problem: fmt.Sprintf("an interface of %s is off its tenant's network: it has been unplugged, if only for a moment, or has lost Ferry's tc filter", vm),
 		Remedy: fmt.Sprintf("run ferry vm release %s, and adopt it again", vm),
+	}
+}
+
+func edited(vm string) *ferryv1.WrongRecord {
+	return &ferryv1.WrongRecord{
+		Vm: vm, Problem: fmt.Sprintf("libvirt runs %s, which is off its tenants' networks: one of its interfaces there was edited or removed before it started", vm),
+		Remedy: fmt.Sprintf("shut it down; then undo the edit, or run ferry vm release %s; then start it with virsh", vm),
 	}
 }
 

@@ -64,6 +64,7 @@ type Controller struct {
 
 	backingFiles backingFiles
 	adopting     sync.Map // see takeAdoptionTurn
+	edited       sync.Map // see runsEdited
 
 	sharedHostList   atomic.Pointer[fleet.Edition] // see shareHostListNow
 	stalledHostLists sync.Map                      // has the hosts that have failed to show their lists

@@ -244,6 +244,9 @@ func (c *Controller) adoptAgain(ctx context.Context, t *term, vm inventory.VM, d
 		return fmt.Errorf("the ledger's copy of the domain is on %s, so %s runs a second one; end the wrong one with `virsh destroy`", vm.Host, domain.host)
 	}
 	spec, err := adoption.Refresh(vm.Spec, domain.Domain)
+	if errors.Is(err, adoption.ErrEdited) {
+		c.edited.Store(vm.Name, vm.Sequence)
+	}
 	if err != nil {
 		return err
 	}
@@ -268,6 +271,7 @@ func (c *Controller) adoptAgain(ctx context.Context, t *term, vm inventory.VM, d
 	if err != nil {
 		return err
 	}
+	c.edited.Delete(vm.Name)
 	if vm.Host != domain.host {
 		t.jobs.ForgetHomes([]string{vm.Name})
 	}
@@ -279,6 +283,13 @@ func (c *Controller) adoptAgain(ctx context.Context, t *term, vm inventory.VM, d
 		c.outbidOldRoutes(ctx)
 	}
 	return nil
+}
+
+// runsEdited reports whether libvirt has started a domain again, and Ferry has failed to take it back
+// because an interface has changed. Each leader finds that out for itself, in followRestart.
+func (c *Controller) runsEdited(vm fleet.VM) bool {
+	sequence, failed := c.edited.Load(vm.Name)
+	return failed && sequence == vm.Sequence && c.fleet.HasRestarted(vm)
 }
 
 // followDomain makes the record of a domain that has no copy follow what its host reports.
@@ -364,8 +375,23 @@ func (c *Controller) checkMayDelete(ctx context.Context, req *ferryv1.DeleteVMsR
 			return stillInDoubt(name)
 		case req.Release && vm.Move.UnderWay():
 			return stillMoving(vm.VM)
-		case !req.Release && !slices.Contains([]string{ferryv1.InDoubt, ferryv1.Stopped, ferryv1.Lost}, vm.State):
+		case req.Release && vm.Attached() && c.fleet.HasRestarted(vm.VM):
+			if err := c.checkReleaseAfterRestart(ctx, vm.VM); err != nil {
+				return err
+			}
+		case !req.Release && (!slices.Contains([]string{ferryv1.InDoubt, ferryv1.Stopped, ferryv1.Lost}, vm.State) || c.fleet.HasRestarted(vm.VM)):
 			return errorf(connect.CodeFailedPrecondition, "libvirt runs %s, and so only libvirt can destroy it\n  try: ferry vm release %[1]s, and then virsh destroy %[1]s", name)
+		}
+	}
+	return nil
+}
+
+// checkReleaseAfterRestart is for a domain that libvirt has started again, and Ferry has not taken back.
+func (c *Controller) checkReleaseAfterRestart(ctx context.Context, vm fleet.VM) error {
+	domains, _ := c.describeDomains(ctx, vm.Host) // a release does not wait for libvirt
+	for _, domain := range domains {
+		if err := adoption.CheckRelease(vm.Spec, domain); err != nil && domain.Uuid == vm.Domain.UUID {
+			return connect.NewError(connect.CodeFailedPrecondition, err)
 		}
 	}
 	return nil

@@ -59,6 +59,9 @@ func (c *Controller) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (
 // describeVM shows a VM as the ledger has it: at its source, until its move has
 // settled.
 func (c *Controller) describeVM(vm fleet.VM) *ferryv1.VM {
+	if c.runsEdited(vm) {
+		return ferryv1.VMOf(vm, ferryv1.Unplugged)
+	}
 	return ferryv1.VMOf(vm, c.fleet.State(vm))
 }
 

@@ -146,6 +146,22 @@ func Attach(spec fleet.Spec, joined []fleet.Attachment, domain *agentv1.Domain) 
 	return Refresh(spec, domain)
 }
 
+// ErrEdited means that a domain cannot be taken back until an operator acts.
+var ErrEdited = errors.New("the domain has been edited")
+
+// CheckRelease fails if a domain that libvirt has started again would have no network after a release. The
+// hook has taken its interfaces off their bridges, and only libvirt can put back a VLAN, an isolation or a limit.
+func CheckRelease(spec fleet.Spec, domain *agentv1.Domain) error {
+	for _, nic := range spec.NICs() {
+		for _, card := range domain.Interfaces {
+			if fleet.MAC(card.Mac) == nic.MAC && card.Obstacle != "" {
+				return fmt.Errorf("the interface %s of %s was edited, and Ferry cannot put it back on its bridge: %s\n  try: shut %[2]s down, release it, and start it again with virsh", nic.MAC, domain.Name, card.Obstacle)
+			}
+		}
+	}
+	return nil
+}
+
 // Refresh brings a spec up to date with its domain, whose definition may have changed since it last ran.
 func Refresh(spec fleet.Spec, domain *agentv1.Domain) (fleet.Spec, error) {
 	if domain.Paused {
@@ -155,7 +171,7 @@ func Refresh(spec fleet.Spec, domain *agentv1.Domain) (fleet.Spec, error) {
 	for _, nic := range nics {
 		usable := func(card *agentv1.DomainInterface) bool { return fleet.MAC(card.Mac) == nic.MAC && card.Obstacle == "" }
 		if !slices.ContainsFunc(domain.Interfaces, usable) {
-			return spec, fmt.Errorf("the domain no longer has an interface %s that can join a tenant's network; run `ferry vm release %s`, and adopt it again", nic.MAC, domain.Name)
+			return spec, fmt.Errorf("%w: it no longer has an interface %s that can join a tenant's network; run `ferry vm release %s`, and adopt it again", ErrEdited, nic.MAC, domain.Name)
 		}
 	}
 	spec.Memory = fleet.Bytes(domain.Memory)
