@@ -273,6 +273,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 147: a deleted VM that a restore has brought back boots with another's virtual IP](bug-147-a-restored-vm-and-a-virtual-ip.md) | Fixed. |
 | [Bug 150: `ferry vm reboot` shuts down a guest that its host will not boot](bug-150-a-reboot-that-cannot-boot.md) | Fixed. |
 | [Bug 151: a domain that starts with an edited interface is listed as stopped while it runs](bug-151-an-edited-domain.md) | Fixed. |
+| [Bug 152: `ferry vm adopt` of an adopted domain ignores a policy, and succeeds](bug-152-an-adoption-that-ignores-its-policy.md) | Fixed. |
 | [Bug 139: `ferry recover --resume` exits 3 after it has resumed the VM](bug-139-a-recovery-called-refused.md) | Fixed. |
 | [Bug 140: a guest is shown more of a grown raw image than its copy can serve](bug-140-a-grown-raw-image.md) | Fixed. |
 | [Bug 141: two creates boot a lost VM on a host that is safe to power off](bug-141-two-creates-boot-on-a-closed-host.md) | Fixed. |

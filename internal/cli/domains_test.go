@@ -84,3 +84,20 @@ func TestADomainThatStartsWithAnEditedInterfaceDoesNotPassForStopped(t *testing.
 	r.unmanaged.Delete("r0h0")
 	r.expect(0, "vm release db")
 }
+
+// Bug 152.
+func TestARepeatedAdoptionIgnoresNothingThatItIsAskedFor(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.interfaces.Store("db", &agentv1.DomainInterface{Mac: []byte{0x52, 0x54, 0, 0, 0, 1}, Bridge: "br0"})
+	r.unmanaged.Store("r0h0", []*agentv1.UnmanagedDomain{{Name: "db", Uuid: firstUUID}})
+	const adopt, join = "vm adopt db --at r0h0", " --join br0=acme --ip 52:54:00:00:00:01=100.64.0.9"
+	for range 2 {
+		r.expect(0, adopt+join+" --max-silence 10s --group g")
+	}
+	r.expect(0, adopt)
+	r.expect(1, adopt+" --max-silence 20ms", "another policy")
+	r.expect(1, adopt+" --spread", "another policy")
+	r.expect(1, adopt+" --group h", "not in the group h")
+	r.expect(1, adopt+join+",fd00::5", "another network or address")
+}

@@ -180,13 +180,20 @@ func Refresh(spec fleet.Spec, domain *agentv1.Domain) (fleet.Spec, error) {
 	return spec, nil
 }
 
-// CheckSame fails if the wishes ask for a domain that is adopted already to be on other networks than it is.
+// CheckSame fails if the wishes ask for a domain that is adopted already to be other than it is.
 func (w Wishes) CheckSame(spec fleet.Spec, domain *agentv1.Domain) error {
+	if group := w.request.Group; group != "" && group != spec.Group {
+		return fmt.Errorf("the domain is adopted already, and not in the group %s; first run `ferry vm release %s`", group, domain.Name)
+	}
+	if policy, _ := w.request.Policy.Apply(spec.Policy); policy != spec.Policy { // Parse has checked it
+		return fmt.Errorf("the domain is adopted already, with another policy; leave the policy out, or first change it with `ferry vm policy %s`", domain.Name)
+	}
 	for _, card := range domain.Interfaces {
 		tenant, mac := w.tenantOf(card), fleet.MAC(card.Mac)
 		granted := tenant == ""
 		for seen := range spec.PerNIC() {
-			granted = granted || seen.MAC == mac && seen.Tenant == tenant && seen.IP == cmp.Or(w.nics[mac].IP, seen.IP)
+			sameAddresses := seen.IP == cmp.Or(w.nics[mac].IP, seen.IP) && seen.IP6 == cmp.Or(w.nics[mac].IP6, seen.IP6)
+			granted = granted || seen.MAC == mac && seen.Tenant == tenant && sameAddresses
 		}
 		if !granted {
 			return fmt.Errorf("the domain is adopted already, with its interface %s on another network or address; first run `ferry vm release %s`", mac, domain.Name)
