@@ -7,7 +7,7 @@ After a release it still had no network.
 
 **Cause.** Ferry could not take the domain back, and said so only in its log. The list, the audit and the deletion went by the record.
 
-**Fix.** The leader remembers that failure, lists the domain as `unplugged`, and names it in the audit. A deletion is refused for any domain that libvirt has started again on its host.
+**Fix.** The leader remembers that failure, lists the domain as `unplugged`, and names it in the audit. A deletion is refused for a domain that libvirt has started again on its host, unless a move of it is still open.
 A release is refused while such a domain runs with an interface that only libvirt can put back: Ferry would return it to its bridge without its isolation, VLAN or limit.
 
 **Cost.** Such a domain must be shut down before it is released. As after any restart, it is listed as `stopped` for the seconds until the leader has tried to take it back.

@@ -379,11 +379,17 @@ func (c *Controller) checkMayDelete(ctx context.Context, req *ferryv1.DeleteVMsR
 			if err := c.checkReleaseAfterRestart(ctx, vm.VM); err != nil {
 				return err
 			}
-		case !req.Release && (!slices.Contains([]string{ferryv1.InDoubt, ferryv1.Stopped, ferryv1.Lost}, vm.State) || c.fleet.HasRestarted(vm.VM)):
+		case !req.Release && c.libvirtRuns(vm):
 			return errorf(connect.CodeFailedPrecondition, "libvirt runs %s, and so only libvirt can destroy it\n  try: ferry vm release %[1]s, and then virsh destroy %[1]s", name)
 		}
 	}
 	return nil
+}
+
+// libvirtRuns reports whether a domain is more than a record, or the paused copy that an open move has left.
+func (c *Controller) libvirtRuns(vm inventory.VM) bool {
+	hasEnded := slices.Contains([]string{ferryv1.InDoubt, ferryv1.Stopped, ferryv1.Lost}, vm.State)
+	return !hasEnded || !vm.Move.UnderWay() && c.fleet.HasRestarted(vm.VM)
 }
 
 // checkReleaseAfterRestart is for a domain that libvirt has started again, and Ferry has not taken back.
