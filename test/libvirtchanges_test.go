@@ -6,8 +6,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -51,26 +53,79 @@ func TestAGuestThatIsAsleepIsLeftAsleep(t *testing.T) {
 	there.awaitTicks("db")
 }
 
-// obedientImage boots the ticker, which changes a mark of P to R, and then powers off.
-func (l *libvirtLab) obedientImage(name string) (path string) {
+// These are ways for a guest to end.
+var (
+	powerOff    = []byte{0xba, 0x04, 0x06, 0xb8, 0x00, 0x20, 0xef} // enter S5
+	reportPanic = []byte{0xba, 0x05, 0x05, 0xb0, 0x01, 0xee}       // to the pvpanic device
+)
+
+// obedientImage boots the ticker, which changes a mark of P to R, and then ends. So it prints R only after a reboot.
+func (l *libvirtLab) obedientImage(name string, ending []byte) (path string) {
 	path = l.image(name, 'A')
-	code := slices.Concat(ticker[:len(ticker)-3], []byte{
-		0x3c, 'P', 0x75, 26, // cmp al,'P'; jne
+	obey := slices.Concat([]byte{
 		0xc6, 0x06, 0x00, 0x90, 'R', // mov byte [0x9000],'R'
 		0xb8, 0x01, 0x03, 0xbb, 0x00, 0x90, 0xb9, 0x03, 0x00, 0xba, 0x80, 0x00, 0xcd, 0x13, // write 0x9000 to sector 3
-		0xba, 0x04, 0x06, 0xb8, 0x00, 0x20, 0xef, // enter S5
-		0xf4, 0xeb, // hlt; and again
-	})
+		0xfa, // cli
+	}, ending)
+	code := slices.Concat(ticker[:len(ticker)-3], []byte{0x3c, 'P', 0x75, byte(len(obey))}, obey, []byte{0xf4, 0xeb}) // cmp al,'P'; jne; hlt; and again
 	disk := must.Get(os.ReadFile(filepath.Join(l.behind, name)))
 	copy(disk, append(code, byte(7-(len(code)+1))))
 	must.Do(l.t, os.WriteFile(filepath.Join(l.behind, name), disk, 0o644))
 	return path
 }
 
+// endInMidCopy starts the job "struck", in whose copy the guest ends, and returns once libvirt has restarted the guest.
+// libvirt waits 30 s for a move's job to end, and then kills QEMU instead.
+func (h *libvirtHost) endInMidCopy(ending []byte) {
+	h.t.Helper()
+	const restart = "<on_poweroff>restart</on_poweroff><on_crash>restart</on_crash><devices><panic model='isa'/>"
+	image := h.obedientImage("db.raw", ending)
+	h.start("db", strings.Replace(domainXML("db", diskXML(image, "raw", "vda", "")), "<devices>", restart, 1))
+	h.ferry("vm", "adopt", "db", "--at", h.name, "--max-silence", "10s")
+	restarted := func() bool { return strings.Contains(h.console("db"), "R") }
+	struck := make(chan struct{})
+	h.at(trace.Copying, func() {
+		defer close(struck)
+		h.sh("printf P | dd of=%s bs=1 seek=1024 conv=notrunc", image)
+		for until := time.Now().Add(time.Minute); !restarted() && time.Now().Before(until); {
+			time.Sleep(50 * time.Millisecond)
+		}
+	})
+	if h.moveUntil(struck); !restarted() {
+		h.t.Fatal("the guest has not been restarted, and the domain is", h.state("db"))
+	}
+}
+
+func TestAGuestThatPowersOffInMidCopyIsRestartedAndThenMoved(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.endInMidCopy(powerOff)
+	l.ferry("attach", "struck")
+	there.awaitTicks("db")
+}
+
+// libvirt resumes the guest as the move fails, and only then sees to the panic. So it hears of no resume after its reset.
+func TestAGuestThatPanicsInMidCopyIsRestartedAndThenMoved(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	bug := knownbug.Expect(t, 148, "libvirt says that it is crashed")
+	defer bug.End()
+	here.endInMidCopy(reportPanic)
+	l.try("cancel", "struck") // it may have ended by itself
+	l.try("attach", "struck")
+	if state := here.state("db"); strings.HasPrefix(state, "crashed") {
+		l.eventually("the keeper has seen to the move's job", here.owesNoAbort)
+		here.awaitTicks("db")
+		here.sh("virsh suspend db; virsh resume db")
+		l.eventually("the domain is listed as running", func() bool { return l.vm("db").State == "running" })
+		bug.Error("the guest runs, and libvirt says that it is " + state)
+	}
+	l.ferry("move", "db", "--to", there.name)
+	there.awaitTicks("db")
+}
+
 // The guest obeys the power button when the test says so.
 func TestAMoveWaitsForAGuestToObeyAReboot(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
-	image := l.obedientImage("db.raw")
+	image := l.obedientImage("db.raw", powerOff)
 	here.adopt(diskXML(image, "raw", "vda", ""))
 	here.sh("virsh reboot db --mode acpi")
 	if history := l.moveUntilRefused("virsh reboot"); l.vm("db").Host != here.name {

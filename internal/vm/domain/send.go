@@ -37,7 +37,7 @@ type sending struct {
 	sealed   bool
 
 	// These are from QEMU's own events; see suspend.go.
-	halted, switching, suspended bool
+	halted, switching, suspended, guestEnded bool
 
 	failure error
 }

@@ -19,7 +19,10 @@ import (
 // which the agent keeps the stream whole, or one whose libvirt has died: see monitor.go. Once QEMU has come to
 // its own pause it no longer says who stopped the guest, and a new keeper reads the events that the last has missed.
 
-var errSuspended = errors.New("the domain was suspended during its move")
+var (
+	errSuspended  = errors.New("the domain was suspended during its move")
+	errGuestEnded = errors.New("the guest shut down or crashed during its move")
+)
 
 // watchStops lasts as long as the job's connection.
 func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Domain) error {
@@ -38,6 +41,12 @@ func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Dom
 			if k.sending == s {
 				k.abortSending(libvirt.Asleep(domain))
 			}
+		case libvirt.GuestPoweredOff, libvirt.GuestPanicked:
+			// The stop that follows is no operator's. libvirt may have to restart the guest, and cannot while the job is open.
+			s.guestEnded = true
+			if k.sending == s {
+				k.abortSending(errGuestEnded)
+			}
 		case libvirt.PassBegan:
 			if s.halted && !s.switching {
 				k.keepSuspended(s)
@@ -54,7 +63,7 @@ func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Dom
 func (k *domainKeeper) askWhoStopped(s *sending, n note) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	known := func() bool { return !s.halted && s.deadline.IsZero() || s.switching || s.suspended }
+	known := func() bool { return !s.halted && s.deadline.IsZero() || s.switching || s.suspended || s.guestEnded }
 	if k.await(switchoverWait, known) {
 		return
 	}
@@ -72,7 +81,7 @@ func (k *domainKeeper) askWhoStopped(s *sending, n note) {
 
 // keepSuspended needs the lock. It heeds no stop after the attempt's end, since hastenAbort makes one.
 func (k *domainKeeper) keepSuspended(s *sending) {
-	if s.suspended || k.note.Gate != fleet.Running || k.sending != s && k.cutting != s {
+	if s.suspended || s.guestEnded || k.note.Gate != fleet.Running || k.sending != s && k.cutting != s {
 		return
 	}
 	s.suspended = true

@@ -31,13 +31,15 @@ func (c *Conn) SubscribeEvents(kind virt.DomainEventID) (<-chan any, error) {
 	return c.Libvirt.SubscribeEvents(c.socket.open, kind, nil)
 }
 
-// A QEMUEvent is the name of one of QEMU's events, with the status that it gives.
+// A QEMUEvent is the name of one of QEMU's events, with the status or the cause that it gives.
 type QEMUEvent string
 
 const (
 	GuestStopped       QEMUEvent = "STOP"
 	GuestResumed       QEMUEvent = "RESUME"
 	GuestFellAsleep    QEMUEvent = "SUSPEND"
+	GuestPoweredOff    QEMUEvent = "SHUTDOWN by the guest"
+	GuestPanicked      QEMUEvent = "GUEST_PANICKED"
 	PassBegan          QEMUEvent = "MIGRATION_PASS"
 	SwitchingOver      QEMUEvent = "MIGRATION pre-switchover"
 	MigrationCompleted QEMUEvent = "MIGRATION completed"
@@ -54,9 +56,15 @@ func (c *Conn) WatchQEMU(domain virt.Domain, hear func(QEMUEvent)) error {
 	go func() {
 		defer hear("")
 		for event := range events {
-			var details struct{ Status string }
-			if json.Unmarshal(event.Details, &details) == nil && details.Status != "" {
+			var details struct {
+				Status string
+				Guest  bool
+			}
+			_ = json.Unmarshal(event.Details, &details) // many events have none
+			if details.Status != "" {
 				event.Event += " " + details.Status
+			} else if details.Guest {
+				event.Event += " by the guest"
 			}
 			hear(QEMUEvent(event.Event))
 		}

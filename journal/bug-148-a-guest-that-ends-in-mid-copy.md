@@ -1,0 +1,23 @@
+# Bug 148: a guest that reboots or panics in mid-copy is left suspended, or dies
+
+**State:** fixed in part.
+
+**How it showed.** An independent tester found it, with no fault. A guest powered off during its copy, after `virsh reboot` or under `<on_poweroff>restart</on_poweroff>`, or it panicked under `<on_crash>restart</on_crash>`.
+The domain was then left suspended, so that its drain was stuck, or libvirt killed it 30 s later.
+
+**Cause.** QEMU stops such a guest, and the keeper took every stop in mid-copy for an operator's `virsh suspend`. So it suspended the guest that libvirt had just restarted. It also aborted only at the next pass.
+If QEMU came to its own pause first, libvirt waited for a stop that had already come. Its restart of the guest waits 30 s for that job, and then kills QEMU.
+
+**Fix.** The keeper aborts the attempt as soon as QEMU says that the guest has powered off or panicked, and owes no suspend after that (`vm/domain/suspend.go`). libvirt restarts the guest, and the next attempt moves it.
+[Bug 144](bug-144-a-reboot-lost-in-a-move.md)'s fix keeps most guests that are obeying `virsh reboot` out of a copy.
+
+**What is left.** Both parts lie in how libvirt 9.0 runs a migration.
+
+- If QEMU comes to its own pause before the abort, libvirt still kills it after 30 s, and the domain is `lost`. That takes a guest that powers off in the last moments of its copy, or a keeper that is stuck or dead just then. It was reproduced
+  with a frozen keeper. By reading libvirt, no command ends that wait: it ignores every stop until it has restarted the guest. The guest has shut down by then, so it loses no data.
+- libvirt resumes a guest that has panicked as the move fails, and only then resets it. The guest boots and runs, but libvirt has heard of no resume, and goes on calling it `crashed`. Ferry refuses to move it.
+  `virsh suspend` and `virsh resume` put that right. The keeper does not give them, since it would race with libvirt's reset, and would run a guest that `on_crash` is to preserve.
+
+**Cost.** None. A keeper from before this fix keeps the fault.
+
+**Tests.** `TestAGuestThatPowersOffInMidCopyIsRestartedAndThenMoved`. `TestAGuestThatPanicsInMidCopyIsRestartedAndThenMoved` is expected to fail.
