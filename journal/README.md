@@ -290,6 +290,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 146: a VM's reboot makes its old rack safe to power off while routes still lead there](bug-146-safe-after-a-reboot.md) | Fixed. |
 | [Bug 147: a deleted VM that a restore has brought back boots with another's virtual IP](bug-147-a-restored-vm-and-a-virtual-ip.md) | Fixed. |
 | [Bug 148: a guest that reboots or panics in mid-copy is left suspended, or dies](bug-148-a-guest-that-ends-in-mid-copy.md) | Fixed in part. |
+| [Bug 157: a device that a guest gives up in mid-copy comes back](bug-157-a-late-unplug.md) | Fixed. |
 
 ## Writing an entry
 

@@ -22,6 +22,7 @@ import (
 var (
 	errSuspended  = errors.New("the domain was suspended during its move")
 	errGuestEnded = errors.New("the guest shut down or crashed during its move")
+	errUnplugged  = errors.New("the guest gave up a device during its move")
 )
 
 // watchStops lasts as long as the job's connection.
@@ -46,6 +47,10 @@ func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Dom
 			s.guestEnded = true
 			if k.sending == s {
 				k.abortSending(errGuestEnded)
+			}
+		case libvirt.DeviceUnplugged: // the destination's QEMU has it still
+			if k.sending == s {
+				k.abortSending(errUnplugged)
 			}
 		case libvirt.PassBegan:
 			if s.halted && !s.switching {

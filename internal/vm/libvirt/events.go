@@ -40,6 +40,7 @@ const (
 	GuestFellAsleep    QEMUEvent = "SUSPEND"
 	GuestPoweredOff    QEMUEvent = "SHUTDOWN by the guest"
 	GuestPanicked      QEMUEvent = "GUEST_PANICKED"
+	DeviceUnplugged    QEMUEvent = "DEVICE_DELETED"
 	PassBegan          QEMUEvent = "MIGRATION_PASS"
 	SwitchingOver      QEMUEvent = "MIGRATION pre-switchover"
 	MigrationCompleted QEMUEvent = "MIGRATION completed"
