@@ -81,6 +81,18 @@ func (c *Client) addRevocations(ctx context.Context, revoked pki.Revocations) er
 	return c.addEach(ctx, revoked)
 }
 
+// KnownRevocations returns those that this node has heard of, without asking the store.
+func (c *Client) KnownRevocations() pki.Revocations { return c.id.Revocations() }
+
+// PutBackRevocations takes in revocations that the store and this node may both have forgotten.
+func (c *Client) PutBackRevocations(ctx context.Context, revoked pki.Revocations) error {
+	if len(revoked) == 0 {
+		return nil
+	}
+	c.id.Distrust(revoked)
+	return c.addRevocations(ctx, revoked)
+}
+
 // KeepRevocations puts back into the ledger each revocation that this node remembers and the
 // store has forgotten, until ctx ends.
 func (c *Client) KeepRevocations(ctx context.Context) {

@@ -36,6 +36,11 @@ func (c *Census) NoteDeletion(vms []string) {
 		interim.VMs = vms
 	}
 	c.addDeletions(max(c.LastDeletion+1, c.Count), interim)
+	c.outrunLostEditions()
+}
+
+// outrunLostEditions raises the edition beyond the reach of a leader that will have missed what it tells.
+func (c *Census) outrunLostEditions() {
 	if c.IsWhole() && c.Heard && c.Edition.Number > 0 { // or else this might hide a lost edition
 		c.Edition.Number += deletionEditions
 	}

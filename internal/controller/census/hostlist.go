@@ -14,6 +14,10 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
+// maxListedRevocations is one for each of 4,000 hosts, with room to spare. A thief with an operator's key
+// can write more, and must not make the list larger than the megabyte that an agent may answer with.
+const maxListedRevocations = 5000
+
 // A List is the hosts as a leader knew them. Every host keeps one, signed, so that
 // the hosts are known for as long as any machine has its disk.
 type List struct {
@@ -26,17 +30,24 @@ type List struct {
 	LastDeletion int64   `json:"last_deletion,omitzero"`
 	Interim      Interim `json:"interim,omitzero"`
 
-	since int64 // the first edition that had these hosts
+	// Revoked is here because a host's own word cannot revoke anybody, and the authority's can.
+	Revoked pki.Revocations `json:"revoked,omitempty"`
+
+	since int64 // the first edition that had these hosts and revocations
 }
 
-// HasHostsOf reports whether an edition, which is not a later one, has the same hosts as l.
+// HasHostsOf reports whether an edition, which is not a later one, has the same hosts and revocations as l.
 func (l List) HasHostsOf(e fleet.Edition) bool {
 	return e.Founded == l.Edition.Founded && e.Number >= l.since
 }
 
-// Digest changes with the hosts, and with the authority that is to sign them.
+// Digest changes with the hosts, with the revocations, and with the authority that is to sign them.
 func (l List) Digest(authority *pki.Authority) string {
-	text, _ := json.Marshal([]any{authority.Fingerprint(), l.Hosts}) // of plain fields, so it cannot fail
+	parts := []any{authority.Fingerprint(), l.Hosts}
+	if len(l.Revoked) > 0 {
+		parts = append(parts, l.Revoked)
+	}
+	text, _ := json.Marshal(parts) // of plain fields, so it cannot fail
 	sum := sha256.Sum256(text)
 	return hex.EncodeToString(sum[:])
 }

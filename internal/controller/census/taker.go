@@ -153,6 +153,9 @@ func (t *Taker) Update(ctx context.Context, edit func(*Census)) (Census, error) 
 
 // Learn takes in the list that a host has shown.
 func (t *Taker) Learn(ctx context.Context, l List) (Census, error) {
+	if err := t.ledger.PutBackRevocations(ctx, l.Revoked); err != nil { // first, as no list is read twice
+		return Census{}, err
+	}
 	return t.Update(ctx, func(next *Census) {
 		next.Learn(l, t.isRecorded)
 		t.strikeOutRecorded(next)
@@ -162,13 +165,19 @@ func (t *Taker) Learn(ctx context.Context, l List) (Census, error) {
 // Publish returns the list that the hosts are to keep. The ledger has its edition before any host does.
 func (t *Taker) Publish(ctx context.Context, authority *pki.Authority) (List, error) {
 	census, hosts, err := t.update(ctx, nil)
-	list := List{census.Edition, census.Count, hosts, census.Reserved, census.LastDeletion, census.Interim, census.EditionSince}
+	list := List{census.Edition, census.Count, hosts, census.Reserved, census.LastDeletion, census.Interim, t.ledger.KnownRevocations(), census.EditionSince}
+	if len(list.Revoked) > maxListedRevocations {
+		list.Revoked = nil
+	}
 	digest := list.Digest(authority)
 	if err != nil || digest == census.EditionDigest {
 		return list, err
 	}
 	census, err = t.Update(ctx, func(next *Census) {
 		if next.Edition == list.Edition { // or else those hosts may be out of date
+			if len(list.Revoked) > 0 && digest != next.EditionDigest {
+				next.outrunLostEditions() // a revoked host has the list from just before, and may be the first to show one
+			}
 			next.Publish(digest, time.Now())
 		}
 	})
