@@ -266,7 +266,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 135: a VM is placed on a host whose MTU is too small](bug-135-a-host-with-a-small-mtu.md) | Fixed. |
 | [Bug 136: `ferry authority check` overlooks a silent host that the store has forgotten](bug-136-a-rotation-past-a-forgotten-host.md) | Fixed. |
 | [Bug 137: a refusal says that the store has been restored, after a plain restart](bug-137-restored-after-a-restart.md) | Fixed. |
-| [Bug 138: settings that are changed while the ledger is not whole do not reach the registers](bug-138-settings-between-two-wipes.md) | Open. |
+| [Bug 138: settings that are changed while the ledger is not whole do not reach the registers](bug-138-settings-between-two-wipes.md) | Fixed. |
 | [Bug 143: a drain or a stop of a deleted VM takes a running VM's address](bug-143-a-deleted-vms-route.md) | Fixed. |
 | [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
 | [Bug 146: a VM's reboot makes its old rack safe to power off while routes still lead there](bug-146-safe-after-a-reboot.md) | Fixed. |

@@ -35,7 +35,7 @@ for a refusal, and now does, if the reason is that the VM was deleted (`TestADel
 
 **A host that never returns with its disk** still took its VMs with it. The controllers are now a further witness (`controller/census/register.go` and `putback.go`).
 
-- Each keeps a *register*: a log of the records of the VMs that Ferry boots, which follows the ledger while that is whole, and stands still while it is not.
+- Each keeps a *register*: a log of the records of the VMs that Ferry boots, which follows the ledger while that is whole, and takes only [later settings](bug-138-settings-between-two-wipes.md) while it is not.
 - Once every host has reported or is fenced, and before the ledger is taken for whole, each controller puts back what is missing, with `handover.PutBack`. So none of those VMs runs, and nothing of theirs has been given out.
   They come back stopped and stale, like a host's. Each write depends on the census as the controller has just read it, so one that was held up writes nothing late. No host supplies any part of a record.
 - Every deletion raises a mark in the census, on the leader's disk and in the heralds' signed lists, before it is confirmed. A register that is older than the highest mark is not used at all.

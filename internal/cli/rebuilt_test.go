@@ -18,9 +18,13 @@ var thief = pki.Peer{Role: pki.Operator, Name: "thief"}
 
 // revokeAndRebuild revokes the thief once the hosts have a list, and then replaces the store's machine and the controller's.
 func revokeAndRebuild(t *testing.T, meanwhile func(r *rig)) *rig {
-	r := newRigWith(t, func(r *rig) *ledger.Client { return r.store.Client(pki.Controller, "controller") })
+	var id *pki.Identity
+	r := newRigWith(t, func(r *rig) *ledger.Client {
+		id = r.store.Identity(pki.Controller, "controller")
+		return ledger.Open(id, r.store.Addrs)
+	})
 	r.expect(0, "vm create db --at r1h0")
-	must.Do(t, r.controllersLedger.Revoke(t.Context(), thief))
+	id.Distrust(pki.Revocations{thief.String(): 1}) // not through the store, or the rig's own client would remember it
 	r.await("every host has a list with the revocation", func() bool {
 		return r.listedRevocations("r0h0") > 0 && r.listedRevocations("r0h1") > 0 && r.listedRevocations("r1h0") > 0
 	})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -115,11 +116,9 @@ func TestARestoredRecordsSettingsAreNotChangedBeforeItsHostHasReported(t *testin
 	r.expect(0, "vm policy db --max-silence 1s")
 }
 
-// A register stands still until the ledger is whole. The VM's host has the change, and is then lost with the store.
+// The ledger is not whole, so a register may take only settings from it. The VM's host has the change, and is then lost with the store.
 func TestSettingsThatAreChangedBetweenTwoWipesOutlastTheirHost(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 138, "has its former policy")
-	defer bug.End()
 	r := newRig(t)
 	r.expect(0, "vm create db --at r1h0")
 	claimed := r.record("db")
@@ -140,6 +139,31 @@ func TestSettingsThatAreChangedBetweenTwoWipesOutlastTheirHost(t *testing.T) {
 		t.Fatal("the VM is gone")
 	}
 	if r.record("db").Policy != changed.Policy {
-		bug.Error("the VM has its former policy")
+		t.Error("the VM has its former policy")
+	}
+}
+
+// Both the backup's record and the running copy have the serial 0, so the store takes no settings from the host.
+func TestABackupFromBeforeTheUpgradeDoesNotUndoARunningVMsPolicy(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, 156, "has the backup's policy")
+	defer bug.End()
+	r := newRig(t)
+	host := rigHost("r0h0", 9)
+	host.Name = oldHost
+	r.register(host)
+	r.expect(0, "vm create db --at r0h0")
+	backup := r.record("db")
+	r.expect(0, "vm policy db --max-silence 1s")
+	r.expect(0, "host down "+oldHost) // which ends the upgrade
+	r.expect(0, "vm create web --at r0h0")
+	running := r.record("db")
+
+	restored := handover.Record{VM: backup, Exists: true, Incarnation: "restored"}
+	label := handover.Label{Sequence: running.Sequence, Incarnation: running.Incarnation, Permit: running.Permit}
+	claimed := must.Get(handover.Claim(restored, running.Spec, label, "r0h0"))
+	must.Do(t, handover.CheckWrite("r0h0", restored, claimed))
+	if claimed.Policy != running.Policy {
+		bug.Error("the VM has the backup's policy")
 	}
 }

@@ -249,6 +249,9 @@ func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyReques
 		}
 		response.Vms = append(response.Vms, c.describeVM(vm))
 	}
+	if current, err := c.census.Update(ctx, nil); err == nil { // or else the register follows within moments
+		c.census.SaveRecords(ctx, current)
+	}
 	c.announcePolicies(ctx, vms)
 	return response, nil
 }

@@ -37,7 +37,7 @@ func (f File) Append(data []byte) error {
 }
 
 // A register has the records of the VMs that Ferry boots, on one controller's disk, as they were
-// when the ledger was last whole. See putback.go for its use.
+// when the ledger was last whole, but for later settings. See putback.go for its use.
 type register struct {
 	log   Log
 	fleet *inventory.Inventory
@@ -48,6 +48,8 @@ type register struct {
 	lines        int // zero until the log is known to be sound
 	lastDeletion int64
 	failed       time.Time
+
+	held map[string]fleet.VM // what the log has; kept only while the ledger is not whole
 }
 
 // A line is one step of the log, and has one field.
@@ -63,6 +65,23 @@ type line struct {
 func (r *register) work(timeout time.Duration, task func()) (done bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.workLocked(timeout, task)
+}
+
+// workNext is work that first gives the last task as long again to end.
+func (r *register) workNext(timeout time.Duration, task func()) (done bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.working != nil {
+		select {
+		case <-r.working:
+		case <-time.After(timeout):
+		}
+	}
+	return r.workLocked(timeout, task)
+}
+
+func (r *register) workLocked(timeout time.Duration, task func()) (done bool) {
 	if r.working != nil {
 		select {
 		case <-r.working:
@@ -87,15 +106,60 @@ func (r *register) work(timeout time.Duration, task func()) (done bool) {
 // SaveRecords brings this controller's register up to a census that Update has returned. It does not
 // fail with the disk: a register that has missed a deletion is not used.
 func (t *Taker) SaveRecords(ctx context.Context, census Census) {
-	if r := t.register; r != nil && census.IsWhole() && t.fleet.Sync(ctx) == nil {
-		r.work(saveTimeout, func() { r.save(census) })
+	r := t.register
+	if r == nil || census.Incarnation == "" || t.fleet.Sync(ctx) != nil {
+		return
 	}
+	r.work(saveTimeout, func() {
+		switch {
+		case !r.failed.IsZero() && time.Since(r.failed) < rewriteInterval:
+		case census.IsWhole():
+			r.save(census)
+		default:
+			r.saveSettings(census)
+		}
+	})
+}
+
+// saveSettings takes nothing but later settings from a ledger that is not whole, and so may lack VMs or have old records.
+func (r *register) saveSettings(census Census) {
+	unread := r.held == nil
+	changes, current := r.fleet.TakeChanges(census.Incarnation, func(int) bool { return unread })
+	if !current {
+		return
+	}
+	r.lines = 0 // save will not see those changes
+	if len(changes.VMs) == 0 {
+		return
+	}
+	if unread {
+		text, err := r.log.Load()
+		if err != nil {
+			r.fail(err)
+			return
+		}
+		r.held, r.lastDeletion = parseRegister(text)
+	}
+	changed := false
+	for _, vm := range changes.VMs {
+		if kept, has := r.held[vm.Name]; has && kept.WithNewerSettings(vm.Spec) != kept.Spec {
+			kept.Spec = kept.WithNewerSettings(vm.Spec)
+			r.held[vm.Name], changed = kept, true
+		}
+	}
+	if !changed {
+		return
+	}
+	var lines []line
+	for _, vm := range fleet.InOrder(r.held) {
+		lines = append(lines, line{VM: &vm})
+	}
+	r.write(r.log.Save, lines) // afresh, as nothing is read beyond a damaged line
+	r.lines = 0
 }
 
 func (r *register) save(census Census) {
-	if !r.failed.IsZero() && time.Since(r.failed) < rewriteInterval {
-		return
-	}
+	r.held = nil
 	changes, current := r.fleet.TakeChanges(census.Incarnation, func(vms int) bool { return r.lines == 0 || r.lines > 2*vms+spareLines })
 	if !current {
 		return
@@ -118,6 +182,10 @@ func (r *register) save(census Census) {
 		return
 	}
 	r.lastDeletion = max(r.lastDeletion, census.LastDeletion)
+	r.write(write, lines)
+}
+
+func (r *register) write(write func([]byte) error, lines []line) {
 	lines = append(lines, line{LastDeletion: &r.lastDeletion})
 	var text bytes.Buffer
 	encoder := json.NewEncoder(&text)
@@ -126,27 +194,37 @@ func (r *register) save(census Census) {
 	}
 	r.lines, r.failed = r.lines+len(lines), time.Time{}
 	if err := write(text.Bytes()); err != nil {
-		slog.Error("this controller cannot save the VMs' records, and will keep trying", "error", err)
-		r.lines, r.failed = 0, time.Now()
+		r.fail(err)
 	}
 }
 
-// load returns the records, and the last deletion that they reflect. It reads no further than a damaged line.
+func (r *register) fail(err error) {
+	slog.Error("this controller cannot save the VMs' records, and will keep trying", "error", err)
+	r.lines, r.held, r.failed = 0, nil, time.Now()
+}
+
+// load returns the records, and the last deletion that they reflect.
 func (r *register) load() (vms map[string]fleet.VM, lastDeletion int64, err error) {
 	var text []byte
 	var errLoad error
-	if !r.work(witnessTimeout, func() { text, errLoad = r.log.Load() }) {
+	if !r.workNext(witnessTimeout, func() { text, errLoad = r.log.Load() }) {
 		return nil, 0, errDiskHangs
 	}
 	if errLoad != nil {
 		return nil, 0, errLoad
 	}
+	vms, lastDeletion = parseRegister(text)
+	return vms, lastDeletion, nil
+}
+
+// parseRegister reads no further than a damaged line.
+func parseRegister(text []byte) (vms map[string]fleet.VM, lastDeletion int64) {
 	vms = map[string]fleet.VM{}
 	for one := range bytes.Lines(text) {
 		var l line
 		switch err := json.Unmarshal(one, &l); {
 		case err != nil:
-			return vms, lastDeletion, nil
+			return vms, lastDeletion
 		case l.VM != nil:
 			vms[l.VM.Name] = *l.VM
 		case l.LastDeletion != nil:
@@ -155,5 +233,5 @@ func (r *register) load() (vms map[string]fleet.VM, lastDeletion int64, err erro
 			delete(vms, l.Gone)
 		}
 	}
-	return vms, lastDeletion, nil
+	return vms, lastDeletion
 }
