@@ -10,7 +10,9 @@ If the host also had a stopped VM, no VM could be created any more, and no host 
 **Fix.** A route that only ties with the record is no better claim, and is outbid at once. And the census lists the addresses that hosts have left at an operator's order, so routes to those prove nothing.
 
 **Still open.** That list ends if the store forgets anything, because a forgotten host may have taken such an address since. A stopped VM's route then looks like a forgotten host's again, and the refusal says how to go on.
-No fix has been tried. `TestAHostsOldAddressIsNotTakenForAForgottenHostAfterARestore` shows it, and is expected to fail.
+One fix was tried, and dropped: to keep the list through a restore. The start then succeeded, but so did a create while routes led to that address. A forgotten host there would have looked just the same,
+and its VMs' names and addresses could have been given out. The refusal is the lesser harm.
+`TestAHostsOldAddressIsNotTakenForAForgottenHostAfterARestore` shows it, and is expected to fail.
 
 **Cost.** The census has the new field `vacated`.
 
