@@ -12,6 +12,8 @@ the change, as `ferry vm virtual-ip` did already, unless that disk fails or hang
 
 Unsigned settings have no order, so this does nothing for a change that is made in the middle of an upgrade from release 0.1.
 
+In the first version, a leader that was deposed just after the write still answered with success, and the test failed once in 160 runs on starved cores. The command is now repeated with the next leader.
+
 **Cost.** While the ledger is not whole, each controller holds its register in memory, and writes it afresh after each change of settings. It does so once more when the ledger is whole.
 
 **Test.** `TestSettingsThatAreChangedBetweenTwoWipesOutlastTheirHost`.

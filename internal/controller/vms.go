@@ -249,10 +249,12 @@ func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyReques
 		}
 		response.Vms = append(response.Vms, c.describeVM(vm))
 	}
-	if current, err := c.census.Update(ctx, nil); err == nil { // or else the register follows within moments
-		c.census.SaveRecords(ctx, current)
-	}
+	current, err := c.census.Update(ctx, nil)
+	c.census.SaveRecords(ctx, current)
 	c.announcePolicies(ctx, vms)
+	if err := cmp.Or(ctx.Err(), err); err != nil {
+		return nil, err // the register may lack the change, so the client asks the next leader
+	}
 	return response, nil
 }
 
