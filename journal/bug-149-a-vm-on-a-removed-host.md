@@ -11,3 +11,9 @@
 **Cost.** Creates, starts and new jobs wait for a removal's writes.
 
 **Test.** `TestAHostIsNotRemovedWhileAVMIsBeingCreatedThere`.
+
+A second tester found that after a wipe the removal itself could put a dead host's VMs back, after it had looked for them. The second look mends that too. A third repeated both cases on real processes: in 14 pairs, one of the two commands was refused each time.
+
+The third also found another way in, on real processes. After a wipe, a dead host was fenced and removed while another host was silent. When that one reported, the controllers put the VMs back on the removed host.
+They could be neither started nor deleted, and every create was refused, until a host was added at the old address. The removal is now refused while the leader's register has a VM to put back there
+(`TestAHostIsNotRemovedBeforeItsVMsArePutBack`), so it waits until every other host has reported or is fenced. By reading, a VM that only a standby's register has can still come back on a removed host, and the refusals then say how to go on.

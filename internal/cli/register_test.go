@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -101,6 +102,24 @@ func TestAVMOutlastsAWipeThoughItsHostIsRemovedAtOnce(t *testing.T) {
 	r.run("host remove r0h0")
 	r.setDead("r0h1", false)
 	r.await("db starts", func() bool { return r.run("vm start db --at r1h0").code == 0 })
+}
+
+func TestAHostIsNotRemovedBeforeItsVMsArePutBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h0")
+	r.setDead("r0h1", true)
+	r.setDead("r1h0", true)
+	r.afterPowerCut(r.store.Wipe)
+	r.expect(0, "host down r0h0 --fenced")
+	r.expect(0, "host down r1h0 --fenced")
+	r.expect(3, "host remove r0h0", "such as db")
+	r.expect(0, "host remove r1h0") // which had no VM
+
+	r.expect(0, "host down r0h1 --fenced")
+	r.await("db is put back", func() bool { return strings.Contains(r.run("vm list").stdout, "db ") })
+	r.expect(0, "vm delete db")
+	r.expect(0, "host remove r0h0")
 }
 
 // The controller that deleted the VM is gone. Only the hosts' lists say that there was a deletion.

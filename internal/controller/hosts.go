@@ -93,6 +93,9 @@ func (c *Controller) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostRequ
 	if !current.IsWhole() && c.isUnvouched(req.Name) {
 		return nil, errorf(connect.CodeFailedPrecondition, "%s has not reported since the store was wiped or restored, and may run VMs that the ledger does not show\n  try: start its agent; or confirm that it is powered off, and run ferry host down %[1]s --fenced; then repeat this command", req.Name)
 	}
+	if vm, err := c.census.YetToPutBack(ctx, current, req.Name); err != nil || vm != "" {
+		return nil, cmp.Or(err, errorf(connect.CodeFailedPrecondition, "%s has VMs that the store has forgotten, such as %s, and they are put back once every host has reported\n  try: for each host that `ferry host list` shows as unreachable, start its agent, or confirm that it is powered off and run ferry host down NAME --fenced; then start or delete those VMs, and repeat this command", req.Name, vm))
+	}
 	err = t.jobs.WithRoom(func(plan.Fleet) error { // so that no VM is placed meanwhile
 		if err := cmp.Or(c.fleet.Sync(ctx), c.checkHasNoVMs(req.Name)); err != nil {
 			return err

@@ -100,14 +100,7 @@ func (t *Taker) putBackVMs(ctx context.Context) error {
 	var writes errgroup.Group
 	writes.SetLimit(putBackAtOnce)
 	for _, vm := range fleet.InOrder(kept) {
-		found, exists := t.fleet.VM(vm.Name)
-		if exists && t.hostDeniesStop(found, vm) {
-			vm.Stopped = false
-		}
-		old := ledger.Entry{VM: found, Exists: exists, Incarnation: census.Incarnation}
-		next, needed := handover.PutBack(handover.Record(old), handover.Record{VM: vm, Exists: true}, vm.Host)
-		claimed := found.Incarnation == census.Incarnation // by a host that runs it
-		if needed && !claimed && !t.mayHaveCopy(vm) && !t.mayHaveCopy(found) {
+		if old, next, needed := t.toPutBack(census, vm); needed {
 			writes.Go(func() error { return t.putBackVM(ctx, old, next, lastDeletion) })
 		}
 	}
@@ -120,6 +113,43 @@ func (t *Taker) putBackVMs(ctx context.Context) error {
 		}
 	})
 	return err
+}
+
+// toPutBack returns the write that a record in the register calls for, if any.
+func (t *Taker) toPutBack(census Census, vm fleet.VM) (old ledger.Entry, next fleet.VM, needed bool) {
+	found, exists := t.fleet.VM(vm.Name)
+	if exists && t.hostDeniesStop(found, vm) {
+		vm.Stopped = false
+	}
+	old = ledger.Entry{VM: found, Exists: exists, Incarnation: census.Incarnation}
+	next, needed = handover.PutBack(handover.Record(old), handover.Record{VM: vm, Exists: true}, vm.Host)
+	claimed := found.Incarnation == census.Incarnation // by a host that runs it
+	return old, next, needed && !claimed && !t.mayHaveCopy(vm) && !t.mayHaveCopy(found)
+}
+
+// YetToPutBack names a VM that this controller is going to put back on the host, or is empty.
+func (t *Taker) YetToPutBack(ctx context.Context, census Census, host string) (string, error) {
+	if t.register == nil || census.IsWhole() || !slices.Contains(census.Witnesses, t.self) {
+		return "", nil
+	}
+	kept, lastDeletion, _ := t.register.load() // one that cannot be read puts nothing back
+	for _, vm := range fleet.InOrder(kept) {
+		if vm.Host != host || census.mayHaveDeleted(vm.Name, lastDeletion) {
+			continue
+		}
+		if old, next, needed := t.toPutBack(census, vm); needed && next.Host == host {
+			if deleted, err := t.hasTombstone(ctx, old, next); err != nil || !deleted {
+				return vm.Name, err
+			}
+		}
+	}
+	return "", nil
+}
+
+// hasTombstone is needed since the store would take a VM back over the tombstone of a backup's record, which has a lower sequence.
+func (t *Taker) hasTombstone(ctx context.Context, old ledger.Entry, next fleet.VM) (bool, error) {
+	tombstone, err := t.ledger.Tombstone(ctx, next.NIC)
+	return err == nil && old.VM.NIC != next.NIC && tombstone.Name == next.Name, err
 }
 
 // hostDeniesStop reports whether the VM's host has reported, and has left its record as that of a running VM. A host puts
@@ -146,9 +176,7 @@ func (t *Taker) mayHaveCopy(vm fleet.VM) bool {
 func (t *Taker) putBackVM(ctx context.Context, old ledger.Entry, next fleet.VM, lastDeletion int64) error {
 	ctx = ledger.Observe(ctx, nil) // this is no change by the command that is waiting for it
 
-	// The store would take a VM back over the tombstone of a backup's record, which has a lower sequence.
-	tombstone, err := t.ledger.Tombstone(ctx, next.NIC)
-	if err != nil || old.VM.NIC != next.NIC && tombstone.Name == next.Name {
+	if deleted, err := t.hasTombstone(ctx, old, next); err != nil || deleted {
 		return err
 	}
 	for {
