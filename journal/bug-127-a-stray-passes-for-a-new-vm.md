@@ -17,3 +17,5 @@ A second tester repeated both cases. Each create was refused, and the stray coul
 
 A third tester found another way in. A drain gave a stopped VM to a host with such a stray, which then passed for it. A drain now offers the VM to another host, and a return leaves it where it is and says why
 (`TestAStoppedVMIsNotGivenToAHostWithAStrayCopyOfItsName`).
+
+A fourth repeated that case, and the drain left the VM where it was. While the new VM is stopped, `ferry vm discard` refuses to end the stray, so start that VM on another host first.

@@ -12,3 +12,5 @@ By reading, `ferry recover --boot` checked the cordon just before it began to ke
 **Cost.** A create whose boot failed is not finished by repeating it once its host is cordoned. `ferry vm start` boots that VM elsewhere.
 
 **Test.** `TestTwoCreatesDoNotBootALostVMOnAClosedHost`. The instant in `ferry recover` has no test.
+
+Another tester saw `ferry vm create` and `ferry recover --boot` refuse a lost VM on a cordoned host, on real processes, and the recovery succeed once it was open. The test fails without the fix.

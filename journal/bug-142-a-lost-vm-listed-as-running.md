@@ -12,3 +12,5 @@ With several commands at once, `ferry vm create` and `ferry recover --boot` exit
 **Cost.** One more time in the controller's memory for each VM.
 
 **Test.** `TestALostVMIsNotCalledRunningAfterAChangeThatBootsNothing`.
+
+Another tester checked that the test of the inventory fails without the fix.

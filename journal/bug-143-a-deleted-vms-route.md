@@ -12,3 +12,5 @@ the other VM was listed as `running` and answered no more.
 **Cost.** One pass over the records for each stopped VM that a drain or a return gives to another host. A dry run still says that such a VM would be given away.
 
 **Test.** `TestADeletedVMsRecordIsNotRenewedWithTheAddressOfOneThatRuns`. The tester's three cases were repeated on real processes, and the running VM answered throughout.
+
+Another tester repeated the case of the drain with the same IP address, and the running VM answered throughout. The test fails without the fix.

@@ -13,3 +13,5 @@ A second later that VM was destroyed, and listed as lost. That happened in 2 run
 **Cost.** A new field in a leader's term. A controller or an agent of release 0.1 has this bug until it is upgraded.
 
 **Tests.** `agent.TestARequestThatHasBeenOvertakenStopsNoVM` and `TestADeletionWhoseRequestIsOvertakenAsksAgain`.
+
+Another tester repeated the case 8 times, and lost no VM. Stops, reboots and deletions still worked with agents of release 0.1. Both tests fail without the fix.

@@ -11,3 +11,5 @@
 **Cost.** More routes in that question: after a restart of the store it may name every VM, as it already did in a fleet whose VMs had all moved. While the reflectors lack the route of any rebooted VM, no rack is called safe.
 
 **Test.** `TestARackIsNotSafeWhileRoutesLeadThereThoughItsVMHasBeenRebooted`.
+
+Another tester repeated the case, and the rack was not called safe. It still became safe beside rebooted VMs that were lost, on a dead host or on a readdressed one, after a restart, a wipe or a restore of the store, and with agents of release 0.1. The test fails without the fix.

@@ -12,3 +12,5 @@ The same went for an old VM's virtual IP that had become a new VM's own address.
 **Cost.** None.
 
 **Test.** `TestNoVMBootsIfOneThatRunsHasItsAddressAsAVirtualIPOrTheReverse`.
+
+Another tester repeated the case. Both starts were refused, and the audit named both pairs. VMs of release 0.1 that share a virtual IP still reboot, and pass the audit. The test fails without the fix.
