@@ -176,7 +176,8 @@ all reached the stage, and 3 if not. The new authority is the newest that you tr
 yourself, so run "ferry authority trust" on your own directory first.
 
 Check cannot see people, nor hosts that are declared down and do not answer. Those that
-miss the rotation must join again, with a token from "ferry token --name".`,
+miss the rotation must join again, with a token from "ferry token --name". But it waits for
+a host that has not reported since a wipe or a restore of the store, until that is fenced.`,
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		ValidArgs: []string{"trusted", "renewed", "retired"},
 	}

@@ -70,6 +70,7 @@ func controllerCommand() *cobra.Command {
 		server := enroll.Server{Authority: authority, Identity: node.Identity, Ledger: store, Store: node.Store, Reflectors: reflectors, Certs: node.Certs}
 		server.IsForgotten = c.IsForgotten
 		server.ForgottenHosts = c.ForgottenHosts
+		server.LedgerIsWhole = c.LedgerIsWhole
 		server.MaySignSettings = c.MaySignSettings
 		server.Record = func(ctx context.Context, author, kind, subject string) error {
 			return events.Post(ctx, store, author, kind, subject)

@@ -388,4 +388,13 @@ func TestARotationWaitsForASilentHostThatTheStoreHasForgotten(t *testing.T) {
 	r.startController()
 	r.await("the host is listed", func() bool { return strings.Contains(r.run("host list").stdout, contradictedHost) })
 	r.expect(3, "authority check trusted", "host "+contradictedHost+" cannot be asked")
+
+	// Its VMs are put back only once it is fenced, and the old authority has signed their permits.
+	r.expect(0, "host down "+contradictedHost)
+	r.expect(3, "authority check trusted", "host "+contradictedHost+" cannot be asked", "--fenced")
+	r.expect(0, "host down "+contradictedHost+" --fenced")
+	r.await("the host is no obstacle", func() bool {
+		got := r.run("authority check trusted")
+		return got.code != 1 && !strings.Contains(got.stdout+got.stderr, contradictedHost)
+	})
 }

@@ -74,6 +74,12 @@ func (c *Controller) ForgottenHosts() (hosts []fleet.Host) {
 	return hosts
 }
 
+// LedgerIsWhole reports whether no VM's record is still to be put back. A standby can tell that too.
+func (c *Controller) LedgerIsWhole(ctx context.Context) bool {
+	current, err := c.census.Update(ctx, nil)
+	return err == nil && current.IsWhole()
+}
+
 // CheckMayPrune fails unless this controller leads, and every VM that exists has a record that is above its tombstone.
 func (c *Controller) CheckMayPrune(ctx context.Context) error {
 	if _, err := c.leading(); err != nil {

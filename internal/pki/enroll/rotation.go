@@ -31,6 +31,9 @@ const (
 	permitCheckers = 4
 )
 
+// mayLackVMs says why a host that is declared down holds up a rotation. No record can be put back once its permit's authority is retired.
+const mayLackVMs = "it is declared down, but the store may have forgotten its VMs; start its agent, or confirm that it is powered off and run `ferry host down --fenced` for it"
+
 // A Stage is how far a daemon has come in a rotation of the authority.
 type Stage int
 
@@ -88,6 +91,7 @@ func (s Server) Survey(ctx context.Context, req *enrollv1.SurveyRequest) (*enrol
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
 	}
+	whole := s.LedgerIsWhole == nil || s.LedgerIsWhole(ctx) // first, so that the permits of all that is put back are counted
 	hosts, errHosts := s.allHosts(ctx)
 	old, errPermits := s.vmsWithOldPermits(ctx)
 	if err := errors.Join(errHosts, errPermits); err != nil {
@@ -98,11 +102,14 @@ func (s Server) Survey(ctx context.Context, req *enrollv1.SurveyRequest) (*enrol
 	var probes errgroup.Group
 	probes.SetLimit(probesAtOnce)
 	add := func(role pki.Role, name string, addr netip.Addr, port uint16, down bool) {
-		d := &enrollv1.DaemonTrust{Role: string(role), Name: fmt.Sprint(role, " ", name), Down: down}
+		d := &enrollv1.DaemonTrust{Role: string(role), Name: fmt.Sprint(role, " ", name), Down: down && whole}
 		resp.Daemons = append(resp.Daemons, d)
 		probes.Go(func() error {
 			if err := s.probe(ctx, netip.AddrPortFrom(addr, port), d); err != nil {
 				d.Error = err.Error()
+				if down && !whole {
+					d.Error += "; " + mayLackVMs
+				}
 			}
 			return nil
 		})

@@ -65,6 +65,9 @@ type Server struct {
 	// ForgottenHosts, unless it is nil, lists those hosts.
 	ForgottenHosts func() []fleet.Host
 
+	// LedgerIsWhole, unless it is nil, reports whether no VM's record is still to be put back.
+	LedgerIsWhole func(context.Context) bool
+
 	// Record, unless it is nil, is told who has made a token or revoked a certificate, and for whom.
 	Record func(ctx context.Context, author, kind, subject string) error
 
