@@ -19,7 +19,10 @@ The tester also found by reading that `ferry vm start` booted a deleted VM which
 
 Two more cases were found by reading, and are fixed. If the server had taken over the deleted VM's MAC too, its route passed for that VM's own. But a VM that Ferry boots is never behind another speaker, so a later route
 that leads there now counts as a server's (`TestADeletedVMDoesNotBootWithAForgottenServersMAC`). And a restored VM's virtual IPs are compared with the servers' addresses too (`TestADeletedVMDoesNotBootWithAForgottenServersAddressAsAVirtualIP`).
-Neither has been repeated with FRR.
+
+An independent tester repeated both with FRR. The virtual IP was refused, but the VM with the server's MAC booted and took its packets, in both of two runs. A reflector's audit says nothing of a record that no host has claimed, and the test's stand-in had.
+So before such a VM boots, a few hosts are now asked whether its MAC's route leads to another speaker (`TestAnUnclaimedVMDoesNotBootWithAForgottenServersMAC`). The start is refused if most say so, or if none answers.
+With FRR that start was then refused, the server kept its packets, and another restored VM booted.
 
 Another independent tester found two more ways to that address: `ferry recover --boot` of a deleted VM that the backup has as running, and `ferry vm adopt --join`. Both are now refused, at the same cost
 (`TestADeletedVMIsNotRecoveredWithAForgottenServersAddress` and `TestADomainIsNotAdoptedWithAForgottenServersAddress`). They were shown with stand-ins for the agents, and not on real processes.

@@ -18,3 +18,7 @@ Without clocks, it looks just like a restore that was made on that member after 
 
 **Tests.** `TestARestoreDoesNotOverruleAStoreThatBeganWithoutIt`, and with real members the second case of `TestARestoreHoldsIfTheOtherMembersStartFirst`. That case used to expect the backup to win at once, and wrote nothing in between.
 It now writes, expects the write to stay, repeats the restore, and then makes all its former checks. `TestARestoreByAFastClockDoesNotOverruleAStoreThatBeganWithoutIt` shows what is open, and is expected to fail.
+
+**Review.** An independent tester repeated the case on real processes. The writes stayed, and to empty the member's directory let it join. A restore on a waived member after the waiver won at once, and so did one that needed a waiver for a dead member.
+While the restored member stays out, the restart of one other member of three stops the store until the operator has chosen.
+The tester found the changed test as strict as before, but for the backup's winning without a second restore, which was the bug. By reading, the open part also shows with true clocks, for as long as a clock that was once fast has left the store's epoch ahead of them.

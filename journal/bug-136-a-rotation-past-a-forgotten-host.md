@@ -9,6 +9,10 @@ A rotation could so be finished without that host, which would then be refused.
 
 **Fix.** It also asks the hosts that the controller remembers (`pki/enroll`). It still cannot know of a host that `ferry host list` lacks.
 
-**Cost.** Such a host holds up a rotation until it answers or is declared down, as any other does.
+**Cost.** Such a host holds up a rotation until it answers or is fenced. Until then, so does every other host that is declared down.
 
 **Test.** `TestARotationWaitsForASilentHostThatTheStoreHasForgotten`.
+
+**Review.** An independent tester had met this bug on real processes: after the rotation, the host's running VM had no record, and no VM could be created. With the fix, the check named the host.
+But `ferry host down` without `--fenced` made it pass, with the same end, since the store takes back no permit of a retired authority. A host that is declared down is now excused only once the ledger is whole.
+The test has that case too, and on real processes the check failed until the host was fenced. A rotation that is finished in spite of the check still ends in that way.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestARefusalAfterARestartDoesNotSayThatTheStoreWasRestored`.
+
+**Review.** An independent tester saw the new words on real processes. They are also given after a wipe.

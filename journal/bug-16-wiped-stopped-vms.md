@@ -52,7 +52,9 @@ hosts' lists (`controller/census/deletions.go`). It names the VMs that were dele
 Two interims merge into all their names and the later of those deletions. A mark that comes without an interim is such a deletion itself, so one that is dropped or heard of late only puts registers out of use.
 
 The interim ends when the ledger is whole, and the registers follow within half a second. It also ends beyond 5,000 VMs, so that the census fits its document. A second loss in that half second, or after that many deletions,
-still puts nothing back. A VM that a partly refused `ferry vm delete` has named counts as deleted. This part has been tested with the real controller and store in one process, and not on a lab.
+still puts nothing back. A VM that a partly refused `ferry vm delete` has named counts as deleted.
+An independent tester repeated this part on real processes, with three losses in a row: wipes, restores, and wipes between which the leader lost its disk while the other controller was away. The dead host's VM came back each time, and the deleted one never.
+A controller that had also missed a deletion from the whole ledger put back nothing.
 
 An independent tester found a second case on real processes, which is fixed. A VM is deleted while the host that had it last is declared down, and its record names an earlier host: it is a backup's, or that of a register which stood still
 while the VM moved. The tombstone is just above that record, and so below the host's permit. When the host returned, it put the VM back, stopped. A higher sequence would also lock out a newer VM with that MAC.

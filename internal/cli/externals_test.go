@@ -209,6 +209,26 @@ func TestADeletedVMDoesNotBootWithAForgottenServersMAC(t *testing.T) {
 	}
 }
 
+// No host claims the restored record, so no reflector's audit says a word of its route.
+func TestAnUnclaimedVMDoesNotBootWithAForgottenServersMAC(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	for _, name := range []string{"deleted", "kept"} {
+		r.expect(0, "vm create "+name+" --at r0h0")
+		r.expect(0, "vm stop "+name)
+	}
+	vm := r.record("deleted")
+	r.restoreWithRoutes()
+	r.awaitVouching()
+	r.mu.Lock()
+	r.routesInDetail = []*agentv1.Route{{Addr: "10.0.9.9", Vni: vm.VNI, Mac: vm.MAC[:]}}
+	r.mu.Unlock()
+	r.expect(3, "vm start deleted", "a server behind frr", vm.MAC.String())
+	r.expect(0, "vm start kept")
+	r.wantBoots("deleted@r0h0 kept@r0h0 proof@r1h0 kept@r0h0")
+}
+
 // The server was deleted after the backup, so every host has its tombstone.
 func TestADeletedServerIsNotListedAsRunningAfterARestore(t *testing.T) {
 	t.Parallel()

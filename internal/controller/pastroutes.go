@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 
@@ -60,13 +61,7 @@ func (c *Controller) outbidForgottenRoutes(ctx context.Context, t *term, wanted 
 // forgottenServers returns the routes that lead to other speakers, and that no record explains. Such a speaker has no
 // agent to put a record back, so those routes are all that shows its servers' addresses to be taken.
 func (c *Controller) forgottenServers(ctx context.Context, t *term) (servers []fleet.Spec, err error) {
-	hosts := c.fleet.Hosts("")
-	speakers := map[netip.Addr]string{}
-	for _, h := range hosts {
-		if h.ThirdParty && !h.Down {
-			speakers[h.Addr] = h.Name
-		}
-	}
+	hosts, speakers := c.fleet.Hosts(""), c.otherSpeakers()
 	if len(speakers) == 0 || !c.fleet.StoreHasEverForgotten() {
 		return nil, nil
 	}
@@ -88,6 +83,48 @@ func (c *Controller) forgottenServers(ctx context.Context, t *term) (servers []f
 		}
 	}
 	return servers, nil
+}
+
+// otherSpeakers names those that are not declared down, by address.
+func (c *Controller) otherSpeakers() map[netip.Addr]string {
+	speakers := map[netip.Addr]string{}
+	for _, h := range c.fleet.Hosts("") {
+		if h.ThirdParty && !h.Down {
+			speakers[h.Addr] = h.Name
+		}
+	}
+	return speakers
+}
+
+// checkNoServerHasMAC reads the hosts' tables itself, since no audit judges the route of a record that no host has claimed.
+func (c *Controller) checkNoServerHasMAC(ctx context.Context, vms []fleet.VM) error {
+	speakers := map[string]string{}
+	for addr, name := range c.otherSpeakers() {
+		speakers[addr.String()] = name
+	}
+	var nics []fleet.NIC
+	for _, vm := range vms {
+		if vm.Incarnation != c.fleet.Incarnation() {
+			nics = append(nics, vm.NIC)
+		}
+	}
+	if len(speakers) == 0 || len(nics) == 0 || !c.fleet.StoreHasEverForgotten() {
+		return nil
+	}
+	led, err := c.fleet.PastRoutesTo(ctx, slices.Sorted(maps.Keys(speakers)), nics)
+	if err != nil {
+		return errorf(connect.CodeFailedPrecondition, "the store may have forgotten a server behind another speaker, and %v\n  try: repeat this command in a few seconds", err)
+	}
+	for _, vm := range vms {
+		if speaker := speakers[led[vm.NIC]]; speaker != "" {
+			return errServerIsRival(vm.Name, fmt.Sprintf("a server behind %s that the store has forgotten", speaker), vm.MAC.String())
+		}
+	}
+	return nil
+}
+
+func errServerIsRival(vm, server, address string) error {
+	return errorf(connect.CodeFailedPrecondition, "%s cannot boot, because %s has its address %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s, and register the server again", vm, server, address)
 }
 
 // checkNoServerHas fails if one of the addresses is that of a forgotten server on that network.
@@ -120,10 +157,13 @@ func (c *Controller) checkNoServerIsRival(ctx context.Context, t *term, vms []fl
 	servers, err := c.forgottenServers(ctx, t)
 	for _, server := range servers {
 		if vm, address := own.FindRival(fleet.VM{Spec: server}); address != "" {
-			return errorf(connect.CodeFailedPrecondition, "%s cannot boot, because %s has its address %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s, and register the server again", vm.Name, server.Name, address)
+			return errServerIsRival(vm.Name, server.Name, address)
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return c.checkNoServerHasMAC(ctx, mayBoot)
 }
 
 // checkNoServerIsRivalOfNamed is checkNoServerIsRival for the names of VMs and groups. Those that are

@@ -157,23 +157,58 @@ func (inv *Inventory) nicsOn(host string) map[routeKey]bool {
 	return nics
 }
 
-// PastSequences asks a few of the hosts whose tables are older than the store for the sequences of
-// these NICs' routes. It returns a list for each that has answered, with zero for no route.
-func (inv *Inventory) PastSequences(ctx context.Context, nics []fleet.NIC) (tables [][]uint32, err error) {
+// pastWitnesses picks a few of the hosts whose tables are older than the store.
+func (inv *Inventory) pastWitnesses() []Host {
 	incarnation := inv.Incarnation()
 	hosts := slices.DeleteFunc(inv.Hosts(""), func(h Host) bool {
 		return !h.mayWitness() || h.Report.RoutesSince == "" || h.Report.RoutesSince == incarnation
 	})
+	picked := make([]Host, min(len(hosts), tablesSampled))
+	for i := range picked {
+		picked[i] = hosts[i*len(hosts)/len(picked)] // they are in order of rack
+	}
+	return picked
+}
+
+// PastRoutesTo returns those of the NICs whose routes lead to one of the addresses, by most of the past witnesses that answer.
+func (inv *Inventory) PastRoutesTo(ctx context.Context, addrs []string, nics []fleet.NIC) (led map[fleet.NIC]string, err error) {
+	hosts, answered := inv.pastWitnesses(), 0
+	leadsTo := map[routeKey][]string{}
+	for _, answer := range inv.readRoutes(ctx, hosts, addrs) {
+		if answer != nil {
+			answered++
+		}
+		for _, route := range answer.GetRoutes() {
+			key := routeKey{route.Vni, fleet.MAC(route.Mac)}
+			leadsTo[key] = append(leadsTo[key], route.Addr)
+		}
+	}
+	if answered == 0 && len(hosts) > 0 {
+		return nil, fmt.Errorf("%s has not shown its routes", hosts[0].Name)
+	}
+	led = map[fleet.NIC]string{}
+	for _, nic := range nics {
+		if said := leadsTo[routeKey{nic.VNI, nic.MAC}]; 2*len(said) > answered {
+			led[nic] = said[0]
+		}
+	}
+	return led, nil
+}
+
+// PastSequences asks the past witnesses for the sequences of these NICs' routes. It returns a list
+// for each that has answered, with zero for no route.
+func (inv *Inventory) PastSequences(ctx context.Context, nics []fleet.NIC) (tables [][]uint32, err error) {
+	hosts := inv.pastWitnesses()
 	request := &agentv1.SequencesRequest{}
 	for _, nic := range nics {
 		request.Routes = append(request.Routes, &agentv1.Route{Vni: nic.VNI, Mac: nic.MAC[:]})
 	}
 	ctx, cancel := context.WithTimeout(ctx, nextHopsTimeout)
 	defer cancel()
-	answers := make([][]uint32, min(len(hosts), tablesSampled))
+	answers := make([][]uint32, len(hosts))
 	var asks sync.WaitGroup
 	for i := range answers {
-		agent, err := inv.Agent(hosts[i*len(hosts)/len(answers)].Name) // they are in order of rack
+		agent, err := inv.Agent(hosts[i].Name)
 		if err != nil {
 			continue
 		}
