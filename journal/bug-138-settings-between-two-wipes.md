@@ -17,3 +17,5 @@ In the first version, a leader that was deposed just after the write still answe
 **Cost.** While the ledger is not whole, each controller holds its register in memory, and writes it afresh after each change of settings. It does so once more when the ledger is whole.
 
 **Test.** `TestSettingsThatAreChangedBetweenTwoWipesOutlastTheirHost`.
+
+**Review.** An independent tester repeated the case on real processes, with a policy, a revoked virtual IP and a deletion between two wipes. The controllers put the VM back with both changes.

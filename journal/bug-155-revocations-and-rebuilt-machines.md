@@ -17,3 +17,5 @@ It also covers a revocation from the last seconds before the loss, which `ferry 
 **Cost.** The list has the new field `revoked`, and each revocation sends it to every host. An intruder's false revocations must now be deleted from the hosts' lists too, as the runbook says.
 
 **Tests.** `TestARevocationOutlastsEveryControlMachine` and `TestAHostCannotRevokeByItsList`. `TestARevocationHoldsBeforeAnyHostHasReportedToRebuiltMachines` shows the gap, and is expected to fail.
+
+**Review.** Another independent tester repeated the case on real processes. The revoked operator and host were refused, and a VM moved to the host that had joined again.
