@@ -14,3 +14,5 @@
 
 **A related report is no bug.** If libvirtd dies during `virsh destroy`, after it has signalled QEMU, the domain is listed as `lost` and not as `stopped`. That was reproduced. But `virsh destroy` then fails, and the next libvirtd
 itself says `shut off (crashed)`. Ferry says the same, and takes the domain back after `virsh start`.
+
+**Checked.** An independent tester found that the changed test is stricter than before, and fails without the fix.

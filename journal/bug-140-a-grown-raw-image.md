@@ -10,6 +10,8 @@ By reading, a block device would have taken such writes, and the guest would hav
 
 **Fix.** QEMU is told the copy's size when it takes that path (`vm/qemu/disk.go`). The guest can see the new size after its next move or start, whose copy serves all of it.
 
-**Cost.** None is known. A guest whose keeper is older keeps the fault until it moves. Only QEMU 7.2 and a file have been tested.
+**Cost.** None is known. A guest whose keeper is older keeps the fault until it moves. Only QEMU 7.2 has been tested.
 
 **Test.** `TestAGuestIsShownAGrownImageOnlyByACopyThatCanServeIt`.
+
+**Checked.** An independent tester also grew a loop device, and files of odd sizes, through two aborted moves and a completed one. The guest saw the new size only after that, and could always write its last sector.

@@ -12,3 +12,5 @@ With a replaced image, the guest's own disk went with its QEMU, which held the o
 **Cost.** One or two more calls for each VM, and a new field in that request, without which an older agent makes only a destination's checks. This is a forecast: a file may change while the guest shuts down, and another host may be chosen by then.
 
 **Test.** `TestARebootLeavesAVMRunningThatItsHostWouldNotBoot`.
+
+**Checked.** An independent tester repeated the cases of a removed initrd and a replaced image, which were refused. No ordinary reboot was: of raw, qcow2, overlaid, linked and grown disks, of a group, after a move or an agent's restart, or on a cordoned host.

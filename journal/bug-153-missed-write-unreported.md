@@ -16,3 +16,5 @@ Waiting for the source was considered and not tried: it may never come back, so 
 The event needs an agent with this fix on the destination, and the source tries to reach that for only 5 s, as in [bug 15](bug-15-missed-write-committed.md). The alert `FerryMemoryMismatch` needs neither.
 
 **Tests.** `TestAMissedWriteIsReportedAlthoughItsSourceWasAwayAtTheCommit` and `TestAVMThatHasMovedWithAMissedWriteIsMarkedOnItsNewHost`. `TestAJobShowsTheFailedCheckOfASourceThatWasAwayAtTheCommit` is expected to fail.
+
+**Checked.** An independent tester repeated the audit's three cases. Each gave one `vm.damaged`, and still exit code 0. With no missed write, a restart of the source gave no such event.
