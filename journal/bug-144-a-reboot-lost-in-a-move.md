@@ -17,3 +17,5 @@ Only another `virsh reboot` could set the note on the destination. That was cons
 A keeper from before this fix does not wait.
 
 **Tests.** `TestAMoveWaitsForAGuestToObeyAReboot` and `TestMovesWaitForARebootButNotForEver`. `TestNoMoveLosesTheRebootOfAGuestThatShutsDownSlowly` is expected to fail.
+
+**Checked.** An independent tester read the fix, and ran its tests on an overloaded machine. They passed, and the lab test failed without the fix.

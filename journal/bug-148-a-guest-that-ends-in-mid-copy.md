@@ -20,4 +20,7 @@ If QEMU came to its own pause first, libvirt waited for a stop that had already 
 
 **Cost.** None. A keeper from before this fix keeps the fault.
 
-**Tests.** `TestAGuestThatPowersOffInMidCopyIsRestartedAndThenMoved`. `TestAGuestThatPanicsInMidCopyIsRestartedAndThenMoved` is expected to fail.
+**Tests.** `TestAGuestThatPowersOffInMidCopyIsRestartedAndThenMoved`. `TestAGuestThatPowersOffUnheardInMidCopyIsRestarted` and `TestAGuestThatPanicsInMidCopyIsRestartedAndThenMoved` are expected to fail.
+
+**Checked.** An independent tester let the frozen keeper go on once QEMU had come to its pause. The keeper aborted, libvirt killed QEMU all the same, and the move ended as `lost`. After `virsh start`, Ferry took the domain back and moved it.
+The tester saw no small way to end libvirt's wait either.

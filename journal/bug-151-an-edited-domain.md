@@ -13,3 +13,6 @@ A release is refused while such a domain runs with an interface that only libvir
 **Cost.** Such a domain must be shut down before it is released. As after any restart, it is listed as `stopped` for the seconds until the leader has tried to take it back.
 
 **Test.** `TestADomainThatStartsWithAnEditedInterfaceDoesNotPassForStopped`.
+
+**Checked.** An independent tester removed one of two joined interfaces, and started the domain again. It was listed as `unplugged`, the audit named it, and a release gave the other interface back to its bridge.
+With an isolated port the release was refused. By reading, a domain that is started with `--paused` is still listed as `stopped` until it is resumed.

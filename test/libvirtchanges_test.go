@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -75,14 +76,21 @@ func (l *libvirtLab) obedientImage(name string, ending []byte) (path string) {
 	return path
 }
 
+// adoptRestarting adopts db, which libvirt is to restart when it ends, and returns its obedient image.
+func (h *libvirtHost) adoptRestarting(ending []byte) (image string) {
+	h.t.Helper()
+	const restart = "<on_poweroff>restart</on_poweroff><on_crash>restart</on_crash><devices><panic model='isa'/>"
+	image = h.obedientImage("db.raw", ending)
+	h.start("db", strings.Replace(domainXML("db", diskXML(image, "raw", "vda", "")), "<devices>", restart, 1))
+	h.ferry("vm", "adopt", "db", "--at", h.name, "--max-silence", "10s")
+	return image
+}
+
 // endInMidCopy starts the job "struck", in whose copy the guest ends, and returns once libvirt has restarted the guest.
 // libvirt waits 30 s for a move's job to end, and then kills QEMU instead.
 func (h *libvirtHost) endInMidCopy(ending []byte) {
 	h.t.Helper()
-	const restart = "<on_poweroff>restart</on_poweroff><on_crash>restart</on_crash><devices><panic model='isa'/>"
-	image := h.obedientImage("db.raw", ending)
-	h.start("db", strings.Replace(domainXML("db", diskXML(image, "raw", "vda", "")), "<devices>", restart, 1))
-	h.ferry("vm", "adopt", "db", "--at", h.name, "--max-silence", "10s")
+	image := h.adoptRestarting(ending)
 	restarted := func() bool { return strings.Contains(h.console("db"), "R") }
 	struck := make(chan struct{})
 	h.at(trace.Copying, func() {
@@ -102,6 +110,28 @@ func TestAGuestThatPowersOffInMidCopyIsRestartedAndThenMoved(t *testing.T) {
 	here.endInMidCopy(powerOff)
 	l.ferry("attach", "struck")
 	there.awaitTicks("db")
+}
+
+// The keeper is frozen, so QEMU comes to its own pause with no abort. The test then takes the 30 s that libvirt waits.
+func TestAGuestThatPowersOffUnheardInMidCopyIsRestarted(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	bug := knownbug.Expect(t, 148, "libvirt has killed the guest")
+	defer bug.End()
+	image := here.adoptRestarting(powerOff)
+	keeper, struck := here.pids("ferry-domain-keeper")[0], make(chan struct{})
+	l.at(trace.Copying, func() {
+		defer close(struck)
+		l.freeze(keeper)
+		here.sh("printf P | dd of=%s bs=1 seek=1024 conv=notrunc", image)
+		here.sh(`until virsh qemu-monitor-command db '{"execute": "query-status"}' | grep -q shutdown; do sleep 0.05; done`)
+	})
+	l.moveUntil(struck)
+	restarted := func() bool { return strings.Contains(here.console("db")+there.console("db"), "R") }
+	l.eventually("the guest is restarted or killed", func() bool { return restarted() || len(here.pids(qemuProgram)) == 0 })
+	must.Do(t, syscall.Kill(keeper, syscall.SIGCONT))
+	if !restarted() {
+		bug.Error("libvirt has killed the guest that it was to restart")
+	}
 }
 
 // libvirt resumes the guest as the move fails, and only then sees to the panic. So it hears of no resume after its reset.
