@@ -101,6 +101,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [What Ferry promised at 4cce483](promise-list.md) | The audit checks this list, whose promises are never edited. |
 | [The audit's results](audit-results.md) | Each of those promises is held, broken or not checked. |
 | [The last checks before 0.1](release-checks.md) | A soak, two audits and the simulation, with the six runs that failed. |
+| [The long checks, after the reviews' fixes](later-long-checks.md) | Twelve runs of the simulation failed, and two rounds of a soak. |
 | [Blind spots](blind-spots.md) | The soaks and audits shared four assumptions, and so missed thirteen defects. |
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
 | [Three sets of tests](test-sets.md) | `make check`, `make test` and `make test-all` divide the tests by two lists, and CI runs all but those on real hosts. |
