@@ -1,8 +1,9 @@
 # The audit's results
 
-Independent reviews set Ferry against [the frozen list of promises](promise-list.md), with every node as its own process. This is the latest result, in the fourth round of fixes after 4cce483.
-**No VM ran twice, and no confirmed write was lost from a disk. Two known bugs broke a promise:** VMs died with a killed keeper ([bug 14](bug-14-keeper-kills-vm.md)), and routes were late ([bug 56](bug-56-late-routes.md)). It found no new bug.
-It also missed bugs 98 to 127, which [other reviews](README.md#bugs) found in the same code. Earlier runs found bugs 70, 74, 75, 80 to 83, 90, 91, 94 and 96.
+Independent reviews set Ferry against [the frozen list of promises](promise-list.md), with every node as its own process. This is the latest result: commit 47fa017, seed 8301.
+**No VM ran twice, and no confirmed write was lost from a disk. It found three new bugs:** [153](bug-153-missed-write-unreported.md) (P8), [154](bug-154-spread-beside-a-doubt.md) (P35) and [158](bug-158-sequence-after-two-restores.md) (P24).
+Five known bugs broke promises too: [14](bug-14-keeper-kills-vm.md), [15](bug-15-missed-write-committed.md), [56](bug-56-late-routes.md), [110](bug-110-a-restored-rack.md) and [118](bug-118-a-stuck-keeper-holds-up-its-host.md).
+It did not run the fixes since 47fa017, and it missed the other bugs from 133 on, which [other reviews](README.md#bugs) found. Earlier runs found bugs 70, 74, 75, 80 to 83, 90, 91, 94 and 96.
 
 ## Repeating it
 
@@ -13,79 +14,82 @@ Each promise that did not hold is a line with `broken at`. `guests-orphaned` and
 
 ## What ran
 
-Two labs shared six cores of a busy machine, at times with a third. A lab has 8 agents, 3 store members, 2 controllers and 2 reflectors.
+Two labs shared six cores of a busy machine, at times with a third, and for three minutes with a fourth. A lab has 8 agents, 3 store members, 2 controllers and 2 reflectors.
+Both sets of episodes and all 109 stories were played, and eleven stories failed. The stories had 854 moves of the client's VMs, 858 faults, 8,432 commands and 1,807,914 requests.
+They compared 695 memories byte for byte, and looked for 171,985 confirmed writes on disks.
 
-| Ferry's commit | Seed | What | Runs | Failed |
-| --- | --- | --- | --- | --- |
-| 95c4dec | 7201 | Both sets of episodes, and all 93 stories that there were | 95 | 1 |
-| 95c4dec | 7201 | Fifteen new stories, not counting the runs in which they were being mended | 15 | 1 |
-| 45619df | 7202 | Five stories of rounds, and those nearest to the fixes since: the store, domains, keepers and limits | 51 | 1 |
-| 5a3f12b | 7203 | Two stories of rounds, and stories of wipes, restores, disks, tenants and keepers. Eight more were called off. | 17 | 3 |
-| 1308411 | 7204 | Rounds of an upgrade, and six short stories. Rounds with losses were called off. | 7 | 2 |
+These cases were played too, and are not in `test/audit`:
 
-The stories of the first and third rows had 1,479 moves of the client's VMs, 1,538 faults, 14,887 commands and 3,007,724 requests. They compared 1,178 memories byte for byte, and looked for 250,236 confirmed writes on disks.
+- **P8.** A write was planted in the pause of a stand-in of 512 MiB, which is too large to be read then. That was done eight times, and left out twice.
+- **B8 and P97.** A tenth of a rack was drained in a tenth of the time: 120 idle stand-ins of 8 MiB that do not compress, behind the 70 Mb/s that P97 asks for such a size. `ferry bench capacity` was set against [its page](../docs/capacity.md).
+- **Bugs 98, 109, 110, 118 and 127,** as they first showed. Bugs 98, 109 and 127 did not recur.
 
 ## Each failure
 
-| Story | What | Whose fault |
+| Story or case | What | Whose fault |
 | --- | --- | --- |
-| `rounds-hosts`, seed 7202, and `guests-orphaned` | B4: a VM died. Its keeper was killed while its agent was frozen, and then the agent was killed. | Ferry's: bug 14. A guest died so twice of twice. It lived if the agent was thawed, or was dead before the keeper. The judge names P11, which excepts a keeper's death. |
-| `routes-slow-way` | P22: routes took 812 to 836 ms, with 800 ms on the new host's way to the control plane. | Ferry's: bug 56. No request was lost. With only its way to the reflectors so slow, they took under 40 ms. |
-| `rounds-hosts`, seed 7201 | P29: a silence of 0.75 s | The audit's. The VM was not paused, and the client sent it 3 requests where 110 were due. Another lab was being built on the same cores. |
-| `rounds-upgrade`, seed 7203 | P6: a guest's memories differed. | The audit's. It killed the agent that it held at the commit, and the next one resumed the guest 0.27 s before the comparison ended. Ferry's own check found no difference. |
-| The same run, and `rounds-losses` | P21, P27, P29 and P68: moves, commands and replies timed out. | The machine's, whose load had risen above 500, and whose own host took a quarter or more of its time. The client stood still too, and a new lab could not start. The last `ferry events` found no leader, so the judge missed every event. These runs show nothing about time. |
-| `rounds-upgrade` and `domains-life`, seed 7204 | P21 and P29: no controller led for over 20 s, and VMs were silent. | The machine's, it seems, which was overloaded again. The client sent at most 4 requests in each silence, and the store was too slow for a controller to take over. |
+| `rounds-losses` | P35: a VM was paused while another of its group was in doubt, whose source answered. | Ferry's: bug 154. That repeated in 4 trials of 4, and not if the fault ended before the doubt was reported. |
+| The same run | P24: after two restores, one sequence led to two hosts. The VM answered. | Ferry's: bug 158. That repeated twice of twice, and not with one restore. |
+| The planted write | B2: all eight moves committed without it. | Ferry's: bug 15, in the part that no check can find in time. |
+| The same | P8: four exited 0, with a plain `committed`. The source's agent had been restarted, frozen or cut off at the commit. | Ferry's: bug 153. The four with no fault on the source exited 1. |
+| `guests-orphaned` | B4: a guest died twice of twice. Its keeper was killed while its agent was frozen, and then the agent was killed. | Ferry's: bug 14. |
+| `routes-slow-way` | P22: routes took 820 to 922 ms, with 800 ms on the new host's way to the control plane. | Ferry's: bug 56. No request was lost. |
+| Bug 110's case | P56: a drain moved VMs to a host of its own rack. The rack was not called safe. | Ferry's: bug 110. It took either controllers that had lost their disks, or a restore within half a second of the host's change of rack. With 12 s between the two, it held. |
+| Bug 118's case | P20: after a wipe, a stopped keeper kept another VM from moving, and any from being created. | Ferry's: bug 118. It held after a restart of the store, and after the restore of a fresh backup. |
+| `answers-metrics`, twice | P106: a controller had no counts of hosts and VMs. | The audit's. While a host is dead, the leader's `/metrics` waits for it and takes 1.01 s. The audit gives up after 1 s, so it guessed who led, and asked the standby. The story is still to be mended. |
+| `limits-slowdown` | P34: VMs lost 0.58 and 0.31 of their writes, with limits of 0.5 and 0.2. | The machine's, it seems, whose own host took 16 to 22% of its time. Later they lost 0.49 and 0.17. |
+| `scale-writers`, `domains-limits` | B12 and P112: jobs ended `partial` at their deadlines. | The machine's, it seems, whose host took 17 to 19%. Agents that had no fault did not answer in time. |
+| `tenants-flood` | The flood stayed within its limit. | The machine's. The audit needed 12 s to send what it later sent in 3 s. |
+| `scale-lag`, `scale-priorities`, `limits-promised-time` | P29, P56 and P98: silences of about a second, and missed deadlines. | The audit's, which had four labs on six cores. In the silences of `scale-lag` its client sent at most 5 requests, where over 100 were due. `limits-promised-time` has no such evidence of its own. |
 
-## Checks that were changed
-
-- **P6.** A comparison at the commit is dropped if the audit has killed the destination's agent since, and the VM has run there. A VM that runs changes its memory. No run since is known to have met that case.
+The seven stories of the last four rows were each played once more, with the same seed, when the machine's host took about 3% of its time. All seven passed. No check was changed.
 
 ## Each promise
 
-This is the result of the latest runs that tried the promise, but for the four that failed on an overloaded machine. "Held" means only that they found no case against it, and a note says how little of it was tried. A promise that is held or not checked
-here may have a test elsewhere, or a bug in [the known issues](../README.md#known-issues) that no story provokes. Of those, bugs 27, 47, 68 and 69 were not tried, nor what is left of 15, 16, 26, 33, 71, 100 and 118.
+"Held" means only that these runs found no case against it, and a note says how little of it was tried. A promise that is held here may have a test elsewhere, or a bug in [the known issues](../README.md#known-issues)
+that no story provokes. Of those, bugs 27, 47, 68, 69, 106, 113 and 116 were not tried, nor what is left of 16, 26, 33, 71 and 100, nor those that other reviews found from 128 on.
 
 | Promise | Result | Note |
 | --- | --- | --- |
 | B1 | held | Also for domains. |
-| B2 | held | Only VMs that are small enough to be read in a pause, and no domains. |
+| B2 | **broken** (bug 15) | Only by a planted write that tracking cannot see. Otherwise it held, for VMs that are small enough to be read in a pause. No domains. |
 | B3, B4 | **broken** (bug 14, and as P11 and P13 allow) | VMs died with their keepers and agents, and were left in doubt. Estimates were not checked. |
 | B5 | **broken** (bug 56) | As P22. The order held. |
 | B6, B7, B10 | held | Outside the faults that P30 excuses, and as P28. |
-| B8 | not checked | Its scale needs many machines. |
-| B9 | held for a stand-in, with no fault | Sixty moves, twice. The longest silences were 110 and 95 ms, and a VM that did not move shared all but 50 ms or less of each. See P29 for faults. |
-| B11 | held, in small | 12 VMs among 400 endpoints and 12,000 routes. No request was lost with one or both reflectors lagging. |
-| B12 | held, in small | Sixteen writers of 12 MiB, at a fortieth of the rates. Their memory was sent 2.2 times, and the longest pause took 9 ms. |
+| B8 | not checked at its scale | That needs many machines. See P97. The planner refuses racks of large VMs behind slow uplinks, as the documents say. |
+| B9 | held for a stand-in, with no fault | Sixty moves, on an overloaded machine. The longest silence was 457 ms, and a VM that did not move shared all but 50 ms or less of each. See P29 for faults. |
+| B11 | held, in small, in the second run | 12 VMs among 400 endpoints and 12,000 routes. No request was lost with one or both reflectors lagging. |
+| B12 | held, in small, in the second run | Sixteen writers of 12 MiB, at a fortieth of the rates. Their memory was sent 3.9 times, and the longest pause took 42 ms. |
 | B13 | held | |
 | P1, P2, P3, P4 | held | Also with a cleared run directory, a twin of a host, and a host that the store, the controllers and the other hosts had all forgotten. |
-| P5, P6 | held | |
+| P5, P6 | held | P6 only by its exception for a missed write. |
 | P7, P9 | held | One byte was changed in a prepared copy. |
-| P8 | not checked | No planted write got past the commit. |
+| P8 | **broken** (bug 153) | It held with no fault, and with the leader or the destination's agent killed. No damaged VM could be moved again. |
 | P10, P11 | held | P11 only by its exception for a keeper's death. Also `recover --resume` over newer writes. |
 | P12 | held | Refusals, and aborts at the deadline. |
 | P13, P14 | held | |
 | P15 | held | |
 | P16 | held | |
 | P17, P18, P19 | held | |
-| P20 | held | Also through a restart of the agent. No deletion was tried. |
+| P20 | **broken** (bug 118) | Only after a wipe. It held through a restart of the agent. No deletion was tried. |
 | P21 | held | Three stories counted TAPs. |
 | P22 | **broken** (bug 56) | Only behind a slow way from the new host. Otherwise it held at 600 ms, outside the faults that it excepts. |
 | P23, P25 | held | P25 also after wipes and restores. |
-| P24 | held | Also after wipes (bug 80). |
+| P24 | **broken**, mildly (bug 158) | Only after two restores. It held after wipes (bug 80). |
 | P26 | held | Also beside a frozen endpoint with small buffers. |
 | P27 | held | Only that it exits 0 at rest. |
 | P28 | held | No request was lost without an excuse, by stand-ins or guests. The counters of forged and flooded frames were exact. |
 | P29, P30, P31 | held, loosely | Only silences beyond the policy plus 450 ms were looked for under faults. |
 | P32 | held | Only that a move with a late pause commits. |
 | P33 | held | |
-| P34 | held | At 0, 0.2, 0.5 and 0.7, and with the agent frozen or killed, or the keeper stopped (bug 96). Stand-ins only. |
-| P35 | held | Also `spread_racks`, with two VMs that race for one rack while the leader fails. |
+| P34 | held in the second run | At 0, 0.2, 0.5 and 0.7, and with the agent frozen or killed, or the keeper stopped (bug 96). Stand-ins only. |
+| P35 | **broken** (bug 154) | Placement held, also with `spread_racks` and two VMs that race for one rack while the leader fails. |
 | P36 | held | Also that a move's own limit leaves the policy alone, and stays on record. |
 | P37 | held | |
 | P38, P39, P40, P41, P42 | held | |
 | P43 | held | |
 | P44 | held | |
-| P45, P46, P47, P48 | held | |
+| P45, P46, P47, P48 | held | Also a deletion during a boot. That a VM which is gone is no error holds only of the API: the command exits 2 on purpose, lest a mistyped name pass. |
 | P49 | held | |
 | P50 | held | |
 | P51 | held | Also a reboot whose command and leader both die. |
@@ -93,7 +97,7 @@ here may have a test elsewhere, or a bug in [the known issues](../README.md#know
 | P53 | held | Also under a low cap. |
 | P54 | held | Each of seven cuts, one way or both. |
 | P55 | held | |
-| P56 | held | Closed hosts, `--exclude`, five VMs that race for hosts with room for two, and later moves on a drain's link. |
+| P56 | **broken** (bug 110) | Only after a restore. It held for closed hosts, `--exclude` and five VMs that race for room, and in the second run for later moves on a drain's link. |
 | P57, P58 | held | Also `pause` and `cap`, through a change of leader. |
 | P59, P60, P61 | held | Also VMs that come to a prepared rack or leave it, `--keep` with no controller, a refused change, and a schedule that gets its room in its window. |
 | P62 | held | |
@@ -112,26 +116,26 @@ here may have a test elsewhere, or a bug in [the known issues](../README.md#know
 | P88 | held | Eighteen kinds of frame, to the same host and to another, each dropped and counted. No offloads. |
 | P90 | held | DHCP with no control plane, and IPv6 addresses. |
 | P91 | held | Allowed and revoked under five faults of the holder's host, and failed over with no control plane. No fault of another host (bug 123). |
-| P92 | held | Also beside a flood of about four times the limit. |
+| P92 | held | Also beside a flood of over twice the limit, in the second run. |
 | P93 | held | Also a host whose MTU is one byte too small. |
 | P94 | held | Pings, and no connections. |
-| P96 | held | 24 moves, twice, with one reflector failing, and no ping lost. FRR advertised a VM's MAC, and got nothing by it. Older routes were looked for in its kernel, and not on the wire. |
+| P96 | held | With one reflector failing. FRR advertised a VM's MAC, and got nothing by it. Older routes were looked for in its kernel, and not on the wire. |
 | P95 | held | Also an interface that returns, under three faults, or within an instant since the fix of bug 121. |
-| P97 | not checked | Scale. |
-| P98 | held, in small | As B11, and as P22. Only the eight real hosts' routes were timed. |
-| P100 | held, in small | A drain took 253 of an uplink's 300 Mb/s, with and without priorities, and no request was lost. |
+| P97 | not shown | The tenth of a rack was estimated at 118 s, where P97 allows 120, and **took 144 s**. It ran once, beside three other labs that stalled, and 8 moves were begun again for being slow. None of 4,712 pings was lost. The planner's first table is within 6% of the page's, with the same refusals. |
+| P98 | held, in small, in the second run | As B11, and as P22. Only the eight real hosts' routes were timed. |
+| P100 | held, in small | Drains took 187 and 216 of an uplink's 300 Mb/s, and no request was lost. With priorities, that was the second run. |
 | P102 | held | Not the hour. |
 | P99 | held, in small | As B12, and one VM that cannot converge is refused. |
-| P101 | held | `--bandwidth`, and a preparation, which took 0.87 of its link and then 0.05. Not `compression-cores`. |
-| P103 | held | From 4cce483 to 95c4dec and to 45619df, one daemon at a time, under moves and drains, with one guest. |
+| P101 | held | `--bandwidth`, and a preparation, which took 0.83 of its link and then 0.06. Not `compression-cores`. |
+| P103 | held | From 4cce483 to 47fa017, one daemon at a time, under moves and drains, with one guest. |
 | P104 | held | |
 | P105 | held | An old certificate gets no renewal and no token after the switch (bug 72). |
-| P106 | held | Also a member with a full disk. About fifteen of the metrics were checked. |
+| P106 | held | Also a member with a full disk. About fifteen of the metrics were checked, but not the leader's counts of unreachable hosts and of VMs in doubt. |
 | P107 | held | The doctor with no tracking, no direct I/O and a full disk, but no NFS. A trial with lost requests, and with a changed disk. |
 | P108, P110 | held | An emulated domain of one boot sector, with a kill, a freeze or cut, and a power cut at each end in each phase. Also the commands of bugs 26, 71 and 77. |
 | P109 | held | Only that the report says so. |
 | P111 | held | Only the routes. That domain answers no packets. |
-| P112 | held, loosely | A policy of 1 s under six faults in the pause. The opening of a window, and not its end. For `spread`, only placement. |
+| P112 | held, loosely | A policy of 1 s under six faults in the pause. In the second run, the opening of a window, and not its end. For `spread`, only placement. |
 | P113, P114 | held | |
 | P115 | held | Only callers with no certificate, at seven ports. |
 | P116 | held | A viewer, with 14 commands. |
