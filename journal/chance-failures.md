@@ -159,3 +159,8 @@ and the vCPUs lost 11 to 28% of their time to their host. Guests, agents and pro
 - `./test` gives out the second half of the machine only while a fifth of the cores' time is idle.
 
 No test's limits, workload or seed changed. The one other failure of that run was [bug 133](bug-133-a-registers-old-stop.md).
+
+## A disk that was busy for a moment
+
+`TestPowerCuts` once passed all its checks, and then could not unmount a member's disk, although that member had been killed and reaped. The kernel frees a process's mappings only when the last reader
+of its entries in `/proc` lets go. That this was the holder is inferred. The test now waits for the disk to be free, and still unmounts it fully between cuts.
