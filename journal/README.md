@@ -288,6 +288,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 157: a device that a guest gives up in mid-copy comes back](bug-157-a-late-unplug.md) | Fixed in part. |
 | [Bug 155: rebuilt control machines forget revocations](bug-155-revocations-and-rebuilt-machines.md) | Fixed in part. |
 | [Bug 156: a backup from before the upgrade rolls back running VMs' settings](bug-156-a-backup-from-before-the-upgrade.md) | Open. |
+| [Bug 160: a VM comes to a rack that its maintenance has called safe, once a cordon is lifted](bug-160-a-cordon-passes-for-a-seal.md) | Fixed. |
 
 ## Writing an entry
 

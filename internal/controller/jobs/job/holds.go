@@ -36,6 +36,13 @@ func (e HostEdit) withoutNewSeals() (holds []fleet.Hold, adds bool) {
 	return holds, adds
 }
 
+// addsFirstSeal reports whether a maintenance is to seal the host, and none does yet. A cordon
+// does not stand in for that seal, since it can be lifted while the maintenance goes on.
+func (e HostEdit) addsFirstSeal() bool {
+	seals := func(hold fleet.Hold) bool { return !hold.IsCordon() && !hold.AwaitsReturn }
+	return slices.ContainsFunc(e.Holds, seals) && !slices.ContainsFunc(e.recorded, seals)
+}
+
 // Apply makes the edit.
 func (e HostEdit) Apply(h *fleet.Host) {
 	var holds []fleet.Hold
@@ -145,11 +152,11 @@ func (v *View) heldByAnother(host, name string) bool {
 
 // recordHolds asks for the view's edits. A drain does not undo an earlier order that named one
 // of its hosts: the VM still goes there, and is then moved on. So the hold seals the host
-// only once that move has ended, or else the store would refuse it.
+// only once that move has ended, or else the store would refuse it. It does so at once if the store refuses it already.
 func (s *State) recordHolds(v *View) {
 	edits := map[string]HostEdit{}
 	for name, edit := range v.edits { // any order
-		if len(edit.Lost) > 0 || edit.lifts || !s.isNamedDestination(v.Fleet[name]) {
+		if _, sealed := v.sealed[name]; sealed || len(edit.Lost) > 0 || edit.lifts || !s.isNamedDestination(v.Fleet[name]) {
 			edits[name] = edit
 		} else if holds, adds := edit.withoutNewSeals(); adds {
 			edits[name] = HostEdit{Holds: holds}
@@ -181,7 +188,7 @@ func (v *View) isOpen(name string) bool {
 	}
 	_, wanted := h.Seal()
 	_, recorded := v.sealed[name]
-	return !wanted || !recorded && !v.Forgotten[name]
+	return !wanted || !recorded && !v.Forgotten[name] || v.edits[name].addsFirstSeal()
 }
 
 // Lifted reports whether the hosts' records are rid of the holds that have been lifted.

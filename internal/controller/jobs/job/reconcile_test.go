@@ -312,6 +312,32 @@ func TestAHostIsHeldButNotSealedWhileAnEarlierOrderMovesAVMThere(t *testing.T) {
 	}
 }
 
+// The cordon may be lifted as soon as the drain has called the host safe.
+func TestACordonDoesNotPassForTheSealOfADrain(t *testing.T) {
+	s := newStory(&ferryv1.Order{Move: []string{"a"}, To: "r1h0"})
+	s.turn(0)
+	record := &s.hosts["r1h0"].Host
+	record.Cordon(fleet.Hold{Place: "r1h0", Owner: "ann"})
+	s.begin(New(&ferryv1.Order{Id: "later", Drain: "r1h0", Deadline: durationpb.New(time.Minute)}, "bob", s.now), "r1h0")
+	isOpen := func() bool { return len(s.OpenHosts([]string{"r1h0"}, s.view())) > 0 }
+	if !isOpen() {
+		t.Error("the host counts as closed before its record has the drain's hold")
+	}
+	s.Reconcile(s.view(), s.now)
+	for _, action := range s.TakeActions() {
+		if a, ok := action.(EditHosts); ok {
+			a.Edits["r1h0"].Apply(record)
+		}
+	}
+	if isOpen() {
+		t.Errorf("the drain waits for a move that the cordon keeps out; the holds are %+v", record.Holds)
+	}
+	record.SetHolds(slices.DeleteFunc(record.AllHolds(), fleet.Hold.IsCordon))
+	if _, sealed := record.Seal(); !sealed {
+		t.Errorf("without the cordon, the holds %+v let the move in", record.Holds)
+	}
+}
+
 func TestADrainThatWaitsBehindAnotherSaysWhy(t *testing.T) {
 	s := newStory(&ferryv1.Order{Drain: "r0"})
 	later := New(&ferryv1.Order{Id: "later", Drain: "r0h0"}, "bob", s.now)
