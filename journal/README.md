@@ -268,26 +268,26 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 136: `ferry authority check` overlooks a silent host that the store has forgotten](bug-136-a-rotation-past-a-forgotten-host.md) | Fixed. |
 | [Bug 137: a refusal says that the store has been restored, after a plain restart](bug-137-restored-after-a-restart.md) | Fixed. |
 | [Bug 138: settings that are changed while the ledger is not whole do not reach the registers](bug-138-settings-between-two-wipes.md) | Fixed. |
-| [Bug 143: a drain or a stop of a deleted VM takes a running VM's address](bug-143-a-deleted-vms-route.md) | Fixed. |
-| [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
-| [Bug 146: a VM's reboot makes its old rack safe to power off while routes still lead there](bug-146-safe-after-a-reboot.md) | Fixed. |
-| [Bug 147: a deleted VM that a restore has brought back boots with another's virtual IP](bug-147-a-restored-vm-and-a-virtual-ip.md) | Fixed. |
-| [Bug 150: `ferry vm reboot` shuts down a guest that its host will not boot](bug-150-a-reboot-that-cannot-boot.md) | Fixed. |
-| [Bug 151: a domain that starts with an edited interface is listed as stopped while it runs](bug-151-an-edited-domain.md) | Fixed. |
-| [Bug 152: `ferry vm adopt` of an adopted domain ignores a policy, and succeeds](bug-152-an-adoption-that-ignores-its-policy.md) | Fixed. |
 | [Bug 139: `ferry recover --resume` exits 3 after it has resumed the VM](bug-139-a-recovery-called-refused.md) | Fixed. |
 | [Bug 140: a guest is shown more of a grown raw image than its copy can serve](bug-140-a-grown-raw-image.md) | Fixed. |
 | [Bug 141: two creates boot a lost VM on a host that is safe to power off](bug-141-two-creates-boot-on-a-closed-host.md) | Fixed. |
 | [Bug 142: a lost VM is listed as running after a refused command](bug-142-a-lost-vm-listed-as-running.md) | Fixed. |
+| [Bug 143: a drain or a stop of a deleted VM takes a running VM's address](bug-143-a-deleted-vms-route.md) | Fixed. |
 | [Bug 144: a move turns `virsh reboot` into a power-off](bug-144-a-reboot-lost-in-a-move.md) | Fixed in part. |
+| [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
+| [Bug 146: a VM's reboot makes its old rack safe to power off while routes still lead there](bug-146-safe-after-a-reboot.md) | Fixed. |
+| [Bug 147: a deleted VM that a restore has brought back boots with another's virtual IP](bug-147-a-restored-vm-and-a-virtual-ip.md) | Fixed. |
+| [Bug 148: a guest that reboots or panics in mid-copy is left suspended, or dies](bug-148-a-guest-that-ends-in-mid-copy.md) | Fixed in part. |
 | [Bug 149: a VM is started on a host as it is removed](bug-149-a-vm-on-a-removed-host.md) | Fixed. |
+| [Bug 150: `ferry vm reboot` shuts down a guest that its host will not boot](bug-150-a-reboot-that-cannot-boot.md) | Fixed. |
+| [Bug 151: a domain that starts with an edited interface is listed as stopped while it runs](bug-151-an-edited-domain.md) | Fixed. |
+| [Bug 152: `ferry vm adopt` of an adopted domain ignores a policy, and succeeds](bug-152-an-adoption-that-ignores-its-policy.md) | Fixed. |
 | [Bug 153: a missed write is not reported if the source is away at the commit](bug-153-missed-write-unreported.md) | Fixed in part. |
 | [Bug 154: a VM is paused while another of its spread group is in doubt](bug-154-spread-beside-a-doubt.md) | Fixed. |
-| [Bug 158: after two restores, one sequence is given to two hosts](bug-158-sequence-after-two-restores.md) | Open. |
-| [Bug 148: a guest that reboots or panics in mid-copy is left suspended, or dies](bug-148-a-guest-that-ends-in-mid-copy.md) | Fixed in part. |
-| [Bug 157: a device that a guest gives up in mid-copy comes back](bug-157-a-late-unplug.md) | Fixed in part. |
 | [Bug 155: rebuilt control machines forget revocations](bug-155-revocations-and-rebuilt-machines.md) | Fixed in part. |
 | [Bug 156: a backup from before the upgrade rolls back running VMs' settings](bug-156-a-backup-from-before-the-upgrade.md) | Open. |
+| [Bug 157: a device that a guest gives up in mid-copy comes back](bug-157-a-late-unplug.md) | Fixed in part. |
+| [Bug 158: after two restores, one sequence is given to two hosts](bug-158-sequence-after-two-restores.md) | Open. |
 | [Bug 160: a VM comes to a rack that its maintenance has called safe, once a cordon is lifted](bug-160-a-cordon-passes-for-a-seal.md) | Fixed. |
 
 ## Writing an entry
