@@ -11,3 +11,4 @@
 **Cost.** Such a move no longer goes ahead when the cordon is lifted. It ends as aborted, and names the maintenance.
 
 **Test.** `TestACordonDoesNotPassForTheSealOfADrain`, and the two seeds. It has not been shown on real processes.
+The tests of `jobs/job` had closed a drain's host with a bare cordon. They now give it the drain's own hold, and make the same checks.

@@ -20,7 +20,7 @@ Seven of the seeds, with at least one from each row, were played again at b24a3e
 
 | Seeds | What happened | Cause |
 | --- | --- | --- |
-| 632, 6738 | **A VM came to a rack whose maintenance had said `safe`.** A move to the rack was waiting, and the rack was cordoned and drained. `ferry uncordon` then let the move in. | A drain's hold lets an earlier order's VM in. `isOpen` takes the cordon for proof that none can come, but a cordon can be lifted while the maintenance goes on. |
+| 632, 6738 | **A VM came to a rack whose maintenance had said `safe`.** A move to the rack was waiting, and the rack was cordoned and drained. `ferry uncordon` then let the move in. | A drain's hold lets an earlier order's VM in. `isOpen` takes the cordon for proof that none can come, but a cordon can be lifted while the maintenance goes on. Since fixed, as [bug 160](bug-160-a-cordon-passes-for-a-seal.md). |
 | 909, 1903, 2115, 5449, 8878, 9267 | **A move's deadline ended as much as about 5 s late,** after the store had begun again. | `SubmitJob` waits for the hosts to report a VM that the store has forgotten, and the deadline counts from the end of that wait. |
 | 1685 | Just after a wipe, `ferry host check` called a host safe whose record was open. | Not found. |
 | 3017, 4578 | A scheduled drain moved nothing for 8 s of its window. In both, the store had begun again, and a host had lied about its incarnation. | Not found. |

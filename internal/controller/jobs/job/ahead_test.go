@@ -31,6 +31,7 @@ func (s *story) submit(order *ferryv1.Order) *Task {
 	j := New(order, "bob", s.now)
 	s.hosts["r0h0"].Cordoned = j.IsDrain()
 	s.begin(j, "r0h0")
+	s.holdIfClosed(s.hosts["r0h0"])
 	return j.Add(s.vm.Spec, s.vm.Host)
 }
 

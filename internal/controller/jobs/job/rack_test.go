@@ -84,7 +84,11 @@ func newRack(destinations int, seed uint64) *rack {
 		name := destination(i)
 		r.hosts[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: fmt.Sprint("r", 1+i%4), Memory: perSource, Link: 10 * fleet.Gbit}}
 	}
-	r.begin(r.job) // which finds the hosts of r0 by itself
+	r.begin(r.job)
+	r.showHolds(r.view(r.job.Started)) // which finds the hosts of r0
+	for _, h := range r.hosts {
+		r.holdIfClosed(h)
+	}
 	return r
 }
 

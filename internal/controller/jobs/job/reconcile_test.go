@@ -44,6 +44,13 @@ func (s *State) begin(j *Job, hosts ...string) {
 	s.Start(j, j.Started)
 }
 
+// holdIfClosed gives a closed host's record the hold of the drain that has begun, as the store would have it.
+func (s *State) holdIfClosed(h *plan.Host) {
+	if holds := s.book.Holds()[h.Name]; h.Cordoned && len(holds) > 0 {
+		h.SetHolds(holds)
+	}
+}
+
 func newStory(order *ferryv1.Order) *story {
 	s := &story{now: time.Unix(1e9, 0), hosts: map[string]*plan.Host{}}
 	s.State = newState()
@@ -59,6 +66,7 @@ func newStory(order *ferryv1.Order) *story {
 	s.task.AssumeIdle()
 	s.task.Profiled = true
 	s.begin(s.job, "r0h0")
+	s.holdIfClosed(s.hosts["r0h0"])
 	return s
 }
 
