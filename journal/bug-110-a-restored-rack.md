@@ -20,3 +20,5 @@ But `ferry audit` said nothing of that host. It now names it, and exits 1 (`Test
 `TestADrainMovesNoVMToARestoredHostThatSaysItIsInTheRack` shows it, and is expected to fail.
 
 An independent tester checked that the audit's test fails without its fix.
+
+A later audit met the open part once with the controllers' disks intact, when the restore came within half a second of the change of rack.
