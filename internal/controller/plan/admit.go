@@ -199,7 +199,10 @@ func wireBound(f Fleet, moves []*Transfer) (bound time.Duration) {
 
 // lateBlocker is the blocker of a job that would miss its deadline.
 func lateBlocker(job *Job, v Verdict, shared bool) Blocker {
-	detail := fmt.Sprintf("the job has %v to send, and the bottleneck is %s", v.Bytes, v.Bottleneck)
+	detail := fmt.Sprintf("the job has %v to send", v.Bytes)
+	if v.Bottleneck != "" {
+		detail += ", and the bottleneck is " + v.Bottleneck
+	}
 	if v.BottleneckRate > 0 {
 		detail += fmt.Sprintf(" at %s; without compression, no plan could take less than %v", v.BottleneckRate.Bits(), round(v.WireBound))
 	}
