@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -33,8 +34,9 @@ func heldHostOf(host string, hold fleet.Hold) heldHost {
 
 type holdBook struct {
 	heldSince    map[heldHost]time.Time
-	outOfService map[string]time.Time // since when one maintenance or another has held each host
-	lifted       map[lift]time.Time   // when each was last given, unless it was refused
+	firstHeld    map[heldHost]time.Time // is like heldSince, but outlasts a restore, after which a controller may put a hold back
+	outOfService map[string]time.Time   // since when one maintenance or another has held each host
+	lifted       map[lift]time.Time     // when each was last given, unless it was refused
 
 	// saidSafe has the answer that said so, for each host that must stay empty.
 	saidSafe map[string]string
@@ -43,7 +45,7 @@ type holdBook struct {
 }
 
 func newHoldBook() holdBook {
-	return holdBook{outOfService: map[string]time.Time{}, heldSince: map[heldHost]time.Time{}, lifted: map[lift]time.Time{}, saidSafe: map[string]string{}, racks: map[string][]string{}}
+	return holdBook{outOfService: map[string]time.Time{}, heldSince: map[heldHost]time.Time{}, firstHeld: map[heldHost]time.Time{}, lifted: map[lift]time.Time{}, saidSafe: map[string]string{}, racks: map[string][]string{}}
 }
 
 func (w *world) hostsIn(place string) (names []string) {
@@ -71,11 +73,11 @@ func (w *world) everIn(place, host string) bool {
 	return place == host || slices.Contains(w.racks[host], place)
 }
 
-// allHeld reports whether a maintenance has held each of the hosts since before some time.
+// allHeld reports whether each of the hosts is held now, by a maintenance that first held it before some time.
 func (w *world) allHeld(hosts []string, before time.Time) bool {
 	held := map[string]bool{}
 	for hold, since := range w.heldSince {
-		held[hold.host] = held[hold.host] || hold.maintenance != "" && since.Before(before)
+		held[hold.host] = held[hold.host] || hold.maintenance != "" && cmp.Or(w.firstHeld[hold], since).Before(before)
 	}
 	return !slices.ContainsFunc(hosts, func(host string) bool { return !held[host] })
 }
@@ -114,6 +116,7 @@ func (w *world) checkHostRecord(old, next fleet.Host) {
 			w.fail(ruleHolds, "%s is no longer held by %v, which no operator has ended", old.Name, hold)
 		}
 		delete(w.heldSince, held)
+		delete(w.firstHeld, held)
 	}
 	goesOn := func(hold fleet.Hold) bool { return !hold.IsCordon() && slices.ContainsFunc(old.Holds, hold.Same) }
 	switch {
@@ -127,6 +130,7 @@ func (w *world) checkHostRecord(old, next fleet.Host) {
 		if held := heldHostOf(next.Name, hold); w.heldSince[held].IsZero() {
 			w.note("%s is held by %v", next.Name, hold)
 			w.heldSince[held] = time.Now()
+			w.firstHeld[held] = cmp.Or(w.firstHeld[held], time.Now())
 			w.excuseReturnsTo(next.Name)
 		}
 	}
