@@ -288,6 +288,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 156: a backup from before the upgrade rolls back running VMs' settings](bug-156-a-backup-from-before-the-upgrade.md) | Open. |
 | [Bug 157: a device that a guest gives up in mid-copy comes back](bug-157-a-late-unplug.md) | Fixed in part. |
 | [Bug 158: after two restores, one sequence is given to two hosts](bug-158-sequence-after-two-restores.md) | Open. |
+| [Bug 159: a move's deadline starts late after a wipe or a restore](bug-159-a-deadline-that-starts-late.md) | Fixed. |
 | [Bug 160: a VM comes to a rack that its maintenance has called safe, once a cordon is lifted](bug-160-a-cordon-passes-for-a-seal.md) | Fixed. |
 
 ## Writing an entry

@@ -3,8 +3,10 @@ package controller
 import (
 	"context"
 	"errors"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -17,9 +19,12 @@ func (c *Controller) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobReques
 		return nil, err
 	}
 	if _, unknown := t.jobs.Get(req.GetOrder().GetId()); unknown != nil {
+		began := time.Now()
 		if err := c.checkAllToMoveAreKnown(ctx, req.GetOrder().GetMove()); err != nil {
 			return nil, err
 		}
+		// The wait for the hosts' reports must not put off the order's deadline.
+		req.Waited = durationpb.New(req.Waited.AsDuration() + time.Since(began))
 	}
 	job, err := t.jobs.Submit(ctx, req, daemon.Caller(ctx).Name)
 	return &ferryv1.SubmitJobResponse{Job: job}, err

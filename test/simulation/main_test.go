@@ -69,6 +69,15 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
+// After a wipe or a restore, each of these orders a move of a VM whose host reports it late (bug 159).
+func TestADeadlineIncludesTheWaitForAForgottenVM(t *testing.T) {
+	for _, r := range playAll(t, build(t), []int{909, 5449, 8878}, func(result) bool { return false }) {
+		if r.Failure != "" {
+			t.Errorf("seed %d: %s", r.Seed, r.Failure)
+		}
+	}
+}
+
 // Each seed is played in two processes, after different runs.
 func TestASeedAlwaysPlaysTheSameRun(t *testing.T) {
 	binary := build(t)
