@@ -156,7 +156,7 @@ CI then failed in the same way with nothing else on the machine: ten of `TestDra
 and the vCPUs lost 11 to 28% of their time to their host. Guests, agents and probers have priority over a lab's store, so the store is what starves.
 
 - The audit now runs after `./test`, with one lab for every eight cores. That makes CI about five minutes longer.
-- `./test` gives out the second half of the machine only while a fifth of the cores' time is idle.
+- `./test` gives out the second half of the machine only while a fifth of the cores' time is idle, and only gradually in its first minute. Without that ramp, its first labs still left under a tenth idle for half a minute.
 
 No test's limits, workload or seed changed. The one other failure of that run was [bug 133](bug-133-a-registers-old-stop.md).
 

@@ -77,11 +77,21 @@ var (
 )
 
 // The shares are reckoned for fast cores. So the second half of them is given out only while leastIdle
-// of the cores' time goes unused: labs that starve their stores never recover. Both figures are guesses.
+// of the cores' time goes unused: labs that starve their stores never recover. A lab's load comes seconds
+// after it begins, so that half also opens gradually, over rampUp. All three figures are guesses.
 const (
 	leastIdle  = 0.2
 	idleWindow = 500 * time.Millisecond
+	rampUp     = time.Minute
 )
+
+var firstBegan = sync.OnceValue(time.Now)
+
+// mustWait reports whether the tests may not yet have so many shares. If they may not, it has taken idleWindow.
+func mustWait(inAll int64) bool {
+	opened := 500 + 500*int64(time.Since(firstBegan()))/int64(rampUp)
+	return inAll > 500 && (idlePart() < leastIdle || inAll > opened)
+}
 
 // thisMachine counts only the cores that taskset or a container's quota leaves to
 // the tests. GOMAXPROCS follows both.
@@ -99,7 +109,8 @@ func reserve(t *testing.T, cores float64, memory fleet.Bytes) {
 	defer turn.Unlock()
 	binary(t) // first, or the earliest labs would all be let in while none has begun
 	must.Do(t, shares.Acquire(t.Context(), share))
-	for others := taken.Load(); others > 0 && others+share > 500 && idlePart() < leastIdle; {
+	firstBegan()
+	for others := taken.Load(); others > 0 && mustWait(others+share); {
 		others = taken.Load()
 	}
 	taken.Add(share)
