@@ -27,6 +27,7 @@ type node struct {
 	real           *controller.Controller
 	api            ferryv1.FerryServiceClient
 	hosts, records file // on its disk
+	restarted      bool
 
 	clockAhead time.Duration
 	jumpedBy   time.Duration // at jumpedAt
@@ -70,6 +71,7 @@ func (n *node) start() {
 	real := controller.New(self, n.w.authority, store, func(h fleet.Host) agentv1.AgentServiceClient { return n.dial(p, h) }, reflectors{n.w})
 	real.UseDisk(&n.hosts, &n.records)
 	p.handler = real.Handler()
+	n.restarted = n.process != nil
 	n.process = p
 	n.real = real
 	n.w.background.Go(func() {

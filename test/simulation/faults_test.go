@@ -291,6 +291,7 @@ func (w *world) breakIn(d dice) {
 	}
 	h := pick(d, w.hosts...)
 	h.lie = pick(d, lies...)
+	h.lyingSince = time.Now()
 	w.count("lies")
 	w.note("FAULT %s says %s", h.Name, h.lie)
 }

@@ -24,7 +24,8 @@ type host struct {
 	// How many faults make each of these so.
 	cutFromControllers, cutFromStore, cutFromHosts, cutFromReflectors, refusesVMs, delaysOrders int
 
-	lie lie
+	lie        lie
+	lyingSince time.Time
 
 	copies map[string]*vmCopy
 	moves  map[string]*move // from here, since its agent started

@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -108,10 +109,34 @@ func (w *world) checkProgress() {
 			continue
 		}
 		o.stuckSince = cmp.Or(o.stuckSince, time.Now())
-		if time.Since(o.stuckSince) > stuckTimeout {
+		switch {
+		case time.Since(o.stuckSince) <= stuckTimeout:
+		case w.mustWaitForLiar(o):
+			w.count("waits for a liar")
+			o.stuckSince = time.Time{}
+		default:
 			w.fail(ruleProgress, "%s has moved nothing for %v of its window, although its VMs could move", o.Id, stuckTimeout)
 		}
 	}
+}
+
+// mustWaitForLiar reports whether each of a drain's VMs could be running on a host that has refused
+// to report ever since the store began again, and the job says so. Only controllers that have all kept
+// running can rule that out: see docs/threat-model.md.
+func (w *world) mustWaitForLiar(o *order) bool {
+	i := slices.IndexFunc(w.hosts, func(h *host) bool { return h.lie == claimsOldStore && h.lyingSince.Before(w.restored) })
+	if o.Drain == "" || i < 0 || !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.restarted }) {
+		return false
+	}
+	response, _ := peek(w, ferryv1.FerryServiceClient.GetJob, &ferryv1.GetJobRequest{Id: o.Id})
+	for _, vm := range w.vmsOn(o.hosts) {
+		reason := vm.Name + " may be running on " + w.hosts[i].Name + ","
+		named := slices.ContainsFunc(response.GetJob().GetMoves(), func(m *ferryv1.Task) bool { return strings.HasPrefix(m.Reason, reason) })
+		if !vm.Reclaimed || !named {
+			return false
+		}
+	}
+	return true
 }
 
 // inWindow reports whether, by every clock, the order's window is open and will be for some time.
