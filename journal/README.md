@@ -290,6 +290,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 158: after two restores, one sequence is given to two hosts](bug-158-sequence-after-two-restores.md) | Open. |
 | [Bug 159: a move's deadline starts late after a wipe or a restore](bug-159-a-deadline-that-starts-late.md) | Fixed. |
 | [Bug 160: a VM comes to a rack that its maintenance has called safe, once a cordon is lifted](bug-160-a-cordon-passes-for-a-seal.md) | Fixed. |
+| [Bug 161: after a wipe, a host is called safe before the store has its hold again](bug-161-safe-before-the-hold-is-back.md) | Fixed. |
 
 ## Writing an entry
 

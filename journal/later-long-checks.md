@@ -1,6 +1,6 @@
 # The long checks, after the reviews' fixes
 
-**Finding.** The million steps **failed** in 12 of 10,000 runs, which show two defects and left four runs unexplained. The table of seeds says what has been fixed or explained since. A soak found no second copy, no wrong memory and no VM lost
+**Finding.** The million steps **failed** in 12 of 10,000 runs, which showed three defects and two wrong rules. All have been fixed since, as the table of seeds says. A soak found no second copy, no wrong memory and no VM lost
 without an excuse, but two of its 37 rounds failed on lost requests.
 
 These ran at commit 47fa017a, unless another is named, on a machine that had much other work. Its hypervisor took from 0 to 23% of the processors' time, by the minute.
@@ -22,11 +22,9 @@ Seven of the seeds, with at least one from each row, were played again at b24a3e
 | --- | --- | --- |
 | 632, 6738 | **A VM came to a rack whose maintenance had said `safe`.** A move to the rack was waiting, and the rack was cordoned and drained. `ferry uncordon` then let the move in. | A drain's hold lets an earlier order's VM in. `isOpen` takes the cordon for proof that none can come, but a cordon can be lifted while the maintenance goes on. Since fixed, as [bug 160](bug-160-a-cordon-passes-for-a-seal.md). |
 | 909, 1903, 2115, 5449, 8878, 9267 | **A move's deadline ended as much as about 5 s late,** after the store had begun again. | `SubmitJob` waits for the hosts to report a VM that the store has forgotten, and the deadline counted from the end of that wait. Fixed since, as [bug 159](bug-159-a-deadline-that-starts-late.md): all six seeds pass. |
-| 1685 | Just after a wipe, `ferry host check` called a host safe whose record was open. | Not found. |
-| 3017, 4578 | A scheduled drain moved nothing for 8 s of its window. In both, the store had begun again, and a host had lied about its incarnation. | Not found. |
+| 1685 | Just after a wipe, `ferry host check` called a host safe whose record was open. | The check took a host that the store had forgotten for closed. That is [bug 161](bug-161-safe-before-the-hold-is-back.md), which is fixed. |
+| 3017, 4578 | A scheduled drain moved nothing for 8 s of its window. In both, the store had begun again, and a host had lied about its incarnation. | The rule was wrong. The liar had never reported, and a controller had restarted, so each VM might have been running there. The job said so, and [the threat model](../docs/threat-model.md#root-on-a-host) allows that wait. The rule now excuses this case alone. |
 | 9420 | Just after a change of leader, a plain drain was accepted without `--now` beside a schedule. The store had been restored. | The rule was wrong. The new leader put back a hold that the restore had lost, so the drain finished a maintenance that had begun, which needs no `--now`. The rule dated that hold from its return, after the order. It now goes by when the hold was first recorded, and the seed passes. |
-
-Where no cause was found, we do not know whether Ferry or the rule is wrong.
 
 ## The soak
 

@@ -382,3 +382,29 @@ func TestADeletedVMsCopyCanBeDiscardedAfterAWipe(t *testing.T) {
 	r.denials.Delete("db")
 	r.expect(0, "vm discard db "+contradictedHost, "discarded")
 }
+
+// Its agent would register it as open, and only the controllers' memory has its hold.
+func TestAHostIsNotSafeToPowerOffUntilAWipedStoreHasItsHoldAgain(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "drain r0h0")
+	r.expect(0, "host check r0h0")
+
+	r.store.Wipe()
+	r.register(rigHost("r0h1", 2))
+	r.register(rigHost("r1h0", 3))
+	r.await("the leader has seen the wipe", func() bool { return strings.Contains(r.run("vm create web").stderr, "r0h0 has not reported") })
+	r.await("the check says why r0h0 is not safe", func() bool {
+		got := r.run("host check r0h0 --wait 0s")
+		if got.code == 0 {
+			t.Fatal("r0h0 is called safe, and the store has no record of it")
+		}
+		return strings.Contains(got.stdout+got.stderr, "r0h0 has not registered")
+	})
+
+	r.register(rigHost("r0h0", 1))
+	r.await("r0h0 is safe", func() bool { return r.run("host check r0h0 --wait 0s").code == 0 })
+	if !must.Get(r.ledger.Host(t.Context(), "r0h0")).Cordoned {
+		t.Error("r0h0 is called safe, and its record is open")
+	}
+}

@@ -89,11 +89,29 @@ func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string) (
 	if !slices.Equal(hostNames(hosts), hostNames(hostsNow)) {
 		blockers = append(blockers, &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: "the hosts of " + place + " changed during the check", Cure: "check again"})
 	}
+	if len(blockers) == 0 {
+		blockers = unregisteredBlockers(hostsNow)
+	}
 
 	if len(blockers) == 0 || !c.blamesReturn(blockers[0]) {
 		t.jobs.NoteCheck(place, blockers, began)
 	}
 	return blockers, nil
+}
+
+// unregisteredBlockers names the hosts that answer, and whose records the store has lost. Such a host
+// may register as open at any moment, and its holds can be written back only after that.
+func unregisteredBlockers(hosts []inventory.Host) (blockers []*ferryv1.Blocker) {
+	for _, h := range hosts {
+		if h.Forgotten && !h.Report.Silent() {
+			blockers = append(blockers, &ferryv1.Blocker{
+				Kind: ferryv1.BlockedByHost, Subject: h.Name,
+				Reason: h.Name + " has not registered since the store was wiped or restored, so the store does not know that it is closed",
+				Cure:   "wait a few seconds, and check again; if its agent cannot reach the store, ferry cordon " + h.Name,
+			})
+		}
+	}
+	return blockers
 }
 
 // blamesReturn reports whether the blocker is of a host whose record awaits a return. A maintenance
