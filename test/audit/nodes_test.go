@@ -162,7 +162,11 @@ func (n *node) start() {
 
 // fetch returns a page of the daemon's metrics port, and whether the daemon said that all is well.
 func (n *node) fetch(path string) (page string, ok bool) {
-	answer, err := (&http.Client{Timeout: time.Second}).Get(fmt.Sprintf("http://%s:7409%s", n.addr(), path))
+	patience := time.Second
+	if path == "/metrics" {
+		patience += time.Second // the leader first waits that long for a dead host
+	}
+	answer, err := (&http.Client{Timeout: patience}).Get(fmt.Sprintf("http://%s:7409%s", n.addr(), path))
 	if err != nil {
 		return err.Error(), false
 	}
