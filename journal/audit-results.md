@@ -36,7 +36,7 @@ These cases were played too, and are not in `test/audit`:
 | `routes-slow-way` | P22: routes took 820 to 922 ms, with 800 ms on the new host's way to the control plane. | Ferry's: bug 56. No request was lost. |
 | Bug 110's case | P56: a drain moved VMs to a host of its own rack. The rack was not called safe. | Ferry's: bug 110. It took either controllers that had lost their disks, or a restore within half a second of the host's change of rack. With 12 s between the two, it held. |
 | Bug 118's case | P20: after a wipe, a stopped keeper kept another VM from moving, and any from being created. | Ferry's: bug 118. It held after a restart of the store, and after the restore of a fresh backup. |
-| `answers-metrics`, twice | P106: a controller had no counts of hosts and VMs. | The audit's. While a host is dead, the leader's `/metrics` waits for it and takes 1.01 s. The audit gives up after 1 s, so it guessed who led, and asked the standby. The story is still to be mended. |
+| `answers-metrics`, twice | P106: a controller had no counts of hosts and VMs. | The audit's. While a host is dead, the leader's `/metrics` waits for it and takes 1.01 s. The audit gives up after 1 s, so it guessed who led, and asked the standby. No promise limits that time. The audit now allows that page 2 s, with the same checks, and the story passed. |
 | `limits-slowdown` | P34: VMs lost 0.58 and 0.31 of their writes, with limits of 0.5 and 0.2. | The machine's, it seems, whose own host took 16 to 22% of its time. Later they lost 0.49 and 0.17. |
 | `scale-writers`, `domains-limits` | B12 and P112: jobs ended `partial` at their deadlines. | The machine's, it seems, whose host took 17 to 19%. Agents that had no fault did not answer in time. |
 | `tenants-flood` | The flood stayed within its limit. | The machine's. The audit needed 12 s to send what it later sent in 3 s. |

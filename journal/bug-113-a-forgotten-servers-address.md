@@ -29,3 +29,5 @@ Another independent tester found two more ways to that address: `ferry recover -
 
 **Still open.** A drain renews the deleted VM's record, whose route then takes the server's address as in [bug 143](bug-143-a-deleted-vms-route.md). By reading, so does `ferry vm stop` if that VM is lost.
 The check of a boot was considered for it, but would compare all routes once for each stopped VM, and hold up a drain while no reflector answers. `TestADrainDoesNotRenewADeletedVMWithAForgottenServersAddress` shows the renewal, and is expected to fail.
+
+Another independent tester, with FRR, found the start refused also after every agent had restarted. The open part showed there too: after a drain of its host, the VM with the server's MAC booted, and the server got no more packets.

@@ -17,3 +17,5 @@ A second tester found that after a wipe the removal itself could put a dead host
 The third also found another way in, on real processes. After a wipe, a dead host was fenced and removed while another host was silent. When that one reported, the controllers put the VMs back on the removed host.
 They could be neither started nor deleted, and every create was refused, until a host was added at the old address. The removal is now refused while the leader's register has a VM to put back there
 (`TestAHostIsNotRemovedBeforeItsVMsArePutBack`), so it waits until every other host has reported or is fenced. By reading, a VM that only a standby's register has can still come back on a removed host, and the refusals then say how to go on.
+
+A fourth tester repeated that case on real processes. The removal was refused until the VM had been put back and started elsewhere, and then it went through.

@@ -11,3 +11,5 @@
 **Cost.** A move whose deadline that wait uses up is refused.
 
 **Test.** `TestADeadlineIncludesTheWaitForAForgottenVM` plays three of the seeds, each of which fails without the fix. A change to the controller may lead them elsewhere.
+
+**Review.** An independent tester found that the test fails without the fix. It has not been shown on real processes.
