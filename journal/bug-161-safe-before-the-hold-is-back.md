@@ -12,3 +12,5 @@ No VM came there, since the leader remembered the hold. But the hold would have 
 **Cost.** After a wipe, a host whose agent cannot reach the store is not called safe until it can, or until `ferry cordon` writes its record.
 
 **Test.** `TestAHostIsNotSafeToPowerOffUntilAWipedStoreHasItsHoldAgain`.
+
+**Review.** An independent tester found that the test fails without the fix. On real processes, a drained rack was still called safe after a wipe while one of its hosts had no direct way to the store. The bug itself was not shown there.
