@@ -9,6 +9,7 @@ These ran at commit 47fa017a, unless another is named, on a machine that had muc
 | --- | --- |
 | [The simulation](../docs/simulation.md), seeds 1 to 10,000 | **12 runs failed.** |
 | The same at db9e78c3, seeds 10,001 to 10,800 | Passed. A longer search there was stopped for want of time, and gave no result. |
+| The same at 74b6396, after the fixes, seeds 1 to 1,000 | Passed. So did the twelve seeds. |
 | `TestEveryHistory -deep` | Passed. Its largest search had 11,967,946 states. |
 | The soak's seed 9100, which showed [bug 132](bug-132-asked-and-never-polled.md) | Passed: 137 moves under 18 faults. |
 | A soak from seed 497000, on six cores | 5,168 moves, of which 4,642 committed, under 665 faults. **Two of 37 rounds failed.** |
