@@ -5,6 +5,10 @@ Independent reviews set Ferry against [the frozen list of promises](promise-list
 Five known bugs broke promises too: [14](bug-14-keeper-kills-vm.md), [15](bug-15-missed-write-committed.md), [56](bug-56-late-routes.md), [110](bug-110-a-restored-rack.md) and [118](bug-118-a-stuck-keeper-holds-up-its-host.md).
 It did not run the fixes since 47fa017, and it missed the other bugs from 133 on, which [other reviews](README.md#bugs) found. Earlier runs found bugs 70, 74, 75, 80 to 83, 90, 91, 94 and 96.
 
+At df94010, which has all the later fixes, six stories passed with seed 9401: `rounds-upgrade` from 4cce483, `rounds-losses`, `store-restore-settings`, `answers-not-safe`, `answers-host-joins` and `answers-return-after-wipe`.
+That commit departs from the list in two known ways. A restore no longer wins after `ferry store begin --without` its member (P67, [bug 134](bug-134-a-restore-overrules-a-waiver.md)). And a host that lies across a restore can hold up
+other hosts' drains, which [the simulation now excuses](later-long-checks.md) (P120).
+
 ## Repeating it
 
     sudo make audit SEED=2 AT_ONCE=2
