@@ -29,6 +29,7 @@ On a 32-vCPU Xeon VM that other work was loading:
 | `make check`, with the tools built and few test results cached | 30 to 50 s, most of it the store's tests and the handover's exploration |
 | Building buf, once | 49 s, and 190 s of CPU time. So `make test` does not include the linters. |
 | `make test` on two cores, from an empty build cache | 18.3 minutes while the machine's load was 40 to 310, and 12.6 minutes while it was 40 to 125. The other work shared those cores. |
+| The same at a0b903e, with a warm build cache, and the other work on other cores | 29.5 minutes. It passed, and so did the README's demo. |
 
 ## Two sets are not in CI yet
 
