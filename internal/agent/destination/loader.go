@@ -3,9 +3,12 @@ package destination
 import (
 	"context"
 	"errors"
+	"io"
+	"net"
 	"sync/atomic"
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/pipe"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -16,6 +19,7 @@ import (
 type loader struct {
 	vm     *localvm.Copy
 	served atomic.Bool
+	hungUp atomic.Bool // QEMU has closed its end of the stream
 
 	// ended ends with errLoaded, or else with the reason why the guest never will be.
 	ended context.Context
@@ -38,7 +42,7 @@ func (l *loader) serve(channel *stream.Conn) error {
 	receiving, err := l.vm.ReceiveDomain(offer)
 	if err != nil {
 		l.end(err)
-		return errors.Join(err, pipe.Greet(channel, stream.Acceptance{Refusal: err.Error()}))
+		return errors.Join(err, pipe.Greet(channel, stream.Acceptance{Refusal: err.Error(), Incompatible: fleet.IsIncompatible(err)}))
 	}
 	defer receiving.Stream.Close()
 	channel.LimitUnread(pipe.MaxUnread)
@@ -55,10 +59,40 @@ func (l *loader) serve(channel *stream.Conn) error {
 	if pipe.Greet(channel, stream.Acceptance{Cookie: receiving.Cookie}) != nil {
 		return nil
 	}
-	if err := pipe.Receive(channel, receiving.Stream); !errors.Is(err, pipe.ErrChannelEnded) {
+	if err := pipe.Receive(channel, watchedStream{receiving.Stream, &l.hungUp}); !errors.Is(err, pipe.ErrChannelEnded) {
+		l.hungUp.Store(true)
 		return err
 	}
 	return nil
+}
+
+// A watchedStream notes when QEMU closes its end.
+type watchedStream struct {
+	io.ReadWriter
+	hungUp *atomic.Bool
+}
+
+func (s watchedStream) Read(into []byte) (int, error) {
+	n, err := s.ReadWriter.Read(into)
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		s.hungUp.Store(true)
+	}
+	return n, err
+}
+
+// describeLoadFailure answers a source whose stream has failed. If this host's QEMU has hung up, it
+// waits for libvirt to say why. The move may be nil.
+func (m *move) describeLoadFailure(ctx context.Context) stream.Message {
+	answer := stream.Message{LoadFailure: true}
+	if m == nil {
+		return answer
+	}
+	if l, isDomain := m.transfer.(*loader); isDomain && l.hungUp.Load() {
+		if err := l.check(ctx, answer); err != nil {
+			answer.Reason, answer.Incompatible = err.Error(), fleet.IsIncompatible(err)
+		}
+	}
+	return answer
 }
 
 func (l *loader) check(ctx context.Context, _ stream.Message) error {

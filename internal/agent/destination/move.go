@@ -234,6 +234,9 @@ func (m *move) tell(word handover.Word) {
 	answer := stream.Message{Word: word, Pause: m.machine.Pause()}
 	if word == handover.Discarded {
 		answer.Reason = m.reason()
+		if err := m.firstError.Load(); err != nil {
+			answer.Incompatible = fleet.IsIncompatible(*err)
+		}
 	}
 	if m.link != nil {
 		m.link.Send(answer)

@@ -107,13 +107,15 @@ func (r *Receiver) serveConn(socket net.Conn) {
 
 	link := stream.NewLink(r.ctx, func(context.Context) (*stream.Conn, error) { return conn, nil })
 	defer link.Close()
+	var offered *move // the one that this link has staged
 	if hello.Purpose == stream.Offer {
 		if !caller.mayOffer() {
 			link.Send(stream.Message{Reason: fmt.Sprintf("too many offers from %s have failed, so %s takes none for a while", from, r.config.Self)})
 		} else if m, err := r.stage(link.Broken(), hello, from, conn.Peer()); err != nil {
 			caller.noteFailedOffer()
-			link.Send(stream.Message{Reason: err.Error()})
+			link.Send(stream.Message{Reason: err.Error(), Incompatible: fleet.IsIncompatible(err)})
 		} else {
+			offered = m
 			giveSlotBack()
 			conn.ExpectDevices()
 			defer m.sourceHungUp()
@@ -138,6 +140,10 @@ func (r *Receiver) serveConn(socket net.Conn) {
 				return // the source asks again
 			}
 			link.Send(stream.Message{MissedWrite: true})
+			continue
+		}
+		if message.LoadFailure {
+			link.Send(offered.describeLoadFailure(link.Broken()))
 			continue
 		}
 		if message.Disk != nil {

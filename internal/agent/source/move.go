@@ -297,6 +297,7 @@ func (m *Outbound) report(outcome trace.Outcome, reason error) {
 		if reason != nil {
 			report.Reason = reason.Error()
 			report.DestinationFailed = errors.As(reason, new(destinationError))
+			report.Incompatible = fleet.IsIncompatible(reason)
 		}
 		m.log.Info("move ended", "to", m.move.To, "outcome", outcome, "reason", report.Reason, "took", report.Took, "pause", report.Pause.Total)
 		m.reached(trace.Event{Phase: trace.Ended, Sequence: report.Sequence, Report: &report})

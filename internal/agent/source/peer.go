@@ -74,7 +74,7 @@ func (p *peer) awaitStaged(ctx context.Context) error {
 			return nil
 		}
 		if ok {
-			return refusal{answer.Reason}
+			return fleet.IncompatibleIf(answer.Incompatible, refusal{answer.Reason})
 		}
 		<-ctx.Done()
 	case <-ctx.Done():

@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/pipe"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -84,7 +85,8 @@ func (s *streamer) negotiate(ctx context.Context) error {
 		return lostDestination(s.move.To, err)
 	}
 	if answer.Refusal != "" {
-		return destinationError{refusal{fmt.Sprintf("%s cannot run %s: %s", s.move.To, s.spec.Name, answer.Refusal)}}
+		refused := refusal{fmt.Sprintf("%s cannot run %s: %s", s.move.To, s.spec.Name, answer.Refusal)}
+		return destinationError{fleet.IncompatibleIf(answer.Incompatible, refused)}
 	}
 	s.cookie = answer.Cookie
 	return nil
@@ -111,7 +113,7 @@ func (s *streamer) copyColdPages() (err error) {
 	s.reached(trace.Event{Phase: trace.Copying})
 	go func() {
 		if err := s.sender.Run(s.copying, s.qemu); err != nil {
-			s.giveUp(lostDestination(s.move.To, err))
+			s.giveUp(lostDestination(s.move.To, brokenChannel{err}))
 		}
 	}()
 	s.first, err = s.sending.Next()
@@ -210,9 +212,49 @@ func (s *streamer) followPause(pausedAt time.Time) (lastPass, error) {
 	return lastPass{pausedAt: pausedAt, policy: policy, took: min(s.lastTook, s.limits.Downtime), paused: stream.Message{Due: pausedAt.Add(precopy.Overdue(policy))}}, nil
 }
 
-func (s *streamer) restAfterLatePause() { s.late = s.explain(keeper.ErrNotPaused) }
+func (s *streamer) restAfterLatePause() { s.late = s.explainLatePause(keeper.ErrNotPaused) }
 
+// explain gives the cause of a failure of QEMU's migration, where that is known.
 func (s *streamer) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	if failure := s.askForLoadFailure(); failure != nil {
+		return failure
+	}
+	return s.explainLatePause(err)
+}
+
+// askForLoadFailure returns why the destination's QEMU has ended, if it has. To the source, that
+// looks like a broken connection or a late pause.
+func (s *streamer) askForLoadFailure() error {
+	if cause := context.Cause(s.copying); cause != nil && !errors.As(cause, new(brokenChannel)) {
+		return nil
+	}
+	s.peer.link.Send(stream.Message{LoadFailure: true})
+	for timeout := time.After(loadFailureTimeout); ; {
+		select {
+		case answer, open := <-s.peer.link.In:
+			if open && !answer.LoadFailure {
+				continue
+			}
+			if answer.Reason != "" {
+				return destinationError{fleet.IncompatibleIf(answer.Incompatible, takenBack{s.move.To, answer.Reason})}
+			}
+		case <-timeout:
+		}
+		return nil
+	}
+}
+
+// loadFailureTimeout is how long a destination's libvirt has to say why its QEMU has ended. The guest
+// runs meanwhile. It is a guess.
+const loadFailureTimeout = 3 * time.Second
+
+// A brokenChannel is a failure to write QEMU's stream to the destination.
+type brokenChannel struct{ error }
+
+func (s *streamer) explainLatePause(err error) error {
 	if errors.Is(err, keeper.ErrNotPaused) {
 		return fmt.Errorf("the pause could not hand the domain over within %v, and was called off; QEMU must send it all again", s.limits.Watchdog)
 	}

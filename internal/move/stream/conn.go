@@ -55,6 +55,9 @@ type Hello struct {
 type Acceptance struct {
 	Cookie  []byte `json:"cookie,omitzero"` // for the source's libvirt
 	Refusal string `json:"refusal,omitzero"`
+
+	// Incompatible is the mark of Refusal. See [fleet.Incompatible].
+	Incompatible bool `json:"incompatible,omitzero"`
 }
 
 // maxNameBytes is the most that a controller puts in the name of a VM or a move.

@@ -25,6 +25,13 @@ type Message struct {
 	Pause  int           `json:"pause,omitzero"`  // the number of the pause at which the sender of Word stood
 	Reason string        `json:"reason,omitzero"` // for a refusal, or for Discarded
 
+	// Incompatible is the mark of Reason. See [fleet.Incompatible].
+	Incompatible bool `json:"incompatible,omitzero"`
+
+	// LoadFailure asks whether the destination's QEMU has failed to load a domain, or answers that.
+	// Reason is set if it has.
+	LoadFailure bool `json:"load_failure,omitzero"`
+
 	// Reused, with Ready, means that the copy holds what an earlier move of the VM had sent.
 	Reused bool `json:"reused,omitzero"`
 

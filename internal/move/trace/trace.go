@@ -73,6 +73,9 @@ type Report struct {
 	// DestinationFailed means that another destination might do better.
 	DestinationFailed bool `json:"destination_failed,omitzero"`
 
+	// Incompatible means that this destination would fail again for this VM. See [fleet.Incompatible].
+	Incompatible bool `json:"incompatible,omitzero"`
+
 	Started   time.Time     `json:"started"`
 	Took      time.Duration `json:"took"`
 	Waited    time.Duration `json:"waited,omitzero"` // of Took, for its turn on the links

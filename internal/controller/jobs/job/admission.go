@@ -162,10 +162,7 @@ func (t *Task) refusals() (n int) {
 // SetCompatibility notes why a host cannot run a VM that it was offered. The obstacle is
 // empty if the host can, or has not said: it is asked again when the move begins.
 func (a *Admission) SetCompatibility(o Offer, obstacle string) {
-	if o.Task.Incompatible == nil {
-		o.Task.Incompatible = map[string]string{}
-	}
-	o.Task.Incompatible[o.Host] = obstacle
+	o.Task.setCompatibility(o.Host, obstacle)
 }
 
 // Conclude gives the draft the trial's plan. It ends the draft if that is refused or is a dry

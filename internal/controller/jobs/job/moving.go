@@ -337,6 +337,10 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 	if a.CancelReason() != "" {
 		return
 	}
+	if report.Incompatible && report.Reason != "" {
+		t.ruleOut(a.To, report)
+		return
+	}
 	t.Failures++
 	if t.Failures >= maxFailures && t.Parent.byHand() {
 		t.SetState(TaskAborted, report.Reason)

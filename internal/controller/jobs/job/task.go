@@ -39,6 +39,9 @@ type Task struct {
 	LastFailure    string            // the reason for the latest of those that was not short of time
 	BlockedSince   time.Time         // zero unless it is unable even to try
 
+	lastObstacle string // why the latest attempt that met an incompatible host failed
+	wastedCopies int    // how many such attempts had sent memory
+
 	hasHome  bool // see State.recordHomes
 	forecast *ferryv1.Forecast
 	attempts []*ferryv1.Attempt // those that have ended

@@ -58,6 +58,8 @@ func (s *State) compareWithLedger(task *Task, t turn) {
 		s.failIfStuck(task, TaskLost, vm.Host+" holds no copy of the VM", t)
 	case task.SatisfiedBy(here.Host):
 		s.endWithoutMove(task, vm, t)
+	case task.whyNoHostIsLeft(t.view) != "":
+		s.out.finish(task, TaskAborted, task.whyNoHostIsLeft(t.view))
 	case s.whyNotHome(task, t.view) == "":
 		s.prepare(task, vm, t)
 	case task.Parent.Ahead || s.book.HomeOf(vm.Name) != task.Within:

@@ -1,0 +1,49 @@
+package job
+
+import (
+	"fmt"
+
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// This file handles a host that cannot run a VM. That counts against the one VM: the job does not
+// offer it to that host again, and other VMs go on using the host and the path.
+
+// maxWastedCopies is how many hosts may be sent a VM's memory and then fail to load it, before its
+// task is given up. Each such attempt can pause the guest. It is a guess.
+const maxWastedCopies = 5
+
+func (t *Task) setCompatibility(host, obstacle string) {
+	if t.Incompatible == nil {
+		t.Incompatible = map[string]string{}
+	}
+	t.Incompatible[host] = obstacle
+}
+
+// ruleOut bars a queued task from the destination of its last attempt, which cannot run the VM.
+func (t *Task) ruleOut(host string, report trace.Report) {
+	t.setCompatibility(host, report.Reason)
+	t.lastObstacle = report.Reason
+	if report.Sent > 0 {
+		t.wastedCopies++
+	}
+}
+
+// whyNoHostIsLeft is empty unless attempts have shown that the task should try no other host. A
+// host that is only silent, slow or full is worth waiting for.
+func (t *Task) whyNoHostIsLeft(v *View) string {
+	if t.lastObstacle == "" || t.To != "" {
+		return ""
+	}
+	if t.wastedCopies >= maxWastedCopies {
+		return fmt.Sprintf("%d hosts have failed to load the VM; %s", t.wastedCopies, t.lastObstacle)
+	}
+	for name, h := range v.Fleet { // any order
+		wanted := name != t.From && t.mayEndOn(h) && plan.In(h.Host, t.Within)
+		if wanted && h.Memory >= t.VM.Memory && v.Fleet.MayGoTo(&t.Transfer, name) && t.Incompatible[name] == "" {
+			return ""
+		}
+	}
+	return t.lastObstacle
+}
