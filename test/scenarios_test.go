@@ -62,6 +62,9 @@ faults:
   - {when: {at: 1s}, do: slow, target: r0, rate: 200Mbit, for: 2s}
   - {when: {at: 0s}, do: lag, target: reflectors, by: 800ms, jitter: 700ms, for: 10s}`,
 
+		"when it takes a rack and a host as one job": `
+steps: [{prepare: [r1h0, r0]}, {drain: [r1h0, r0]}, {power_off: r0}, {power_off: r1h0}]`,
+
 		"and the rack comes back": `
 steps: [{drain: r0}, {power_off: r0}, {undrain: r0}, {move: web, to: r0}, {drain: r1}, {power_off: r1}, {wait: 1s}]`,
 	}

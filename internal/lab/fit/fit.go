@@ -93,9 +93,9 @@ func doubled(s *scenario.Scenario) fleet.Bytes {
 	for _, step := range s.Steps {
 		switch {
 		case step.CopiesAhead():
-			prepared = append(prepared, s.Fleet.Hosts(step.Subject)...)
+			prepared = append(prepared, s.Fleet.Hosts(step.Places()...)...)
 		case step.Verb == scenario.Drain:
-			hosts = append(hosts, s.Fleet.Hosts(step.Subject)...)
+			hosts = append(hosts, s.Fleet.Hosts(step.Places()...)...)
 		case step.Verb == scenario.Move || step.Verb == scenario.Bounce:
 			named = append(named, s.Members(step.Subject)...)
 		}

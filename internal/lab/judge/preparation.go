@@ -11,10 +11,11 @@ import (
 // heldDuring is the time for which a prepare step's copies are its own: until its drain begins,
 // or a later preparation that replaces it, or else for good.
 func (c *checker) heldDuring(prepare record.Step) span {
-	held, place := span{prepare.Start.UnixNano(), never}, c.Scenario.Steps[prepare.Index].Subject
+	held, places := span{prepare.Start.UnixNano(), never}, c.Scenario.Steps[prepare.Index].Places()
 	for _, later := range c.Steps {
 		planned := c.Scenario.Steps[later.Index]
-		takesOver := (planned.Verb == scenario.Drain || planned.Verb == scenario.Prepare) && inside(place, planned.Subject)
+		takesOver := (planned.Verb == scenario.Drain || planned.Verb == scenario.Prepare) &&
+			slices.ContainsFunc(places, func(place string) bool { return inside(place, planned.Places()...) })
 		if takesOver && later.Outcome != scenario.Refused && later.Outcome != scenario.Failed && later.Start.After(prepare.Start) {
 			held.to = min(held.to, later.Start.UnixNano())
 		}
@@ -29,9 +30,9 @@ func (c *checker) beganAhead(m *move) bool {
 		planned := c.Scenario.Steps[s.Index]
 		began := s.Start.UnixNano()
 		if planned.Return && planned.CopiesAhead() {
-			return inside(m.To, planned.Subject) && between(s.Start, s.End).holds(m.from)
+			return inside(m.To, planned.Places()...) && between(s.Start, s.End).holds(m.from)
 		}
-		return planned.CopiesAhead() && s.Outcome != scenario.Refused && inside(m.From, planned.Subject) &&
+		return planned.CopiesAhead() && s.Outcome != scenario.Refused && inside(m.From, planned.Places()...) &&
 			began <= m.from && !c.drainedDuring(m.From, span{began, m.from})
 	})
 }
@@ -48,7 +49,7 @@ func (c *checker) drainedDuring(host string, during span) bool {
 // it owns only a move that neither a preparation nor another step accounts for.
 func (c *checker) owns(s step, m *move) bool {
 	switch {
-	case !m.copied() || s.hasPlace() && !inside(m.From, s.Subject):
+	case !m.copied() || s.hasPlace() && !inside(m.From, s.Places()...):
 		return false
 	case s.answer.Outcome == scenario.Refused && len(s.answer.Results) == 0:
 		return s.holds(m.from) && !c.beganAhead(m) && !c.anotherStepMayMove(m.vm, s)
@@ -63,8 +64,8 @@ func (c *checker) checkPreparation(s step) {
 	}
 	held := c.heldDuring(s.answer)
 	for _, v := range s.vms {
-		hasCopy := slices.ContainsFunc(v.moves, func(m *move) bool { return m.copied() && m.overlaps(s.span) && !inside(m.To, s.Subject) })
-		if s.answer.Outcome == scenario.Prepared && !hasCopy && inside(v.hostAt(s.to), s.Subject) && v.runningAt(s.to) {
+		hasCopy := slices.ContainsFunc(v.moves, func(m *move) bool { return m.copied() && m.overlaps(s.span) && !inside(m.To, s.Places()...) })
+		if s.answer.Outcome == scenario.Prepared && !hasCopy && inside(v.hostAt(s.to), s.Places()...) && v.runningAt(s.to) {
 			c.fail(Expect, "%s was said to be prepared, and %s had no copy outside it", s.Subject, v.Name)
 		}
 		for _, m := range v.moves {

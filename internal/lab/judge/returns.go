@@ -19,7 +19,7 @@ func (c *checker) checkReturn(s step) {
 	}
 	for _, v := range c.vms {
 		home := v.Host
-		if inside(home, s.Subject) && c.isMovedOnlyByDrains(v, s) && v.hostAt(s.to) != home {
+		if inside(home, s.Places()...) && c.isMovedOnlyByDrains(v, s) && v.hostAt(s.to) != home {
 			c.fail(Expect, "%s was said to be committed, and %s is on %s, not at its home on %s", s.Step, v.Name, v.hostAt(s.to), home)
 		}
 	}
@@ -31,9 +31,9 @@ func (c *checker) isMovedOnlyByDrains(v *vm, s step) bool {
 	return !c.anotherStepMayMove(v, s) && !slices.ContainsFunc(c.Scenario.Steps, func(other scenario.Step) bool {
 		switch other.Verb {
 		case scenario.Drain:
-			return inside(v.Host, other.Subject) && other.Subject != s.Subject
+			return inside(v.Host, other.Places()...) && !slices.Equal(other.Places(), s.Places())
 		case scenario.Undrain:
-			return inside(v.Host, other.Subject) && !other.Return
+			return inside(v.Host, other.Places()...) && !other.Return
 		}
 		return slices.Contains(c.Scenario.Members(other.Subject), v.Name)
 	})

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -60,13 +61,13 @@ func (c *checker) gatherStep(planned scenario.Step, answer record.Step) step {
 		asked := false
 		switch s.Verb {
 		case scenario.Prepare, scenario.Drain:
-			asked = inside(v.hostAt(s.from), s.Subject) && v.runningAt(s.from)
+			asked = inside(v.hostAt(s.from), s.Places()...) && v.runningAt(s.from)
 		case scenario.Move:
 			asked = slices.Contains(members, v.Name) && !inside(v.hostAt(s.from), s.To)
 		case scenario.Bounce:
 			asked = slices.Contains(members, v.Name)
 		case scenario.Undrain:
-			asked = s.hasResultFor(v) && !inside(v.hostAt(s.from), s.Subject)
+			asked = s.hasResultFor(v) && !inside(v.hostAt(s.from), s.Places()...)
 		}
 		if !asked {
 			continue
@@ -81,8 +82,10 @@ func (c *checker) gatherStep(planned scenario.Step, answer record.Step) step {
 	return s
 }
 
-// inside reports whether a host is place, or is in the rack that place names.
-func inside(host, place string) bool { return host == place || scenario.RackOf(host) == place }
+// inside reports whether a host is one of the places, or is in a rack that is.
+func inside(host string, places ...string) bool {
+	return slices.Contains(places, host) || slices.Contains(places, scenario.RackOf(host))
+}
 
 // hasPlace reports whether the step concerns every VM of a rack or a host.
 func (s step) hasPlace() bool { return s.Verb == scenario.Drain || s.Verb == scenario.Prepare }
@@ -118,8 +121,8 @@ func (c *checker) checkAnswer(s step) {
 	switch {
 	case s.answer.Outcome == scenario.Drained:
 		for _, v := range c.vms {
-			if host := v.hostAt(s.to); inside(host, s.Subject) && v.runningAt(s.to) {
-				c.fail(Expect, "%s was said to be drained, with %s still on %s", s.Subject, v.Name, host)
+			if host := v.hostAt(s.to); inside(host, s.Places()...) && v.runningAt(s.to) {
+				c.fail(Expect, "%s was said to be drained, with %s still on %s", show.Names(s.Places()), v.Name, host)
 			}
 		}
 	case s.hasPlace() && s.answer.Outcome == scenario.Refused:
@@ -154,9 +157,9 @@ func (c *checker) anotherStepMayMove(v *vm, s step) bool {
 		}
 		switch planned.Verb {
 		case scenario.Drain:
-			return slices.ContainsFunc(v.moves, func(m *move) bool { return inside(m.From, planned.Subject) })
+			return slices.ContainsFunc(v.moves, func(m *move) bool { return inside(m.From, planned.Places()...) })
 		case scenario.Undrain:
-			return planned.Return && slices.ContainsFunc(v.moves, func(m *move) bool { return inside(m.To, planned.Subject) })
+			return planned.Return && slices.ContainsFunc(v.moves, func(m *move) bool { return inside(m.To, planned.Places()...) })
 		case scenario.Move, scenario.Bounce, scenario.Recover:
 			return slices.Contains(c.Scenario.Members(planned.Subject), v.Name)
 		}

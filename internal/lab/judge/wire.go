@@ -30,43 +30,47 @@ func (c *checker) wireBound(s step) time.Duration {
 		var sum time.Duration // its moves go one after another
 		for _, m := range s.moves {
 			if m.granted {
-				sum += c.busiest(load{}.add(m.vm, c.mustCross(m.From, m.To, "")))
+				sum += c.busiest(load{}.add(m.vm, c.mustCross(m.From, m.To)))
 			}
 		}
 		return sum
 	}
-	loads := load{}
+	var leaving []string
+	if s.hasPlace() {
+		leaving = s.Places()
+	}
+	loads, crossed := load{}, map[string][]link{}
 	for _, v := range s.vms {
 		// A partial drain answers only for the VMs that it moved.
 		if s.Verb == scenario.Drain && s.answer.Outcome == scenario.Partial && v.hostAt(s.to) == v.hostAt(s.from) {
 			continue
 		}
 		if s.Return {
-			loads.add(v, c.mustCross(v.hostAt(s.from), homeOrPlace(v, s), ""))
+			loads.add(v, c.mustCross(v.hostAt(s.from), homeOrPlace(v, s)))
 			continue
 		}
-		leaving := ""
-		if s.hasPlace() {
-			leaving = s.Subject
+		from := v.hostAt(s.from)
+		if crossed[from] == nil {
+			crossed[from] = c.mustCross(from, s.To, leaving...)
 		}
-		loads.add(v, c.mustCross(v.hostAt(s.from), s.To, leaving))
+		loads.add(v, crossed[from])
 	}
 	return c.busiest(loads)
 }
 
 // homeOrPlace is the host to which a return brought a VM, or else the place that it reopens.
 func homeOrPlace(v *vm, s step) string {
-	if host := v.hostAt(s.to); inside(host, s.Subject) {
+	if host := v.hostAt(s.to); inside(host, s.Places()...) {
 		return host
 	}
 	return s.Subject
 }
 
 // mustCross lists the links on every path from a host to a place. If that is not
-// named, any host will do that is outside the place being left.
-func (c *checker) mustCross(from, to, leaving string) []link {
+// named, any host will do that is outside the places being left.
+func (c *checker) mustCross(from, to string, leaving ...string) []link {
 	choices := slices.DeleteFunc(c.Scenario.Fleet.AllHosts(), func(host string) bool {
-		return host == from || inside(host, leaving) || to != "" && !inside(host, to)
+		return host == from || inside(host, leaving...) || to != "" && !inside(host, to)
 	})
 	links, rack := []link{{from, true}}, scenario.RackOf(from)
 	if len(choices) == 0 {

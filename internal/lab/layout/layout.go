@@ -130,7 +130,7 @@ func placeControl(s *scenario.Scenario) string {
 	for _, step := range s.Steps {
 		arrivals = append(append(arrivals, step.To), step.Via...)
 		if step.Verb == scenario.Prepare || step.Verb == scenario.Drain || step.Verb == scenario.PowerOff {
-			disturbed = append(disturbed, step.Subject)
+			disturbed = append(disturbed, step.Places()...)
 		}
 	}
 	for _, f := range s.Faults {

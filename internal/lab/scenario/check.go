@@ -17,6 +17,9 @@ func (s *Scenario) complete(fleetLine int) error {
 		if vms += g.Count; vms > maxVMs {
 			return errorAt(g.Line, "a scenario can have %d VMs at most", maxVMs)
 		}
+		if slices.Equal(g.At, []string{AllRacks}) {
+			s.Groups[i].At = s.Fleet.RackNames()
+		}
 		if err := s.checkGroup(i); err != nil {
 			return errorAt(g.Line, "%v", err)
 		}
@@ -86,6 +89,8 @@ func (s *Scenario) checkGroup(i int) error {
 		return fmt.Errorf("group %s is at no rack or host", g.Name)
 	case g.Memory%fleet.PageSize != 0:
 		return fmt.Errorf("the memory of group %s is not a whole number of %d-byte pages", g.Name, fleet.PageSize)
+	case s.Fleet.Modelled && g.Hypervisor != fleet.Standin:
+		return fmt.Errorf("group %s has hypervisor: %s, and modelled hosts run no guests", g.Name, g.Hypervisor)
 	case g.Disk && g.Hypervisor != fleet.QEMU:
 		return fmt.Errorf("group %s has a disk, which needs hypervisor: qemu", g.Name)
 	case g.Fill.Zero+g.Fill.Text > 1+1e-9:
@@ -113,7 +118,7 @@ func (s *Scenario) checkStep(step Step) error {
 	}
 	switch step.Verb {
 	case Prepare, Drain, PowerOff, Undrain:
-		return s.checkPlaces(step.Subject)
+		return s.checkPlaces(step.Places()...)
 	case Move:
 		if step.To != "" {
 			return cmp.Or(s.checkMembers(step.Subject), s.checkPlaces(step.To))

@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,6 +71,21 @@ type VM struct {
 	Name  string
 	Host  string
 	Group *Group
+}
+
+// SeedOf is a VM's own seed, which follows from the scenario's.
+func (s *Scenario) SeedOf(vm VM) uint64 {
+	seed := fnv.New64a()
+	fmt.Fprint(seed, s.Seed, vm.Name)
+	return seed.Sum64()
+}
+
+// TenantOf is the tenant of a VM's group, or else is drawn from tenant-0, tenant-1 and so on.
+func (s *Scenario) TenantOf(vm VM) string {
+	if vm.Group.Tenants == 0 {
+		return vm.Group.Tenant
+	}
+	return "tenant-" + strconv.Itoa(rand.New(rand.NewPCG(s.SeedOf(vm), 0)).IntN(vm.Group.Tenants))
 }
 
 // HasLinuxGuests reports whether any of the VMs runs under QEMU.

@@ -22,7 +22,7 @@ const (
 	maxHosts     = 250 // in a rack
 	maxEndpoints = 1_000_000
 	maxRoutes    = 4_000_000
-	maxVMs       = 100_000
+	maxVMs       = 1_000_000
 	maxServices  = 32 // of one kind
 )
 
@@ -89,6 +89,7 @@ func readFleet(f *Fleet) reader {
 		"priorities":     flag(&f.Priorities),
 		"endpoints":      number(&f.Endpoints, 0, maxEndpoints),
 		"routes":         number(&f.Routes, 0, maxRoutes),
+		"modelled":       flag(&f.Modelled),
 		"reflectors":     number(&f.Reflectors, 1, maxServices),
 		"controllers":    number(&f.Controllers, 1, maxServices),
 		"store_members":  number(&f.StoreMembers, 1, maxServices),
@@ -98,12 +99,16 @@ func readFleet(f *Fleet) reader {
 func readGroup(g *Group) reader {
 	return func(_ string, n *yaml.Node) error {
 		*g = Group{Count: 1, Tenant: "default", Hypervisor: fleet.Standin, Policy: fleet.DefaultPolicy, Line: n.Line}
+		if many := lookup(n, "tenants"); many != nil && lookup(n, "tenant") != nil {
+			return errorAt(many.Line, "a group takes tenant or tenants, and not both")
+		}
 		return mapping(keys{
 			"group":      text(&g.Name),
 			"count":      number(&g.Count, 1, maxVMs),
 			"at":         list(&g.At, text),
 			"memory":     size(&g.Memory),
 			"tenant":     text(&g.Tenant),
+			"tenants":    number(&g.Tenants, 1, maxVMs),
 			"hypervisor": oneOf(&g.Hypervisor, fleet.Standin, fleet.QEMU),
 			"disk":       flag(&g.Disk),
 			"fill":       mapping(keys{"zero": share(&g.Fill.Zero), "text": share(&g.Fill.Text)}),
@@ -203,6 +208,9 @@ func readStep(s *Step) reader {
 		if verb == Drain || verb == Move || s.Return {
 			known["in"] = duration(&s.In)
 		}
+		if verb == Drain || verb == Prepare {
+			known[string(verb)] = readPlaces(s)
+		}
 		var required []string
 		switch verb {
 		case Prepare:
@@ -220,6 +228,26 @@ func readStep(s *Step) reader {
 			known["wait"] = duration(&s.Wait)
 		}
 		return mapping(known, required...)("a "+string(verb)+" step", n)
+	}
+}
+
+func readPlaces(s *Step) reader {
+	return func(key string, n *yaml.Node) error {
+		var places []string
+		if err := list(&places, text)(key, n); err != nil {
+			return err
+		}
+		if len(places) == 0 {
+			return errorAt(n.Line, "%s names no rack or host", key)
+		}
+		s.Subject = places[0]
+		for _, place := range places[1:] {
+			if slices.Contains(s.Places(), place) {
+				return errorAt(n.Line, "%s names %s twice", key, place)
+			}
+			s.Also = append(s.Also, place)
+		}
+		return nil
 	}
 }
 

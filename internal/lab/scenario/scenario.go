@@ -8,6 +8,7 @@ package scenario
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -34,21 +35,26 @@ type Fleet struct {
 	HostMemory   fleet.Bytes `json:"host_memory"`
 	HostLink     fleet.Rate  `json:"host_link"`
 	RackUplink   fleet.Rate  `json:"rack_uplink"`
-	Priorities   bool        `json:"priorities"` // if not, every link is one queue, whatever a packet's DSCP
-	Endpoints    int         `json:"endpoints"`  // in all, the racks' hosts included
-	Routes       int         `json:"routes"`     // in all, the groups' VMs included
+	Priorities   bool        `json:"priorities"`        // if not, every link is one queue, whatever a packet's DSCP
+	Endpoints    int         `json:"endpoints"`         // in all, the racks' hosts included
+	Routes       int         `json:"routes"`            // in all, the groups' VMs included
+	Modelled     bool        `json:"modelled,omitzero"` // the hosts only count their VMs' bytes
 	Reflectors   int         `json:"reflectors"`
 	Controllers  int         `json:"controllers"`
 	StoreMembers int         `json:"store_members"`
 }
 
+// AllRacks, as the place of a group, stands for every rack.
+const AllRacks = "all"
+
 // A Group is a number of like VMs.
 type Group struct {
 	Name       string           `json:"group"`
 	Count      int              `json:"count"`
-	At         []string         `json:"at"` // racks or hosts
+	At         []string         `json:"at"` // racks or hosts; Parse replaces AllRacks
 	Memory     fleet.Bytes      `json:"memory"`
 	Tenant     string           `json:"tenant"`
+	Tenants    int              `json:"tenants,omitzero"` // if not zero, the VMs are dealt over so many, in place of Tenant
 	Hypervisor fleet.Hypervisor `json:"hypervisor"`
 	Disk       bool             `json:"disk,omitzero"` // the guest keeps its clients' writes on one
 	Fill       fleet.Fill       `json:"fill,omitzero"`
@@ -99,8 +105,9 @@ const (
 
 // A Step is one act of the operator's.
 type Step struct {
-	Verb    Verb   `json:"verb"`
-	Subject string `json:"subject,omitzero"` // the rack, host, group or VM
+	Verb    Verb     `json:"verb"`
+	Subject string   `json:"subject,omitzero"` // the rack, host, group or VM
+	Also    []string `json:"also,omitzero"`    // more racks or hosts, which a Drain or a Prepare takes in the same job
 
 	// A step that is not Timed starts when the one before it has ended.
 	Timed bool          `json:"timed,omitzero"`
@@ -124,6 +131,9 @@ func (s Step) Expects(o Outcome) bool {
 	return slices.Contains(s.Expect, o) || slices.Contains(s.Expect, Any)
 }
 
+// Places lists the racks and hosts of a step whose Subject is one.
+func (s Step) Places() []string { return append([]string{s.Subject}, s.Also...) }
+
 // CopiesAhead reports whether the step has memory copied before any VM may move.
 func (s Step) CopiesAhead() bool { return s.Verb == Prepare || s.In > 0 && s.Verb != Move }
 
@@ -136,7 +146,7 @@ func (s Step) String() string {
 	case s.To != "":
 		return "move " + s.Subject + " to " + s.To
 	}
-	return string(s.Verb) + " " + s.Subject
+	return string(s.Verb) + " " + strings.Join(s.Places(), " ")
 }
 
 // Limits are pass marks beyond the promises. Zero means no limit.

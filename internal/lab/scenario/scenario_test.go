@@ -51,7 +51,7 @@ steps: [{drain: r0}, {at: 0s, move: db}]
 faults: [{when: {phase: paused}, do: kill, target: source}]`)
 	for _, c := range []struct{ got, want any }{
 		{s.Seeded, false},
-		{s.Fleet, Fleet{2, 2, fleet.GiB, 10 * fleet.Gbit, 20 * fleet.Gbit, true, 4, 3, 2, 2, 3}},
+		{s.Fleet, Fleet{2, 2, fleet.GiB, 10 * fleet.Gbit, 20 * fleet.Gbit, true, 4, 3, false, 2, 2, 3}},
 		{s.Groups[0].Tenant, "default"},
 		{s.Groups[0].Policy, fleet.DefaultPolicy},
 		{s.Traffic[0], Traffic{To: "db", From: []string{"r0", "r1"}, Rate: 10, Size: 128, Line: 5}},
@@ -84,6 +84,18 @@ func TestGroupsAreDealtInOrder(t *testing.T) {
 	}
 }
 
+func TestAGroupIsDealtOverAllHostsAndManyTenants(t *testing.T) {
+	s := mustParse(t, small+"  - {group: web, count: 200, at: [all], memory: 4MiB, tenants: 5}")
+	onHost, ofTenant := map[string]int{}, map[string]int{}
+	for _, vm := range s.VMs()[3:] {
+		onHost[vm.Host]++
+		ofTenant[s.TenantOf(vm)]++
+	}
+	if len(onHost) != 4 || onHost["r1h1"] != 50 || len(ofTenant) != 5 {
+		t.Errorf("the hosts have %v, and the tenants %v", onHost, ofTenant)
+	}
+}
+
 func TestMistakesNameTheirLine(t *testing.T) {
 	tests := []struct{ name, more, want string }{
 		{"an unknown key", "colour: red", `line 4: unknown key "colour"`},
@@ -97,6 +109,10 @@ func TestMistakesNameTheirLine(t *testing.T) {
 		{"half a VM", "  - {group: a, count: 1.5}", "line 4: count must be a number"},
 		{"a share over one", "  - {group: a, fill: {zero: 2}}", "line 4: zero must be a number from 0 to 1"},
 		{"a rack that is not there", "steps: [{drain: r2}]", `line 4: "r2" is no rack or host`},
+		{"a second rack that is not there", "steps: [{drain: [r0, r2]}]", `line 4: "r2" is no rack or host`},
+		{"a rack twice", "steps: [{drain: [r0, r0]}]", "line 4: drain names r0 twice"},
+		{"a drain of nothing", "steps: [{drain: []}]", "line 4: drain names no rack"},
+		{"one tenant and many", "  - {group: a, tenant: t, tenants: 2}", "line 4: a group takes tenant or tenants"},
 		{"a VM that is not there", "steps: [{move: db-3}]", `line 4: "db-3" is no group or VM`},
 		{"an overfull host", "  - {group: a, at: r0h0, memory: 768MiB}", "line 4: a-0 needs 768MiB, and r0h0 has 512MiB left"},
 		{"a group named like a VM", "  - {group: db-1, at: r1, memory: 4MiB}", "line 4: group db-1 clashes"},

@@ -24,7 +24,7 @@ func (p Player) outcomeFromHosts(ctx context.Context, played *record.Step, step 
 		err = p.awaitMoves(ctx, played, p.Bed.Scenario.Members(step.Subject))
 	case step.Return:
 		played.Outcome = scenario.Aborted // only a controller knows whether every VM is home
-	case step.Verb == scenario.Drain && p.anyVMLeft(step.Subject, played.Start):
+	case step.Verb == scenario.Drain && p.anyVMLeft(step.Places(), played.Start):
 		played.Outcome = scenario.Partial // only a controller can say drained
 	default:
 		err = faults.ErrNoLeader
@@ -58,11 +58,11 @@ func (p Player) awaitMoves(ctx context.Context, played *record.Step, vms []strin
 	return nil
 }
 
-// anyVMLeft reports whether a VM of the place has not been handed over.
-func (p Player) anyVMLeft(place string, since time.Time) bool {
+// anyVMLeft reports whether a VM of the places has not been handed over.
+func (p Player) anyVMLeft(places []string, since time.Time) bool {
 	for name, vm := range p.Recorder.LedgerRecords() {
 		result, _ := resultAfter(p.Recorder.LastEventOf(name), since)
-		if slices.Contains(p.Bed.Scenario.Fleet.Hosts(place), vm.Host) && result.Outcome != scenario.Committed {
+		if slices.Contains(p.Bed.Scenario.Fleet.Hosts(places...), vm.Host) && result.Outcome != scenario.Committed {
 			return true
 		}
 	}

@@ -86,9 +86,9 @@ func (p Player) ask(ctx context.Context, played *record.Step, step scenario.Step
 	vms := p.Bed.Scenario.Members(step.Subject)
 	switch step.Verb {
 	case scenario.Prepare:
-		return p.runJob(ctx, played, step, &ferryv1.Order{Drain: step.Subject, Prepare: true, Bandwidth: float64(step.Bandwidth)})
+		return p.runJob(ctx, played, step, &ferryv1.Order{Drain: step.Subject, Also: step.Also, Prepare: true, Bandwidth: float64(step.Bandwidth)})
 	case scenario.Drain:
-		return p.runJob(ctx, played, step, &ferryv1.Order{Drain: step.Subject, Partial: step.Partial})
+		return p.runJob(ctx, played, step, &ferryv1.Order{Drain: step.Subject, Also: step.Also, Partial: step.Partial})
 	case scenario.Move:
 		if step.In > 0 { // Ferry schedules only drains and returns, so the operator waits
 			played.Opens = played.Start.Add(step.In)

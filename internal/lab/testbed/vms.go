@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"hash/fnv"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -57,12 +56,10 @@ func (b *Testbed) createVMs(ctx context.Context) error {
 }
 
 func (b *Testbed) specOf(vm scenario.VM) fleet.Spec {
-	seed := fnv.New64a()
-	fmt.Fprint(seed, b.Scenario.Seed, vm.Name)
 	g := vm.Group
 	spec := fleet.Spec{
-		Name: vm.Name, Group: g.Name, Tenant: g.Tenant, Memory: g.Memory, Policy: g.Policy, Hypervisor: g.Hypervisor,
-		Workload: fleet.Workload{Seed: seed.Sum64(), Fill: g.Fill, Dirty: g.Dirty},
+		Name: vm.Name, Group: g.Name, Tenant: b.Scenario.TenantOf(vm), Memory: g.Memory, Policy: g.Policy, Hypervisor: g.Hypervisor,
+		Workload: fleet.Workload{Seed: b.Scenario.SeedOf(vm), Fill: g.Fill, Dirty: g.Dirty},
 	}
 	if g.Hypervisor.Abilities().Machine {
 		spec.Guest = b.Local.GuestImage().Guest(vm.Name, spec.Workload)
