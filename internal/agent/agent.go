@@ -33,7 +33,6 @@ import (
 	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
-	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/domain"
@@ -79,19 +78,24 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), minThreads))
 	defer runtime.KeepAlive(newBallast())
 	priority.SetLowLatency()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-
 	if err := memory.Supported(); err != nil {
 		return err
 	}
+	return RunOn(ctx, node, config, Platform{OpenKernel: openKernel, Accelerator: qemu.Accelerator()})
+}
+
+// RunOn is Run on any platform. It changes no setting of the process, which agents may share.
+func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platform) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+
 	keepersDir, externalsDir := filepath.Join(config.Run, "keepers"), filepath.Join(config.Run, "externals")
 	for _, dir := range []string{keepersDir, externalsDir} {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return fmt.Errorf("make the agent's run directory: %w (choose another with --run)", err)
 		}
 	}
-	storeDialer := relay.NewDialer(node.Identity, node.Log)
+	storeDialer := relay.NewDialerVia(platform.Dial, node.Identity, node.Log)
 	store := ledger.OpenOn(storeDialer, node.Identity, node.Store)
 	defer store.Close()
 
@@ -102,17 +106,12 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	}
 	defer listener.Close()
 
-	// The host's forwarding is taken over as the last agent left it.
-	kernel, err := forwarder.Open(node.Addr)
-	if err != nil {
-		return err
-	}
-	routes, err := endpoint.New(endpoint.Config{Addr: node.Addr, Reflectors: config.Reflectors, Identity: node.Identity, Hosts: kernel, Rights: kernel, Log: node.Log}, kernel)
+	kernel, routes, err := platform.OpenKernel(endpoint.Config{Addr: node.Addr, Reflectors: config.Reflectors, Identity: node.Identity, Log: node.Log})
 	if err != nil {
 		return err
 	}
 
-	self := fleet.Host{Name: node.Name, Rack: config.Rack, Addr: node.Addr, Memory: config.Memory, Link: config.Link, Uplink: config.Uplink, Accelerator: qemu.Accelerator()}
+	self := fleet.Host{Name: node.Name, Rack: config.Rack, Addr: node.Addr, Memory: config.Memory, Link: config.Link, Uplink: config.Uplink, Accelerator: platform.Accelerator}
 	self.VCPUs = cmp.Or(config.VCPUs, vcpusPerCPU*runtime.NumCPU())
 	metrics, phases, hooks := newMetrics(node.Metrics), startPhaseLog(ctx, node.Log), rehearsal.Start(ctx, config.Rehearsal)
 	compression := compress.NewBudget(config.CompressionCores)
@@ -124,11 +123,12 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 		Departed: filepath.Join(node.Data, "departed"), Autostarts: domain.Autostarts(filepath.Join(node.Data, "autostart")), Markers: libvirt.MarkersIn(node.Data),
 		Arrivals: vet.Rules{GuestDirs: config.GuestDirs, Allowed: config.DomainsMayUse},
 	}
-	mover, err := startMover(ctx, node.Identity, storeDialer.HeardFrom, localvm.Config{
-		Self: self, Records: localvm.Records{Ledger: store}, Network: kernelNetwork{kernel}, Routes: routes, Log: node.Log, Compression: compression,
+	mover, err := startMover(ctx, node.Identity, platform.Dial, storeDialer.HeardFrom, localvm.Config{
+		Self: self, Records: localvm.Records{Ledger: store}, Network: kernel, Routes: routes, Log: node.Log, Compression: compression,
 		Keepers: keeper.Config{Dir: keepersDir, StopNotes: stopNotes, Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,
 		Domains:      domains,
-		AttachDomain: kernelNetwork{kernel}.attachDomain,
+		AttachDomain: kernel.AttachDomain,
+		Modelled:     platform.Keepers,
 		Observe: func(e trace.Event) {
 			metrics.observe(e)
 			phases.observe(e)
@@ -146,10 +146,12 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 	go registration.keep(ctx, store, self, node.Log, mover.storeChanged)
 	go mover.receiver.Serve(listener)
 	go routes.Run(ctx)
-	go kernel.Tend(ctx, node.Log)
-	go configureGuests(ctx, kernel, node.Log)
-	go releaseMemoryAfter(ctx, routes.Synced())
-	go releaseMemoryWhenIdle(ctx, mover.vms)
+	if kernel, isReal := kernel.(realKernel); isReal {
+		go kernel.Tend(ctx, node.Log)
+		go configureGuests(ctx, kernel.Forwarder, node.Log)
+		go releaseMemoryAfter(ctx, routes.Synced())
+		go releaseMemoryWhenIdle(ctx, mover.vms)
+	}
 	go metrics.follow(ctx, kernel)
 	node.Check(func() error { return health(registration, routes, mover.vms.Unadopted()) })
 	node.Check(storeDialer.Check)
@@ -160,7 +162,7 @@ func Run(ctx context.Context, node *daemon.Node, config Config) error {
 		ledgerTime:   newTimeKeeper(filepath.Join(config.Run, "ledger-time")),
 		registration: registration, hostList: openHostList(filepath.Join(node.Data, "host-list"), node.Log), kernel: kernel, routes: routes, metrics: metrics, log: node.Log,
 	}))
-	return node.Serve(ctx, fleet.AgentPort, relay.Serve(node.Store, daemon.Only(storeDialer.NoteCallers(mux), pki.Controller)))
+	return node.Serve(ctx, fleet.AgentPort, relay.ServeVia(platform.Dial, node.Store, daemon.Only(storeDialer.NoteCallers(mux), pki.Controller)))
 }
 
 // newBallast returns heapBallast bytes that take no memory. Go clears an allocation that
@@ -193,27 +195,4 @@ func health(registration *registration, routes *endpoint.Endpoint, unadopted []l
 		return fmt.Errorf("the keeper of %s does not answer; see \"A keeper does not answer\" in the runbook", unadopted[0].Spec.Name)
 	}
 	return nil
-}
-
-// kernelNetwork is the forwarder as a localvm.Network.
-type kernelNetwork struct{ forwarder *forwarder.Forwarder }
-
-func (n kernelNetwork) NewTAP(nic fleet.NIC) (localvm.Port, *os.File, error) {
-	return n.forwarder.NewTAP(nic)
-}
-
-func (n kernelNetwork) Adopt(nic fleet.NIC, tap *os.File) (localvm.Port, error) {
-	return n.forwarder.Adopt(nic, tap)
-}
-
-func (n kernelNetwork) Attach(ifname string, nic fleet.NIC) (localvm.Port, error) {
-	return n.forwarder.Attach(ifname, nic)
-}
-
-func (n kernelNetwork) UnadoptedTAPs() (map[string]fleet.MAC, error) {
-	return n.forwarder.UnadoptedTAPs()
-}
-
-func (n kernelNetwork) attachDomain(ifindex int, nic fleet.NIC, handOver func() error) (localvm.Port, error) {
-	return n.forwarder.AttachForeignTAP(ifindex, nic, handOver)
 }

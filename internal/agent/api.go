@@ -20,7 +20,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
-	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
@@ -42,7 +41,7 @@ type api struct {
 	domains      domain.Config
 	registration *registration
 	hostList     *hostList
-	kernel       *forwarder.Forwarder
+	kernel       Kernel
 	routes       *endpoint.Endpoint
 	metrics      *metrics
 	log          *slog.Logger

@@ -112,9 +112,9 @@ func (m *metrics) observe(e trace.Event) {
 }
 
 // follow reads the forwarder's counts until ctx ends.
-func (m *metrics) follow(ctx context.Context, f *forwarder.Forwarder) {
+func (m *metrics) follow(ctx context.Context, kernel Kernel) {
 	for last := time.Now(); ctx.Err() == nil; time.Sleep(countersEvery) {
-		counters, err := f.Counters()
+		counters, err := kernel.Counters()
 		if err != nil {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/destination"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/source"
+	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -24,7 +25,7 @@ type mover struct {
 
 // startMover adopts the copies that an earlier agent left, and carries on their moves. It
 // calls heardFrom whenever the source of a move to this host says something.
-func startMover(ctx context.Context, id *pki.Identity, heardFrom func(pki.Peer, netip.Addr), host localvm.Config) (*mover, error) {
+func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFrom func(pki.Peer, netip.Addr), host localvm.Config) (*mover, error) {
 	m := &mover{self: host.Self.Name}
 	host.Agreed = m.ledgerAgreed
 	m.vms = localvm.NewHost(ctx, host)
@@ -32,7 +33,7 @@ func startMover(ctx context.Context, id *pki.Identity, heardFrom func(pki.Peer, 
 		Self: m.self, FindHost: host.Records.Host, HearRevocation: host.Records.HearRevocation,
 		LearnRoute: host.Routes.Learn, FindRoute: host.Routes.Highest, Compression: host.Compression, GuestDirs: host.Keepers.GuestDirs,
 		Dial: func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
-			return stream.Dial(ctx, id, to, hello)
+			return stream.DialVia(ctx, dial, id, to, hello)
 		},
 	})
 	m.receiver = destination.NewReceiver(ctx, destination.Config{Self: m.self, Identity: id, VMs: m.vms, ReadRecord: host.Records.Read, HeardFrom: heardFrom, Log: host.Log})

@@ -198,6 +198,9 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 		return nil, err
 	}
 	vm.InheritBursts(offer.Bursts)
+	if vm.Modelled() != nil {
+		receive = receiveModelled
+	}
 	received, err := receive(vm, reused, offer)
 	m := r.add(vm, machine, received)
 	m.reused = reused

@@ -94,6 +94,9 @@ func (c *Copy) Commit(next handover.Label) error {
 	if kept := c.Keeper(); kept != nil {
 		return kept.Commit(c.withLabel(next).bytes())
 	}
+	if kept := c.Modelled(); kept != nil {
+		return kept.Relabel(c.withLabel(next).bytes())
+	}
 	return c.Domain().Commit(c.withLabel(next).bytes(), next.Committed)
 }
 

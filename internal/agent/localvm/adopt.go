@@ -37,6 +37,11 @@ type Finisher func(*Copy) (finishMove func())
 // that is stuck does not hold it up for long: that copy is Unadopted, and is taken
 // over whenever its keeper answers. A copy whose keeper cannot be found does: see strays.go.
 func (h *Host) Adopt(finisher Finisher) error {
+	if h.config.Modelled != nil {
+		if err := h.adoptModelled(finisher); err != nil {
+			return err
+		}
+	}
 	orphans, err := keeper.Orphans(h.config.Keepers.Dir)
 	if err != nil {
 		return err

@@ -344,6 +344,9 @@ func (c *Copy) Profile(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, profileWait)
 	defer cancel()
 	return c.Do(ctx, func() error {
+		if c.Modelled() != nil {
+			return c.profileModelled()
+		}
 		region := c.Keeper().Memory()
 		tracker, err := memory.Track(region)
 		if err != nil {

@@ -40,6 +40,9 @@ type Config struct {
 	Domains      domain.Config
 	ExternalsDir string // holds a note for each External VM
 
+	// Modelled is nil on a real host.
+	Modelled ModelledKeepers
+
 	// AttachDomain is Network.Attach for a TAP that another process reads. In a redirect, handOver
 	// must write the frames that wait there back into it.
 	AttachDomain func(ifindex int, nic fleet.NIC, handOver func() error) (Port, error)
@@ -269,6 +272,9 @@ func (h *Host) launch(ctx context.Context, spec fleet.Spec, gate fleet.Gate, lab
 			h.room.vacate(spec)()
 		}
 	}()
+	if h.config.Modelled != nil {
+		return h.launchModelled(ctx, spec, gate, label)
+	}
 	switch spec.Hypervisor {
 	case fleet.External:
 		return h.attachExternal(spec, label)

@@ -43,6 +43,8 @@ func (s *spare) mayBeWanted(r handover.Record, host string) bool {
 func (c *Copy) Discard(leaveSpare bool) (err error) {
 	if kept := c.Keeper(); kept != nil {
 		c.leavesSpare, err = kept.Discard(leaveSpare)
+	} else if kept := c.Modelled(); kept != nil {
+		err = kept.Destroy()
 	} else {
 		err = c.Domain().Discard() // only libvirt holds the memory of a domain
 	}

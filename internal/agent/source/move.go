@@ -64,6 +64,9 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Outbound {
 	m.expiry.Stop()
 	grant := order.Grant
 	m.engine = engines[m.spec.Hypervisor.Abilities().Engine]
+	if vm.Modelled() != nil {
+		m.engine = modelledEngine
+	}
 	hello := stream.Hello{VM: m.spec.Name, Move: order.ID, Keys: keyed.NewKeys(), Bursts: grant.Profile.Bursts, InUse: vm.InUse(grant.Profile.NonZero)}
 	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: hello}
 	m.progress.now = Progress{Grant: grant, goal: grant.Profile.NonZero}

@@ -39,13 +39,13 @@ type copier struct {
 	vm           pausableVM
 	callOffPause func() error
 	delivered    func() uint64 // frames, to the VM's port
-	region       memory.Region
-	tracker      *memory.Tracker
+	region       allocator
+	tracker      DirtyCounter
 	link         *stream.Link
 	supervisor   *supervisor
 	reused       bool // the destination holds what an earlier move had sent
 	endTracking  func()
-	sender       *pages.Sender
+	sender       PageSender
 	disk         *diskCheck
 
 	progress *progress
@@ -95,16 +95,21 @@ func (m *Outbound) newCopier(conns []*stream.Conn) (_ transfer, err error) {
 	for i, conn := range conns {
 		pageConns[i] = conn
 	}
-	c := &copier{
+	sender := pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns)
+	sender.Compress(m.host.Compression)
+	c := m.copierOf(m.vm.Keeper(), region, tracker, sender, conns)
+	c.disk, c.endTracking = disk, m.endDiskTracking
+	return c, nil
+}
+
+func (m *Outbound) copierOf(vm pausableVM, region allocator, tracker DirtyCounter, sender PageSender, conns []*stream.Conn) *copier {
+	return &copier{
 		ctx: m.copying, giveUp: m.giveUp, spec: m.spec,
-		vm: m.vm.Keeper(), callOffPause: m.vm.CallOffPause, delivered: m.vm.Port().Delivered,
-		disk: disk, endTracking: m.endDiskTracking, reused: m.peer.reused,
-		region: region, tracker: tracker, link: m.peer.link, sender: pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns),
+		vm: vm, callOffPause: m.vm.CallOffPause, delivered: m.vm.Port().Delivered,
+		reused: m.peer.reused, supervisor: m.supervise(sender, conns),
+		region: region, tracker: tracker, link: m.peer.link, sender: sender,
 		progress: &m.progress, profiler: &m.profiler, stats: &m.stats, reached: m.reached, log: m.log,
 	}
-	c.sender.Compress(m.host.Compression)
-	c.supervisor = m.supervise(c.sender, conns)
-	return c, nil
 }
 
 func (c *copier) close() {

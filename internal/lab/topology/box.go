@@ -92,6 +92,9 @@ func (p port) assign(node Node) error {
 			Dst: ipNet(node.Block), LinkIndex: loopback.Index, Type: unix.RTN_LOCAL, Table: unix.RT_TABLE_LOCAL, Scope: unix.RT_SCOPE_HOST,
 		})
 	}
+	if err == nil && len(node.Members) > 0 {
+		err = p.ns.applyCutsLocally()
+	}
 	if err != nil {
 		return fmt.Errorf("assign %v: %w", node.prefixes(), err)
 	}

@@ -125,6 +125,7 @@ func (n *Network) planCut(from, to []string) (cut, error) {
 		for receiver, last := range receivers {
 			at := cmp.Or(first, last, n.spine)
 			c[at] = append(c[at], flow{sender, receiver})
+			n.cutInsideNodes(c, flow{sender, receiver})
 		}
 	}
 	return c, errors.Join(errFrom, errTo)
@@ -137,6 +138,10 @@ func (n *Network) sides(names []string) (map[netip.Prefix]*box, error) {
 	}
 	sides := map[netip.Prefix]*box{}
 	for _, name := range names {
+		if b, prefix := n.findMember(name); b != nil {
+			sides[prefix] = b.above
+			continue
+		}
 		b, err := n.find(name)
 		if err != nil {
 			return nil, err

@@ -63,6 +63,9 @@ type Node struct {
 	Link  fleet.Rate   // each way; zero for unshaped
 	Part  int          // which of the Parts has it
 
+	// Members are hosts with addresses in Block, by name. Each can be cut off or silenced alone.
+	Members map[string]netip.Addr
+
 	// Here makes the caller's own namespace the node's. The caller must have
 	// left the machine's for an empty one.
 	Here bool

@@ -21,9 +21,10 @@ import (
 // A Dialer connects one host to the store's members: directly if it can, and otherwise
 // through a node that has lately called the host. It is safe for concurrent use.
 type Dialer struct {
-	id     *pki.Identity
-	log    *slog.Logger
-	direct daemon.Dial
+	id      *pki.Identity
+	log     *slog.Logger
+	direct  daemon.Dial // to a member
+	toRelay daemon.Dial
 
 	mu      sync.Mutex
 	choice  choice
@@ -40,8 +41,11 @@ type reach struct {
 func (r reach) usable() bool { return r.direct > 0 && r.serves }
 
 // NewDialer returns a dialer that knows of no relay yet.
-func NewDialer(id *pki.Identity, log *slog.Logger) *Dialer {
-	return &Dialer{id: id, log: log, direct: dialDirectly, members: map[string]reach{}}
+func NewDialer(id *pki.Identity, log *slog.Logger) *Dialer { return NewDialerVia(nil, id, log) }
+
+// NewDialerVia is NewDialer with its own way to connect. A nil dial is the ordinary way.
+func NewDialerVia(dial daemon.Dial, id *pki.Identity, log *slog.Logger) *Dialer {
+	return &Dialer{id: id, log: log, direct: directly(dial), toRelay: dial, members: map[string]reach{}}
 }
 
 // HeardFrom notes that a controller or another host has just reached this host.
@@ -127,7 +131,7 @@ func (d *Dialer) update(change func()) {
 
 // dialThrough returns a connection that lasts until the member can be reached directly.
 func (d *Dialer) dialThrough(relay node, member string) (net.Conn, error) {
-	client := daemon.Client(d.id, relay.Role, relay.Name)
+	client := daemon.ClientVia(d.toRelay, d.id, relay.Role, relay.Name)
 	near, far := net.Pipe()
 	open, end := context.WithCancel(context.Background())
 	context.AfterFunc(open, func() { far.Close() })

@@ -25,14 +25,18 @@ const pathPrefix = "/relay/"
 
 // Serve returns a handler that relays hosts' connections to the store's members, and
 // to nowhere else. It leaves all other requests to rest.
-func Serve(members []netip.Addr, rest http.Handler) http.Handler {
+func Serve(members []netip.Addr, rest http.Handler) http.Handler { return ServeVia(nil, members, rest) }
+
+// ServeVia is Serve with its own way to connect. A nil dial is the ordinary way.
+func ServeVia(dial daemon.Dial, members []netip.Addr, rest http.Handler) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+pathPrefix+"{member}", daemon.Only(hostQuota.Limit(&server{members, make(chan struct{}, maxRelayed)}), pki.Host))
+	mux.Handle("POST "+pathPrefix+"{member}", daemon.Only(hostQuota.Limit(&server{directly(dial), members, make(chan struct{}, maxRelayed)}), pki.Host))
 	mux.Handle("/", rest)
 	return mux
 }
 
 type server struct {
+	dial    daemon.Dial
 	members []netip.Addr
 	slots   chan struct{} // one is taken for each connection
 }
@@ -50,7 +54,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this node relays too many connections already", http.StatusServiceUnavailable)
 		return
 	}
-	store, err := dialDirectly(r.Context(), "tcp", member.String())
+	store, err := s.dial(r.Context(), "tcp", member.String())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadGateway)
 		return
@@ -65,8 +69,16 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func dialDirectly(ctx context.Context, network, address string) (net.Conn, error) {
-	return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+// directly gives dial, which may be nil, the time limit of a direct path to a member.
+func directly(dial daemon.Dial) daemon.Dial {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		return dial(ctx, network, address)
+	}
 }
 
 // pass copies until either side ends, and then closes both.

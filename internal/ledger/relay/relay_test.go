@@ -75,7 +75,7 @@ func TestAHostThatIsCutOffWritesAsItselfThroughARelay(t *testing.T) {
 	d := NewDialer(id, slog.New(slog.DiscardHandler))
 	d.direct = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if repaired.Load() {
-			return dialDirectly(ctx, network, address)
+			return directly(nil)(ctx, network, address)
 		}
 		d.HeardFrom(relay.Peer, relay.addr.Addr())
 		return nil, errors.New("the path is cut")

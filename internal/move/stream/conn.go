@@ -92,10 +92,17 @@ type Conn struct {
 
 // Dial connects to the host and says hello.
 func Dial(ctx context.Context, id *pki.Identity, to fleet.Host, hello Hello) (*Conn, error) {
+	return DialVia(ctx, nil, id, to, hello)
+}
+
+// DialVia is Dial with its own way to connect. A nil dial is the ordinary way.
+func DialVia(ctx context.Context, dial daemon.Dial, id *pki.Identity, to fleet.Host, hello Hello) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
-	dialer := net.Dialer{Control: useCubic}
-	socket, err := dialer.DialContext(ctx, "tcp", netip.AddrPortFrom(to.Addr, fleet.CopyPort).String())
+	if dial == nil {
+		dial = (&net.Dialer{Control: useCubic}).DialContext
+	}
+	socket, err := dial(ctx, "tcp", netip.AddrPortFrom(to.Addr, fleet.CopyPort).String())
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", to.Name, err)
 	}

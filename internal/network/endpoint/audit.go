@@ -89,6 +89,9 @@ func (e *Endpoint) readBack() (map[location.Key]location.Route, error) {
 	return held, err
 }
 
+// Routes lists the table's routes, with tombstones.
+func (e *Endpoint) Routes() iter.Seq[location.Route] { return e.copyTable().All() }
+
 func (e *Endpoint) copyTable() *location.Table {
 	e.mu.Lock()
 	defer e.mu.Unlock()

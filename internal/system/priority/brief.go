@@ -41,6 +41,13 @@ func SetRealtimeBriefly() {
 	eachThreadButBulk(setThreadBrieflyRealtime)
 }
 
+// RenounceRealtime makes SetRealtimeBriefly do nothing. It is for a process that only models hosts.
+func RenounceRealtime() {
+	brief.Lock()
+	defer brief.Unlock()
+	brief.allowance = rate.NewLimiter(0, 0)
+}
+
 func setThreadBrieflyRealtime(id int) {
 	setScheduling(id, unix.SchedAttr{Policy: unix.SCHED_RR, Priority: briefRealtimePriority, Flags: unix.SCHED_FLAG_RESET_ON_FORK})
 }
