@@ -292,6 +292,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 160: a VM comes to a rack that its maintenance has called safe, once a cordon is lifted](bug-160-a-cordon-passes-for-a-seal.md) | Fixed. |
 | [Bug 161: after a wipe, a host is called safe before the store has its hold again](bug-161-safe-before-the-hold-is-back.md) | Fixed. |
 | [Bug 162: a destination's copy of a guest never finishes starting](bug-162-a-copy-that-never-starts.md) | Open. |
+| [Bug 168: input is dropped or misread in silence](bug-168-one-strict-reader.md) | Fixed. |
 
 ## Writing an entry
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -15,11 +14,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/namespace"
+	"github.com/tallowmere/ferry/internal/system/strict"
 )
 
 // ConfigFile is the name of the file that holds a Config.
@@ -134,9 +135,14 @@ func ReadConfig(path string) (Config, error) {
 }
 
 func parseConfig(file []byte) (config Config, err error) {
-	decoder := yaml.NewDecoder(bytes.NewReader(file))
-	decoder.KnownFields(true)
-	err = decoder.Decode(&config)
+	keys := new(pflag.FlagSet)
+	keys.Var((*daemon.Addrs)(&config.Controllers), "controllers", "")
+	keys.StringVar(&config.Certs, "certs", "", "")
+	keys.StringVar(&config.Netns, "netns", "", "")
+	keys.BoolVar(&config.Lab, "lab", false, "")
+	err = strict.Read(file, "the file", strict.Settings(keys, func(key string) error {
+		return fmt.Errorf("%q is not a setting; the file takes controllers and certs", key)
+	}))
 	return config, err
 }
 

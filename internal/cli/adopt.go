@@ -13,6 +13,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/strict"
 )
 
 func vmAdoptCommand() *cobra.Command {
@@ -35,8 +36,8 @@ Repeating the command is safe. Repeat it after you have moved a domain with virs
 	// --all spares naming each domain. It is off so that no domain is adopted by accident. Turn it on to put a whole
 	// host under Ferry. The gain was not measured. See journal/libvirt.md.
 	all := cmd.Flags().Bool("all", false, "adopt every domain that runs there")
-	cmd.Flags().Func("join", "`BRIDGE=TENANT` puts the interfaces on that bridge or libvirt network on the tenant's network, and MAC=TENANT puts one there; may be repeated", addPair(request.Join))
-	cmd.Flags().Func("ip", "`MAC=ADDRESS` gives the address that a guest uses, if libvirt does not know it; add an IPv6 address after a comma; may be repeated", addPair(request.Ips))
+	strict.Repeatable(cmd.Flags(), "join", "`BRIDGE=TENANT` puts the interfaces on that bridge or libvirt network on the tenant's network, and MAC=TENANT puts one there", addPair(request.Join))
+	strict.Repeatable(cmd.Flags(), "ip", "`MAC=ADDRESS` gives the address that a guest uses, if libvirt does not know it; add an IPv6 address after a comma", addPair(request.Ips))
 	cmd.Flags().StringVar(&request.Group, "group", "", "the group that the VMs belong to; commands accept a group's name in place of its VMs")
 	return asOperator(cmd, noNames, func(ctx context.Context, c *console, args []string) error {
 		if *all == (len(args) > 0) || request.At == "" {
@@ -63,6 +64,9 @@ func addPair(to map[string]string) func(string) error {
 		key, value, _ := strings.Cut(text, "=")
 		if key == "" || value == "" {
 			return errors.New("write two words with = between them")
+		}
+		if earlier, twice := to[key]; twice && earlier != value {
+			return fmt.Errorf("%s was already given %s", key, earlier)
 		}
 		to[key] = value
 		return nil

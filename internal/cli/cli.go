@@ -110,7 +110,7 @@ func noSuchSubcommand(cmd *cobra.Command, args []string) error {
 func execute(ctx context.Context, root *cobra.Command, args []string) int {
 	parsed := false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), checkNoFlagIsEmpty(cmd, args))
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), checkFlags(cmd, args))
 		parsed = err == nil
 		return err
 	}

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/strict"
 )
 
 // A quantity is a flag that takes a number with its unit.
@@ -45,16 +45,18 @@ const refusesEmptyFlags = "refuses-empty-flags"
 // mayBeEmpty are the flags for which an empty value is an ordinary one.
 var mayBeEmpty = []string{"after", "cmdline", "reason"}
 
-// checkNoFlagIsEmpty reads the command line again, because a flag that takes a list drops an empty value.
-func checkNoFlagIsEmpty(cmd *cobra.Command, args []string) error {
-	if cmd.Annotations[refusesEmptyFlags] == "" {
-		return nil
+// checkFlags refuses a command line of which any part would be dropped in silence.
+func checkFlags(cmd *cobra.Command, args []string) error {
+	if cmd.DisableFlagParsing {
+		return nil // as for the shell's completion
 	}
-	flags := pflag.NewFlagSet(cmd.Name(), pflag.ContinueOnError)
-	flags.AddFlagSet(cmd.Flags())
-	return flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
-		if value == "" && !slices.Contains(mayBeEmpty, flag.Name) {
-			return fmt.Errorf("--%s is empty; check for an unset shell variable, or leave the flag out", flag.Name)
+	_, args, err := cmd.Root().Find(args) // drops the names of the verbs
+	if err != nil {
+		return err
+	}
+	return strict.CommandLine(cmd.Flags(), args, func(flag, value string) error {
+		if value == "" && cmd.Annotations[refusesEmptyFlags] != "" && !slices.Contains(mayBeEmpty, flag) {
+			return fmt.Errorf("--%s is empty; check for an unset shell variable, or leave the flag out", flag)
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/netip"
@@ -17,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/reflector"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/priority"
+	"github.com/tallowmere/ferry/internal/system/strict"
 )
 
 func init() { verbs = append(verbs, reflectorCommand) }
@@ -62,7 +64,19 @@ func readPeerKeys(path string) (keys map[netip.Addr]string, err error) {
 	}
 	file, err := os.ReadFile(path)
 	if err == nil {
-		err = yaml.Unmarshal(file, &keys)
+		keys = map[netip.Addr]string{}
+		err = strict.Read(file, "the file", strict.Pairs(func(key, value *yaml.Node) error {
+			var peer netip.Addr
+			var secret string
+			if err := cmp.Or(strict.Scalar(&peer, netip.ParseAddr)("a peer", key), strict.Text(&secret)(key.Value, value)); err != nil {
+				return err
+			}
+			if value.Tag == "!!null" {
+				return strict.ErrorAt(key.Line, "%s has no key", peer)
+			}
+			keys[peer] = secret
+			return nil
+		}))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read --peer-keys: %w (each line is like `10.0.3.7: secret`)", err)

@@ -18,6 +18,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/strict"
 )
 
 func init() { verbs = append(verbs, vmCommand) }
@@ -84,7 +85,7 @@ func specFlags(flags *pflag.FlagSet) *fleet.Spec {
 	// --router lets a VM pass on other machines' packets. It is off because such a VM can pose as any other of its
 	// tenant. Turn it on for a gateway or a VPN. The gain was not measured. See journal/network-adversary.md.
 	flags.BoolVar(&s.Router, "router", false, "let the VM send from any address, and give it the gateway's address unless --ip names another")
-	flags.Func("virtual-ip", "an `address` that the VM may hold in turn with other VMs; may be repeated", func(text string) (err error) {
+	strict.Repeatable(flags, "virtual-ip", "an `address` that the VM may hold in turn with other VMs", func(text string) (err error) {
 		s.Virtual, err = fleet.ParseAddrs(append(s.Virtual.Strings(), text))
 		return err
 	})
@@ -94,7 +95,7 @@ func specFlags(flags *pflag.FlagSet) *fleet.Spec {
 	flags.StringVar(&s.Guest.Initrd, "initrd", "", "QEMU: the initrd's `path`, the same on every host")
 	flags.StringVar(&s.Guest.Cmdline, "cmdline", "", "QEMU: the kernel's command line")
 	flags.StringVar(&s.Guest.Disk, "disk", "", "QEMU: the `path` of a disk image, on storage that every host sees")
-	flags.Func("device", "QEMU: add a `device`, such as virtio-rng-pci; may be repeated", func(device string) error {
+	strict.Repeatable(flags, "device", "QEMU: add a `device`, such as virtio-rng-pci", func(device string) error {
 		s.Guest.Devices += " " + device
 		return nil
 	})

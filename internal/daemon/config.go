@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	"github.com/spf13/pflag"
-	"go.yaml.in/yaml/v3"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/strict"
 )
 
 // Config holds the settings that every daemon has.
@@ -59,6 +59,14 @@ func (a *Addrs) Set(s string) error {
 	return nil
 }
 
+// Replace makes the list hold only these addresses.
+func (a *Addrs) Replace(items []string) error {
+	if *a = nil; len(items) == 0 {
+		return nil
+	}
+	return a.Set(strings.Join(items, ","))
+}
+
 func (a Addrs) String() string {
 	fields := make([]string, len(a))
 	for i, addr := range a {
@@ -73,14 +81,14 @@ func (a Addrs) Type() string { return "addresses" }
 // ApplyFile sets flags from a configuration file: YAML whose keys are the names
 // of flags. A flag that was given on the command line keeps its value.
 func ApplyFile(flags *pflag.FlagSet, file []byte) error {
-	return applyFile(flags, file, func(key string) error {
+	return strict.Read(file, "the file", strict.Settings(flags, func(key string) error {
 		return fmt.Errorf("%q is not a setting; the keys are the flags that --help lists", key)
-	})
+	}))
 }
 
 // ApplyKnown is ApplyFile for a reader that wants only some of a file's settings.
 func ApplyKnown(flags *pflag.FlagSet, file []byte) error {
-	return applyFile(flags, file, func(string) error { return nil })
+	return strict.Read(file, "the file", strict.Settings(flags, func(string) error { return nil }))
 }
 
 // ParseShared reads any daemon's configuration file for the settings that all
@@ -92,39 +100,4 @@ func ParseShared(file []byte) (config Config, err error) {
 		return config, err
 	}
 	return config, config.Validate()
-}
-
-func applyFile(flags *pflag.FlagSet, file []byte, unknown func(key string) error) error {
-	var settings map[string]yaml.Node
-	if err := yaml.Unmarshal(file, &settings); err != nil {
-		return err
-	}
-	for key, value := range settings {
-		var err error
-		if flag := flags.Lookup(key); flag == nil || key == "config" {
-			err = unknown(key)
-		} else if !flag.Changed {
-			err = apply(flags, key, &value)
-		}
-		if err != nil {
-			return fmt.Errorf("line %d: %w", value.Line, err)
-		}
-	}
-	return nil
-}
-
-func apply(flags *pflag.FlagSet, key string, value *yaml.Node) error {
-	items := []*yaml.Node{value}
-	if value.Kind == yaml.SequenceNode {
-		items = value.Content
-	}
-	for _, item := range items {
-		if item.Kind != yaml.ScalarNode {
-			return fmt.Errorf("%s takes a value, or a list of values", key)
-		}
-		if err := flags.Set(key, item.Value); err != nil {
-			return err
-		}
-	}
-	return nil
 }

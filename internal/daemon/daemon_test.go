@@ -107,7 +107,7 @@ func TestApplyFile(t *testing.T) {
 		{"a flag overrides the file, list and all", "name: a\nstore: [10.0.0.1, 10.0.0.2]", "--name b --store 10.0.0.3", "b 10.0.0.3"},
 		{"a mistyped key", "name: a\nstor: 10.0.0.1", "", `line 2: "stor" is not a setting`},
 		{"a port where none belongs", "store: 10.0.0.1:7403", "", "with no port"},
-		{"a nested value", "name: {a: b}", "", "line 1: name takes a value"},
+		{"a nested value", "name: {a: b}", "", "line 1: name takes a single value"},
 	}
 	for _, test := range tests {
 		var config Config

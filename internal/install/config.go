@@ -11,6 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/system/strict"
 )
 
 // joinSettings are the settings that joining again may change.
@@ -19,25 +20,26 @@ var joinSettings = []string{"addr", "certs", "rack", "memory", "link", "uplink",
 // writeSettings writes a daemon's configuration file. If the file exists, it only adds
 // missing keys and changes the joinSettings: the rest, comments too, is the operator's.
 func writeSettings(path string, s settings) error {
-	var fresh, document yaml.Node
+	var fresh yaml.Node
 	if err := fresh.Encode(s); err != nil {
 		return err
 	}
+	var document *yaml.Node
 	file, err := os.ReadFile(path)
-	if err == nil {
-		err = yaml.Unmarshal(file, &document)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		document, err = strict.Parse(file)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		return fmt.Errorf("read the settings in %s: %w", path, err)
 	}
-	if len(document.Content) == 0 || document.Content[0].Kind != yaml.MappingNode {
-		fresh.HeadComment = fmt.Sprintf("The keys are the flags that `ferry %s --help` lists.", Verb(s.Role))
-		document = fresh
+	if old := document.Content[0]; old.Kind == yaml.MappingNode && len(old.Content) > 0 {
+		mergeSettings(old, &fresh)
 	} else {
-		mergeSettings(document.Content[0], &fresh)
+		fresh.HeadComment = fmt.Sprintf("The keys are the flags that `ferry %s --help` lists.", Verb(s.Role))
+		document = &fresh
 	}
 	var text bytes.Buffer
-	if err := yaml.NewEncoder(&text).Encode(&document); err != nil {
+	if err := yaml.NewEncoder(&text).Encode(document); err != nil {
 		return err
 	}
 	return durable.WriteFile(path, text.Bytes())

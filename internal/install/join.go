@@ -14,9 +14,10 @@ import (
 	"strconv"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
+	"github.com/spf13/pflag"
 
 	"github.com/tallowmere/ferry/api/client"
+	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll"
@@ -134,7 +135,7 @@ func (j *Join) keepSettings() error {
 	}
 	var kept Node
 	if err == nil {
-		err = yaml.Unmarshal(file, &kept)
+		err = kept.readJoinSettings(file)
 	}
 	if err != nil {
 		return fmt.Errorf("read the settings in %s: %w\n  try: correct the file, or remove it", j.ConfigFile(), err)
@@ -145,6 +146,18 @@ func (j *Join) keepSettings() error {
 		j.OldAddr = kept.Addr
 	}
 	return nil
+}
+
+// readJoinSettings reads from a daemon's configuration file the settings that a join may state.
+func (n *Node) readJoinSettings(file []byte) error {
+	flags := new(pflag.FlagSet)
+	flags.TextVar(&n.Addr, "addr", netip.Addr{}, "")
+	flags.StringVar(&n.Rack, "rack", "", "")
+	flags.StringVar(&n.Memory, "memory", "", "")
+	flags.StringVar(&n.Link, "link", "", "")
+	flags.StringVar(&n.Uplink, "uplink", "", "")
+	flags.StringSliceVar((*[]string)(&n.GuestDirs), "guest-dirs", nil, "")
+	return daemon.ApplyKnown(flags, file)
 }
 
 // fillFrom takes from other the settings that n lacks.

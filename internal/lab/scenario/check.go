@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/strict"
 )
 
 // complete checks what the parts of a file say about each other, and fills in
@@ -15,20 +16,20 @@ func (s *Scenario) complete(fleetLine int) error {
 	vms := 0
 	for i, g := range s.Groups {
 		if vms += g.Count; vms > maxVMs {
-			return errorAt(g.Line, "a scenario can have %d VMs at most", maxVMs)
+			return strict.ErrorAt(g.Line, "a scenario can have %d VMs at most", maxVMs)
 		}
 		if slices.Equal(g.At, []string{AllRacks}) {
 			s.Groups[i].At = s.Fleet.RackNames()
 		}
 		if err := s.checkGroup(i); err != nil {
-			return errorAt(g.Line, "%v", err)
+			return strict.ErrorAt(g.Line, "%v", err)
 		}
 	}
 	if err := s.checkRoom(); err != nil {
 		return err
 	}
 	if err := s.Fleet.complete(vms); err != nil {
-		return errorAt(fleetLine, "%v", err)
+		return strict.ErrorAt(fleetLine, "%v", err)
 	}
 	for i := range s.Traffic {
 		t := &s.Traffic[i]
@@ -36,17 +37,17 @@ func (s *Scenario) complete(fleetLine int) error {
 			t.From = s.Fleet.RackNames()
 		}
 		if err := cmp.Or(s.checkMembers(t.To), s.checkPlaces(t.From...)); err != nil {
-			return errorAt(t.Line, "%v", err)
+			return strict.ErrorAt(t.Line, "%v", err)
 		}
 	}
 	for _, step := range s.Steps {
 		if err := s.checkStep(step); err != nil {
-			return errorAt(step.Line, "%v", err)
+			return strict.ErrorAt(step.Line, "%v", err)
 		}
 	}
 	for _, f := range s.Faults {
 		if err := s.checkFault(f); err != nil {
-			return errorAt(f.Line, "%v", err)
+			return strict.ErrorAt(f.Line, "%v", err)
 		}
 	}
 	return nil
@@ -105,7 +106,7 @@ func (s *Scenario) checkRoom() error {
 	taken := map[string]fleet.Bytes{}
 	for _, vm := range s.VMs() {
 		if free := s.Fleet.HostMemory - taken[vm.Host]; vm.Group.Memory > free {
-			return errorAt(vm.Group.Line, "%s needs %v, and %s has %v left of its host_memory", vm.Name, vm.Group.Memory, vm.Host, free)
+			return strict.ErrorAt(vm.Group.Line, "%s needs %v, and %s has %v left of its host_memory", vm.Name, vm.Group.Memory, vm.Host, free)
 		}
 		taken[vm.Host] += vm.Group.Memory
 	}

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/strict"
 )
 
 // Bounds far beyond what any machine holds. They keep a slip of the finger from
@@ -46,74 +46,71 @@ func Load(path string) (*Scenario, error) {
 
 // Parse reads the text of a scenario. An error names its line.
 func Parse(data []byte) (*Scenario, error) {
-	var doc yaml.Node
-	if err := yaml.Unmarshal(data, &doc); err != nil {
-		return nil, err
-	}
-	if len(doc.Content) == 0 {
-		return nil, errors.New("the file is empty; a scenario needs at least a fleet")
-	}
-	root := doc.Content[0]
-	s := &Scenario{Seeded: lookup(root, "seed") != nil}
-	err := mapping(keys{
-		"name":    text(&s.Name),
-		"seed":    seed(&s.Seed),
-		"fleet":   readFleet(&s.Fleet),
-		"vms":     list(&s.Groups, readGroup),
-		"traffic": list(&s.Traffic, readTraffic),
-		"steps":   list(&s.Steps, readStep),
-		"faults":  list(&s.Faults, readFault),
-		"limits": mapping(keys{
-			"silence_p99":     period(&s.Limits.SilenceP99),
-			"wire_ratio":      number(&s.Limits.WireRatio, 0.001, 1e6),
-			"convergence_max": period(&s.Limits.ConvergenceMax),
-		}),
-	}, "fleet")("a scenario", root)
-	if err != nil {
-		return nil, err
-	}
-	if err := s.complete(lookup(root, "fleet").Line); err != nil {
+	s := new(Scenario)
+	if err := strict.Read(data, "a scenario", s.read); err != nil {
 		return nil, err
 	}
 	return s, nil
 }
 
-func readFleet(f *Fleet) reader {
+func (s *Scenario) read(what string, root *yaml.Node) error {
+	s.Seeded = strict.Lookup(root, "seed") != nil
+	err := strict.Mapping(strict.Keys{
+		"name":    strict.Text(&s.Name),
+		"seed":    seed(&s.Seed),
+		"fleet":   readFleet(&s.Fleet),
+		"vms":     strict.List(&s.Groups, readGroup),
+		"traffic": strict.List(&s.Traffic, readTraffic),
+		"steps":   strict.List(&s.Steps, readStep),
+		"faults":  strict.List(&s.Faults, readFault),
+		"limits": strict.Mapping(strict.Keys{
+			"silence_p99":     period(&s.Limits.SilenceP99),
+			"wire_ratio":      strict.Number(&s.Limits.WireRatio, 0.001, 1e6),
+			"convergence_max": period(&s.Limits.ConvergenceMax),
+		}),
+	}, "fleet")(what, root)
+	if err != nil {
+		return err
+	}
+	return s.complete(strict.Lookup(root, "fleet").Line)
+}
+
+func readFleet(f *Fleet) strict.Reader {
 	*f = Fleet{HostLink: 10 * fleet.Gbit, Priorities: true, Reflectors: 2, Controllers: 2, StoreMembers: 3}
-	return mapping(keys{
-		"racks":          number(&f.Racks, 1, maxRacks),
-		"hosts_per_rack": number(&f.HostsPerRack, 1, maxHosts),
+	return strict.Mapping(strict.Keys{
+		"racks":          strict.Number(&f.Racks, 1, maxRacks),
+		"hosts_per_rack": strict.Number(&f.HostsPerRack, 1, maxHosts),
 		"host_memory":    size(&f.HostMemory),
 		"host_link":      linkRate(&f.HostLink),
 		"rack_uplink":    linkRate(&f.RackUplink),
-		"priorities":     flag(&f.Priorities),
-		"endpoints":      number(&f.Endpoints, 0, maxEndpoints),
-		"routes":         number(&f.Routes, 0, maxRoutes),
-		"modelled":       flag(&f.Modelled),
-		"reflectors":     number(&f.Reflectors, 1, maxServices),
-		"controllers":    number(&f.Controllers, 1, maxServices),
-		"store_members":  number(&f.StoreMembers, 1, maxServices),
+		"priorities":     strict.Bool(&f.Priorities),
+		"endpoints":      strict.Number(&f.Endpoints, 0, maxEndpoints),
+		"routes":         strict.Number(&f.Routes, 0, maxRoutes),
+		"modelled":       strict.Bool(&f.Modelled),
+		"reflectors":     strict.Number(&f.Reflectors, 1, maxServices),
+		"controllers":    strict.Number(&f.Controllers, 1, maxServices),
+		"store_members":  strict.Number(&f.StoreMembers, 1, maxServices),
 	}, "racks", "hosts_per_rack", "host_memory")
 }
 
-func readGroup(g *Group) reader {
+func readGroup(g *Group) strict.Reader {
 	return func(_ string, n *yaml.Node) error {
 		*g = Group{Count: 1, Tenant: "default", Hypervisor: fleet.Standin, Policy: fleet.DefaultPolicy, Line: n.Line}
-		if many := lookup(n, "tenants"); many != nil && lookup(n, "tenant") != nil {
-			return errorAt(many.Line, "a group takes tenant or tenants, and not both")
+		if many := strict.Lookup(n, "tenants"); many != nil && strict.Lookup(n, "tenant") != nil {
+			return strict.ErrorAt(many.Line, "a group takes tenant or tenants, and not both")
 		}
-		return mapping(keys{
-			"group":      text(&g.Name),
-			"count":      number(&g.Count, 1, maxVMs),
-			"at":         list(&g.At, text),
+		return strict.Mapping(strict.Keys{
+			"group":      strict.Text(&g.Name),
+			"count":      strict.Number(&g.Count, 1, maxVMs),
+			"at":         strict.List(&g.At, strict.Text),
 			"memory":     size(&g.Memory),
-			"tenant":     text(&g.Tenant),
-			"tenants":    number(&g.Tenants, 1, maxVMs),
-			"hypervisor": oneOf(&g.Hypervisor, fleet.Standin, fleet.QEMU),
-			"disk":       flag(&g.Disk),
-			"fill":       mapping(keys{"zero": share(&g.Fill.Zero), "text": share(&g.Fill.Text)}),
+			"tenant":     strict.Text(&g.Tenant),
+			"tenants":    strict.Number(&g.Tenants, 1, maxVMs),
+			"hypervisor": strict.OneOf(&g.Hypervisor, fleet.Standin, fleet.QEMU),
+			"disk":       strict.Bool(&g.Disk),
+			"fill":       strict.Mapping(strict.Keys{"zero": share(&g.Fill.Zero), "text": share(&g.Fill.Text)}),
 			"dirty":      readDirty(&g.Dirty),
-			"policy": mapping(keys{
+			"policy": strict.Mapping(strict.Keys{
 				"max_silence":  period(&g.Policy.MaxSilence),
 				"max_slowdown": share(&g.Policy.MaxSlowdown),
 				"spread":       readSpread(&g.Policy),
@@ -122,28 +119,28 @@ func readGroup(g *Group) reader {
 	}
 }
 
-func readSpread(p *fleet.Policy) reader {
+func readSpread(p *fleet.Policy) strict.Reader {
 	return func(key string, n *yaml.Node) error {
-		if resolve(n).Value == "rack" {
+		if n.Value == "rack" {
 			p.SpreadRacks = true
 			return nil
 		}
-		if flag(&p.Spread)(key, n) != nil {
-			return errorAt(n.Line, "%s must be true, false or rack", key)
+		if strict.Bool(&p.Spread)(key, n) != nil {
+			return strict.ErrorAt(n.Line, "%s must be true, false or rack", key)
 		}
 		return nil
 	}
 }
 
-func readDirty(d *fleet.Dirty) reader {
+func readDirty(d *fleet.Dirty) strict.Reader {
 	*d = fleet.Dirty{Pattern: fleet.Uniform, WorkingSet: 1, BytesPerPage: fleet.PageSize}
-	return mapping(keys{
+	return strict.Mapping(strict.Keys{
 		"rate":           rate(&d.Rate),
-		"pattern":        oneOf(&d.Pattern, fleet.Uniform, fleet.Zipf, fleet.Sequential),
-		"working_set":    number(&d.WorkingSet, 1e-9, 1),
-		"bytes_per_page": number(&d.BytesPerPage, 1, fleet.PageSize),
+		"pattern":        strict.OneOf(&d.Pattern, fleet.Uniform, fleet.Zipf, fleet.Sequential),
+		"working_set":    strict.Number(&d.WorkingSet, 1e-9, 1),
+		"bytes_per_page": strict.Number(&d.BytesPerPage, 1, fleet.PageSize),
 		"drift":          duration(&d.Drift),
-		"burst": mapping(keys{
+		"burst": strict.Mapping(strict.Keys{
 			"rate":  rate(&d.Burst.Rate),
 			"every": period(&d.Burst.Every),
 			"for":   period(&d.Burst.For),
@@ -151,15 +148,15 @@ func readDirty(d *fleet.Dirty) reader {
 	})
 }
 
-func readTraffic(t *Traffic) reader {
+func readTraffic(t *Traffic) strict.Reader {
 	return func(_ string, n *yaml.Node) error {
 		*t = Traffic{Size: 128, Line: n.Line}
-		return mapping(keys{
-			"to":   text(&t.To),
-			"from": list(&t.From, text),
-			"rate": number(&t.Rate, 0, 1e7),
-			"skew": number(&t.Skew, 0, 100),
-			"size": number(&t.Size, 1, 65000),
+		return strict.Mapping(strict.Keys{
+			"to":   strict.Text(&t.To),
+			"from": strict.List(&t.From, strict.Text),
+			"rate": strict.Number(&t.Rate, 0, 1e7),
+			"skew": strict.Number(&t.Skew, 0, 100),
+			"size": strict.Number(&t.Size, 1, 65000),
 		}, "to", "rate")("traffic", n)
 	}
 }
@@ -183,27 +180,27 @@ func (s Step) possibleOutcomes() []Outcome {
 	return outcomes[s.Verb]
 }
 
-func readStep(s *Step) reader {
+func readStep(s *Step) strict.Reader {
 	return func(_ string, n *yaml.Node) error {
 		verbs := []Verb{Prepare, Drain, Move, Bounce, Wait, Recover, PowerOff, Undrain}
-		i := slices.IndexFunc(verbs, func(v Verb) bool { return lookup(n, string(v)) != nil })
+		i := slices.IndexFunc(verbs, func(v Verb) bool { return strict.Lookup(n, string(v)) != nil })
 		if i < 0 {
-			return errorAt(n.Line, "a step needs one of the keys %v", verbs)
+			return strict.ErrorAt(n.Line, "a step needs one of the keys %v", verbs)
 		}
 		verb := verbs[i]
-		*s = Step{Verb: verb, Timed: lookup(n, "at") != nil, Deadline: defaultDeadline, Line: n.Line}
-		if given := lookup(n, "return"); given != nil && verb == Undrain {
-			if err := flag(&s.Return)("return", given); err != nil {
+		*s = Step{Verb: verb, Timed: strict.Lookup(n, "at") != nil, Deadline: defaultDeadline, Line: n.Line}
+		if given := strict.Lookup(n, "return"); given != nil && verb == Undrain {
+			if err := strict.Bool(&s.Return)("return", given); err != nil {
 				return err
 			}
 		}
 		endings := s.possibleOutcomes()
 		s.Expect = endings[:1:1]
-		known := keys{
-			string(verb): text(&s.Subject),
+		known := strict.Keys{
+			string(verb): strict.Text(&s.Subject),
 			"at":         duration(&s.At),
 			"deadline":   period(&s.Deadline),
-			"expect":     list(&s.Expect, func(o *Outcome) reader { return oneOf(o, endings...) }),
+			"expect":     strict.List(&s.Expect, func(o *Outcome) strict.Reader { return strict.OneOf(o, endings...) }),
 		}
 		if verb == Drain || verb == Move || s.Return {
 			known["in"] = duration(&s.In)
@@ -216,34 +213,34 @@ func readStep(s *Step) reader {
 		case Prepare:
 			known["bandwidth"] = linkRate(&s.Bandwidth)
 		case Drain:
-			known["partial"] = flag(&s.Partial)
+			known["partial"] = strict.Bool(&s.Partial)
 		case Move:
-			known["to"] = text(&s.To)
+			known["to"] = strict.Text(&s.To)
 		case Bounce:
-			known["via"], known["moves"] = list(&s.Via, text), number(&s.Moves, 1, 1e7)
+			known["via"], known["moves"] = strict.List(&s.Via, strict.Text), strict.Number(&s.Moves, 1, 1e7)
 			required = []string{"via", "moves"}
 		case Undrain:
-			known["return"] = flag(&s.Return)
+			known["return"] = strict.Bool(&s.Return)
 		case Wait:
 			known["wait"] = duration(&s.Wait)
 		}
-		return mapping(known, required...)("a "+string(verb)+" step", n)
+		return strict.Mapping(known, required...)("a "+string(verb)+" step", n)
 	}
 }
 
-func readPlaces(s *Step) reader {
+func readPlaces(s *Step) strict.Reader {
 	return func(key string, n *yaml.Node) error {
 		var places []string
-		if err := list(&places, text)(key, n); err != nil {
+		if err := strict.List(&places, strict.Text)(key, n); err != nil {
 			return err
 		}
 		if len(places) == 0 {
-			return errorAt(n.Line, "%s names no rack or host", key)
+			return strict.ErrorAt(n.Line, "%s names no rack or host", key)
 		}
 		s.Subject = places[0]
 		for _, place := range places[1:] {
 			if slices.Contains(s.Places(), place) {
-				return errorAt(n.Line, "%s names %s twice", key, place)
+				return strict.ErrorAt(n.Line, "%s names %s twice", key, place)
 			}
 			s.Also = append(s.Also, place)
 		}
@@ -251,24 +248,24 @@ func readPlaces(s *Step) reader {
 	}
 }
 
-func readFault(f *Fault) reader {
+func readFault(f *Fault) strict.Reader {
 	return func(_ string, n *yaml.Node) error {
 		*f = Fault{Line: n.Line}
-		known := keys{
+		known := strict.Keys{
 			"when":   readWhen(&f.When),
-			"do":     oneOf(&f.Do, Kill, Crash, Wipe, Rewind, Freeze, FreezeAll, Cut, Slow, Lag),
-			"target": text(&f.Target),
+			"do":     strict.OneOf(&f.Do, Kill, Crash, Wipe, Rewind, Freeze, FreezeAll, Cut, Slow, Lag),
+			"target": strict.Text(&f.Target),
 			"for":    period(&f.For),
 		}
 		required := []string{"when", "do", "target"}
-		if do := lookup(n, "do"); do != nil {
+		if do := strict.Lookup(n, "do"); do != nil {
 			if err := known["do"]("do", do); err != nil {
 				return err
 			}
 		}
 		switch f.Do {
 		case Cut:
-			known["from"], known["one_way"] = text(&f.From), flag(&f.OneWay)
+			known["from"], known["one_way"] = strict.Text(&f.From), strict.Bool(&f.OneWay)
 		case Slow:
 			known["rate"] = linkRate(&f.Rate)
 			required = append(required, "rate")
@@ -276,26 +273,26 @@ func readFault(f *Fault) reader {
 			known["by"], known["jitter"] = duration(&f.By), duration(&f.Jitter)
 			required = append(required, "by")
 		}
-		return mapping(known, required...)("this fault", n)
+		return strict.Mapping(known, required...)("this fault", n)
 	}
 }
 
 // Phases are those on which a fault can land, in order.
 var Phases = []trace.Phase{trace.Copying, trace.Paused, trace.Transferred, trace.Committed, trace.Resumed, trace.Advertised}
 
-func readWhen(w *When) reader {
+func readWhen(w *When) strict.Reader {
 	return func(key string, n *yaml.Node) error {
 		switch {
-		case lookup(n, "at") != nil:
-			return mapping(keys{"at": duration(&w.At)})("a when with at", n)
-		case lookup(n, "every") != nil:
-			return mapping(keys{"every": period(&w.Every)})("a when with every", n)
+		case strict.Lookup(n, "at") != nil:
+			return strict.Mapping(strict.Keys{"at": duration(&w.At)})("a when with at", n)
+		case strict.Lookup(n, "every") != nil:
+			return strict.Mapping(strict.Keys{"every": period(&w.Every)})("a when with every", n)
 		}
 		*w = When{VM: AnyVM, Nth: 1}
-		return mapping(keys{
-			"vm":    text(&w.VM),
-			"phase": oneOf(&w.Phase, Phases...),
-			"nth":   number(&w.Nth, 1, 1e7),
+		return strict.Mapping(strict.Keys{
+			"vm":    strict.Text(&w.VM),
+			"phase": strict.OneOf(&w.Phase, Phases...),
+			"nth":   strict.Number(&w.Nth, 1, 1e7),
 		}, "phase")("a when without at or every", n)
 	}
 }
