@@ -282,7 +282,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 150: `ferry vm reboot` shuts down a guest that its host will not boot](bug-150-a-reboot-that-cannot-boot.md) | Fixed. |
 | [Bug 151: a domain that starts with an edited interface is listed as stopped while it runs](bug-151-an-edited-domain.md) | Fixed. |
 | [Bug 152: `ferry vm adopt` of an adopted domain ignores a policy, and succeeds](bug-152-an-adoption-that-ignores-its-policy.md) | Fixed. |
-| [Bug 153: a missed write is not reported if the source is away at the commit](bug-153-missed-write-unreported.md) | Fixed in part. |
+| [Bug 153: a missed write is not reported if the source is away at the commit](bug-153-missed-write-unreported.md) | Fixed. |
 | [Bug 154: a VM is paused while another of its spread group is in doubt](bug-154-spread-beside-a-doubt.md) | Fixed. |
 | [Bug 155: rebuilt control machines forget revocations](bug-155-revocations-and-rebuilt-machines.md) | Fixed in part. |
 | [Bug 156: a backup from before the upgrade rolls back running VMs' settings](bug-156-a-backup-from-before-the-upgrade.md) | Open. |

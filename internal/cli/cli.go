@@ -22,7 +22,7 @@ const (
 	exitFailed   = 1 // failed, aborted or partial
 	exitBadInput = 2 // or an unfit machine
 	exitRefused  = 3
-	exitNotSafe  = 4 // drained, but not safe to power off
+	exitNotSafe  = 4 // done, but not confirmed: not safe to power off, or a memory check is pending
 )
 
 // An exitError ends the command with a particular code. Its err is nil if the
@@ -72,7 +72,8 @@ To take a rack through maintenance:
   ferry undrain r0 --return  afterwards, reopen the rack and bring its VMs back
 
 Exit codes: 0 done; 1 failed, aborted or partial; 2 bad input or an unfit machine;
-3 refused, with nothing changed; 4 drained, but not safe to power off.`,
+3 refused, with nothing changed; 4 done, but not confirmed: drained but not safe to
+power off, or moved with its memory check pending.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

@@ -39,7 +39,8 @@ The controller runs the drain, so interrupting this command does not stop it. Us
 
 Exit code 0 means that the place is safe to power off, unless the drain was only
 planned, prepared or detached. Exit code 4 means that it is drained, but not safe yet:
-the command says why, and "ferry host check --wait 5m" waits for it.`,
+the command says why, and "ferry host check --wait 5m" waits for it. It also means
+that the memory check of a VM that has moved is pending.`,
 		Example: `  ferry drain r0 --dry-run
   ferry drain r0 --deadline 15m
   ferry drain r0 --prepare --bandwidth 20Gbit

@@ -19,6 +19,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // An orderForm is an order as the flags of a verb fill it in.
@@ -162,6 +163,33 @@ func (c *console) follow(ctx context.Context, watch func(progress func(*ferryv1.
 
 // conclude shows a job's outcome and where that leaves its places, and turns it into an exit code.
 func (c *console) conclude(ctx context.Context, job *ferryv1.Job) error {
+	job = c.awaitMemoryChecks(ctx, job)
+	err := c.showConclusion(ctx, job)
+	switch {
+	case slices.ContainsFunc(job.Moves, (*ferryv1.Task).Damaged):
+		return errors.New("a VM's memory was corrupted during its move; see \"The memory check failed\" in the runbook")
+	case err == nil && slices.ContainsFunc(job.Moves, (*ferryv1.Task).Unheard):
+		return exitError{code: exitNotSafe}
+	}
+	return err
+}
+
+// awaitMemoryChecks gives a source that was silent at a commit a moment to report its check, as an
+// agent that has only restarted will. It returns the job as it then is.
+func (c *console) awaitMemoryChecks(ctx context.Context, job *ferryv1.Job) *ferryv1.Job {
+	const patience, askEvery = 5 * time.Second, 250 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, min(patience, job.Due.AsTime().Sub(job.Ended.AsTime())))
+	defer cancel()
+	for slices.ContainsFunc(job.Moves, (*ferryv1.Task).Unheard) && wait.For(ctx, askEvery) {
+		if later, err := c.GetJob(ctx, &ferryv1.GetJobRequest{Id: job.Order.GetId()}); err == nil && later.Job.GetOutcome() == job.Outcome {
+			job = later.Job
+		}
+	}
+	return job
+}
+
+// showConclusion is conclude, but for the exit code that the memory checks call for.
+func (c *console) showConclusion(ctx context.Context, job *ferryv1.Job) error {
 	if !c.json {
 		show.Outcome(c.out, job)
 	}
@@ -191,9 +219,6 @@ func (c *console) conclude(ctx context.Context, job *ferryv1.Job) error {
 	}
 	if job.Outcome == ferryv1.Committed && isInMaintenance(job.Order.ReturnTo, homes) {
 		return fmt.Errorf("job %s has ended, but %s has been drained again\n  try: ferry status; a new return needs another --id", job.Order.Id, job.Order.ReturnTo)
-	}
-	if slices.ContainsFunc(job.Moves, (*ferryv1.Task).Damaged) {
-		return errors.New("a VM's memory was corrupted during its move; see \"The memory check failed\" in the runbook")
 	}
 	switch {
 	case !result.powerOff().Safe:

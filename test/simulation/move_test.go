@@ -199,7 +199,7 @@ func (m *move) awaitSettlement() {
 	switch {
 	case heard && settled:
 		delete(m.from.copies, m.spec.Name)
-		m.end(trace.Report{Outcome: trace.Moved, Sequence: m.staged.label.Sequence})
+		m.end(trace.Report{Outcome: trace.Moved, Sequence: m.staged.label.Sequence, Digest: 1, Frozen: 1})
 	case m.report == nil && m.inDoubt():
 		m.w.count("moves in doubt")
 		m.report = &trace.Report{Outcome: trace.InDoubt, Reason: m.To + " vanished", Started: m.started}

@@ -1366,7 +1366,11 @@ type Task struct {
 	InDoubt bool `protobuf:"varint,16,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// Set if the VM is one of libvirt's domains. QEMU copies those: Ferry does not verify their
 	// memory, and can neither copy them ahead of a drain nor throttle them. Only `bridged` is filled in.
-	Domain        *Libvirt `protobuf:"bytes,30,opt,name=domain,proto3" json:"domain,omitempty"`
+	Domain *Libvirt `protobuf:"bytes,30,opt,name=domain,proto3" json:"domain,omitempty"`
+	// Set once the job has moved the VM. The source then compares the VM's whole memory with what it sent:
+	// `verified` (they are identical), `damaged` (the VM lacks a write) or `pending` (the source has not
+	// reported; a later report replaces this). A domain is `unverified`, because QEMU has copied it.
+	MemoryCheck   string `protobuf:"bytes,31,opt,name=memory_check,json=memoryCheck,proto3" json:"memory_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1520,6 +1524,13 @@ func (x *Task) GetDomain() *Libvirt {
 	return nil
 }
 
+func (x *Task) GetMemoryCheck() string {
+	if x != nil {
+		return x.MemoryCheck
+	}
+	return ""
+}
+
 // A Forecast is what a move was expected to cost, and why.
 type Forecast struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1637,6 +1648,8 @@ type Attempt struct {
 	// again after the commit. If they differ, a write was missed.
 	Digest uint64 `protobuf:"fixed64,15,opt,name=digest,proto3" json:"digest,omitempty"`
 	Frozen uint64 `protobuf:"fixed64,16,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// Of a committed attempt: as Task.memory_check.
+	MemoryCheck string `protobuf:"bytes,26,opt,name=memory_check,json=memoryCheck,proto3" json:"memory_check,omitempty"`
 	// If the job took the attempt over from a preparation: what that had sent, and for how
 	// long it had run. The other fields leave this out.
 	Ahead         *Round `protobuf:"bytes,20,opt,name=ahead,proto3" json:"ahead,omitempty"`
@@ -1798,6 +1811,13 @@ func (x *Attempt) GetFrozen() uint64 {
 		return x.Frozen
 	}
 	return 0
+}
+
+func (x *Attempt) GetMemoryCheck() string {
+	if x != nil {
+		return x.MemoryCheck
+	}
+	return ""
 }
 
 func (x *Attempt) GetAhead() *Round {
@@ -2072,7 +2092,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x12\n" +
 	"\x04done\x18\x06 \x01(\x01R\x04done\x12-\n" +
-	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\xef\x03\n" +
+	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\x92\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2091,7 +2111,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06policy\x18\x0e \x01(\v2\x10.ferry.v1.PolicyR\x06policy\x12\x16\n" +
 	"\x06within\x18\x0f \x01(\tR\x06within\x12\x19\n" +
 	"\bin_doubt\x18\x10 \x01(\bR\ainDoubt\x12)\n" +
-	"\x06domain\x18\x1e \x01(\v2\x11.ferry.v1.LibvirtR\x06domain\"\xd8\x01\n" +
+	"\x06domain\x18\x1e \x01(\v2\x11.ferry.v1.LibvirtR\x06domain\x12!\n" +
+	"\fmemory_check\x18\x1f \x01(\tR\vmemoryCheck\"\xd8\x01\n" +
 	"\bForecast\x12\x1d\n" +
 	"\n" +
 	"write_rate\x18\x01 \x01(\x01R\twriteRate\x12\x1b\n" +
@@ -2099,7 +2120,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12-\n" +
 	"\x04time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04time\x12/\n" +
 	"\x05pause\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05pause\x12\x1a\n" +
-	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\"\xd6\x04\n" +
+	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\"\xf9\x04\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2120,7 +2141,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"called_off\x18\x11 \x01(\v2\x0f.ferry.v1.PauseR\tcalledOff\x12\x1a\n" +
 	"\bthrottle\x18\x0e \x01(\x01R\bthrottle\x12\x16\n" +
 	"\x06digest\x18\x0f \x01(\x06R\x06digest\x12\x16\n" +
-	"\x06frozen\x18\x10 \x01(\x06R\x06frozen\x12%\n" +
+	"\x06frozen\x18\x10 \x01(\x06R\x06frozen\x12!\n" +
+	"\fmemory_check\x18\x1a \x01(\tR\vmemoryCheck\x12%\n" +
 	"\x05ahead\x18\x14 \x01(\v2\x0f.ferry.v1.RoundR\x05ahead\"J\n" +
 	"\x05Round\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12-\n" +

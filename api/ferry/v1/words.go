@@ -155,17 +155,35 @@ func (m *Task) Over() bool { return IsFinal(m.GetState()) }
 // IsFinal reports whether a Task in that state has ended.
 func IsFinal(state string) bool { return state != Queued && state != Copying && state != Prepared }
 
+// The values of a Task's MemoryCheck.
+const (
+	MemoryVerified   = trace.Verified
+	MemoryPending    = trace.Pending
+	MemoryDamaged    = trace.Damaged
+	MemoryUnverified = "unverified"
+)
+
 // Damaged reports whether the VM moved, and then failed the whole-memory check.
 func (m *Task) Damaged() bool {
-	a := m.LastAttempt()
-	return a.GetOutcome() == Committed && a.Digest != 0 && a.Frozen != 0 && a.Digest != a.Frozen
+	return m.GetMemoryCheck() == MemoryDamaged || m.olderCheck() == MemoryDamaged
 }
 
-// Unheard reports whether the VM moved, and its source did not say how that went. Such an attempt
-// has only what the ledger shows, and so no result of the whole-memory check.
+// Unheard reports whether the VM moved, and its source has not reported the whole-memory check.
 func (m *Task) Unheard() bool {
-	a := m.LastAttempt()
-	return a.GetOutcome() == Committed && a.Pauses == 0 && a.Frozen == 0
+	return m.GetMemoryCheck() == MemoryPending || m.olderCheck() == MemoryPending
+}
+
+// olderCheck stands in for MemoryCheck in the answer of a controller that does not set that field.
+func (m *Task) olderCheck() string {
+	if m.GetMemoryCheck() != "" || m.GetDomain() != nil {
+		return ""
+	}
+	return m.LastAttempt().CheckByDigests()
+}
+
+// CheckByDigests is the MemoryCheck that the attempt's digests show.
+func (a *Attempt) CheckByDigests() string {
+	return trace.Report{Outcome: trace.Outcome(a.GetOutcome()), Digest: a.GetDigest(), Frozen: a.GetFrozen()}.MemoryCheck()
 }
 
 // NotIdentical reports whether the attempt was aborted because the copy differed from the VM.

@@ -184,11 +184,12 @@ func attempt(w io.Writer, a *ferryv1.Attempt, queued time.Duration) {
 	if a.Throttle > 0 {
 		fmt.Fprintf(w, "  the VM was throttled by up to %s, so that the copy could keep up with its writes\n", share(a.Throttle))
 	}
-	switch {
-	case a.Frozen == 0 || a.Digest == 0:
-	case a.Frozen == a.Digest:
+	switch cmp.Or(a.MemoryCheck, a.CheckByDigests()) {
+	case ferryv1.MemoryPending:
+		fmt.Fprintln(w, "  the source has not reported the check of its memory that follows the handover")
+	case ferryv1.MemoryVerified:
 		fmt.Fprintln(w, "  the source's memory was checked again after the handover, and was identical to what was sent")
-	default:
+	case ferryv1.MemoryDamaged:
 		fmt.Fprintln(w, "  the source's memory was checked again after the handover, and DIFFERED from what was sent: a write was missed")
 	}
 }

@@ -32,7 +32,7 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 				fmt.Fprintf(w, "  %s FAILED its memory check: it runs on %s without a write that it made on %s; ask its tenant to restart it\n", m.Vm, m.To, m.From)
 			}
 			if m.Unheard() {
-				fmt.Fprintf(w, "  %s has not reported a memory check of %s; if one fails later, ferry events shows vm.damaged\n", m.From, m.Vm)
+				fmt.Fprintf(w, "  the memory check of %s is pending, because %s has not reported it; ferry explain %[1]s shows a later result\n", m.Vm, cmp.Or(m.LastAttempt().GetFrom(), m.From))
 			}
 		}
 		replaced(w, job)

@@ -1,6 +1,7 @@
 package events
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"strconv"
@@ -132,6 +133,9 @@ func (l *Log) announce(ctx context.Context, notice *ferryv1.Event, m Announcemen
 	}
 	l.add(notice)
 	notice.Details[permitDetail] = strconv.FormatInt(m.PermitSerial, 10)
+	if m.VM.Hypervisor.Abilities().Engine == fleet.StreamEngine {
+		notice.Details["memory"] = ferryv1.MemoryUnverified // for the outcome
+	}
 	l.setDraft(moveDraft+vm, notice)
 	l.moves[vm] = &owed{notice: notice, written: l.newest.written}
 	return l.newest.written, nil
@@ -164,8 +168,7 @@ func (l *Log) finish(o *owed, report trace.Report) {
 
 const missedWrite = "the whole-memory check failed: a write was missed, so the VM's memory may be corrupt"
 
-// NoteDamaged appends an event for each of the VMs, unless this term has. A move's outcome does not wait for
-// a source that is silent, so this may be the only word of its check.
+// NoteDamaged appends an event for each of the VMs, unless this term has.
 func (l *Log) NoteDamaged(vms []fleet.VM) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -180,6 +183,20 @@ func (l *Log) NoteDamaged(vms []fleet.VM) {
 	}
 }
 
+// NoteCheck appends the result of a memory check that has come after its move had ended.
+func (l *Log) NoteCheck(vm, job string, move *ferryv1.Attempt) {
+	event := &ferryv1.Event{
+		Author: Ferry, Kind: "vm.checked", Subjects: []string{vm},
+		Details: map[string]string{"move": move.Id, "job": job, "memory": move.MemoryCheck},
+	}
+	if move.MemoryCheck == ferryv1.MemoryDamaged {
+		event.Reason = missedWrite
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.add(event)
+}
+
 func outcomeEvent(notice *ferryv1.Event, report trace.Report) *ferryv1.Event {
 	details := maps.Clone(notice.Details)
 	delete(details, "max_silence")
@@ -187,8 +204,10 @@ func outcomeEvent(notice *ferryv1.Event, report trace.Report) *ferryv1.Event {
 	if report.Pause.Total > 0 {
 		details["pause"] = report.Pause.Total.Round(time.Microsecond).String()
 	}
-	if report.MissedAWrite() {
-		details["memory"] = "damaged"
+	if details["memory"] = cmp.Or(details["memory"], report.MemoryCheck()); report.Outcome != trace.Moved {
+		delete(details, "memory")
+	}
+	if details["memory"] == ferryv1.MemoryDamaged {
 		report.Reason = missedWrite
 	}
 	return &ferryv1.Event{

@@ -1,6 +1,7 @@
 package jobs_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/trace"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 func (s *stage) cancel(id string) {
@@ -120,31 +120,76 @@ func TestAMissedWriteIsReportedAlthoughItsSourceWasAwayAtTheCommit(t *testing.T)
 		s.must(err)
 		var damaged []string
 		for _, event := range list.Events {
-			if event.Details["memory"] == "damaged" {
+			if event.Kind == "vm.damaged" && event.Details["memory"] == "damaged" {
 				damaged = append(damaged, event.Subjects...)
 			}
 		}
 		if got := strings.Join(damaged, " "); got != "a" {
 			t.Errorf("the events call %q damaged, want a once", got)
 		}
+		s.expectMemory(ferryv1.MemoryDamaged)
 	})
 }
 
 func TestAJobShowsTheFailedCheckOfASourceThatWasAwayAtTheCommit(t *testing.T) {
-	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
-		bug := knownbug.Expect(t, 153, "does not show the damage")
-		defer bug.End()
-		s.commitUnheard()
-		s.with(func() {
-			for _, move := range s.moves {
-				move.report = trace.Report{Outcome: trace.Moved, Digest: 7, Frozen: 8}
-			}
-			s.dead["r0h0"] = false
+	for frozen, want := range map[uint64]string{7: ferryv1.MemoryVerified, 8: ferryv1.MemoryDamaged, 0: ferryv1.MemoryPending} {
+		t.Run(want, func(t *testing.T) {
+			onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+				s.commitUnheard()
+				s.expectMemory(ferryv1.MemoryPending)
+				s.elect()
+				s.expectMemory(ferryv1.MemoryPending)
+				s.with(func() {
+					for _, move := range s.moves {
+						move.report = trace.Report{Outcome: trace.Moved, Digest: 7, Frozen: frozen}
+					}
+					s.dead["r0h0"] = false
+				})
+				time.Sleep(time.Minute)
+				s.expectMemory(want)
+				s.with(func() { s.dead["r0h0"] = true })
+				s.elect()
+				s.expectMemory(want)
+
+				list, err := s.events.List(t.Context(), &ferryv1.ListEventsRequest{})
+				s.must(err)
+				var told []string
+				for _, event := range list.Events {
+					if result := event.Details["memory"]; result != "" {
+						told = append(told, result)
+					}
+				}
+				if !slices.Equal(told, slices.Compact([]string{ferryv1.MemoryPending, want})) {
+					t.Errorf("the events call the memory %v", told)
+				}
+			})
 		})
-		if job := s.expect("j", ferryv1.Committed); !job.Moves[0].Damaged() {
-			bug.Errorf("the job does not show the damage: %v", job)
-		}
+	}
+}
+
+func TestAMoveThatNoLeaderHasSeenEndIsPendingWhileItsSourceIsSilent(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		release := s.hold()
+		s.submit(&ferryv1.Order{Id: "j", Move: []string{"a"}, To: "r1h0"})
+		s.awaitOpen("a")
+		time.Sleep(time.Second)
+		s.depose()
+		s.with(func() { s.dead["r0h0"] = true })
+		release()
+		time.Sleep(time.Second)
+		s.elect()
+		s.expectMemory(ferryv1.MemoryPending)
+		s.with(func() { s.dead["r0h0"] = false })
+		time.Sleep(time.Minute)
+		s.expectMemory(ferryv1.MemoryVerified)
 	})
+}
+
+func (s *stage) expectMemory(want string) {
+	s.t.Helper()
+	if job := s.expect("j", ferryv1.Committed); job.Moves[0].MemoryCheck != want {
+		s.t.Fatalf("the job should call the memory %s: %v", want, job)
+	}
 }
 
 // commitUnheard has job j move a from r0h0, which falls silent just before the commit.

@@ -80,6 +80,8 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 		slog.Info("a job has ended", "job", a.Job.ID(), "outcome", a.Job.Outcome, "took", now.Sub(a.Job.Started))
 	case job.JobRevised:
 		r.events.NoteRevisedJob(a.Job.Summary(now))
+	case job.CheckReported:
+		r.events.NoteCheck(a.Task.VM.Name, a.Task.Parent.ID(), a.Attempt)
 	case job.WarnOfSlowHost:
 		slog.Warn("a host receives slowly, and moves will avoid it for a while", "host", a.Host, "rate", a.Rate.String())
 	default:

@@ -304,7 +304,7 @@ func (s *stage) play(a *act, vm string, move fleet.Move, gate chan struct{}) {
 	})
 	switch {
 	case abort == nil:
-		a.report = trace.Report{Outcome: trace.Moved, Started: began, Took: time.Since(began), Sent: fleet.MiB}
+		a.report = trace.Report{Outcome: trace.Moved, Started: began, Took: time.Since(began), Sent: fleet.MiB, Digest: 7, Frozen: 7}
 		s.with(func() { s.copies[vm] = move.To })
 		s.edit(vm, func(v *fleet.VM) { v.Host, v.Sequence, v.Move.State = move.To, v.Sequence+1, fleet.Settled })
 	case abort.Outcome == trace.InDoubt:

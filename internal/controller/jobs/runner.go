@@ -35,6 +35,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -166,9 +167,8 @@ func (r *Runner) recordMissedMoves() {
 	for _, m := range missed {
 		calls.Go(func() {
 			request := &agentv1.SendRequest{Vm: m.Task.VM.Name, Move: m.ID}
-			if report, err := listen(ctx, r.fleet, m.From, request, func(*agentv1.Progress) {}); err == nil {
-				r.with(func(s *job.State, _ time.Time) { s.RecordMissed(m, *report) })
-			}
+			report, _ := listen(ctx, r.fleet, m.From, request, func(*agentv1.Progress) {})
+			r.with(func(s *job.State, _ time.Time) { s.RecordMissed(m, *cmp.Or(report, new(trace.Report))) })
 		})
 	}
 	calls.Wait()
@@ -210,7 +210,7 @@ func (r *Runner) Run() {
 	r.work.Go(func() { r.every(forecastInterval, r.forecast) })
 	r.work.Go(func() { r.every(watchInterval, r.watchSchedules) })
 	r.work.Go(func() { r.every(preparedProfileInterval, r.profilePrepared) })
-	r.work.Go(func() { r.every(damageInterval, func() { r.events.NoteDamaged(r.fleet.Damaged()) }) })
+	r.work.Go(func() { r.every(damageInterval, r.collectChecks) })
 	r.work.Go(func() { r.every(pruneInterval, r.prune) })
 
 	for ticks := time.Tick(tick); r.term.Err() == nil; {

@@ -41,6 +41,9 @@ const (
 	// missedReportTimeout is how long a new leader waits for sources to repeat their last reports.
 	missedReportTimeout = 500 * time.Millisecond
 
+	// longestRestForCheck bounds the wait between two requests for the result of a memory check.
+	longestRestForCheck = 10 * time.Second
+
 	// unprepareTimeout is how long a change to a VM waits for its prepared copy to be freed. It
 	// leaves time for one call to the source to fail, and for the store to elect a leader.
 	unprepareTimeout = 5 * time.Second

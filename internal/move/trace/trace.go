@@ -114,9 +114,24 @@ const NotIdentical = "the destination's memory is not identical to the source's"
 // is unharmed, but the cause is a bug or faulty hardware.
 func (r Report) AbortedAsNotIdentical() bool { return strings.Contains(r.Reason, NotIdentical) }
 
-// MissedAWrite reports whether the VM has moved, and the whole-memory check has then failed.
-func (r Report) MissedAWrite() bool {
-	return r.Outcome == Moved && r.Digest != 0 && r.Frozen != 0 && r.Digest != r.Frozen
+// The results of the whole-memory check that follows a commit.
+const (
+	Verified = "verified"
+	Pending  = "pending" // the report has no result
+	Damaged  = "damaged" // a write was missed
+)
+
+// MemoryCheck is the result of the whole-memory check. It is empty unless the VM has moved.
+func (r Report) MemoryCheck() string {
+	switch {
+	case r.Outcome != Moved:
+		return ""
+	case r.Digest == 0 || r.Frozen == 0:
+		return Pending
+	case r.Digest != r.Frozen:
+		return Damaged
+	}
+	return Verified
 }
 
 // TooLate is part of the reason for a move that was aborted because it could not have

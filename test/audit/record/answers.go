@@ -27,7 +27,7 @@ func (j *judge) checkAnswers() {
 			continue
 		} else if first := firstAnswers[id]; first == nil {
 			firstAnswers[id] = c
-		} else if said := first.Job().Outcome; (said != job.Outcome || first.Exit != c.Exit && said != "drained") && !j.Forgot(first.From, c.To) {
+		} else if said := first.Job().Outcome; (said != job.Outcome || first.Exit != c.Exit && said != "drained" && !first.Job().hasPendingCheck()) && !j.Forgot(first.From, c.To) {
 			j.broken("P48", c.To, "%v said %s, and %v said %s", first, said, c, job.Outcome)
 		}
 	}
@@ -126,7 +126,14 @@ func (j *judge) checkRefusal(c *Command) {
 	}
 }
 
+func (job Job) hasPendingCheck() bool {
+	return slices.ContainsFunc(job.Moves, func(task Task) bool { return task.MemoryCheck == "pending" })
+}
+
 func (j *judge) checkJob(c *Command, job Job) {
+	if slices.Contains([]string{"move", "drain", "undrain", "attach"}, c.Verb()) && c.Exit == 0 && job.hasPendingCheck() {
+		j.broken("P8", c.To, "%v says that a memory check is pending, which has exit code 4", c)
+	}
 	if c.Verb() == "drain" && c.Exit == 0 && job.Outcome == "drained" && !job.PowerOff.Safe {
 		j.broken("P37", c.To, "%v says that the place is not safe to power off, which has exit code 4", c)
 	}

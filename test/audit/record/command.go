@@ -112,6 +112,7 @@ type Job struct {
 type Task struct {
 	VM, From, To, State, Reason string
 	Attempts                    []Attempt
+	MemoryCheck                 string `json:"memory_check"`
 }
 
 // An Attempt is one move.

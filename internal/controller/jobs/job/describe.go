@@ -63,7 +63,7 @@ func (j *Job) Describe(now time.Time) *ferryv1.Job {
 func (t *Task) Describe() *ferryv1.Task {
 	m := &ferryv1.Task{
 		Vm: t.VM.Name, From: t.Origin, To: t.To, Memory: int64(t.VM.Memory), Within: t.Within, Policy: ferryv1.PolicyOf(t.VM.Policy),
-		State: string(t.State), Reason: t.Reason, Forecast: t.forecast, Attempts: slices.Clip(t.attempts),
+		State: string(t.State), Reason: t.Reason, Forecast: t.forecast, Attempts: slices.Clip(t.attempts), MemoryCheck: t.memoryCheck(),
 	}
 	if t.VM.Hypervisor == fleet.Libvirt {
 		m.Domain = &ferryv1.Libvirt{Bridged: int32(t.VM.Domain.Bridged)}
@@ -169,7 +169,7 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 		t.To = m.To
 		t.Within = m.Within
 		t.forecast = m.Forecast
-		t.attempts = m.Attempts
+		t.restoreAttempts(m)
 		if m.Policy != nil {
 			t.VM.Policy, _ = m.Policy.Apply(fleet.Policy{}) // only for the report; a move obeys the policy in the ledger
 		}

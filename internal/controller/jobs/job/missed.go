@@ -32,10 +32,14 @@ func (s *State) MissedMoves(known []*Job, v *View) (missed []MissedMove) {
 	return missed
 }
 
-// RecordMissed adds a move to its task, by the report that the move's source has kept.
+// RecordMissed adds a move to its task, by the report that the move's source has kept. The report
+// is zero if the source has not answered. A move that has taken the VM from where the job found it
+// is added even then, since its memory check is pending.
 func (s *State) RecordMissed(m MissedMove, report trace.Report) {
 	j := m.Task.Parent
-	if report.Sent == 0 || report.Started.Add(report.Took).Before(j.Started) {
+	if m.State == fleet.Settled && m.From == m.Task.Origin {
+		report.Outcome = trace.Moved
+	} else if report.Sent == 0 || report.Started.Add(report.Took).Before(j.Started) {
 		return
 	}
 	a := attempt.New(m.Move, report.Started)
@@ -44,6 +48,9 @@ func (s *State) RecordMissed(m MissedMove, report trace.Report) {
 	}
 	m.Task.RecordAttempt(a.Describe(report))
 	s.out.add(SaveTask{m.Task})
+	if report.Outcome == trace.Moved && report.MemoryCheck() != trace.Pending { // the move's own event may lack it
+		s.out.add(CheckReported{m.Task, m.Task.lastAttempt()})
+	}
 }
 
 func (t *Task) hasRecorded(move string) bool {

@@ -43,6 +43,7 @@ type Task struct {
 	wastedCopies int    // how many such attempts had sent memory
 
 	hasHome  bool // see State.recordHomes
+	hadMoved bool // its VM, by the record that an earlier leader left
 	forecast *ferryv1.Forecast
 	attempts []*ferryv1.Attempt // those that have ended
 	version  int                // the job's Version when the task last changed
@@ -188,6 +189,7 @@ func (t *Task) RecordForecast() {
 // for twenty minutes, so only the first attempts and the last are kept.
 func (t *Task) RecordAttempt(ended *ferryv1.Attempt) {
 	const half = keptAttempts / 2
+	ended.MemoryCheck = t.unlessDomain(ended.MemoryCheck)
 	t.attempts = append(t.attempts, ended)
 	if len(t.attempts) > keptAttempts {
 		t.attempts = append(t.attempts[:half:half], t.attempts[half+1:]...)

@@ -1,0 +1,52 @@
+package jobs
+
+import (
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// collectChecks looks for the results of the memory checks that are pending. A job does not wait
+// for a source that is silent, so its history is brought up to date here.
+func (r *Runner) collectChecks() {
+	damaged := r.fleet.Damaged()
+	r.events.NoteDamaged(damaged)
+	r.with(func(s *job.State, _ time.Time) {
+		for _, j := range fleet.InOrder(r.known) {
+			if !j.isAdmitted() {
+				continue
+			}
+			for _, vm := range damaged {
+				if task := j.ByVM[vm.Name]; task != nil {
+					s.RecordDamage(task, vm.Move.ID)
+				}
+			}
+			for _, task := range j.Tasks {
+				if pending := task.PendingCheck(); pending != nil {
+					r.startOnce("check "+pending.Id, func() { r.awaitCheck(task, pending) })
+				}
+			}
+		}
+	})
+}
+
+// awaitCheck asks a move's source for its report, until the check has a result or the job is forgotten.
+func (r *Runner) awaitCheck(task *job.Task, pending *ferryv1.Attempt) {
+	request := &agentv1.SendRequest{Move: pending.Id}
+	r.with(func(*job.State, time.Time) { request.Vm = task.VM.Name })
+	for rest, wanted := time.Duration(0), true; wanted && wait.For(r.term, rest); rest = min(rest+tick, longestRestForCheck) {
+		report, _ := listen(r.term, r.fleet, pending.From, request, func(*agentv1.Progress) {})
+		r.with(func(s *job.State, _ time.Time) {
+			e := r.known[task.Parent.ID()]
+			kept := e != nil && e.Job == task.Parent
+			if kept && report != nil {
+				s.RecordCheck(task, pending.Id, *report)
+			}
+			wanted = kept && task.PendingCheck() == pending
+		})
+	}
+}

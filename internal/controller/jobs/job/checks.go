@@ -1,0 +1,89 @@
+package job
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// CheckReported tells of a memory check whose result has come after its move had ended.
+type CheckReported struct {
+	Task    *Task
+	Attempt *ferryv1.Attempt
+}
+
+func (CheckReported) action() {}
+
+// memoryCheck is what is known of the memory that the task's VM has moved with. It is empty unless
+// one of the task's own attempts has moved the VM.
+func (t *Task) memoryCheck() string {
+	result := t.lastAttempt().GetMemoryCheck()
+	if result == "" && t.State == TaskCommitted && (t.Attempt != nil || t.hadMoved) {
+		return t.unlessDomain(ferryv1.MemoryPending) // the job has not waited for the attempt's end
+	}
+	return result
+}
+
+// unlessDomain turns a pending check into none at all for a VM that QEMU copies.
+func (t *Task) unlessDomain(result string) string {
+	if result == ferryv1.MemoryPending && t.VM.Hypervisor.Abilities().Engine == fleet.StreamEngine {
+		return ferryv1.MemoryUnverified
+	}
+	return result
+}
+
+func (t *Task) lastAttempt() *ferryv1.Attempt {
+	if len(t.attempts) == 0 {
+		return nil
+	}
+	return t.attempts[len(t.attempts)-1]
+}
+
+// PendingCheck returns the attempt that has moved the VM and ended without the result of its memory
+// check, or nil.
+func (t *Task) PendingCheck() *ferryv1.Attempt {
+	if last := t.lastAttempt(); last.GetMemoryCheck() == ferryv1.MemoryPending {
+		return last
+	}
+	return nil
+}
+
+// RecordCheck stores the result of a pending check, if the source's report of the move has one.
+func (s *State) RecordCheck(t *Task, move string, report trace.Report) {
+	if result := report.MemoryCheck(); result == ferryv1.MemoryVerified || result == ferryv1.MemoryDamaged {
+		s.endCheck(t, move, &ferryv1.Attempt{MemoryCheck: result, Digest: report.Digest, Frozen: report.Frozen})
+	}
+}
+
+// RecordDamage ends a pending check by the word of the VM's new host, which the source has told.
+func (s *State) RecordDamage(t *Task, move string) {
+	s.endCheck(t, move, &ferryv1.Attempt{MemoryCheck: ferryv1.MemoryDamaged})
+}
+
+func (s *State) endCheck(t *Task, move string, result *ferryv1.Attempt) {
+	pending := t.PendingCheck()
+	if pending == nil || pending.Id != move {
+		return
+	}
+	checked := proto.CloneOf(pending) // readers share the old attempt and its slice
+	proto.Merge(checked, result)
+	t.attempts = append(slices.Clone(t.attempts[:len(t.attempts)-1]), checked)
+	t.MarkChanged()
+	s.out.add(SaveTask{t})
+	s.out.add(CheckReported{t, checked})
+}
+
+// restoreAttempts takes a task's attempts from its record. Records from before the field
+// memory_check have only the digests.
+func (t *Task) restoreAttempts(record *ferryv1.Task) {
+	t.attempts, t.hadMoved = record.Attempts, record.MemoryCheck != ""
+	for _, a := range t.attempts {
+		if a.MemoryCheck == "" {
+			a.MemoryCheck = t.unlessDomain(a.CheckByDigests())
+		}
+	}
+}
