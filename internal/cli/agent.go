@@ -62,6 +62,8 @@ func agentCommand() *cobra.Command {
 			return badInput(errors.New("a host that takes VMs must be in a rack; pass --rack NAME"))
 		case config.GuestDirs.Check() != nil:
 			return badInput(config.GuestDirs.Check())
+		case config.Libvirt.Check() != nil:
+			return badInput(config.Libvirt.Check())
 		case config.VCPUs < 0:
 			return badInput(fmt.Errorf("--vcpus is %d; give a positive number, or leave it out", config.VCPUs))
 		case !(config.CompressionCores >= 0 && config.CompressionCores <= 1024):

@@ -3,14 +3,26 @@ package doctor
 import (
 	"context"
 	"errors"
-	"os"
+	"fmt"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// examineLibvirt finds nothing on a host that has no libvirt, or whose agent leaves it alone.
+// examineLibvirt checks that the agent's setting leads to the libvirt that runs this host's domains,
+// and that this libvirt obeys the hook. It finds nothing on a host without libvirt.
 func examineLibvirt(ctx context.Context, daemon libvirt.Daemon, markers libvirt.Markers) []Finding {
-	if _, err := os.Stat(string(daemon)); err != nil {
+	if err := daemon.Check(); err != nil {
+		return []Finding{finding("libvirt", "", err)}
+	}
+	running := daemon.Active()
+	if !daemon.HasSocket() {
+		const cure = "start libvirtd or virtqemud, and name its socket as `libvirt` in agent.yaml, or leave that key out"
+		switch {
+		case len(running) > 0:
+			return []Finding{finding("libvirt", "", fmt.Errorf("the domain %s runs here, and there is no socket at %q; %s", running[0].Name, daemon, cure))}
+		case daemon != "" && daemon != libvirt.DefaultDaemon:
+			return []Finding{finding("libvirt", "", warnf("there is no socket at %q; %s", daemon, cure))}
+		}
 		return nil
 	}
 	ctx, hangUp := context.WithTimeout(ctx, libvirt.CallTimeout)
@@ -19,7 +31,7 @@ func examineLibvirt(ctx context.Context, daemon libvirt.Daemon, markers libvirt.
 	if err == nil {
 		err = conn.CheckHook(markers)
 	}
-	if errors.Is(err, libvirt.ErrNoAnswer) {
+	if errors.Is(err, libvirt.ErrNoAnswer) && len(running) == 0 {
 		err = warning{err}
 	}
 	return []Finding{finding("libvirt", "obeys Ferry's hook", err)}

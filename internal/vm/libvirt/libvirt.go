@@ -4,12 +4,14 @@
 package libvirt
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -21,8 +23,44 @@ import (
 // A Daemon is the path of the socket of a host's libvirtd or virtqemud. It is empty if Ferry is to leave libvirt alone.
 type Daemon string
 
-// DefaultDaemon is where libvirtd listens.
+// DefaultDaemon is where libvirtd listens. It stands for virtqemud's socket too.
 const DefaultDaemon Daemon = "/run/libvirt/libvirt-sock"
+
+// Check fails if an operator's setting cannot be the path of a socket. The socket may be yet to come.
+func (d Daemon) Check() error {
+	file, err := os.Stat(string(d))
+	if d != "" && !filepath.IsAbs(string(d)) || err == nil && file.Mode().Type() != os.ModeSocket {
+		return fmt.Errorf("--libvirt is %q, which is not the path of a socket; leave it out to use libvirtd's or virtqemud's, or give a path such as %s", d, DefaultDaemon)
+	}
+	return nil
+}
+
+// sockets returns the paths to try, in order.
+func (d Daemon) sockets() []string {
+	if d == DefaultDaemon {
+		return []string{string(d), "/run/libvirt/virtqemud-sock"}
+	}
+	return []string{string(d)}
+}
+
+// HasSocket reports whether the daemon has been started or enabled on this host.
+func (d Daemon) HasSocket() bool {
+	return slices.ContainsFunc(d.sockets(), func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
+}
+
+func (d Daemon) connect(ctx context.Context) (_ net.Conn, first error) {
+	for _, path := range d.sockets() {
+		conn, err := new(net.Dialer).DialContext(ctx, "unix", path)
+		if err == nil {
+			return conn, nil
+		}
+		first = cmp.Or(first, err)
+	}
+	return nil, first
+}
 
 // ErrNoAnswer marks a failure to reach the daemon, which trying again may cure.
 var ErrNoAnswer = errors.New("libvirt does not answer")
@@ -39,7 +77,7 @@ func (d Daemon) Dial(ctx context.Context) (*Conn, error) {
 	if d == "" {
 		return nil, errors.New("the agent leaves libvirt alone; name its socket with --libvirt")
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "unix", string(d))
+	conn, err := d.connect(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w (start libvirtd, or name its socket with the agent's --libvirt)", ErrNoAnswer, err)
 	}

@@ -9,7 +9,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -21,35 +20,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
-
-// An Active is a domain that has a QEMU, running or paused.
-type Active struct {
-	Name, UUID string
-	Pid        int
-}
-
-var uuidInStatus = regexp.MustCompile(`<uuid>([0-9a-f-]{36})</uuid>`)
-
-// Active reads the daemon's files, so it is true while the daemon is down too, and costs the daemon nothing.
-func (d Daemon) Active() (domains []Active) {
-	if d == "" {
-		return nil
-	}
-	files, _ := filepath.Glob(filepath.Join(d.pidFiles(), "*.xml")) // the pattern is well formed
-	for _, file := range files {
-		active := Active{Name: strings.TrimSuffix(filepath.Base(file), ".xml")}
-		active.Pid, _ = d.Pid(active.Name) // no process has the number zero
-		if _, err := os.Stat(fmt.Sprint("/proc/", active.Pid)); err != nil {
-			continue
-		}
-		status, _ := os.ReadFile(file) // the domain may be ending
-		if match := uuidInStatus.FindSubmatch(status); match != nil {
-			active.UUID = string(match[1])
-		}
-		domains = append(domains, active)
-	}
-	return domains
-}
 
 // OwesReboot reports whether the daemon will reset a domain's guest when that powers off. No call tells that.
 func (d Daemon) OwesReboot(name string) bool {
