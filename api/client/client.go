@@ -59,7 +59,7 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 func (c *Client) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		inDoubt := false
-		err = c.atLeader(ctx, func(ctx context.Context, _ func()) (err error) {
+		err = c.atLeader(ctx, func(ctx context.Context, _ func(*ferryv1.Job)) (err error) {
 			if response, err = next(ctx, request); mayHaveActed(err) {
 				request.Header().Set(ferryv1.RepeatedHeader, "true")
 				inDoubt = request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
@@ -94,17 +94,22 @@ func mayHaveActed(err error) bool {
 	return !errors.As(err, &answer) || answer.Meta().Get(ferryv1.UnchangedHeader) == ""
 }
 
-// atLeader repeats call until a controller has answered it, or none has for the
-// client's LeaderTimeout. A long call invokes answering whenever it gets data.
-func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, answering func()) error) error {
-	var failingSince time.Time
+// atLeader repeats call until a controller has answered it, or none has for the client's
+// LeaderTimeout. A call that follows a job passes each news of it to heard. The timeout then starts
+// only at the job's deadline, since the job outlives any spell without a leader.
+func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, heard func(*ferryv1.Job)) error) error {
+	var failingSince, due time.Time
 	for {
-		leader, err := c.Leader(ctx)
+		leader, err := c.leaderAfter(ctx, max(0, time.Until(due)))
 		if err != nil {
 			return err
 		}
 		err = c.whileLeading(ctx, leader, func(ctx context.Context) error {
-			return call(ctx, func() { failingSince = time.Time{} })
+			return call(ctx, func(job *ferryv1.Job) {
+				if failingSince = (time.Time{}); job.GetDue() != nil {
+					due = job.Due.AsTime()
+				}
+			})
 		})
 		if answered(err) || ctx.Err() != nil {
 			return err
@@ -112,7 +117,7 @@ func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, an
 		c.leader.Store(nil)
 		if failingSince.IsZero() {
 			failingSince = time.Now()
-		} else if c.config.LeaderTimeout > 0 && time.Since(failingSince) > c.config.LeaderTimeout {
+		} else if c.config.LeaderTimeout > 0 && min(time.Since(failingSince), time.Since(due)) > c.config.LeaderTimeout {
 			return err
 		}
 		wait.For(ctx, leaderPollInterval)
@@ -143,14 +148,17 @@ func (c *Client) whileLeading(ctx context.Context, leader netip.Addr, call func(
 }
 
 // Leader finds the leading controller, waiting out an election.
-func (c *Client) Leader(ctx context.Context) (netip.Addr, error) {
+func (c *Client) Leader(ctx context.Context) (netip.Addr, error) { return c.leaderAfter(ctx, 0) }
+
+// leaderAfter is Leader with a timeout that starts only after grace.
+func (c *Client) leaderAfter(ctx context.Context, grace time.Duration) (netip.Addr, error) {
 	if known := c.leader.Load(); known != nil {
 		return *known, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if c.config.LeaderTimeout > 0 {
-		defer time.AfterFunc(c.config.LeaderTimeout, cancel).Stop()
+		defer time.AfterFunc(grace+c.config.LeaderTimeout, cancel).Stop()
 	}
 	type answer struct {
 		from netip.Addr
@@ -179,8 +187,8 @@ func (c *Client) Leader(ctx context.Context) (netip.Addr, error) {
 // ends or there is no point in waiting.
 func (c *Client) awaitLead(ctx context.Context, controller netip.Addr) error {
 	reason := errors.New("no answer")
-	for {
-		asking, cancel := context.WithTimeout(context.WithValue(ctx, controllerKey{}, controller), leaderPollTimeout)
+	for patience := leaderPollTimeout; ; {
+		asking, cancel := context.WithTimeout(context.WithValue(ctx, controllerKey{}, controller), patience)
 		answer, err := c.direct.GetLeader(asking, &ferryv1.GetLeaderRequest{})
 		timedOut := asking.Err() != nil
 		cancel()
@@ -191,6 +199,8 @@ func (c *Client) awaitLead(ctx context.Context, controller netip.Addr) error {
 			reason = errors.New("running, but not the leader")
 		case !timedOut:
 			reason = err
+		default:
+			patience = min(patience+leaderPollTimeout, longestLeaderPoll)
 		}
 		if !wait.For(ctx, leaderPollInterval) {
 			return reason

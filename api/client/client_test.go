@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -30,7 +31,8 @@ type scripted struct {
 	restored        atomic.Bool // so that it has no job to watch
 	finish, deposed chan struct{}
 	die             context.CancelFunc
-	refusals        int // of its first orders
+	refusals        int       // of its first orders
+	due             time.Time // of its job
 	wiped           bool
 	loseAnswer      func() // runs in place of the answer to an order
 
@@ -78,7 +80,7 @@ func (s *scripted) WatchJob(ctx context.Context, _ *ferryv1.WatchJobRequest, str
 	if s.restored.Load() {
 		return connect.NewError(connect.CodeNotFound, errors.New("no such job"))
 	}
-	stream.Send(&ferryv1.WatchJobResponse{Job: &ferryv1.Job{Moves: []*ferryv1.Task{{Vm: "a", State: ferryv1.Committed}, {Vm: "b", State: ferryv1.Copying}}}})
+	stream.Send(&ferryv1.WatchJobResponse{Job: &ferryv1.Job{Due: timestamppb.New(s.due), Moves: []*ferryv1.Task{{Vm: "a", State: ferryv1.Committed}, {Vm: "b", State: ferryv1.Copying}}}})
 	select {
 	case <-s.finish:
 		return stream.Send(&ferryv1.WatchJobResponse{Job: &ferryv1.Job{Outcome: ferryv1.Drained, Moves: []*ferryv1.Task{{Vm: "b", State: ferryv1.Committed}}}})
@@ -179,6 +181,24 @@ func TestAttachSaysThatARestoredStoreHasLostItsJob(t *testing.T) {
 	}
 	if _, err := c.Attach(t.Context(), "typo", nil); connect.CodeOf(err) != connect.CodeNotFound {
 		t.Errorf("a job that never existed gave %v", err)
+	}
+}
+
+// Bug 173.
+func TestAJobIsFollowedWithoutALeaderUntilItsDeadline(t *testing.T) {
+	const leaderTimeout = 100 * time.Millisecond
+	for left, ends := range map[time.Duration]bool{time.Hour: true, 0: false} {
+		c, first, second := twoControllers(t, leaderTimeout)
+		c.leader.Store(&c.config.Controllers[0])
+		first.due = time.Now().Add(left)
+		close(second.finish)
+		job, err := c.Attach(t.Context(), "night", func(*ferryv1.Job) {
+			first.die()
+			time.AfterFunc(5*leaderTimeout, func() { second.leading.Store(ends) })
+		})
+		if ended := err == nil && job.Outcome == ferryv1.Drained; ended != ends {
+			t.Errorf("with %v left: got %v, %v", left, job, err)
+		}
 	}
 }
 

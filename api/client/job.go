@@ -44,7 +44,7 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 	f := follower{progress: progress, until: (*ferryv1.Job).Answered}
 	given, accepted := whenGiven(ctx), false
 	submitter := &submitter{client: c, order: order, given: given}
-	err := c.atLeader(ctx, func(ctx context.Context, answering func()) (err error) {
+	err := c.atLeader(ctx, func(ctx context.Context, heard func(*ferryv1.Job)) (err error) {
 		var job *ferryv1.Job
 		if accepted {
 			job, err = c.resubmit(ctx, order, given)
@@ -55,11 +55,12 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 			return err
 		}
 		accepted = true
+		heard(job)
 		f.replace(job)
 		if f.job.Answered() {
 			return nil
 		}
-		return f.watch(ctx, c.direct, order.Id, answering)
+		return f.watch(ctx, c.direct, order.Id, heard)
 	})
 	if errors.Is(err, ErrJobLost) {
 		return nil, err
@@ -75,7 +76,7 @@ func (c *Client) Submit(ctx context.Context, order *ferryv1.Order) (job *ferryv1
 	order = proto.CloneOf(order)
 	order.Id = cmp.Or(order.Id, NewJobID())
 	submitter := &submitter{client: c, order: order, given: whenGiven(ctx)}
-	err = c.atLeader(ctx, func(ctx context.Context, _ func()) (err error) {
+	err = c.atLeader(ctx, func(ctx context.Context, _ func(*ferryv1.Job)) (err error) {
 		job, err = submitter.try(ctx)
 		return err
 	})
@@ -163,8 +164,8 @@ func (c *Client) AwaitEnd(ctx context.Context, id string) (*ferryv1.Job, error) 
 }
 
 func (c *Client) follow(ctx context.Context, id string, f follower) (*ferryv1.Job, error) {
-	err := c.atLeader(ctx, func(ctx context.Context, answering func()) error {
-		return f.watch(ctx, c.direct, id, answering)
+	err := c.atLeader(ctx, func(ctx context.Context, heard func(*ferryv1.Job)) error {
+		return f.watch(ctx, c.direct, id, heard)
 	})
 	return f.job, err
 }
@@ -178,14 +179,14 @@ type follower struct {
 	until    func(*ferryv1.Job) bool
 }
 
-func (f *follower) watch(ctx context.Context, api ferryv1.FerryServiceClient, id string, answering func()) error {
+func (f *follower) watch(ctx context.Context, api ferryv1.FerryServiceClient, id string, heard func(*ferryv1.Job)) error {
 	stream, err := api.WatchJob(ctx, &ferryv1.WatchJobRequest{Id: id})
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	for apply := f.replace; stream.Receive(); apply = f.merge {
-		answering()
+		heard(stream.Msg().Job)
 		apply(stream.Msg().Job)
 		if f.until(f.job) {
 			return nil

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -23,7 +24,7 @@ func (c *Client) Proxy() http.Handler {
 		}
 		var response *http.Response
 		var body []byte
-		err := c.atLeader(r.Context(), func(ctx context.Context, _ func()) (err error) {
+		err := c.atLeader(r.Context(), func(ctx context.Context, _ func(*ferryv1.Job)) (err error) {
 			response, body, err = c.get(ctx, r.URL.RequestURI())
 			return err
 		})

@@ -12,6 +12,9 @@ const (
 	// connection is given up. It is a guess.
 	leaderPollTimeout = 2 * time.Second
 
+	// longestLeaderPoll is what that grows to while a controller does not answer, since it may only be slow.
+	longestLeaderPoll = 6 * time.Second
+
 	// hostsReportTimeout is how long hosts get to report their VMs to a restored
 	// store, before a job that the store has lost is given up. It is a guess.
 	hostsReportTimeout = 30 * time.Second

@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/reflector"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll"
+	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
 func init() { verbs = append(verbs, controllerCommand) }
@@ -58,6 +59,7 @@ func controllerCommand() *cobra.Command {
 		c.UseDisk(census.WithTimeout(census.File(filepath.Join(node.Data, "hosts.json"))), census.File(filepath.Join(node.Data, "vms.jsonl")))
 		c.Webhooks = webhooks
 		c.Connects = controller.AgentConnects
+		priority.SetLowLatency()
 		node.Check(c.Ready)
 		node.Check(store.Monitor(ctx))
 		node.Metrics.MustRegister(c.Metrics())

@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store"
 	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
 func init() { verbs = append(verbs, storeCommand) }
@@ -37,7 +38,10 @@ from the most recent disk. Every host then reports which VMs it runs. Each such 
 called an incarnation. To start without a member that is lost, see "ferry store begin".`,
 	}
 	cmd.AddCommand(storeStatusCommand(), storeBeginCommand(), storeBackupCommand(), storeRestoreCommand())
-	return asDaemon(cmd, pki.Store, store.Run)
+	return asDaemon(cmd, pki.Store, func(ctx context.Context, node *daemon.Node) error {
+		priority.SetLowLatency()
+		return store.Run(ctx, node)
+	})
 }
 
 // A storeConsole is one run of a verb on a member's machine, as that member.

@@ -26,11 +26,12 @@ type heartbeat struct {
 	Doubt     time.Duration            `json:"doubt,omitzero"`     // see Doubt
 	Corrected time.Duration            `json:"corrected,omitzero"` // see Corrected
 	Proven    bool                     `json:"proven,omitzero"`    // see Proven
+	Lease     time.Duration            `json:"lease,omitzero"`     // how long rivals must wait for the next heartbeat
 }
 
-func newHeartbeat(o offset, members *uptimes) []byte {
+func newHeartbeat(o offset, members *uptimes, lease time.Duration) []byte {
 	now := time.Now()
-	return encode(heartbeat{rand.Text(), now.Add(o.ahead), o.ahead, members.at(now), o.doubt, o.inherited + o.correction, o.proven})
+	return encode(heartbeat{rand.Text(), now.Add(o.ahead), o.ahead, members.at(now), o.doubt, o.inherited + o.correction, o.proven, lease})
 }
 
 // A clock is what a candidate has learnt of the ledger's.

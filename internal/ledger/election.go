@@ -7,18 +7,18 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// The leader writes a heartbeat. A rival takes over once it has seen none for a
-// lease, and by then the leader has given up by itself. Each measures only
+// The leader writes heartbeats, each of which states a lease. A rival takes over once it has seen no
+// other for that long, and by then the leader has given up by itself. Each measures only
 // durations, on its own clock, and a write needs no clock to be fenced.
 const (
 	heartbeatEvery = 250 * time.Millisecond
-	lease          = 1500 * time.Millisecond
 	pollEvery      = 50 * time.Millisecond
 )
 
@@ -65,21 +65,27 @@ func (c *Client) Leader(ctx context.Context) (Leader, error) {
 // incarnation; a write made under it takes no effect once a rival is elected,
 // or the store has begun again.
 func (c *Client) Lead(ctx context.Context, self Leader, lead func(context.Context)) {
-	members := c.followUptimes(ctx)
+	if c.addrs != nil {
+		c = c.Afresh() // on c's own connections, a heartbeat would wait behind the lists that a takeover reads
+		defer c.Close()
+	}
+	me := &candidate{Client: c, self: self, members: c.followUptimes(ctx)}
 	for ctx.Err() == nil {
 		record := &ledgerv1.Record{Key: ledgerv1.LeaderKey, Value: encode(term{self, rand.Text()})}
 		var clock clock
-		incarnation, won := c.campaign(ctx, self, record.Value, &clock, members)
+		incarnation, won := me.campaign(ctx, record.Value, &clock)
 		if !won {
 			return
 		}
 		during, end := context.WithCancel(clock.attach(context.WithValue(ctx, termKey{}, &fence{record, incarnation})))
-		go func() {
+		var holding sync.WaitGroup
+		holding.Go(func() {
 			defer end()
-			c.holdOffice(during, incarnation, members)
-		}()
+			me.holdOffice(during, incarnation)
+		})
 		lead(during)
 		end()
+		holding.Wait()
 		wait.For(ctx, pollEvery)
 	}
 }
@@ -101,7 +107,18 @@ func (c *Client) Yield(during context.Context, successor Leader) error {
 	return nil
 }
 
-func (c *Client) campaign(ctx context.Context, self Leader, term []byte, clock *clock, members *uptimes) (incarnation string, won bool) {
+// A candidate is one controller's part in elections, over all its terms.
+type candidate struct {
+	*Client
+	self     Leader
+	members  *uptimes
+	renewals renewals
+
+	beat   []byte    // its last heartbeat that the store confirmed
+	expiry time.Time // of its lease
+}
+
+func (c *candidate) campaign(ctx context.Context, term []byte, clock *clock) (incarnation string, won bool) {
 	var last []byte
 	heard := time.Now()
 	for ok := true; ok; ok = wait.For(ctx, pollEvery) {
@@ -121,11 +138,15 @@ func (c *Client) campaign(ctx context.Context, self Leader, term []byte, clock *
 		}
 		clock.hear(read, asked, uptimeOf(found, time.Now()))
 		holder, _ := decode[Leader](office.Key, office.Value) // a damaged record names nobody
-		if holder != (Leader{}) && holder != self && time.Since(heard) < lease {
+		if holder != (Leader{}) && holder != c.self && time.Since(heard) < boundLease(read.Lease) {
 			continue
 		}
-		lost, err := c.write(ctx, hedgeOrdinary, found.Incarnation, change(office, term), change(beat, newHeartbeat(clock.offset(), members)))
-		if lost == nil && err == nil {
+		sent, lease := time.Now(), c.renewals.lease()
+		c.beat, c.expiry = newHeartbeat(clock.offset(), c.members, lease), sent.Add(lease)
+		if lost, err := c.write(ctx, hedgeOrdinary, found.Incarnation, change(office, term), change(beat, c.beat)); lost != nil || err != nil {
+			continue
+		}
+		if c.renewals.note(time.Since(sent)); time.Now().Before(c.expiry) {
 			return found.Incarnation, true
 		}
 	}
@@ -133,21 +154,20 @@ func (c *Client) campaign(ctx context.Context, self Leader, term []byte, clock *
 }
 
 // holdOffice writes heartbeats, and returns when the term is over.
-func (c *Client) holdOffice(ctx context.Context, incarnation string, members *uptimes) {
-	beat := &ledgerv1.Record{Key: ledgerv1.HeartbeatKey}
-	for expiry := time.Now().Add(lease); ; {
-		sent, next := time.Now(), newHeartbeat(offsetOf(ctx), members)
-		inTime, cancel := context.WithDeadline(ctx, expiry)
-		found, err := c.write(inTime, hedgeOrdinary, incarnation, change(beat, next))
+func (c *candidate) holdOffice(ctx context.Context, incarnation string) {
+	for due := time.Now(); wait.For(ctx, time.Until(due)); {
+		sent, lease := time.Now(), c.renewals.lease()
+		next := newHeartbeat(offsetOf(ctx), c.members, lease)
+
+		// A rival may go by either heartbeat until this write is confirmed, so the earlier expiry holds.
+		inTime, cancel := context.WithTimeout(ctx, min(time.Until(c.expiry), time.Until(sent.Add(lease))))
+		lost, err := c.write(inTime, hedgeOrdinary, incarnation, change(&ledgerv1.Record{Key: ledgerv1.HeartbeatKey, Value: c.beat}, next))
 		cancel()
-		switch {
-		case err != nil, found != nil && found.Incarnation != incarnation:
+		c.renewals.note(min(time.Since(due), lease))
+		if lost != nil || err != nil {
 			return
-		case found != nil:
-			beat = found.Records[0] // the one that the election wrote
-		default:
-			beat, expiry = &ledgerv1.Record{Key: beat.Key, Value: next}, sent.Add(lease)
-			wait.For(ctx, heartbeatEvery)
 		}
+		c.beat, c.expiry = next, sent.Add(lease)
+		due = time.Now().Add(max(0, heartbeatEvery-time.Since(sent)))
 	}
 }
