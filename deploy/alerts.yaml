@@ -74,6 +74,14 @@ groups:
           summary: "{{ $labels.instance }} does not vote in the store"
           runbook: docs/runbook.md#a-store-member-is-lost
 
+      - alert: FerryStoreHasNoSpareMember
+        expr: sum(ferry_store_serving) <= floor(max(ferry_store_members > 1) / 2) + 1
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "only {{ $value }} of the store's members serve; one more restart would stop every move"
+          runbook: docs/runbook.md#a-store-member-is-lost
+
       - alert: FerryNodeUnwell
         expr: ferry_healthy == 0 or up{job="ferry"} == 0
         for: 5m

@@ -28,6 +28,7 @@ tests:
       - {series: 'ferry_agent_dropped_frames_total{reason="hop_limit"}', values: 0+6000x20}
       - {series: 'ferry_store_leader', values: 0x20}
       - {series: 'ferry_store_serving', values: 0x20}
+      - {series: 'ferry_store_members', values: 3x20}
       - {series: 'up{job="ferry"}', values: 0x20}
       - {series: 'ferry_controller_endpoints_lagging', values: 3x20}
       - {series: 'ferry_agent_reflector_sessions', values: 1x20}
@@ -39,4 +40,16 @@ tests:
       - {series: 'ferry_agent_pause_seconds_bucket{le="0.064"}', values: 0+60x20}
       - {series: 'ferry_agent_pause_seconds_bucket{le="+Inf"}', values: 0+60x20}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 15}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 16}]}
+
+  - name: five store members can spare one, and not two
+    interval: 1m
+    input_series:
+      - {series: 'ferry_store_members{instance="s0"}', values: 5x40}
+      - {series: 'ferry_store_serving{instance="s0"}', values: 1x40}
+      - {series: 'ferry_store_serving{instance="s1"}', values: 1x40}
+      - {series: 'ferry_store_serving{instance="s2"}', values: 1x40}
+      - {series: 'ferry_store_serving{instance="s3"}', values: 1x20 stale}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname="FerryStoreHasNoSpareMember"})', eval_time: 20m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="FerryStoreHasNoSpareMember",alertstate="firing"})', eval_time: 35m, exp_samples: [{labels: '{}', value: 1}]}

@@ -73,6 +73,14 @@ steps: [{drain: r0}, {power_off: r0}, {undrain: r0}, {move: web, to: r0}, {drain
 	}
 }
 
+func TestADrainNeedsOnlyThreeOfFiveStoreMembers(t *testing.T) {
+	newLab(t, strings.Replace(smallRack, "racks: 3", "store_members: 5, racks: 3", 1)+`
+steps: [{wait: 2s}, {drain: r0, deadline: 60s}, {power_off: r0}]
+faults:
+  - {when: {at: 500ms}, do: crash, target: store-member}
+  - {when: {phase: copying}, do: kill, target: store-leader, for: 500ms}`).run()
+}
+
 func TestAMoveEndsWithNobodyToAsk(t *testing.T) {
 	t.Parallel()
 	for _, target := range []string{"controllers", "store"} {

@@ -24,8 +24,11 @@ func initCommand() *cobra.Command {
 you, and says where to copy each. The store, the controllers and the reflectors may
 share machines. Add hosts afterwards, with "ferry token" and "ferry join".
 
+Give a production store five members, so that one can restart while another is out for
+repair. With three, that stops every move until an operator steps in.
+
 WARNING: DIR holds every key of the cluster. Lock it away or delete it afterwards.`,
-		Example: "  ferry init cluster --store 10.0.0.1,10.0.0.2,10.0.0.3 --controllers 10.0.0.1,10.0.0.2 --reflectors 10.0.0.2,10.0.0.3",
+		Example: "  ferry init cluster --store 10.0.0.1,10.0.0.2,10.0.0.3,10.0.0.4,10.0.0.5 --controllers 10.0.0.1,10.0.0.2 --reflectors 10.0.0.2,10.0.0.3",
 		Args:    cobra.ExactArgs(1),
 	}
 	var cluster install.Cluster
@@ -48,6 +51,9 @@ WARNING: DIR holds every key of the cluster. Lock it away or delete it afterward
 					filepath.Join(dir, addr.String()), install.ConfigDir, addr, install.Units(machines[addr]...))
 			}
 			fmt.Fprintf(w, "copy %s to ~/.config/ferry, and add hosts with `ferry token`\n", filepath.Join(dir, install.OperatorDir))
+			if len(cluster.Store) < 5 {
+				fmt.Fprintln(w, "for production, give --store five members, so that one can restart while another is out for repair")
+			}
 			fmt.Fprintf(w, "WARNING: %s holds every key of the cluster. Lock it away or delete it afterwards.\n", dir)
 		})
 	})

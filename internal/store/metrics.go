@@ -42,6 +42,7 @@ func (m *member) registerMetrics() {
 		})
 	}
 	flag("ferry_store_serving", "1 while this member votes in a cluster that has a leader.", roster.Report.Serving)
+	factory.NewGauge(prometheus.GaugeOpts{Name: "ferry_store_members", Help: "How many members the store is configured to have."}).Set(float64(len(m.members)))
 	flag("ferry_store_leader", "1 while this member leads.", func(r roster.Report) bool { return r.Leads && r.Serving() })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "ferry_store_incarnation_start_time_seconds",
