@@ -114,7 +114,9 @@ func reserve(t *testing.T, cores float64, memory fleet.Bytes) {
 		others = taken.Load()
 	}
 	taken.Add(share)
+	began := time.Now()
 	t.Cleanup(func() {
+		t.Logf("ran for %.0f s on %.1f cores", time.Since(began).Seconds(), cores) // go test's own time includes the wait for them
 		taken.Add(-share)
 		shares.Release(share)
 	})
