@@ -22,6 +22,7 @@ var pure = []string{
 	"internal/controller/jobs/job",
 	"internal/controller/jobs/maintenance",
 	"internal/controller/plan",
+	"internal/controller/recovery",
 	"internal/controller/jobs/turns",
 	"internal/fleet",
 	"internal/move/allowance",

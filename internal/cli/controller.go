@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/controller"
-	"github.com/tallowmere/ferry/internal/controller/census"
+	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -56,7 +56,7 @@ func controllerCommand() *cobra.Command {
 		defer store.Close()
 		routes := reflector.NewClient(node.Identity, reflectors)
 		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store, controller.Agents(node.Identity), routes)
-		c.UseDisk(census.WithTimeout(census.File(filepath.Join(node.Data, "hosts.json"))), census.File(filepath.Join(node.Data, "vms.jsonl")))
+		c.UseDisk(backup.WithTimeout(backup.File(filepath.Join(node.Data, "hosts.json"))), backup.File(filepath.Join(node.Data, "vms.jsonl")))
 		c.Webhooks = webhooks
 		c.Connects = controller.AgentConnects
 		priority.SetLowLatency()
@@ -66,7 +66,7 @@ func controllerCommand() *cobra.Command {
 
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { c.Run(ctx); return nil })
-		pruner := reflector.Pruner{Ledger: store, Reflectors: routes, Check: c.CheckMayPrune}
+		pruner := reflector.Pruner{Ledger: store, Reflectors: routes, Check: c.CheckMayPrune, IsPoweredOff: c.IsPoweredOff}
 		g.Go(func() error { pruner.Run(ctx); return nil })
 		g.Go(func() error { return node.Serve(ctx, fleet.ControllerPort, relay.Serve(node.Store, c.Handler())) })
 		server := enroll.Server{Authority: authority, Identity: node.Identity, Ledger: store, Store: node.Store, Reflectors: reflectors, Certs: node.Certs}

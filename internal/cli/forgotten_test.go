@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
-	"github.com/tallowmere/ferry/internal/controller/census"
+	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
@@ -313,7 +313,7 @@ func TestAVMThatWasTakenFromAnAbsentHostAndThenDeletedStaysDeleted(t *testing.T)
 
 	r.setDead("r0h0", false)
 	r.register(rigHost("r0h0", 1))
-	r.await("the deletion is forgotten", func() bool { return len(must.Get(census.Absences(t.Context(), r.ledger))) == 0 })
+	r.await("the deletion is forgotten", func() bool { return len(must.Get(backup.Absences(t.Context(), r.ledger))) == 0 })
 }
 
 func TestAReturnThatFindsNoVMSaysIfTheHomesMayHaveBeenLost(t *testing.T) {

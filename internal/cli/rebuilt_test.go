@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
-	"github.com/tallowmere/ferry/internal/controller/census"
+	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/knownbug"
@@ -39,7 +39,7 @@ func revokeAndRebuild(t *testing.T, meanwhile func(r *rig)) *rig {
 }
 
 func (r *rig) listedRevocations(host string) int {
-	list, _ := census.OpenList(listAgent{rig: r, host: host}.hostList(), r.store.Authority) // it may have none yet
+	list, _ := backup.OpenList(listAgent{rig: r, host: host}.hostList(), r.store.Authority) // it may have none yet
 	return len(list.Revoked)
 }
 
@@ -59,7 +59,7 @@ func TestAHostCannotRevokeByItsList(t *testing.T) {
 	victim := pki.Peer{Role: pki.Operator, Name: "victim"}
 	var forged *agentv1.HostList
 	r := revokeAndRebuild(t, func(r *rig) {
-		list := must.Get(census.OpenList(listAgent{rig: r, host: "r0h1"}.hostList(), r.store.Authority))
+		list := must.Get(backup.OpenList(listAgent{rig: r, host: "r0h1"}.hostList(), r.store.Authority))
 		list.Edition.Number += 1 << 40
 		list.Revoked.Revoke(victim)
 		forged = must.Get(list.Sign(must.Get(pki.NewAuthority())))

@@ -11,8 +11,9 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tallowmere/ferry/internal/controller/census"
+	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
@@ -45,8 +46,8 @@ func (r *rig) startStandby(writeDisk func(path string)) {
 	disk := filepath.Join(r.TempDir(), "hosts.json")
 	writeDisk(disk)
 	mirror := inventory.New(r.ledger, r.dial)
-	taker := census.NewTaker("standby", r.ledger, mirror)
-	taker.UseDisk(census.File(disk), census.File(disk+".vms"))
+	taker := backup.New("standby", r.ledger, mirror)
+	taker.UseDisk(backup.File(disk), backup.File(disk+".vms"))
 	ctx, cancel := context.WithCancel(r.Context())
 	var running sync.WaitGroup
 	r.Cleanup(func() {
@@ -56,7 +57,7 @@ func (r *rig) startStandby(writeDisk func(path string)) {
 	running.Go(func() { mirror.Run(ctx) })
 	running.Go(func() { taker.Run(ctx) })
 	r.await("the standby is in the census", func() bool {
-		var now census.Census
+		var now recovery.State
 		_ = json.Unmarshal(must.Get(r.ledger.Document(ctx, "census")), &now) // there may be none yet
 		return slices.Contains(now.Controllers, "standby")
 	})
@@ -137,7 +138,7 @@ func TestAControllerThatMissedADeletionPutsNothingBack(t *testing.T) {
 	})
 	// The editions that it begins before the hosts are back must not hide theirs.
 	must.Do(t, r.ledger.UpdateDocument(t.Context(), "census", func(old []byte) ([]byte, error) {
-		var now census.Census
+		var now recovery.State
 		must.Do(t, json.Unmarshal(old, &now))
 		now.Edition.Number += 1000
 		return json.Marshal(now)

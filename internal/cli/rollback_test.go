@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/controller/census"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/move/handover"
@@ -79,7 +79,7 @@ func TestAMoveIsNotForgottenIfTheControllersGoBackWithTheStore(t *testing.T) {
 		r.claim("web")
 	})
 	r.await("the heralds have been heard", func() bool { // before that, no reclaimed VM moves anyway
-		var now census.Census
+		var now recovery.State
 		must.Do(t, json.Unmarshal(must.Get(r.ledger.Document(t.Context(), "census")), &now))
 		return now.Heard && now.Incarnation == r.record("web").Incarnation
 	})

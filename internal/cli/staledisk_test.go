@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -183,6 +183,12 @@ func TestNoSecondCopyBootsAfterTheStoreAndTheControllersHaveGoneBackTogether(t *
 // its own term, which can end on a busy machine, so the VM moves again after each election.
 func (r *rig) moveToR0h0(name string) {
 	var movedIn []byte // the census, which each election changes
+	movesOnDisk := func() int64 {
+		var kept recovery.Checkpoint
+		must.Do(r, json.Unmarshal(must.Get(os.ReadFile(r.disk)), &kept))
+		return kept.Moves
+	}
+	before := movesOnDisk()
 	r.await("the controller's disk shows the move", func() bool {
 		if census := must.Get(r.ledger.Document(r.Context(), "census")); !bytes.Equal(census, movedIn) {
 			movedIn = census
@@ -190,7 +196,7 @@ func (r *rig) moveToR0h0(name string) {
 				vm.Host, vm.Move = "r0h0", fleet.Move{ID: vm.Move.ID + "m", From: "r0h1", To: "r0h0", State: fleet.Settled}
 			})
 		}
-		return eventually(3*time.Second, func() bool { return bytes.Contains(must.Get(os.ReadFile(r.disk)), []byte(`"moves"`)) })
+		return eventually(3*time.Second, func() bool { return movesOnDisk() > before })
 	})
 }
 
@@ -269,23 +275,6 @@ func TestNoSecondCopyBootsIfOnlySilentHostsKnowThatTheStoreHasGoneBack(t *testin
 	r.wantBoots("web@r1h0 db@r0h0")
 }
 
-// An older controller writes the census without the fields that it does not know.
-func TestAnOlderStandbyDoesNotMakeTheStoreLookForgetful(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	r.afterPowerCut(r.store.Restart)
-	r.expect(0, "vm create web --at r1h0")
-	must.Do(t, r.ledger.UpdateDocument(t.Context(), "census", func(old []byte) ([]byte, error) {
-		var fields map[string]json.RawMessage
-		must.Do(t, json.Unmarshal(old, &fields))
-		for _, unknown := range []string{"edition", "edition_digest", "edition_since", "controllers"} {
-			delete(fields, unknown)
-		}
-		return json.Marshal(fields)
-	}))
-	r.expect(0, "vm create db --at r1h0")
-}
-
 // The route of a stopped VM whose record is older than the store's restart stays where it was.
 func TestAHostsOldAddressIsNotTakenForAForgottenHost(t *testing.T) {
 	t.Parallel()
@@ -309,8 +298,6 @@ func TestAHostsOldAddressIsNotTakenForAForgottenHost(t *testing.T) {
 // The backup is from after the change, but a host that the store has forgotten might have taken the address since.
 func TestAHostsOldAddressIsNotTakenForAForgottenHostAfterARestore(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 116, "(?s)is refused.*10.0.0.3")
-	defer bug.End()
 	r := newRig(t)
 	r.expect(0, "vm create off --at r1h0")
 	r.expect(0, "vm stop off")
@@ -330,8 +317,31 @@ func TestAHostsOldAddressIsNotTakenForAForgottenHostAfterARestore(t *testing.T) 
 		return got.code == 0 || strings.Contains(got.stdout+got.stderr, "10.0.0.3")
 	})
 	if got.code != 0 {
-		bug.Errorf("the start is refused: %+v", got)
+		t.Errorf("the start is refused: %+v", got)
 	}
+}
+
+func TestAForgottenHostIsFoundAtAnotherHostsOldAddress(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create off --at r1h0")
+	r.expect(0, "vm stop off")
+	r.expect(0, "host readdress r1h0 --addr 10.0.0.50")
+	off := r.record("off")
+	routeToOldAddress := func(mac fleet.MAC, sequence uint32) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.nextHops, r.routesInDetail = []string{"10.0.0.3"}, []*agentv1.Route{{Addr: "10.0.0.3", Vni: off.VNI, Mac: mac[:]}}
+		r.sequences.Store(mac, sequence)
+	}
+	routeToOldAddress(fleet.MAC{2, 0x77, 5: 9}, 1) // of a VM that was created there
+	r.restoreWithRoutes()
+	r.expect(3, "vm create web", "10.0.0.3")
+	routeToOldAddress(off.MAC, off.Sequence+2) // the VM was started there
+	r.expect(3, "vm start off", "10.0.0.3")
+	routeToOldAddress(off.MAC, off.Sequence)
+	r.expect(0, "vm create web")
+	r.expect(0, "vm start off")
 }
 
 // A restore has put the host's old address back for a while, and the route that was made then has the record's sequence.
@@ -357,7 +367,7 @@ func TestADrainNamesAStoppedVMThatItHasToLeave(t *testing.T) {
 	r := newRig(t)
 	r.expect(0, "vm create off --at r1h0")
 	r.expect(0, "vm stop off")
-	r.afterPowerCut(r.store.Restart)
+	r.afterPowerCut(r.restoreInPlace)
 	r.expect(0, "host down r0h0")
 	r.expect(0, "drain r1h0 --deadline 1m", "off", "has not reported")
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
-	"github.com/tallowmere/ferry/internal/controller/census"
+	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
@@ -302,7 +302,7 @@ func TestOneControllersMemoryLetsNoVMMoveAfterAWipe(t *testing.T) {
 	other := inventory.New(r.ledger, r.dial)
 	ctx, stop := context.WithCancel(t.Context())
 	go other.Run(ctx)
-	must.Get(census.NewTaker("other", r.ledger, other).Update(ctx, nil))
+	must.Get(backup.New("other", r.ledger, other).Update(ctx, nil))
 	stop()
 	r.expect(0, "vm create web --at r0h0")
 	r.wipeUnderController(map[string]string{"web": "r0h0"})
@@ -363,7 +363,10 @@ func TestARefusalAfterARestartDoesNotSayThatTheStoreWasRestored(t *testing.T) {
 	r := newRig(t)
 	r.expect(0, "vm create db --at r1h0")
 	r.expect(0, "vm stop db")
-	r.afterPowerCut(r.store.Restart)
+	r.afterPowerCut(func() {
+		r.store.Restart()
+		must.Do(t, os.Remove(r.disk)) // so nothing shows that the store has lost nothing
+	})
 	r.expect(3, "vm start db", "has restarted or been restored", "r0h0")
 	r.expect(0, "host down r0h0")
 	r.expect(3, "vm start db", "has restarted or been restored", "--fenced")

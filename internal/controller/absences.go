@@ -7,14 +7,15 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/tallowmere/ferry/internal/controller/census"
+	"github.com/tallowmere/ferry/internal/controller/backup"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // noteDeletion notes the hosts that are away, and may keep a record of the VM, which has been deleted.
-// The caller must then call heraldDeletions. See census.Absence.
+// The caller must then call checkpointDeletions. See backup.Absence.
 //
 // If the record was unproven, any host that has not reported may keep a later one. The tombstones
 // then cover every permit that has been issued so far.
@@ -22,7 +23,7 @@ func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM, wasUnproven 
 	if !vm.Hypervisor.Abilities().Boots {
 		return nil
 	}
-	absence := census.Absence{VM: vm.Name}
+	absence := backup.Absence{VM: vm.Name}
 	absence.Hosts = slices.DeleteFunc([]string{vm.Host, vm.Move.From, vm.Move.To}, func(name string) bool {
 		h, _ := c.fleet.Host(name)
 		return !h.HasAgent() || !h.Down && !h.Report.Silent()
@@ -48,36 +49,27 @@ func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM, wasUnproven 
 			return err
 		}
 	}
-	return census.NoteAbsence(ctx, c.ledger, absence)
+	return backup.NoteAbsence(ctx, c.ledger, absence)
 }
 
-// heraldDeletions must follow the deletion of VMs, even if the caller has given up. A controller that
+// checkpointDeletions must follow the deletion of VMs, even if the caller has given up. A controller that
 // has missed it, and outlives this one's disk, then learns from the hosts that its register is out of date.
-func (c *Controller) heraldDeletions(call context.Context, vms ...string) error {
+func (c *Controller) checkpointDeletions(vms ...string) error {
 	t, err := c.leading()
 	if err != nil {
 		return err
 	}
-	ctx := t.detach(call)
-	if err := c.hearHeraldsOnce(ctx); err != nil {
-		return err
-	}
-	current, err := c.census.Update(ctx, func(next *census.Census) { next.NoteDeletion(vms) })
-	if err != nil {
-		return err
-	}
-	c.census.SaveRecords(ctx, current)
-	return c.shareHostListNow(ctx)
+	return c.checkpoints().Take(t.ctx, func(next *recovery.State) { next.NoteDeletion(vms) })
 }
 
 // keepEndingAbsences has the hosts that are back read what they have missed. It returns when the term ends.
 func (c *Controller) keepEndingAbsences(ctx context.Context) {
 	for wait.For(ctx, endAbsencesInterval) {
-		absences, err := census.Absences(ctx, c.ledger)
+		absences, err := backup.Absences(ctx, c.ledger)
 		for _, a := range absences {
 			for _, host := range a.Hosts {
 				if err == nil && c.hasHeardOf(ctx, a.VM, host) {
-					err = census.EndAbsence(ctx, c.ledger, a.VM, host)
+					err = backup.EndAbsence(ctx, c.ledger, a.VM, host)
 				}
 			}
 		}

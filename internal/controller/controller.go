@@ -25,12 +25,14 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/boundary"
-	"github.com/tallowmere/ferry/internal/controller/census"
+	"github.com/tallowmere/ferry/internal/controller/backup"
+	"github.com/tallowmere/ferry/internal/controller/checkpoint"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/page"
 	"github.com/tallowmere/ferry/internal/controller/reach"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/controller/routefeed"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -51,7 +53,7 @@ type Controller struct {
 	ledger *ledger.Client
 	fleet  *inventory.Inventory // a standby keeps it too, to take over at once
 	routes Routes
-	census *census.Taker
+	backup *backup.Backup
 
 	confirmed *confirmations
 	reach     *reach.Candidate
@@ -66,12 +68,7 @@ type Controller struct {
 	adopting     sync.Map // see takeAdoptionTurn
 	edited       sync.Map // see runsEdited
 
-	sharedHostList   atomic.Pointer[fleet.Edition] // see shareHostListNow
-	stalledHostLists sync.Map                      // has the hosts that have failed to show their lists
-	slowKeepers      sync.Map                      // has those that did not take the last list in time
-
-	newPermits     chan newPermit // see heraldPermit
-	heraldedSerial atomic.Int64   // this term has told the heralds of the serials up to it
+	taker atomic.Pointer[checkpoint.Taker] // of the present term, or the last
 
 	checks atomic.Int32 // how many calls are waiting for a place to be safe to power off
 
@@ -87,9 +84,6 @@ type term struct {
 	events *events.Log
 	mender *routeMender
 
-	heralded        atomic.Bool // this term has begun an edition of the list of hosts
-	heraldInherited sync.Once
-
 	reboots  sync.Map // by VM: the *rebootTurn that is under way
 	consoles sync.Map // has each consoleSession that this term has recorded
 }
@@ -98,14 +92,14 @@ type term struct {
 func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
 	hosts := inventory.New(store, agents)
 	confirmed := &confirmations{routes: routes, inventory: hosts}
-	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, census: census.NewTaker(self.Name, store, hosts), confirmed: confirmed, authority: authority, newPermits: make(chan newPermit)}
+	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, backup: backup.New(self.Name, store, hosts), confirmed: confirmed, authority: authority}
 	connects := func(ctx context.Context, h fleet.Host) bool { return c.Connects != nil && c.Connects(ctx, h) }
 	c.reach = &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts, confirmed, connects}}
 	return c
 }
 
 // UseDisk lets the list of hosts, and a copy of the VMs' records, outlast a restart of the controller. Call it before Run.
-func (c *Controller) UseDisk(hosts census.Disk, records census.Log) { c.census.UseDisk(hosts, records) }
+func (c *Controller) UseDisk(hosts backup.Disk, records backup.Log) { c.backup.UseDisk(hosts, records) }
 
 // Agents reaches each host's agent at its port, and checks that it is that host.
 func Agents(id *pki.Identity) inventory.Dial {
@@ -118,7 +112,7 @@ func Agents(id *pki.Identity) inventory.Dial {
 func (c *Controller) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	background.Go(func() { c.fleet.Run(ctx) })
-	background.Go(func() { c.census.Run(ctx) })
+	background.Go(func() { c.backup.Run(ctx) })
 	background.Go(func() { c.reach.AnswerLeader(ctx) })
 	c.ledger.Lead(ctx, c.self, c.lead)
 	background.Wait()
@@ -129,12 +123,13 @@ func (c *Controller) lead(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer resign()
+	c.taker.Store(checkpoint.New(ctx, c.backup, c.fleet, c.authority))
 	c.fleet.ExpireReports()
 	background.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
 	background.Go(func() { c.keepRetractingFalseDowns(ctx) })
 
 	// The last leader may have written a VM's record, and died before it raised the count.
-	inherited, err := c.census.Update(ctx, (*census.Census).Raise)
+	inherited, err := c.backup.Update(ctx, (*recovery.State).Raise)
 	if err := cmp.Or(err, c.inheritVouched(ctx)); err != nil {
 		slog.Warn("this controller was elected, but could not read which hosts have reported", "error", err)
 		return
@@ -143,11 +138,8 @@ func (c *Controller) lead(ctx context.Context) {
 	c.fleet.NoteReserved(inherited.Reserved)
 	c.fleet.TakeOverClock(ctx)
 	background.Go(func() { c.keepSavingVouched(ctx) })
-	background.Go(func() { c.keepCompletingCensus(ctx) })
-	background.Go(func() { c.keepSharingHostList(ctx) })
-	background.Go(func() { c.keepCountingMoves(ctx) })
-	background.Go(func() { c.keepHeraldingPermits(ctx) })
-	background.Go(func() { c.hearHeralds(ctx) })
+	background.Go(c.checkpoints().Run)
+	background.Go(func() { c.keepRecovering(ctx) })
 	background.Go(func() { c.keepEndingAbsences(ctx) })
 
 	eventLog, err := events.Open(ctx, c.ledger, c.self.Name)
@@ -157,7 +149,7 @@ func (c *Controller) lead(ctx context.Context) {
 	}
 	background.Go(func() { eventLog.Run(c.fleet.VM, c.Webhooks) })
 
-	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority, c.heraldPermit, eventLog, c.routes, c.reassign)
+	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority, c.checkpoints().NotePermit, eventLog, c.routes, c.reassign)
 	if err != nil {
 		slog.Warn("this controller was elected, but could not take over", "error", err)
 		return
@@ -184,6 +176,9 @@ func (c *Controller) lead(ctx context.Context) {
 	defer c.term.Store(nil)
 	runner.Run()
 }
+
+// checkpoints is only for a controller that leads, or has led.
+func (c *Controller) checkpoints() *checkpoint.Taker { return c.taker.Load() }
 
 // Ready says why the controller could not lead, if it could not.
 func (c *Controller) Ready() error {

@@ -274,7 +274,7 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 		if !vm.existed {
 			vms[i].Spec = c.signNewSettings(ctx, vm.Spec)
 			vms[i].Sequence = max(vm.Sequence, floor.Sequence+1)
-			vms[i].Permit = c.authority.PermitToRun(c.fleet.AboveForgottenPermits(vms[i].VM))
+			vms[i].Permit = c.permitToRun(vms[i].VM)
 			records = append(records, vms[i].VM)
 		}
 	}
@@ -326,7 +326,7 @@ func (c *Controller) withdrawRecord(ctx context.Context, vm fleet.VM) error {
 		return err
 	}
 	_, _, err = c.ledger.Delete(ctx, entry)
-	return errors.Join(err, c.heraldDeletions(ctx, vm.Name))
+	return errors.Join(err, c.checkpointDeletions(vm.Name))
 }
 
 // boot has a VM's host boot it, unless it runs already.
@@ -343,10 +343,10 @@ func (c *Controller) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 		return vm, nil // the reflectors announce it from its record
 	}
 	c.fleet.SetBooted(vm.Name, false)
-	if vm.Hypervisor != fleet.External {
-		c.heraldInheritedVMs(vm.Name)
-	}
 	vm, err := c.identifyDisk(ctx, vm)
+	if err == nil && vm.Hypervisor != fleet.External {
+		err = c.checkpoints().Cover(ctx)
+	}
 	if err != nil {
 		return vm, err
 	}

@@ -72,7 +72,7 @@ func (c *Controller) recordDisk(ctx context.Context, vm fleet.VM) (fleet.VM, err
 	if err := c.checkNobodyTookDisk(ctx, next, otherDisks); err != nil {
 		return vm, err
 	}
-	next.Permit = c.authority.PermitToRun(c.fleet.AboveForgottenPermits(next)) // which giveOut reserves
+	next.Permit = c.permitToRun(next)
 	swapped := false
 	err = c.giveOut(ctx, func(ctx context.Context) (err error) {
 		_, swapped, err = c.ledger.Swap(ctx, ledger.Entry{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()}, next)

@@ -76,8 +76,8 @@ func (c *Controller) ForgottenHosts() (hosts []fleet.Host) {
 
 // LedgerIsWhole reports whether no VM's record is still to be put back. A standby can tell that too.
 func (c *Controller) LedgerIsWhole(ctx context.Context) bool {
-	current, err := c.census.Update(ctx, nil)
-	return err == nil && current.IsWhole()
+	current, err := c.backup.Update(ctx, nil)
+	return err == nil && !current.Recovering()
 }
 
 // CheckMayPrune fails unless this controller leads, and every VM that exists has a record that is above its tombstone.
@@ -89,24 +89,30 @@ func (c *Controller) CheckMayPrune(ctx context.Context) error {
 		return err
 	}
 	for _, h := range c.fleet.Hosts("") {
-		if h.Down && h.HasAgent() { // even a fenced one, whose stopped VMs the store may have forgotten
-			return fmt.Errorf("%s is declared down; bring it back, or remove it with `ferry host remove`", h.Name)
+		if _, mayKeepRecords := c.fleet.Fenced(h.Name); mayKeepRecords && h.HasAgent() {
+			return fmt.Errorf("%s was fenced during a recovery, and may keep stopped VMs that the store has forgotten; bring it back, or remove it with `ferry host remove`", h.Name)
 		}
 	}
 	_, err := c.auditRecords(ctx)
 	return err
 }
 
+// IsPoweredOff reports whether an operator has fenced a host, and it has stayed down since.
+func (c *Controller) IsPoweredOff(host string) bool {
+	poweredOff, _ := c.fleet.Fenced(host)
+	return poweredOff
+}
+
 // addressesInUse fails unless the ledger is known to have every VM of which a host holds a copy.
 func (c *Controller) addressesInUse(ctx context.Context) (*audit.Addresses, error) {
-	census, err := c.completeCensus(ctx)
+	state, err := c.advanceRecovery(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if unvouched := c.fleet.Unvouched(); len(unvouched) > 0 {
+	if unvouched := c.fleet.Unvouched(); len(unvouched) > 0 && !c.fleet.IsIntact() {
 		return nil, fmt.Errorf("its VM may run on %s, which has not reported since the store began again; start that host's agent, or confirm that it is powered off, and run ferry host down %[1]s --fenced", unvouched[0].Name)
 	}
-	if !census.IsWhole() {
+	if state.Recovering() {
 		return nil, errors.New("the hosts are still reporting their VMs; audit again")
 	}
 	// Only now does the inventory show all that those hosts have claimed.

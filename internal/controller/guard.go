@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"time"
 
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -80,17 +78,13 @@ func (c *Controller) giveOut(call context.Context, write func(context.Context) e
 		return err
 	}
 	ctx := t.detach(call)
-	t.heralded.Store(true)
 	errWrite := write(ctx)
-	current, errCount := c.census.Update(ctx, func(next *census.Census) { // which also brings the inventory up to date
-		next.NoteGivenOut()
-		next.Reserve(max(time.Now().UnixMicro(), next.ReservedBefore+1, c.fleet.NextSerial())) // for the permits of new VMs
-	})
-	c.census.SaveRecords(ctx, current)
+	errCount := c.fleet.Sync(ctx) // so that the checkpoint counts as covering the write
+	if errCount == nil {
+		errCount = c.checkpoints().Take(ctx, (*recovery.State).Raise)
+	}
 	if errors.Is(errWrite, ledger.ErrUnavailable) || errCount != nil {
 		t.resign()
-	} else if err := c.shareHostListNow(ctx); err != nil {
-		slog.Warn("cannot give the hosts the list of hosts yet", "error", err)
 	}
 	return cmp.Or(errWrite, errCount)
 }

@@ -15,11 +15,11 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -86,14 +86,14 @@ func (c *Controller) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostRequ
 	if err := c.checkHasNoVMs(req.Name); err != nil {
 		return nil, err
 	}
-	current, err := c.completeCensus(ctx)
+	current, err := c.advanceRecovery(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if !current.IsWhole() && c.isUnvouched(req.Name) {
+	if current.Recovering() && c.isUnvouched(req.Name) {
 		return nil, errorf(connect.CodeFailedPrecondition, "%s has not reported since the store was wiped or restored, and may run VMs that the ledger does not show\n  try: start its agent; or confirm that it is powered off, and run ferry host down %[1]s --fenced; then repeat this command", req.Name)
 	}
-	if vm, err := c.census.YetToPutBack(ctx, current, req.Name); err != nil || vm != "" {
+	if vm, err := c.backup.YetToPutBack(ctx, current, req.Name); err != nil || vm != "" {
 		return nil, cmp.Or(err, errorf(connect.CodeFailedPrecondition, "%s has VMs that the store has forgotten, such as %s, and they are put back once every host has reported\n  try: for each host that `ferry host list` shows as unreachable, start its agent, or confirm that it is powered off and run ferry host down NAME --fenced; then start or delete those VMs, and repeat this command", req.Name, vm))
 	}
 	err = t.jobs.WithRoom(func(plan.Fleet) error { // so that no VM is placed meanwhile
@@ -112,7 +112,7 @@ func (c *Controller) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostRequ
 	if err != nil {
 		return nil, err
 	}
-	_, err = c.census.Update(ctx, func(next *census.Census) { next.Overrule(req.Name) })
+	_, err = c.backup.Update(ctx, func(next *recovery.State) { next.Overrule(req.Name) })
 	return &ferryv1.RemoveHostResponse{}, err
 }
 
@@ -169,7 +169,7 @@ func (c *Controller) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsReques
 		return nil, err
 	}
 	if req.Fenced {
-		if err := c.checkMayFence(ctx, req, hostNames(hosts)); err != nil {
+		if err := c.checkMayFence(ctx, req, inventory.Names(hosts)); err != nil {
 			return nil, err
 		}
 	}
@@ -192,12 +192,12 @@ func (c *Controller) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsReques
 			h.Down = *req.Down
 		}
 	}
-	if err := c.ledger.UpdateHosts(ctx, hostNames(hosts), mark); err != nil {
+	if err := c.ledger.UpdateHosts(ctx, inventory.Names(hosts), mark); err != nil {
 		return nil, err
 	}
-	described, err := c.describeChangedHosts(ctx, t, hostNames(hosts), req.GetDown())
+	described, err := c.describeChangedHosts(ctx, t, inventory.Names(hosts), req.GetDown())
 	if req.Fenced && err == nil {
-		c.fleet.Fence(incarnation, hostNames(hosts))
+		c.fleet.Fence(incarnation, inventory.Names(hosts))
 		_, err = c.saveVouched(ctx)
 	}
 	return &ferryv1.MarkHostsResponse{Hosts: described}, err
@@ -241,14 +241,6 @@ func (c *Controller) keepRetractingFalseDowns(ctx context.Context) {
 	for wait.For(ctx, retractDownInterval) {
 		c.retractFalseDowns(ctx)
 	}
-}
-
-func hostNames(hosts []inventory.Host) []string {
-	names := make([]string, len(hosts))
-	for i, h := range hosts {
-		names[i] = h.Name
-	}
-	return names
 }
 
 func describeHosts(hosts []inventory.Host, reserved map[string]fleet.Bytes) []*ferryv1.Host {

@@ -26,6 +26,9 @@ func (c *Controller) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobReques
 		// The wait for the hosts' reports must not put off the order's deadline.
 		req.Waited = durationpb.New(req.Waited.AsDuration() + time.Since(began))
 	}
+	if !req.GetOrder().GetDryRun() {
+		c.checkpoints().NoteOrder()
+	}
 	job, err := t.jobs.Submit(ctx, req, daemon.Caller(ctx).Name)
 	return &ferryv1.SubmitJobResponse{Job: job}, err
 }
@@ -57,7 +60,7 @@ func (c *Controller) GetJob(ctx context.Context, req *ferryv1.GetJobRequest) (*f
 	}
 	job, err := t.jobs.Get(req.Id)
 	if unknown := new(connect.Error); errors.As(err, &unknown) && unknown.Code() == connect.CodeNotFound {
-		current, err := c.census.Update(ctx, nil)
+		current, err := c.backup.Update(ctx, nil)
 		if err != nil {
 			return nil, err
 		}

@@ -34,7 +34,7 @@ func (c *Controller) Undrain(ctx context.Context, req *ferryv1.UndrainRequest) (
 	if err != nil && !slices.ContainsFunc(t.jobs.Maintenances(), func(m *ferryv1.Maintenance) bool { return m.Place == req.Place }) {
 		return nil, err // a maintenance can still be ended after its hosts have been removed
 	}
-	names := hostNames(hosts)
+	names := inventory.Names(hosts)
 	lifted, err := t.jobs.Undrain(ctx, req.Place, names)
 	if err != nil {
 		return nil, err

@@ -28,7 +28,7 @@ func (c *Controller) outbidForgottenRoutes(ctx context.Context, t *term, wanted 
 	if len(chosen) == 0 {
 		return nil
 	}
-	c.askHostsNotYetAsked(ctx)
+	c.fleet.AskUnasked(ctx)
 	if !c.needsMending(t.mender, true) {
 		return nil
 	}
@@ -65,7 +65,7 @@ func (c *Controller) forgottenServers(ctx context.Context, t *term) (servers []f
 	if len(speakers) == 0 || !c.fleet.StoreHasEverForgotten() {
 		return nil, nil
 	}
-	c.askHostsNotYetAsked(ctx)
+	c.fleet.AskUnasked(ctx)
 	if !c.needsMending(t.mender, true) {
 		return nil, nil
 	}

@@ -15,7 +15,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/audit"
-	"github.com/tallowmere/ferry/internal/controller/census"
+	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/plan"
@@ -419,7 +419,7 @@ func (c *Controller) confirmAbsent(ctx context.Context, vm fleet.VM) error {
 		return nil
 	}
 	if host.Down && host.Report.Silent() {
-		return census.NoteAbsence(ctx, c.ledger, census.Absence{VM: vm.Name, Hosts: []string{vm.Host}})
+		return backup.NoteAbsence(ctx, c.ledger, backup.Absence{VM: vm.Name, Hosts: []string{vm.Host}})
 	}
 	agent, err := c.fleet.Agent(vm.Host)
 	if err == nil {
@@ -444,11 +444,13 @@ func (c *Controller) renew(ctx context.Context, vm fleet.VM, edit func(next *fle
 	if next.Signed.Serial == 0 {
 		next.Spec = c.signSettings(ctx, next)
 	}
-	var err error
-	if next.Permit, err = c.permitToRun(ctx, next); err != nil {
-		return vm, err
-	}
+	next.Permit = c.permitToRun(next)
 	return c.replace(ctx, vm, next)
+}
+
+// permitToRun issues a permit that outranks any which the store has forgotten, whatever the clock says.
+func (c *Controller) permitToRun(vm fleet.VM) fleet.Permit {
+	return c.authority.PermitToRun(c.fleet.AboveForgottenPermits(vm))
 }
 
 // replace swaps a VM's record, and returns once the inventory shows the new one.

@@ -64,8 +64,8 @@ func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string) (
 	if err != nil {
 		return nil, err
 	}
-	open := t.jobs.OpenHosts(hostNames(hosts))
-	inbound := c.movesTowards(hostNames(hosts))
+	open := t.jobs.OpenHosts(inventory.Names(hosts))
+	inbound := c.movesTowards(inventory.Names(hosts))
 	unaccounted := c.fleet.Survey(ctx, place)
 	blockers, err := c.copiesAt(ctx, place)
 	if err != nil {
@@ -82,11 +82,11 @@ func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string) (
 	if err != nil || ctx.Err() != nil {
 		return nil, cmp.Or(err, ctx.Err())
 	}
-	open = append(open, t.jobs.OpenHosts(hostNames(hostsNow))...)
+	open = append(open, t.jobs.OpenHosts(inventory.Names(hostsNow))...)
 	if len(open) > 0 {
 		blockers = append(blockers, c.openBlocker(place, open[0]))
 	}
-	if !slices.Equal(hostNames(hosts), hostNames(hostsNow)) {
+	if !slices.Equal(inventory.Names(hosts), inventory.Names(hostsNow)) {
 		blockers = append(blockers, &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: "the hosts of " + place + " changed during the check", Cure: "check again"})
 	}
 	if len(blockers) == 0 {
@@ -191,7 +191,7 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 	if err != nil {
 		return nil, err
 	}
-	withAgents := hostNames(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.HasAgent() }))
+	withAgents := inventory.Names(slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.HasAgent() }))
 	c.fleet.Ask(ctx, withAgents...)
 	c.retractFalseDowns(ctx) // now, since the next check may find the agent stopped
 	if err := c.fleet.Sync(ctx); err != nil {

@@ -7,8 +7,8 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -46,17 +46,17 @@ func (c *Controller) ReaddressHost(ctx context.Context, req *ferryv1.ReaddressHo
 	if err := c.ledger.UpdateHosts(ctx, []string{host.Name}, func(h *fleet.Host) { h.Addr = addr }); err != nil {
 		return nil, err
 	}
-	overrule := func(next *census.Census) {
+	overrule := func(next *recovery.State) {
 		next.Overrule(host.Name)
 		if host.Addr != addr && !host.FalseAddress {
-			next.Vacated = append(next.Vacated, host.Addr)
+			next.Vacate(host.Addr)
 		}
 	}
-	if _, err := c.census.Update(ctx, overrule); err != nil {
+	if _, err := c.backup.Update(ctx, overrule); err != nil {
 		return nil, err
 	}
 	c.fleet.Ask(ctx, host.Name)
-	if err := c.shareHostListNow(ctx); err != nil {
+	if err := c.checkpoints().Take(ctx, func(*recovery.State) {}); err != nil { // which the host gets at its new address
 		return nil, err
 	}
 	host, _ = c.fleet.Host(host.Name)
@@ -91,8 +91,8 @@ func (c *Controller) checkOldMachineIsGone(ctx context.Context, host inventory.H
 func (c *Controller) restoreAddresses(ctx context.Context) error {
 	c.addressing.Lock()
 	defer c.addressing.Unlock()
-	c.askHostsNotYetAsked(ctx) // one may have a list with the new address
-	current, err := c.readHostLists(ctx)
+	c.fleet.AskUnasked(ctx) // one may have a list with the new address
+	current, err := c.checkpoints().ReadLists(ctx)
 	for _, missing := range current.Missing {
 		if h, _ := c.fleet.Host(missing.Name); err == nil && h.FalseAddress && !h.Forgotten {
 			err = c.ledger.UpdateHosts(ctx, []string{h.Name}, func(h *fleet.Host) { h.Addr = missing.Addr })

@@ -49,7 +49,7 @@ func (c *Controller) rebootVM(ctx context.Context, t *term, name string, grace t
 
 // resumeReboot finishes a reboot that an earlier leader has stored.
 func (c *Controller) resumeReboot(ctx context.Context, t *term, r storedReboot) error {
-	current, err := c.census.Update(ctx, nil)
+	current, err := c.backup.Update(ctx, nil)
 	if err != nil {
 		t.resign()
 		return err

@@ -62,13 +62,13 @@ func (c *Controller) renewal(ctx context.Context, name string) uint32 {
 // auditCopies finds the VMs that run on a host to which the ledger does not give them.
 func (c *Controller) auditCopies(ctx context.Context) (found []*ferryv1.WrongRecord, err error) {
 	hosts := slices.DeleteFunc(c.fleet.Hosts(""), func(h inventory.Host) bool { return !h.HasAgent() || h.Down })
-	for names := range slices.Chunk(hostNames(hosts), hostsAskedAtOnce) {
+	for names := range slices.Chunk(inventory.Names(hosts), hostsAskedAtOnce) {
 		c.fleet.Ask(ctx, names...)
 	}
 	if err := c.fleet.Sync(ctx); err != nil {
 		return nil, err
 	}
-	for _, name := range hostNames(hosts) {
+	for _, name := range inventory.Names(hosts) {
 		host, _ := c.fleet.Host(name)
 		for _, held := range host.Report.Copies {
 			record, _ := c.fleet.VM(held.Vm)
@@ -150,10 +150,7 @@ func (c *Controller) takeFromRevokedHost(ctx context.Context, name string, entry
 	if err != nil {
 		return "", err
 	}
-	if vm, err = c.vouchFor(ctx, vm); err != nil {
-		return "", err
-	}
-	return c.rewrite(ctx, entry, vm)
+	return c.rewrite(ctx, entry, c.vouchFor(vm))
 }
 
 // raise puts a VM's sequence above the one given, so that its route replaces any other.
@@ -176,19 +173,17 @@ func (c *Controller) raise(ctx context.Context, name string, above uint32) (done
 	}
 	// The route that is outbid may be the true one, of a host that has yet to claim the VM.
 	if vm.Hypervisor == fleet.External || c.checkRunsNowhereElse(ctx, vm, false) == nil {
-		if vm, err = c.vouchFor(ctx, vm); err != nil {
-			return "", err
-		}
+		vm = c.vouchFor(vm)
 	}
 	return c.rewrite(ctx, entry, vm)
 }
 
 // vouchFor gives a record a new permit, after which no other host can overrule it.
-func (c *Controller) vouchFor(ctx context.Context, vm fleet.VM) (_ fleet.VM, err error) {
+func (c *Controller) vouchFor(vm fleet.VM) fleet.VM {
 	vm.Reclaimed = false
 	vm.AbortPresumed = false
-	vm.Permit, err = c.permitToRun(ctx, vm)
-	return vm, err
+	vm.Permit = c.permitToRun(vm)
+	return vm
 }
 
 // rewrite replaces a record by vm, and tells its host.

@@ -35,7 +35,7 @@ func (c *Controller) checkSettingsAreLatest(ctx context.Context, vms []fleet.VM)
 		if vm.Incarnation == c.fleet.Incarnation() {
 			continue
 		}
-		if current, err := c.completeCensus(ctx); err != nil || current.IsWhole() {
+		if current, err := c.advanceRecovery(ctx); err != nil || !current.Recovering() {
 			return err
 		}
 		if err := c.checkLedgerIsWhole(ctx, "later settings than the record of "+vm.Name); err != nil {

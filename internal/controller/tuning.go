@@ -74,11 +74,8 @@ const (
 	// vouched, which takes about 50 kB for 4,000 hosts. It is a guess.
 	saveVouchedInterval = 2 * time.Second
 
-	// completeCensusInterval is how often the leader looks whether every host has reported. It is a guess.
-	completeCensusInterval = time.Second
-
-	// countMovesInterval is how soon after a move the controllers' disks show it. It is a guess.
-	countMovesInterval = time.Second
+	// recoveryInterval is how often the leader looks whether every host has reported. It is a guess.
+	recoveryInterval = time.Second
 
 	// endAbsencesInterval is how soon a host that is back hears of the VMs that it has lost meanwhile. It is a guess.
 	endAbsencesInterval = 5 * time.Second
@@ -122,18 +119,6 @@ const (
 
 	// maxBuriedOnOneWord is how many tombstones a leader writes by itself for what only one endpoint has.
 	maxBuriedOnOneWord = 4096
-)
-
-// Giving the hosts the list of hosts, which takes about 30 kB for 4,000. All are guesses.
-const (
-	hostListTimeout = time.Second
-
-	// maxHeralds is how many hosts hear of each creation and move. Controllers must agree on it.
-	maxHeralds = 16
-
-	// The others get it at the pace at which they are polled.
-	shareHostListInterval = time.Second
-	hostListsGivenAtOnce  = 500
 )
 
 // maxNeighboursAsked is how many hosts of a silent host's rack are asked for a disk that only that rack may see. It is a guess.

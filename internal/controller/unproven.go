@@ -12,8 +12,8 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/audit"
-	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -41,24 +41,24 @@ func awaitReports(ctx context.Context, check func() (mayPass bool, err error)) e
 
 // findGapInLedger also says whether the gap may close without an operator.
 func (c *Controller) findGapInLedger(ctx context.Context, subject string) (mayPass bool, err error) {
-	current, err := c.completeCensus(ctx)
-	if err == nil && current.IsWhole() && !current.Searched { // any host may have a newer list
-		c.askHostsNotYetAsked(ctx)
-		current, err = c.completeCensus(ctx)
+	current, err := c.advanceRecovery(ctx)
+	if err == nil && !current.Recovering() && !current.Searched { // any host may have a newer list
+		c.fleet.AskUnasked(ctx)
+		current, err = c.advanceRecovery(ctx)
 	}
 	if err != nil {
 		return false, err
 	}
-	if !current.IsWhole() {
+	if current.Recovering() {
 		return c.blameUnvouched(subject)
 	}
 	if current.Searched {
 		return false, nil
 	}
-	if unread := c.hostsWithNewerLists(current); len(unread) > 0 {
+	if unread := c.checkpoints().UnreadLists(current); len(unread) > 0 {
 		return true, errorf(connect.CodeFailedPrecondition, "%s may know of a forgotten host on which a VM has %s, and has not shown its list of hosts\n  try: repeat this command in a few seconds; if that does not help, run `ferry doctor` on %[1]s, or stop its agent", unread[0].Name, subject)
 	}
-	if unheard := c.unheardHeralds(); len(unheard) > 0 {
+	if unheard := c.checkpoints().UnheardHeralds(); len(unheard) > 0 {
 		if unvouched := c.fleet.Unvouched(); len(unvouched) > 0 {
 			return !unvouched[0].Down, errorf(connect.CodeFailedPrecondition, "the store has begun again, and most of the hosts that would know if it had forgotten a VM that has %s do not answer: %s\n  try: start their agents; or confirm that each host which has not reported, such as %s, is powered off, and run ferry host down %[3]s --fenced; then repeat this command", subject, strings.Join(unheard, ", "), unvouched[0].Name)
 		}
@@ -69,7 +69,7 @@ func (c *Controller) findGapInLedger(ctx context.Context, subject string) (mayPa
 	case addr != "":
 		return true, errorf(connect.CodeFailedPrecondition, "routes lead to VMs at %s that the store has forgotten, and one of them may have %s\n  try: start that host's agent; or if it is powered off, ferry host down NAME --fenced, or ferry host add NAME --addr %[1]s if `ferry host list` lacks it; then repeat this command", addr, subject)
 	case searched:
-		_, err = c.census.Update(ctx, func(next *census.Census) { next.Searched = true })
+		_, err = c.backup.Update(ctx, func(next *recovery.State) { next.Searched = true })
 		return false, err
 	}
 	return false, nil
@@ -81,7 +81,7 @@ func (c *Controller) checkGroupsAreWhole(ctx context.Context, names []string) er
 		if _, isVM := c.fleet.VM(name); isVM {
 			continue
 		}
-		if current, err := c.completeCensus(ctx); err != nil || current.IsWhole() {
+		if current, err := c.advanceRecovery(ctx); err != nil || !current.Recovering() {
 			return err
 		}
 		if err := c.checkLedgerIsWhole(ctx, "the name or the group "+name); err != nil {
@@ -103,7 +103,7 @@ func (c *Controller) checkAllToMoveAreKnown(ctx context.Context, names []string)
 		if unsure < 0 {
 			return false, nil
 		}
-		if current, err := c.completeCensus(ctx); err != nil || current.IsWhole() {
+		if current, err := c.advanceRecovery(ctx); err != nil || !current.Recovering() {
 			return false, err
 		}
 		return c.blameUnvouched("the name or the group " + names[unsure])
@@ -176,6 +176,9 @@ func (c *Controller) findRival(vm fleet.VM, orDevice bool) (name, what string) {
 // permit to run, which no host with an older one can overrule. A restored record does not show
 // where its VM has been started or moved since, and a host that is declared down may only be cut off.
 func (c *Controller) checkRunsNowhereElse(ctx context.Context, vm fleet.VM, fenced bool) error {
+	if c.fleet.IsUnproven(vm) {
+		_ = c.proveIntact(ctx) // without the proof, every host must have reported
+	}
 	switch other, mayRun := c.fleet.MayAlsoRun(vm); {
 	case mayRun && !other.Down:
 		return errorf(connect.CodeFailedPrecondition, "the store has restarted or been restored, and %s may run on a host that has not reported since, such as %s\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name, other.Name)

@@ -102,7 +102,7 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 	}
 	err = deletes.Wait()
 	if someMayBeGone.Load() {
-		err = cmp.Or(err, c.heraldDeletions(ctx, req.Names...))
+		err = cmp.Or(err, c.checkpointDeletions(req.Names...))
 	}
 	c.raiseSurvivors(ctx, &addresses)
 	return &ferryv1.DeleteVMsResponse{}, err
@@ -249,8 +249,8 @@ func (c *Controller) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyReques
 		}
 		response.Vms = append(response.Vms, c.describeVM(vm))
 	}
-	current, err := c.census.Update(ctx, nil)
-	c.census.SaveRecords(ctx, current)
+	current, err := c.backup.Update(ctx, nil)
+	c.backup.SaveRecords(ctx, current)
 	c.announcePolicies(ctx, vms)
 	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err // the register may lack the change, so the client asks the next leader

@@ -4,9 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
-	"slices"
+	"reflect"
 
-	"github.com/tallowmere/ferry/internal/controller/census"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -33,7 +32,7 @@ func (c *Controller) keepSavingVouched(ctx context.Context) {
 	var saved inventory.Vouched
 	for wait.For(ctx, saveVouchedInterval) {
 		vouched := c.fleet.Vouched()
-		if vouched.Incarnation == saved.Incarnation && slices.Equal(vouched.Hosts, saved.Hosts) {
+		if reflect.DeepEqual(vouched, saved) {
 			continue
 		}
 		vouched, err := c.saveVouched(ctx)
@@ -54,41 +53,4 @@ func (c *Controller) saveVouched(ctx context.Context) (inventory.Vouched, error)
 		err = c.ledger.PutDocument(ctx, vouchedKey, document)
 	}
 	return vouched, err
-}
-
-// keepCountingMoves makes the copies of the ledger from before a move recognisably old. It returns
-// when the term ends.
-func (c *Controller) keepCountingMoves(ctx context.Context) {
-	for counted := c.fleet.MoveChanges(); wait.For(ctx, countMovesInterval); {
-		if changes := c.fleet.MoveChanges(); changes != counted {
-			if _, err := c.census.Update(ctx, func(next *census.Census) { next.NoteMoves(c.fleet.VM) }); err == nil {
-				counted = changes
-			}
-		}
-	}
-}
-
-// keepCompletingCensus notes when every host has reported, so that the death of one of them
-// afterwards stops nothing. It returns when the term ends.
-func (c *Controller) keepCompletingCensus(ctx context.Context) {
-	for wait.For(ctx, completeCensusInterval) {
-		current, err := c.completeCensus(ctx)
-		if err == nil {
-			err = c.retryHostLists(ctx, current)
-		}
-		if len(current.Missing) > 0 {
-			err = c.restoreAddresses(ctx)
-		}
-		if err != nil && ctx.Err() == nil {
-			slog.Warn("cannot compare the ledger with the list of hosts", "error", err)
-		}
-	}
-}
-
-func (c *Controller) completeCensus(ctx context.Context) (census.Census, error) {
-	current, err := c.readHostLists(ctx)
-	if err != nil || current.IsWhole() {
-		return current, err
-	}
-	return c.census.Complete(ctx, func() bool { return len(c.fleet.Unvouched()) == 0 })
 }

@@ -1903,7 +1903,7 @@ func (x *Edition) GetNumber() int64 {
 	return 0
 }
 
-// A HostList is a census.List. A host could lie about the edition, so the body has that too.
+// A HostList is a backup.List. A host could lie about the edition, so the body has that too.
 type HostList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Edition       *Edition               `protobuf:"bytes,1,opt,name=edition,proto3" json:"edition,omitempty"`

@@ -153,6 +153,22 @@ func (inv *Inventory) Ask(ctx context.Context, hosts ...string) {
 	asks.Wait()
 }
 
+// AskUnasked asks the hosts that a new leader has yet to poll, but for those that are declared down.
+func (inv *Inventory) AskUnasked(ctx context.Context) {
+	for ctx.Err() == nil {
+		var names []string
+		for _, h := range inv.Hosts("") {
+			if h.HasAgent() && !h.Down && h.Report.Asked.IsZero() && len(names) < int(pollsPerSecond*pollTick/time.Second) {
+				names = append(names, h.Name)
+			}
+		}
+		if len(names) == 0 {
+			return
+		}
+		inv.Ask(ctx, names...)
+	}
+}
+
 func (inv *Inventory) ask(ctx context.Context, name string) {
 	record, _ := inv.Host(name) // before the client is made, so that a later address is never credited
 	agent, err := inv.Agent(name)
@@ -209,6 +225,9 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 			h.report.LacksRoutes = cmp.Or(before.LacksRoutes, asked)
 		}
 		h.report.Leftovers = status.Leftovers
+		if inv.hasVouched(h) {
+			delete(inv.inherited.Fenced, name)
+		}
 	} else if !before.Silent() {
 		h.report.Failing = time.Now()
 	}
@@ -322,7 +341,7 @@ func (inv *Inventory) hasVouched(h *host) bool {
 // unsure reports whether jobs have to wait for the host to vouch. They do not wait for a host
 // that does not answer, unless something shows that the store has been restored.
 func (inv *Inventory) unsure(h *host) bool {
-	restored := h.outlived || len(inv.stale) > 0
+	restored := (h.outlived || len(inv.stale) > 0) && !inv.isIntact()
 	return !h.Down && !inv.hasVouched(h) && (h.report.Answered() || restored)
 }
 
@@ -347,8 +366,12 @@ func (inv *Inventory) IsUnproven(vm fleet.VM) bool {
 func (inv *Inventory) isUnproven(vm fleet.VM) bool { return inv.stale[vm.Name] || vm.Reclaimed }
 
 func (inv *Inventory) mayAlsoRun(vm fleet.VM) (other fleet.Host, found bool) {
-	if inv.isUnproven(vm) {
+	switch sawLaterPermit := inv.history.formers[vm.Name].Serial > vm.Permit.Serial; {
+	case !inv.isUnproven(vm):
+	case !inv.isIntact() || sawLaterPermit:
 		other = inv.firstUnvouched()
+	case inv.unheardDestination(vm) != "":
+		other = inv.hosts[inv.unheardDestination(vm)].Host
 	}
 	return other, other.Name != ""
 }

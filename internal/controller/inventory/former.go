@@ -6,75 +6,29 @@ import (
 	"encoding/hex"
 	"fmt"
 	"maps"
-	"net/netip"
 	"reflect"
 	"slices"
 
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// After a wipe, a record rests on the word of its host, which may be a former one that lies. A move
-// would lock the true host out, so it must wait for every host to report. A controller that has kept
-// running can do better, because it saw where the VMs were. It may have missed the last changes, so
-// that counts only once every controller remembers the same.
-
-// A Former is where a VM was before the store began again.
-type Former struct {
-	VM     string `json:"vm"`
-	Group  string `json:"group,omitzero"`
-	Host   string `json:"host"`
-	To     string `json:"to,omitzero"` // if it was moving
-	Serial int64  `json:"serial"`      // of its permit
-}
-
-func formerOf(vm fleet.VM) Former {
-	f := Former{VM: vm.Name, Group: vm.Group, Host: vm.Host, Serial: vm.Permit.Serial}
-	if vm.Move.UnderWay() {
-		f.To = vm.Move.To
-	}
-	return f
-}
-
-// bearsOut reports whether the record's host could have had the VM even if the store had forgotten nothing.
-func (f Former) bearsOut(vm fleet.VM) bool {
-	return vm.Host == f.Host || vm.Host == f.To || vm.Permit.Serial > f.Serial
-}
-
-func (f Former) isLaterThan(other Former) bool {
-	return f.Serial > other.Serial || f.Serial == other.Serial && f.To == "" && other.To != ""
-}
-
-// A Recollection is what one controller tells the others of its Formers.
-type Recollection struct {
-	Digest string   `json:"digest"`           // of all
-	Latest []Former `json:"latest,omitempty"` // those that another is the most likely to have missed
-}
+// This file remembers where the VMs were before the store began again. See recovery.Former.
 
 // history is what the inventory knows of earlier incarnations.
 type history struct {
-	formers map[string]Former // nil unless this process has seen a whole ledger end
-	own     Recollection
-	Findings
-}
-
-// Findings are what the census says of this incarnation.
-type Findings struct {
-	Whole  bool // the store has forgotten nothing
-	Heard  bool // the heralds have had their say on that
-	Agreed bool // every controller has the same formers
-
-	EverForgot     bool  // the store has been wiped or restored, under this incarnation or an earlier one
-	ReservedBefore int64 // no earlier incarnation's permit has a higher serial
-	Permitted      []Permitted
-	Vacated        []netip.Addr // by hosts that have been given others
+	formers map[string]recovery.Former // nil unless this process has seen a whole ledger end
+	own     recovery.Recollection
+	agreed  bool // every controller has the same formers
+	recovery.State
 }
 
 // rememberRecords is called when an incarnation has ended, and before its records are dropped.
 func (inv *Inventory) rememberRecords() {
 	before := inv.history
 	formers := before.formers
-	if before.Whole {
-		formers = make(map[string]Former, len(inv.vms))
+	if !before.Recovering() {
+		formers = make(map[string]recovery.Former, len(inv.vms))
 	}
 	inv.history = history{formers: formers}
 	if formers == nil {
@@ -82,10 +36,10 @@ func (inv *Inventory) rememberRecords() {
 	}
 	for name, vm := range inv.vms { // any order
 		switch f, known := before.formers[name]; {
-		case inv.isUnproven(vm) && known && !f.bearsOut(vm):
+		case inv.isUnproven(vm) && known && !f.BearsOut(vm):
 			formers[name] = f
-		case before.Whole || !inv.isUnproven(vm):
-			formers[name] = formerOf(vm)
+		case !before.Recovering() || !inv.isUnproven(vm):
+			formers[name] = recovery.FormerOf(vm)
 		}
 	}
 	names := slices.Sorted(maps.Keys(inv.vms))
@@ -99,7 +53,7 @@ func (inv *Inventory) rememberRecords() {
 	inv.history.own.Digest = digestOf(formers)
 }
 
-func digestOf(formers map[string]Former) string {
+func digestOf(formers map[string]recovery.Former) string {
 	sum := sha256.New()
 	for _, f := range fleet.InOrder(formers) {
 		fmt.Fprintln(sum, f)
@@ -109,17 +63,17 @@ func digestOf(formers map[string]Former) string {
 
 // Recollect takes in what the controllers have recalled under this incarnation, and returns what this
 // one then recalls. It reports false if this one did not see the store begin again.
-func (inv *Inventory) Recollect(incarnation string, byController map[string]Recollection) (Recollection, bool) {
+func (inv *Inventory) Recollect(incarnation string, byController map[string]recovery.Recollection) (recovery.Recollection, bool) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
 	h := &inv.history
 	if incarnation != inv.incarnation || h.formers == nil {
-		return Recollection{}, false
+		return recovery.Recollection{}, false
 	}
 	var learnt bool
 	for _, other := range fleet.InOrder(byController) {
 		for _, f := range other.Latest {
-			if f.isLaterThan(h.formers[f.VM]) {
+			if f.IsLaterThan(h.formers[f.VM]) {
 				h.formers[f.VM] = f
 				learnt = true
 			}
@@ -131,26 +85,29 @@ func (inv *Inventory) Recollect(incarnation string, byController map[string]Reco
 	return h.own, true
 }
 
-// NoteCensus takes in the findings, unless the store has begun again.
-func (inv *Inventory) NoteCensus(incarnation string, found Findings) {
+// NoteRecovery takes in the ledger's State, unless the store has begun again.
+func (inv *Inventory) NoteRecovery(state recovery.State) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
-	if h := &inv.history; incarnation == inv.incarnation && !reflect.DeepEqual(h.Findings, found) {
-		h.Findings = found
-		inv.serialFloor = max(inv.serialFloor, found.ReservedBefore)
-		for _, p := range found.Permitted {
+	if h := &inv.history; state.Incarnation == inv.incarnation && !reflect.DeepEqual(h.State, state) {
+		h.State, h.agreed = state, state.AllRecall(h.own.Digest)
+		inv.serialFloor = max(inv.serialFloor, state.ReservedBefore)
+		for _, p := range state.Permitted {
 			inv.serialFloor = max(inv.serialFloor, p.Serial)
 		}
 		inv.notify()
 	}
 }
 
-// StoreHasEverForgotten reports whether the store is known to have been wiped or restored.
-func (inv *Inventory) StoreHasEverForgotten() bool {
+// Recovery is the State as this controller last read it. The caller must not change its lists.
+func (inv *Inventory) Recovery() recovery.State {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
-	return inv.history.EverForgot
+	return inv.history.State
 }
+
+// StoreHasEverForgotten reports whether the store is known to have been wiped or restored.
+func (inv *Inventory) StoreHasEverForgotten() bool { return inv.Recovery().EverForgot() }
 
 // needsEveryReport reports whether the VM may be moved only once every host has vouched.
 func (inv *Inventory) needsEveryReport(vm fleet.VM) bool {
@@ -158,10 +115,12 @@ func (inv *Inventory) needsEveryReport(vm fleet.VM) bool {
 	switch {
 	case !vm.Reclaimed:
 		return false
-	case known && !f.bearsOut(vm):
+	case known && !f.BearsOut(vm):
 		return true
 	}
-	return !(inv.history.Whole && inv.history.Heard) && !(known && inv.history.Agreed)
+	h := &inv.history
+	recovered := !h.Recovering() && h.Heard && (h.Completed || h.CountFound == 0)
+	return !recovered && !inv.isIntact() && !(known && h.agreed)
 }
 
 // HasAllOfGroup reports whether the ledger is known to have again each VM that a group had before
@@ -177,12 +136,12 @@ func (inv *Inventory) HasAllOfGroup(group string) (found bool) {
 			return false
 		}
 	}
-	return found && inv.history.Agreed
+	return found && inv.history.agreed
 }
 
-// MoveChanges counts how often a move has been seen to open or to end.
-func (inv *Inventory) MoveChanges() int {
+// Placements counts how often a record has been seen to get a new permit, or its move to change.
+func (inv *Inventory) Placements() int64 {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
-	return inv.moveChanges
+	return inv.placements
 }

@@ -48,8 +48,8 @@ type Inventory struct {
 	spread      map[string]spreadCount // by group
 	tenants     map[uint32]*tenant     // by VNI
 	trueAddrs   map[string]netip.Addr  // by host: see ExpectHosts
-	hostList    fleet.Edition          // the last list of hosts that the census has taken in
-	moveChanges int                    // see MoveChanges
+	hostList    fleet.Edition          // the last list of hosts that the recovery has taken in
+	placements  int64                  // see Placements
 	serialFloor int64                  // see AboveForgottenPermits
 	changedVMs  map[string]bool        // since TakeChanges; nil stands for all
 	history     history
@@ -150,11 +150,11 @@ func (inv *Inventory) apply(u ledger.Update) {
 		delete(inv.arrived, name)
 	}
 	for _, vm := range u.VMs {
-		if !u.Reset && inv.vms[vm.Name].Move != vm.Move {
-			inv.moveChanges++
-		}
 		changed := time.Now()
 		old, known := inv.vms[vm.Name]
+		if old.Move != vm.Move || old.Permit != vm.Permit {
+			inv.placements++
+		}
 		if !known || mayBringCopy(old, vm) {
 			inv.arrived[vm.Name] = changed
 		}

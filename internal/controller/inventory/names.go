@@ -54,3 +54,12 @@ func (inv *Inventory) VMsNamed(names []string) ([]fleet.VM, error) {
 	}
 	return vms, nil
 }
+
+// Names lists the hosts' names.
+func Names(hosts []Host) []string {
+	names := make([]string, len(hosts))
+	for i, h := range hosts {
+		names[i] = h.Name
+	}
+	return names
+}

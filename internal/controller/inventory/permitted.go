@@ -3,15 +3,9 @@ package inventory
 import (
 	"slices"
 
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
-
-// A Permitted is a move whose permit may have gone to its source, and that the record does not show yet.
-type Permitted struct {
-	VM     string `json:"vm"`
-	To     string `json:"to"`
-	Serial int64  `json:"serial"`
-}
 
 // AboveForgottenPermits returns the record for which to issue a permit, so that this outranks every
 // earlier one, whatever the clock says. That includes those that the record does not show: one that the
@@ -45,18 +39,11 @@ func (inv *Inventory) NextSerial() int64 {
 	return inv.serialFloor + 1
 }
 
-// HeraldsAreHeard reports whether the census has been compared with the heralds' lists, under this incarnation.
-func (inv *Inventory) HeraldsAreHeard() bool {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	return inv.history.Heard
-}
-
 // unheardDestination names a host that has not vouched, and to which the VM was about to move when
 // the store and this controller stopped. If both have gone back to that moment, only the source
 // says that the move came to nothing.
 func (inv *Inventory) unheardDestination(vm fleet.VM) string {
-	if !vm.Reclaimed || inv.history.formers != nil {
+	if !inv.isUnproven(vm) || inv.history.formers != nil {
 		return ""
 	}
 	unheard := func(name string) bool {
@@ -67,7 +54,9 @@ func (inv *Inventory) unheardDestination(vm fleet.VM) string {
 		return vm.Move.To
 	}
 	all := inv.history.Permitted
-	if i := slices.IndexFunc(all, func(p Permitted) bool { return p.VM == vm.Name && p.Serial > vm.Permit.Serial && unheard(p.To) }); i >= 0 {
+	if i := slices.IndexFunc(all, func(p recovery.Permitted) bool {
+		return p.VM == vm.Name && p.Serial > vm.Permit.Serial && unheard(p.To)
+	}); i >= 0 {
 		return all[i].To
 	}
 	return ""

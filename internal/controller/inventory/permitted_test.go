@@ -3,6 +3,7 @@ package inventory
 import (
 	"testing"
 
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 )
@@ -11,7 +12,7 @@ import (
 func TestAPermitOutranksOneThatTheRecordNeverShowed(t *testing.T) {
 	inv, web := New(nil, nil), fleet.VM{Spec: fleet.Spec{Name: "web"}}
 	inv.apply(ledger.Update{Reset: true, Incarnation: firstIncarnation})
-	inv.NoteCensus(firstIncarnation, Findings{ReservedBefore: 100, Permitted: []Permitted{{VM: "web", To: "b", Serial: 200}}})
+	inv.NoteRecovery(recovery.State{Incarnation: firstIncarnation, ReservedBefore: 100, Permitted: []recovery.Permitted{{VM: "web", To: "b", Serial: 200}}})
 	if above := inv.AboveForgottenPermits(web).Permit.Serial; above < 200 {
 		t.Errorf("the next permit need only exceed %d, though an earlier leader has issued 200", above)
 	}

@@ -78,7 +78,7 @@ func (inv *Inventory) survey(ctx context.Context, place string) (unheardWitnesse
 //
 // A search that finds none fails if a witness has not answered, since only that one may know of the host.
 func (inv *Inventory) FindForgottenHost(ctx context.Context, vm fleet.VM) (addr string, err error) {
-	if !inv.IsUnproven(vm) {
+	if !inv.IsUnproven(vm) || inv.IsIntact() {
 		return "", nil
 	}
 	unheardWitnesses, blockers := inv.survey(ctx, vm.Host)

@@ -65,12 +65,46 @@ func (inv *Inventory) nextHops(ctx context.Context, place string) (hops map[stri
 			hops[addr] = h.Name
 		}
 	}
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	for _, addr := range inv.history.Vacated {
-		delete(hops, addr.String())
+	state := inv.Recovery()
+	for _, vacated := range state.Vacated {
+		if addr := vacated.String(); hops[addr] != "" && (!state.EverForgot() || inv.areLeftOver(ctx, witnesses, addr)) {
+			delete(hops, addr)
+		}
 	}
 	return hops, witnesses, unheard
+}
+
+// areLeftOver reports whether each route to an address that a host has left is that of a VM in the
+// ledger, and no later than its record. A forgotten host may have taken the address since, but any
+// VM that has come to that host has no record, or has a higher sequence.
+func (inv *Inventory) areLeftOver(ctx context.Context, witnesses []Host, addr string) bool {
+	recorded := map[fleet.NIC]uint32{}
+	for _, answer := range inv.readRoutes(ctx, witnesses, []string{addr}) { // any order
+		if answer == nil {
+			return false
+		}
+		for _, route := range answer.Routes {
+			recorded[fleet.NIC{VNI: route.Vni, MAC: fleet.MAC(route.Mac)}] = 0
+		}
+	}
+	var nics []fleet.NIC
+	for _, vm := range inv.VMs(func(vm fleet.VM) bool {
+		return slices.ContainsFunc(vm.NICs(), func(nic fleet.NIC) bool { _, has := recorded[fleet.NIC{VNI: nic.VNI, MAC: nic.MAC}]; return has })
+	}) {
+		for _, nic := range vm.NICs() {
+			key := fleet.NIC{VNI: nic.VNI, MAC: nic.MAC}
+			recorded[key], nics = vm.Sequence, append(nics, key)
+		}
+	}
+	tables := inv.readSequences(ctx, witnesses, nics)
+	for _, table := range tables {
+		for i, nic := range nics {
+			if table[i] > recorded[nic] {
+				return false
+			}
+		}
+	}
+	return len(tables) == len(witnesses) && !slices.Contains(slices.Collect(maps.Values(recorded)), 0)
 }
 
 // readRoutes returns each host's answer, which is nil if none came.
@@ -199,6 +233,14 @@ func (inv *Inventory) PastRoutesTo(ctx context.Context, addrs []string, nics []f
 // for each that has answered, with zero for no route.
 func (inv *Inventory) PastSequences(ctx context.Context, nics []fleet.NIC) (tables [][]uint32, err error) {
 	hosts := inv.pastWitnesses()
+	if tables = inv.readSequences(ctx, hosts, nics); len(tables) == 0 && len(hosts) > 0 {
+		return nil, fmt.Errorf("%s has not shown its routes", hosts[0].Name)
+	}
+	return tables, nil
+}
+
+// readSequences returns a list for each host that has answered.
+func (inv *Inventory) readSequences(ctx context.Context, hosts []Host, nics []fleet.NIC) (tables [][]uint32) {
 	request := &agentv1.SequencesRequest{}
 	for _, nic := range nics {
 		request.Routes = append(request.Routes, &agentv1.Route{Vni: nic.VNI, Mac: nic.MAC[:]})
@@ -213,18 +255,11 @@ func (inv *Inventory) PastSequences(ctx context.Context, nics []fleet.NIC) (tabl
 			continue
 		}
 		asks.Go(func() {
-			answer, err := agent.Sequences(ctx, connect.NewRequest(request))
-			if connect.CodeOf(err) == connect.CodeUnimplemented { // the agent is yet to be upgraded
-				answers[i] = make([]uint32, len(nics))
-			} else if err == nil {
+			if answer, err := agent.Sequences(ctx, connect.NewRequest(request)); err == nil {
 				answers[i] = answer.Msg.Sequences
 			}
 		})
 	}
 	asks.Wait()
-	tables = slices.DeleteFunc(answers, func(answer []uint32) bool { return len(answer) != len(nics) })
-	if len(tables) == 0 && len(hosts) > 0 {
-		return nil, fmt.Errorf("%s has not shown its routes", hosts[0].Name)
-	}
-	return tables, nil
+	return slices.DeleteFunc(answers, func(answer []uint32) bool { return len(answer) != len(nics) })
 }

@@ -31,6 +31,9 @@ type Pruner struct {
 
 	// Check fails unless this controller is the one to prune, and the ledger has every VM that exists.
 	Check func(context.Context) error
+
+	// IsPoweredOff, unless it is nil, reports whether a host is known to have lost its table.
+	IsPoweredOff func(host string) bool
 }
 
 // Run returns when ctx ends.
@@ -123,7 +126,7 @@ func (p Pruner) awaitInstalled(ctx context.Context, tombstones []ledger.Tombston
 		if err != nil {
 			return err
 		}
-		hosts = slices.DeleteFunc(hosts, func(h fleet.Host) bool { return confirmed[h.Name] })
+		hosts = slices.DeleteFunc(hosts, func(h fleet.Host) bool { return confirmed[h.Name] || p.IsPoweredOff != nil && p.IsPoweredOff(h.Name) })
 		for i := range hosts {
 			hosts[i].Down = false // it may only be cut off, and keep its table
 			confirmed[hosts[i].Name] = true
@@ -137,7 +140,7 @@ func (p Pruner) awaitInstalled(ctx context.Context, tombstones []ledger.Tombston
 		for _, name := range silent {
 			delete(confirmed, name)
 		}
-		slog.Warn("old tombstones are kept until these hosts have had them; remove a host that is gone with `ferry host remove`", "hosts", len(silent), "first", silent[0])
+		slog.Warn("old tombstones are kept until these hosts have had them; for a host that is powered off, run `ferry host down --fenced`", "hosts", len(silent), "first", silent[0])
 	}
 	return ctx.Err()
 }

@@ -1,4 +1,4 @@
-package census
+package backup
 
 import (
 	"bytes"
@@ -7,9 +7,9 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/pki"
 )
@@ -18,17 +18,10 @@ import (
 // can write more, and must not make the list larger than the megabyte that an agent may answer with.
 const maxListedRevocations = 5000
 
-// A List is the hosts as a leader knew them. Every host keeps one, signed, so that
+// A List is a checkpoint, with its list of hosts. Every host keeps one, signed, so that
 // the hosts are known for as long as any machine has its disk.
 type List struct {
-	Edition fleet.Edition `json:"edition"`
-	Count   int64         `json:"count"`
-	Hosts   []fleet.Host  `json:"hosts"`
-
-	// These are the census's.
-	Reserved     int64   `json:"reserved,omitzero"`
-	LastDeletion int64   `json:"last_deletion,omitzero"`
-	Interim      Interim `json:"interim,omitzero"`
+	recovery.Checkpoint
 
 	// Revoked is here because a host's own word cannot revoke anybody, and the authority's can.
 	Revoked pki.Revocations `json:"revoked,omitempty"`
@@ -73,36 +66,4 @@ func OpenList(shown *agentv1.HostList, authority *pki.Authority) (l List, err er
 		err = json.NewDecoder(text).Decode(&l)
 	}
 	return l, err
-}
-
-// Publish begins a new edition, unless the hosts are those of the last.
-func (c *Census) Publish(digest string, now time.Time) {
-	if digest == c.EditionDigest {
-		return
-	}
-	if c.Edition.Number == 0 {
-		c.Edition.Founded = now.UnixMicro()
-	}
-	c.Edition.Number++
-	c.EditionDigest, c.EditionSince = digest, c.Edition.Number
-}
-
-// Learn takes in a host's list, if that is one which both the store and the controllers have lost.
-func (c *Census) Learn(l List, isRecorded func(host string) bool) {
-	if !l.Edition.Supersedes(c.Edition) {
-		return
-	}
-	c.noteLoss(l.Count)
-	c.noteReserved(l.Reserved)
-	c.noteEarlierDeletions(l.LastDeletion, l.Interim)
-	c.Remembered = max(c.Remembered, l.Count)
-	c.expect(l.Hosts, true, isRecorded)
-	c.noteEdition(l.Edition)
-}
-
-func (c *Census) noteEdition(edition fleet.Edition) {
-	if edition.Supersedes(c.Edition) {
-		c.Edition = edition
-		c.EditionDigest = ""
-	}
 }

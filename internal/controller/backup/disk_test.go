@@ -1,10 +1,12 @@
-package census
+package backup
 
 import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 )
 
 type frozenDisk struct {
@@ -22,15 +24,15 @@ func (d *frozenDisk) Save([]byte) error {
 func TestAFrozenDiskDoesNotHoldUpTheController(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		frozen := &frozenDisk{thawed: make(chan struct{})}
-		taker := &Taker{disk: WithTimeout(frozen)}
-		taker.remember(memory{Count: 1})
-		taker.remember(memory{Count: 2})
-		if saves := frozen.saves.Load(); !taker.unsaved || saves != 1 {
-			t.Errorf("%d saves have begun, and the memory is unsaved: %v", saves, taker.unsaved)
+		backup := &Backup{disk: WithTimeout(frozen)}
+		backup.remember(memory{Checkpoint: recovery.Checkpoint{Count: 1}})
+		backup.remember(memory{Checkpoint: recovery.Checkpoint{Count: 2}})
+		if saves := frozen.saves.Load(); !backup.unsaved || saves != 1 {
+			t.Errorf("%d saves have begun, and the memory is unsaved: %v", saves, backup.unsaved)
 		}
 		close(frozen.thawed)
 		synctest.Wait()
-		if taker.remember(memory{Count: 2}); taker.unsaved || frozen.saves.Load() != 2 {
+		if backup.remember(memory{Checkpoint: recovery.Checkpoint{Count: 2}}); backup.unsaved || frozen.saves.Load() != 2 {
 			t.Error("the memory was not saved once the disk answered")
 		}
 	})
@@ -43,15 +45,15 @@ func (slowDisk) Save([]byte) error {
 	return nil
 }
 
-// Each further save would hold up the commands that wait for the census.
+// Each further save would hold up the commands that wait for the state.
 func TestASlowDiskIsNotGivenTheSameListAgainAndAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		taker := &Taker{disk: WithTimeout(slowDisk{})}
+		backup := &Backup{disk: WithTimeout(slowDisk{})}
 		for range 2 {
-			taker.remember(memory{Count: 1})
+			backup.remember(memory{Checkpoint: recovery.Checkpoint{Count: 1}})
 			time.Sleep(saveTimeout)
 		}
-		if taker.unsaved {
+		if backup.unsaved {
 			t.Error("a save that ended late was not counted")
 		}
 	})

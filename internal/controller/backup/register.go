@@ -1,16 +1,15 @@
-package census
+package backup
 
 import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -19,22 +18,6 @@ const spareLines = 1000
 
 // rewriteInterval is how often a register is tried again on a disk that has failed. It is a guess.
 const rewriteInterval = 10 * time.Second
-
-// A Log is a Disk that can be added to.
-type Log interface {
-	Disk
-	Append([]byte) error
-}
-
-// Append fails if there is no file.
-func (f File) Append(data []byte) error {
-	file, err := os.OpenFile(string(f), os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
-}
 
 // A register has the records of the VMs that Ferry boots, on one controller's disk, as they were
 // when the ledger was last whole, but for later settings. See putback.go for its use.
@@ -57,7 +40,7 @@ type line struct {
 	VM   *fleet.VM `json:"vm,omitzero"`
 	Gone string    `json:"gone,omitzero"`
 
-	// LastDeletion is the census's. The lines above it have no VM that was deleted by then.
+	// LastDeletion is the state's. The lines above it have no VM that was deleted by then.
 	LastDeletion *int64 `json:"last_deletion,omitzero"`
 }
 
@@ -103,28 +86,28 @@ func (r *register) workLocked(timeout time.Duration, task func()) (done bool) {
 	}
 }
 
-// SaveRecords brings this controller's register up to a census that Update has returned. It does not
+// SaveRecords brings this controller's register up to a state that Update has returned. It does not
 // fail with the disk: a register that has missed a deletion is not used.
-func (t *Taker) SaveRecords(ctx context.Context, census Census) {
-	r := t.register
-	if r == nil || census.Incarnation == "" || t.fleet.Sync(ctx) != nil {
+func (b *Backup) SaveRecords(ctx context.Context, state recovery.State) {
+	r := b.register
+	if r == nil || state.Incarnation == "" || b.fleet.Sync(ctx) != nil {
 		return
 	}
 	r.work(saveTimeout, func() {
 		switch {
 		case !r.failed.IsZero() && time.Since(r.failed) < rewriteInterval:
-		case census.IsWhole():
-			r.save(census)
+		case !state.Recovering():
+			r.save(state)
 		default:
-			r.saveSettings(census)
+			r.saveSettings(state)
 		}
 	})
 }
 
 // saveSettings takes nothing but later settings from a ledger that is not whole, and so may lack VMs or have old records.
-func (r *register) saveSettings(census Census) {
+func (r *register) saveSettings(state recovery.State) {
 	unread := r.held == nil
-	changes, current := r.fleet.TakeChanges(census.Incarnation, func(int) bool { return unread })
+	changes, current := r.fleet.TakeChanges(state.Incarnation, func(int) bool { return unread })
 	if !current {
 		return
 	}
@@ -158,9 +141,9 @@ func (r *register) saveSettings(census Census) {
 	r.lines = 0
 }
 
-func (r *register) save(census Census) {
+func (r *register) save(state recovery.State) {
 	r.held = nil
-	changes, current := r.fleet.TakeChanges(census.Incarnation, func(vms int) bool { return r.lines == 0 || r.lines > 2*vms+spareLines })
+	changes, current := r.fleet.TakeChanges(state.Incarnation, func(vms int) bool { return r.lines == 0 || r.lines > 2*vms+spareLines })
 	if !current {
 		return
 	}
@@ -177,11 +160,11 @@ func (r *register) save(census Census) {
 	}
 	write := r.log.Append
 	if changes.All {
-		write, r.lines, r.lastDeletion = r.log.Save, 0, census.LastDeletion
-	} else if len(lines) == 0 && census.LastDeletion <= r.lastDeletion {
+		write, r.lines, r.lastDeletion = r.log.Save, 0, state.LastDeletion
+	} else if len(lines) == 0 && state.LastDeletion <= r.lastDeletion {
 		return
 	}
-	r.lastDeletion = max(r.lastDeletion, census.LastDeletion)
+	r.lastDeletion = max(r.lastDeletion, state.LastDeletion)
 	r.write(write, lines)
 }
 
@@ -207,7 +190,7 @@ func (r *register) fail(err error) {
 func (r *register) load() (vms map[string]fleet.VM, lastDeletion int64, err error) {
 	var text []byte
 	var errLoad error
-	if !r.workNext(witnessTimeout, func() { text, errLoad = r.log.Load() }) {
+	if !r.workNext(importTimeout, func() { text, errLoad = r.log.Load() }) {
 		return nil, 0, errDiskHangs
 	}
 	if errLoad != nil {

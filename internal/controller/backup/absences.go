@@ -1,10 +1,11 @@
-package census
+package backup
 
 import (
 	"context"
 	"encoding/json"
 	"slices"
 
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/ledger"
 )
 
@@ -59,30 +60,30 @@ func editAbsence(ctx context.Context, store *ledger.Client, vm string, edit func
 	})
 }
 
-// putBackAbsences is for a census that has yet to take in this controller's memory. Once the ledger
+// putBackAbsences is for a state that has yet to take in this controller's memory. Once the ledger
 // has been taken for whole it does nothing, since a new VM may have one of the MACs.
-func (t *Taker) putBackAbsences(ctx context.Context, census Census) error {
-	if t.memory.Count <= census.CountFound || census.IsWhole() || len(t.memory.Absences) == 0 {
+func (b *Backup) putBackAbsences(ctx context.Context, state recovery.State) error {
+	if b.memory.Count <= state.CountFound || !state.Recovering() || len(b.memory.Absences) == 0 {
 		return nil
 	}
 	var tombstones []ledger.Tombstone
-	for _, a := range t.memory.Absences {
-		if err := NoteAbsence(ctx, t.ledger, a); err != nil {
+	for _, a := range b.memory.Absences {
+		if err := NoteAbsence(ctx, b.ledger, a); err != nil {
 			return err
 		}
 		tombstones = append(tombstones, a.Tombstones...)
 	}
-	if err := t.ledger.Bury(ctx, tombstones...); err != nil {
+	if err := b.ledger.Bury(ctx, tombstones...); err != nil {
 		return err
 	}
 	// A host may have been faster, or a backup may have the VM.
-	if err := t.fleet.Sync(ctx); err != nil {
+	if err := b.fleet.Sync(ctx); err != nil {
 		return err
 	}
 	for _, deleted := range tombstones {
-		vm, exists := t.fleet.VM(deleted.Name)
-		if exists && vm.Incarnation != census.Incarnation && vm.NIC == deleted.NIC && vm.Permit.Serial <= deleted.PermitSerial {
-			if _, _, err := t.ledger.Delete(ctx, ledger.Entry{VM: vm, Exists: true, Incarnation: census.Incarnation}); err != nil {
+		vm, exists := b.fleet.VM(deleted.Name)
+		if exists && vm.Incarnation != state.Incarnation && vm.NIC == deleted.NIC && vm.Permit.Serial <= deleted.PermitSerial {
+			if _, _, err := b.ledger.Delete(ctx, ledger.Entry{VM: vm, Exists: true, Incarnation: state.Incarnation}); err != nil {
 				return err
 			}
 		}

@@ -1,4 +1,4 @@
-package census
+package backup
 
 import (
 	"path/filepath"

@@ -1,0 +1,47 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/controller/recovery"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// No host knows of a network that has no VM, so the controllers remember the networks too.
+
+// recordsAt returns the networks and the absences to remember with a state. Each change that matters raises its count.
+func (b *Backup) recordsAt(ctx context.Context, state recovery.State) ([]fleet.TenantNetwork, []Absence, error) {
+	if b.recordsRead && state.Count == b.memory.Count {
+		return b.memory.Networks, b.memory.Absences, nil
+	}
+	networks, errNetworks := b.ledger.Networks(ctx)
+	absences, errAbsences := Absences(ctx, b.ledger)
+	err := cmp.Or(errNetworks, errAbsences)
+	b.recordsRead = err == nil
+	return networks, absences, err
+}
+
+// putBackNetworks is for a state that has yet to take in this controller's memory. It does nothing
+// unless that is newer than the store's, and than any other so far.
+func (b *Backup) putBackNetworks(ctx context.Context, state recovery.State) error {
+	if b.memory.Count <= state.CountFound || b.memory.Count < state.Remembered || len(b.memory.Networks) == 0 {
+		return nil
+	}
+	recorded, err := b.ledger.Networks(ctx)
+	if err != nil {
+		return err
+	}
+	for _, lost := range b.memory.Networks {
+		// Once the ledger has been taken for whole, an operator may have made another.
+		replaced := !state.Recovering() && slices.ContainsFunc(recorded, func(n fleet.TenantNetwork) bool { return n.Tenant == lost.Tenant || n.VNI == lost.VNI })
+		if replaced || slices.Contains(recorded, lost) {
+			continue
+		}
+		if err := b.ledger.PutNetwork(ctx, lost); err != nil {
+			return err
+		}
+	}
+	return nil
+}

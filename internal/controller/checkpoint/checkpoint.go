@@ -1,0 +1,150 @@
+// Package checkpoint makes every earlier copy of the ledger recognisably old.
+//
+// A checkpoint raises the counts in the recovery.State, and has them written to the leader's disk
+// and to the disks of a few hosts, the heralds. If the store then goes back to an earlier moment,
+// even together with every controller, whoever has the checkpoint gives that away.
+//
+// No VM boots before a checkpoint covers its record. An order for moves gets one checkpoint, while
+// its VMs are measured. The moves themselves wait for no disk but the store's: checkpoints follow
+// them in the background.
+package checkpoint
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/controller/backup"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// An Edit changes the State. It may be called more than once, each time for a fresh reading.
+type Edit = func(*recovery.State)
+
+// A Taker takes the checkpoints of one term. It is safe for concurrent use.
+type Taker struct {
+	term      context.Context
+	backup    *backup.Backup
+	fleet     *inventory.Inventory
+	authority *pki.Authority
+
+	checkpoints, permits *wait.Batcher[Edit]
+
+	covered atomic.Int64               // the inventory's Placements at the last checkpoint
+	ordered atomic.Pointer[wait.Batch] // the checkpoint of the latest order for moves
+
+	shared  fleet.Edition // the last that the heralds were given; only take uses it
+	stalled sync.Map      // has the hosts that have failed to show their lists
+	slow    sync.Map      // has the hosts that did not take the last list in time
+}
+
+// New returns a Taker that does nothing until Run. The context ends with the term.
+func New(term context.Context, b *backup.Backup, hosts *inventory.Inventory, authority *pki.Authority) *Taker {
+	t := &Taker{term: term, backup: b, fleet: hosts, authority: authority}
+	t.checkpoints = wait.NewBatcher(term, t.take)
+	t.permits = wait.NewBatcher(term, func(edits []Edit) error { return b.Note(term, all(edits)) })
+	t.covered.Store(-1) // the last leader may have written a record, and died before its checkpoint
+	return t
+}
+
+func all(edits []Edit) Edit {
+	return func(s *recovery.State) {
+		for _, edit := range edits {
+			edit(s)
+		}
+	}
+}
+
+// Run returns when the term ends.
+func (t *Taker) Run() {
+	wait.Do([]func(){t.checkpoints.Run, t.permits.Run, t.keepCovering, t.keepSharing}, func(run func()) { run() })
+}
+
+// Take applies edit to the State, and returns once a checkpoint covers that and every earlier write.
+// Calls that come together share a checkpoint.
+func (t *Taker) Take(ctx context.Context, edit Edit) error { return t.checkpoints.Add(edit).Wait(ctx) }
+
+func noEdit(*recovery.State) {}
+
+// Cover returns once a checkpoint covers every permit and move that the inventory shows.
+func (t *Taker) Cover(ctx context.Context) error {
+	if t.isCovered() {
+		return nil
+	}
+	return t.Take(ctx, noEdit)
+}
+
+func (t *Taker) isCovered() bool { return t.covered.Load() == t.fleet.Placements() }
+
+// NoteOrder begins the checkpoint of an order for moves, and does not wait for it.
+func (t *Taker) NoteOrder() { t.ordered.Store(t.checkpoints.Add(noEdit)) }
+
+// NotePermit must succeed before a job's permit goes to the ledger or to a host.
+func (t *Taker) NotePermit(ctx context.Context, vm string, permit fleet.Permit) error {
+	if err := t.permits.Add(func(s *recovery.State) { s.NotePermit(vm, permit) }).Wait(ctx); err != nil {
+		return err
+	}
+	order := t.ordered.Load()
+	if order == nil {
+		return nil
+	}
+	err := order.Wait(ctx)
+	if err != nil && ctx.Err() == nil {
+		t.NoteOrder()
+	}
+	return err
+}
+
+func (t *Taker) take(edits []Edit) error {
+	ctx := t.term
+	if !t.fleet.Recovery().Heard { // a new edition would hide a lost one
+		if err := t.HearHeralds(ctx); err != nil {
+			return err
+		}
+	}
+	placements := t.fleet.Placements()
+	state, err := t.backup.Update(ctx, func(s *recovery.State) {
+		all(edits)(s)
+		s.NoteMoves(t.fleet.VM)
+		s.Reserve(max(time.Now().UnixMicro(), s.ReservedBefore+1, t.fleet.NextSerial()))
+		s.BeginEdition()
+	})
+	if err != nil {
+		return err
+	}
+	t.backup.SaveRecords(ctx, state)
+	if err := t.tellHeralds(ctx); err != nil {
+		return err
+	}
+	t.covered.Store(placements)
+	return nil
+}
+
+// keepCovering takes the checkpoints that nobody waits for. Until the heralds have been heard it
+// begins no edition, since enough of those would hide one that the store has lost.
+func (t *Taker) keepCovering() {
+	for counted := t.fleet.Placements(); wait.For(t.term, watchInterval); {
+		placements := t.fleet.Placements()
+		if placements == counted || t.isCovered() {
+			continue
+		}
+		var err error
+		if t.fleet.Recovery().Heard {
+			err = t.Cover(t.term)
+		} else {
+			_, err = t.backup.Update(t.term, func(s *recovery.State) { s.NoteMoves(t.fleet.VM) })
+		}
+		if err == nil {
+			counted = placements
+		} else {
+			slog.Debug("cannot take a checkpoint yet", "error", err)
+		}
+		wait.For(t.term, unaskedInterval)
+	}
+}

@@ -1,0 +1,246 @@
+package checkpoint
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/backup"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// The store and the controllers can lose their disks together. So every host keeps a signed list of
+// the hosts too. A host whose list is newer than the State has not vouched until that has been read.
+
+// ReadLists returns the State, once it has taken in the newer lists that hosts have reported.
+func (t *Taker) ReadLists(ctx context.Context) (recovery.State, error) {
+	current, err := t.backup.Update(ctx, nil) // which tells the inventory of the missing hosts
+	if err != nil {
+		return current, err
+	}
+	if current.Edition.Number == 0 { // only the hosts can tell a first installation from the loss of every disk
+		t.fleet.AskUnasked(ctx)
+	}
+	for _, h := range t.UnreadLists(current) {
+		if _, stalled := t.stalled.Load(h.Name); !stalled {
+			if current, err = t.readHostList(ctx, h, current); err != nil {
+				return current, err
+			}
+		}
+	}
+	return current, nil
+}
+
+// readHostList leaves a host that fails to RetryLists, so that it cannot hold up every command.
+func (t *Taker) readHostList(ctx context.Context, h inventory.Host, current recovery.State) (recovery.State, error) {
+	if !h.Report.HostList.Supersedes(current.Edition) {
+		return current, nil // another host has shown that list
+	}
+	shown, err := t.fetchHostList(ctx, h.Name)
+	if err != nil {
+		slog.Debug("a host has yet to show its list of hosts", "host", h.Name, "error", err)
+		t.stalled.Store(h.Name, nil)
+		return current, nil
+	}
+	t.stalled.Delete(h.Name)
+	list, err := backup.OpenList(shown, t.authority)
+	if err != nil || !list.Edition.Supersedes(current.Edition) {
+		slog.Warn("a host's list of hosts is not the one that it reported, and is discarded", "host", h.Name, "error", err)
+		t.giveHostList(ctx, h.Name, nil)
+		return current, nil
+	}
+	return t.backup.Learn(ctx, list)
+}
+
+// RetryLists asks the hosts that have failed to show their lists again.
+func (t *Taker) RetryLists(ctx context.Context, current recovery.State) (err error) {
+	for _, h := range t.UnreadLists(current) {
+		if current, err = t.readHostList(ctx, h, current); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// UnreadLists returns the hosts that report a newer list than the State has taken in.
+func (t *Taker) UnreadLists(current recovery.State) []inventory.Host {
+	return slices.DeleteFunc(t.fleet.Hosts(""), func(h inventory.Host) bool {
+		return h.Vouched || !h.Report.Answered() || !h.Report.HostList.Supersedes(current.Edition)
+	})
+}
+
+func (t *Taker) fetchHostList(ctx context.Context, host string) (*agentv1.HostList, error) {
+	agent, err := t.fleet.Agent(host)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, hostListTimeout)
+	defer cancel()
+	shown, err := agent.ShowHostList(ctx, connect.NewRequest(&agentv1.ShowHostListRequest{}))
+	if err != nil {
+		return nil, err
+	}
+	return shown.Msg.List, nil
+}
+
+// giveHostList leaves a failure to the next round, as the host goes on reporting its old edition.
+func (t *Taker) giveHostList(ctx context.Context, host string, list *agentv1.HostList) {
+	ctx, cancel := context.WithTimeout(ctx, hostListTimeout)
+	defer cancel()
+	agent, err := t.fleet.Agent(host)
+	if err == nil {
+		_, err = agent.KeepHostList(ctx, connect.NewRequest(&agentv1.KeepHostListRequest{List: list}))
+	}
+	if err == nil {
+		t.slow.Delete(host)
+	} else if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		t.slow.Store(host, nil)
+	}
+	if err != nil {
+		slog.Debug("a host has not taken the list of hosts", "host", host, "error", err)
+		return
+	}
+	t.fleet.Ask(ctx, host)
+}
+
+// publishHostList returns the list that the hosts should have, and those that answer and lack it.
+func (t *Taker) publishHostList(ctx context.Context) (list backup.List, lacking []inventory.Host, err error) {
+	current, err := t.ReadLists(ctx)
+	keepers := slices.DeleteFunc(t.fleet.Hosts(""), func(h inventory.Host) bool {
+		return !h.Report.Answered() || !h.Report.KeepsHostList || h.Report.HostList.Supersedes(current.Edition)
+	})
+	if err != nil || len(keepers) == 0 {
+		return list, nil, err
+	}
+	if list, err = t.backup.Publish(ctx, t.authority); err != nil {
+		return list, nil, err
+	}
+	return list, slices.DeleteFunc(keepers, func(h inventory.Host) bool { return h.Report.HostList == list.Edition }), nil
+}
+
+func (t *Taker) giveHostLists(ctx context.Context, list backup.List, hosts []inventory.Host) error {
+	if len(hosts) == 0 {
+		return nil
+	}
+	signed, err := list.Sign(t.authority)
+	if err != nil {
+		return err
+	}
+	var calls errgroup.Group
+	calls.SetLimit(givenAtOnce)
+	for _, h := range hosts {
+		if _, slow := t.slow.Load(h.Name); slow { // or else one host's disk would delay every boot
+			go t.giveHostList(ctx, h.Name, signed)
+			continue
+		}
+		calls.Go(func() error {
+			t.giveHostList(ctx, h.Name, signed)
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+// heralds are the few hosts that get every checkpoint. They depend only on the list of hosts, so
+// a leader whose disk has gone back with the store's asks the ones that were told.
+func heralds(hosts []inventory.Host) (few []inventory.Host) {
+	hosts = slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.HasAgent() })
+	for i, n := 0, min(len(hosts), maxHeralds); i < n; i++ {
+		few = append(few, hosts[i*len(hosts)/n]) // they are in order of rack
+	}
+	return few
+}
+
+func (t *Taker) askHeraldsNotYetAsked(ctx context.Context) {
+	unasked := slices.DeleteFunc(heralds(t.fleet.Hosts("")), func(h inventory.Host) bool { return h.Down || !h.Report.Asked.IsZero() })
+	t.fleet.Ask(ctx, inventory.Names(unasked)...)
+}
+
+// UnheardHeralds names the heralds that do not answer, if they are so many that all who know of a
+// forgotten VM may be among them. In a small fleet every host is a herald, and one answer is as good as any.
+func (t *Taker) UnheardHeralds() []string {
+	hosts := slices.DeleteFunc(t.fleet.Hosts(""), func(h inventory.Host) bool { return !h.HasAgent() })
+	if len(hosts) <= maxHeralds {
+		return nil
+	}
+	unheard := slices.DeleteFunc(heralds(hosts), func(h inventory.Host) bool { return h.Report.Answered() })
+	if len(unheard) <= maxHeralds/2 {
+		return nil
+	}
+	return inventory.Names(unheard)
+}
+
+// HearHeralds finds out whether the heralds have a checkpoint that the State lacks. Until then, a
+// store that has begun again does not pass for intact.
+func (t *Taker) HearHeralds(ctx context.Context) error {
+	t.askHeraldsNotYetAsked(ctx)
+	few := heralds(t.fleet.Hosts(""))
+	answered := slices.ContainsFunc(few, func(h inventory.Host) bool { return h.Report.Answered() })
+	enough := answered && len(t.UnheardHeralds()) == 0 // before the reading, which then covers them
+	current, err := t.ReadLists(ctx)
+	unread := slices.ContainsFunc(t.UnreadLists(current), func(h inventory.Host) bool { return slices.Contains(inventory.Names(few), h.Name) })
+	if err == nil && enough && !unread {
+		_, err = t.backup.Update(ctx, func(next *recovery.State) { next.Heard = next.Heard || next.Incarnation == current.Incarnation })
+	}
+	return err
+}
+
+// tellHeralds gives a new edition to more than half of the heralds, or else to every host that
+// answers, before anything relies on it. It waits only once for each edition.
+func (t *Taker) tellHeralds(ctx context.Context) error {
+	t.askHeraldsNotYetAsked(ctx)
+	list, lacking, err := t.publishHostList(ctx)
+	if err != nil || len(lacking) == 0 || t.shared == list.Edition {
+		return err
+	}
+	few := heralds(t.fleet.Hosts(""))
+	names := inventory.Names(few)
+	var first, rest []inventory.Host
+	for _, h := range lacking {
+		// A host that lacks the present hosts may be one of an earlier list's heralds.
+		if slices.Contains(names, h.Name) || !list.HasHostsOf(t.shared) && !list.HasHostsOf(h.Report.HostList) {
+			first = append(first, h)
+		} else {
+			rest = append(rest, h)
+		}
+	}
+	if err := t.giveHostLists(ctx, list, first); err != nil {
+		return err
+	}
+	told := slices.DeleteFunc(few, func(h inventory.Host) bool {
+		h, _ = t.fleet.Host(h.Name)
+		return !h.Report.Answered() || h.Report.KeepsHostList && list.Edition.Supersedes(h.Report.HostList)
+	})
+	if len(told) <= maxHeralds/2 {
+		err = t.giveHostLists(ctx, list, rest)
+	}
+	if err := cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+	t.shared = list.Edition
+	return nil
+}
+
+// keepSharing gives every host a list that has the present hosts.
+func (t *Taker) keepSharing() {
+	for ctx := t.term; wait.For(ctx, shareInterval); {
+		list, lacking, err := t.publishHostList(ctx)
+		if err == nil {
+			lacking = slices.DeleteFunc(lacking, func(h inventory.Host) bool { return list.HasHostsOf(h.Report.HostList) })
+			// In the order of polling, so that hosts which fail cannot starve the others.
+			slices.SortStableFunc(lacking, func(a, b inventory.Host) int { return b.Report.Asked.Compare(a.Report.Asked) })
+			err = t.giveHostLists(ctx, list, lacking[:min(len(lacking), givenAtOnce)])
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("cannot give the hosts the list of hosts", "error", err)
+		}
+	}
+}

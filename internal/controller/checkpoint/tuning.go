@@ -1,0 +1,20 @@
+package checkpoint
+
+import "time"
+
+// A list of 4,000 hosts takes about 30 kB. All these numbers are guesses.
+const (
+	// maxHeralds is how many hosts get every checkpoint. Controllers must agree on it.
+	maxHeralds = 16
+
+	hostListTimeout = time.Second
+
+	// The other hosts get a new list of hosts at the pace at which they are polled.
+	shareInterval = time.Second
+	givenAtOnce   = 500
+
+	// The leader looks every watchInterval for moves and boots that no checkpoint covers. It takes
+	// a checkpoint that nobody waits for at most every unaskedInterval.
+	watchInterval   = 50 * time.Millisecond
+	unaskedInterval = 500 * time.Millisecond
+)
