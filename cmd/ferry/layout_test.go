@@ -17,6 +17,7 @@ const module = "github.com/tallowmere/ferry/"
 // pure lists the packages that decide. They touch no socket, disk or clock, so
 // that a test can put any story to them.
 var pure = []string{
+	"internal/controller/audit",
 	"internal/controller/jobs/attempt",
 	"internal/controller/jobs/health",
 	"internal/controller/jobs/job",

@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/network/reflector"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -174,14 +173,12 @@ func TestADeletedVMDoesNotBootWithAForgottenServersAddressAsAVirtualIP(t *testin
 
 func TestADrainDoesNotRenewADeletedVMWithAForgottenServersAddress(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 113, "has renewed the record")
-	defer bug.End()
 	r := newRig(t)
 	r.restoreBesideAServer(func(vm *fleet.VM, server netip.Addr) { vm.IP = server })
 	before := r.record("deleted")
 	r.expect(0, "drain r0h0")
 	if r.record("deleted") != before {
-		bug.Error("the drain has renewed the record, and so its route")
+		t.Error("the drain has renewed the record, and so its route")
 	}
 }
 
@@ -232,8 +229,6 @@ func TestAnUnclaimedVMDoesNotBootWithAForgottenServersMAC(t *testing.T) {
 // The server was deleted after the backup, so every host has its tombstone.
 func TestADeletedServerIsNotListedAsRunningAfterARestore(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 106, "the deleted server is listed as running")
-	defer bug.End()
 	r := newRig(t)
 	r.expect(0, "host add frr --addr 10.0.9.9")
 	r.expect(0, createServer)
@@ -244,7 +239,68 @@ func TestADeletedServerIsNotListedAsRunningAfterARestore(t *testing.T) {
 
 	r.expect(1, "audit", "server was deleted")
 	if list := r.expect(0, "vm list server"); strings.Contains(list, "running") {
-		bug.Errorf("the deleted server is listed as running:\n%s", list)
+		t.Errorf("the deleted server is listed as running:\n%s", list)
+	}
+	r.expect(3, createServer, "server is quarantined")
+	r.afterLeaderRestarts()
+	r.expect(0, "vm list server", "quarantined")
+	r.expect(0, "vm delete server")
+}
+
+func TestAServerThatTheRoutesBearOutIsRunningAfterARestore(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, createServer)
+	r.restoreWithRoutes()
+	r.await("the server is listed as running", func() bool { return strings.Contains(r.run("vm list server").stdout, "running") })
+}
+
+func TestAQuarantineEndsWithItsCause(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.restoreBesideAServer(func(vm *fleet.VM, server netip.Addr) { vm.IP = server })
+	r.await("the VM is quarantined unasked", func() bool { return strings.Contains(r.run("vm list deleted").stdout, "quarantined") })
+	r.expect(1, "audit", "deleted is quarantined", "100.64.0.200")
+	r.mu.Lock()
+	r.wrongRoutes = nil
+	r.mu.Unlock()
+	r.expect(0, "vm start deleted")
+}
+
+func TestAStopDoesNotRenewADeletedVMWithAForgottenServersAddress(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, "vm create deleted --at r0h0")
+	r.hold("r0h0", "deleted", nil)
+	before := r.record("deleted")
+	r.restoreWithServerAt(before.NIC)
+	if r.expect(3, "vm stop deleted", "a server behind frr"); r.record("deleted") != before {
+		t.Error("the stop has renewed the record, and so its route")
+	}
+}
+
+// Only the routes remember the first restore.
+func TestEachRestoreOfOneBackupBootsAVMAtANewSequence(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r0h1")
+	r.expect(0, "vm stop db")
+	rollBack := r.snapshot("db")
+	var last uint32
+	for _, command := range []string{"drain r0h1 --exclude r0h0", "vm start db --at r0h0"} {
+		r.stopController()
+		rollBack()
+		r.hostLists.Clear()
+		r.restoreWithRoutes()
+		r.await(command+" succeeds", func() bool { return r.run(command).code == 0 && r.record("db").Host != "r0h1" })
+		db := r.record("db")
+		if db.Sequence <= last {
+			t.Fatalf("%s has the sequence %d, and another host has had %d", db.Host, db.Sequence, last)
+		}
+		last = db.Sequence
+		r.sequences.Store(db.MAC, last)
 	}
 }
 

@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/move/handover"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -359,8 +358,6 @@ func TestAnAuditNamesARestoredHostThatSaysItIsInAnotherRack(t *testing.T) {
 
 func TestADrainMovesNoVMToARestoredHostThatSaysItIsInTheRack(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 110, "would move web to r0h1")
-	defer bug.End()
 	r := newRig(t)
 	r.restoreRackThatOnlyTheHostKnows()
 	r.expect(0, "vm create web --at r0h0")
@@ -368,6 +365,6 @@ func TestADrainMovesNoVMToARestoredHostThatSaysItIsInTheRack(t *testing.T) {
 
 	got := r.run("drain r0 --dry-run")
 	if regexp.MustCompile(`web .* r0h0 +r0h1 `).MatchString(got.stdout) {
-		bug.Errorf("the drain would move web to r0h1, which is in r0:\n%s", got.stdout)
+		t.Errorf("the drain would move web to r0h1, which is in r0:\n%s", got.stdout)
 	}
 }

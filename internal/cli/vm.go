@@ -155,6 +155,7 @@ func vmListCommand() *cobra.Command {
   disk-error    its storage is full or failing; it goes on by itself when that is mended
   suspended     libvirt has the domain paused; see "virsh domstate --reason" on its host
   unplugged     the domain has lost an interface on a tenant's network; release it, and adopt it again
+  quarantined   a restore has brought the record back, and the routes contradict it; see "ferry audit"
   disconnected  it is an external VM, and its interface is missing
   unknown       it is booting or shutting down, or its host has not reported lately
 

@@ -39,6 +39,7 @@ func (c *Controller) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequ
 	if err != nil {
 		return nil, connect.NewError(connect.CodeAborted, err)
 	}
+	contradictory = append(contradictory, c.auditQuarantine(ctx)...)
 	return &ferryv1.AuditRoutesResponse{
 		Endpoints: int32(found.Audited), Unanswered: c.withSilentAgents(found.Unanswered),
 		WrongRecords: append(misplaced, contradictory...), Wrong: c.repairRoutes(ctx, t, found.Differences, anOperator),
@@ -133,6 +134,18 @@ func renamed(old, name string) *ferryv1.WrongRecord {
 		Vm: old, Problem: fmt.Sprintf("the domain %s was adopted as %s, and its interfaces on tenants' networks reach nothing under its new name", name, old),
 		Remedy: fmt.Sprintf("run ferry vm release %s, and then adopt %s", old, name),
 	}
+}
+
+// auditQuarantine names the records that are quarantined.
+func (c *Controller) auditQuarantine(ctx context.Context) (wrong []*ferryv1.WrongRecord) {
+	_ = c.reconcile(ctx) // or else the last verdict stands
+	quarantine := c.fleet.Quarantine()
+	for name, held := range fleet.InOrder(quarantine.VMs) {
+		if vm, _ := c.fleet.VM(name); quarantine.Check(vm) != nil {
+			wrong = append(wrong, &ferryv1.WrongRecord{Vm: name, Problem: name + " is quarantined, because " + held.Reason, Remedy: "run ferry vm delete " + name})
+		}
+	}
+	return wrong
 }
 
 // auditRacks finds the hosts whose records may have been put back in a former rack.

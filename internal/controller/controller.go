@@ -68,7 +68,9 @@ type Controller struct {
 	adopting     sync.Map // see takeAdoptionTurn
 	edited       sync.Map // see runsEdited
 
-	taker atomic.Pointer[checkpoint.Taker] // of the present term, or the last
+	// These are the present term's, or the last one's. They are in use before the term is ready.
+	taker      atomic.Pointer[checkpoint.Taker]
+	reconciler atomic.Pointer[reconciler]
 
 	checks atomic.Int32 // how many calls are waiting for a place to be safe to power off
 
@@ -165,6 +167,11 @@ func (c *Controller) lead(ctx context.Context) {
 	slog.Info("leading")
 	defer slog.Info("no longer leading")
 	t := &term{ctx: ctx, resign: resign, jobs: runner, events: eventLog, mender: newRouteMender()}
+	if err := c.startReconciler(t); err != nil {
+		slog.Warn("this controller was elected, but could not read which VMs are quarantined", "error", err)
+		return
+	}
+	background.Go(c.reconciler.Load().passes.Run)
 	if err := c.resumeReboots(t, &background); err != nil {
 		slog.Warn("this controller was elected, but could not read which VMs are being rebooted", "error", err)
 		return

@@ -35,22 +35,13 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 		return nil, err
 	}
 	existing := c.currentVMs(ctx, names...) // before Booting, which hides their states
-	var records []fleet.VM
-	for _, name := range names {
-		if vm, exists := existing[name]; exists {
-			records = append(records, vm.VM)
-		}
-	}
-	if err := c.checkNoServerIsRival(ctx, t, records); err != nil {
-		return nil, err
-	}
 	defer c.fleet.Booting(names...)()
 	if err := c.checkHostsAnswer(ctx, req.Vms); err != nil {
 		return nil, err
 	}
 	var servers []fleet.Spec
 	if len(existing) < len(names) {
-		if servers, err = c.forgottenServers(ctx, t); err != nil {
+		if servers, err = c.forgottenServers(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -112,6 +103,8 @@ func (c *Controller) ensureRunning(ctx context.Context, t *term, vm inventory.VM
 	case vm.State == ferryv1.Moving && !host.Report.Silent():
 		vm, err := c.awaitRunningCopy(ctx, vm)
 		return ferryv1.VMOf(vm.VM, vm.State), err
+	case host.ThirdParty:
+		return ferryv1.VMOf(vm.VM, vm.State), c.checkNotQuarantined(ctx, vm.VM)
 	case ferryv1.Runs(vm.State):
 		return ferryv1.VMOf(vm.VM, vm.State), nil
 	case vm.Stopped:
@@ -370,7 +363,7 @@ func (c *Controller) reconnect(ctx context.Context, vm fleet.VM) {
 	defer cancel()
 	var err error
 	if c.fleet.IsUnproven(vm) {
-		err = c.checkNoRivalRuns(vm, false)
+		err = cmp.Or(c.checkNoRivalRuns(vm, false), c.fleet.Quarantine().Check(vm))
 	}
 	if err == nil {
 		err = c.boot(ctx, vm)

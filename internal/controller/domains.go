@@ -59,7 +59,7 @@ func (c *Controller) AdoptDomains(ctx context.Context, req *ferryv1.AdoptDomains
 	}
 	var servers []fleet.Spec
 	if len(req.Join) > 0 {
-		if servers, err = c.forgottenServers(ctx, t); err != nil {
+		if servers, err = c.forgottenServers(ctx); err != nil {
 			return nil, err
 		}
 	}

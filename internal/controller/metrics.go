@@ -16,7 +16,7 @@ var (
 	leadingGauge = gauge("leading", "1 while this controller leads. Only the leader has the other metrics.")
 	hostsGauge   = gauge("hosts", "Endpoints, by state: ready, cordoned, unreachable or down.", "state")
 	freeGauge    = gauge("free_memory_bytes", "Memory that VMs could still take on hosts that are ready.")
-	vmsGauge     = gauge("vms", "VMs, by state: running, moving, in-doubt, lost, disk-error, suspended, unplugged, disconnected or unknown.", "state")
+	vmsGauge     = gauge("vms", "VMs, by state: running, moving, in-doubt, lost, disk-error, suspended, unplugged, quarantined, disconnected or unknown.", "state")
 	laggingGauge = gauge("endpoints_lagging", "Endpoints that did not confirm the latest routes within a second, and are not declared down.")
 	doneGauge    = gauge("job_done_ratio", "How far each job under way has come, from 0 to 1.", "id")
 	slackGauge   = gauge("job_slack_seconds", "How long before its deadline each job under way is forecast to end.", "id")
@@ -68,7 +68,7 @@ func (c *Controller) measureFleet(emit emitter) {
 	}
 	emit(freeGauge, float64(free))
 
-	vms := map[string]float64{ferryv1.Running: 0, ferryv1.DiskError: 0, ferryv1.Suspended: 0, ferryv1.Unplugged: 0, ferryv1.Moving: 0, ferryv1.Stopped: 0, ferryv1.InDoubt: 0, ferryv1.Lost: 0, ferryv1.Disconnected: 0, ferryv1.Unknown: 0}
+	vms := map[string]float64{ferryv1.Running: 0, ferryv1.DiskError: 0, ferryv1.Suspended: 0, ferryv1.Unplugged: 0, ferryv1.Quarantined: 0, ferryv1.Moving: 0, ferryv1.Stopped: 0, ferryv1.InDoubt: 0, ferryv1.Lost: 0, ferryv1.Disconnected: 0, ferryv1.Unknown: 0}
 	for _, state := range c.fleet.All() {
 		vms[state]++
 	}

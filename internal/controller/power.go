@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -49,11 +50,6 @@ func (c *Controller) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (
 	if err := c.checkGroupsAreWhole(ctx, req.Names); err != nil && (!req.ToStartAgain || !isRepeated(ctx)) {
 		return nil, err
 	}
-	if req.ToStartAgain && !isRepeated(ctx) {
-		if err := c.checkNoServerIsRivalOfNamed(ctx, t, req.Names); err != nil {
-			return nil, err
-		}
-	}
 	vms, err := c.eachVM(ctx, req.Names, func(name string) error {
 		defer t.jobs.Unprepare(ctx, name, "the VM is being stopped")()
 		if req.ToStartAgain {
@@ -77,9 +73,6 @@ func (c *Controller) StartVMs(ctx context.Context, req *ferryv1.StartVMsRequest)
 		return nil, err
 	}
 	if _, err := c.fleet.HostsOf(req.At); err != nil {
-		return nil, err
-	}
-	if err := c.checkNoServerIsRivalOfNamed(ctx, t, req.Names); err != nil {
 		return nil, err
 	}
 	options := startOptions{at: req.At, fenced: req.Fenced, newDisk: req.NewDisk}
@@ -149,12 +142,7 @@ func (c *Controller) checkMayStop(ctx context.Context, vm inventory.VM) error {
 	case host.Report.Silent():
 		return ownerSilent(vm.VM)
 	case host.Report.CopyOf(vm.Name) == nil:
-		if err := c.checkRunsNowhereElse(ctx, vm.VM, false); err != nil || !vm.Stale {
-			return err
-		}
-		if rival, shared := c.findRival(vm.VM, false); rival != "" {
-			return errorf(connect.CodeFailedPrecondition, "%s does not run, and is left as it is, because %s has its %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s", vm.Name, rival, shared)
-		}
+		return c.checkRunsNowhereElse(ctx, vm.VM, false)
 	}
 	return nil
 }
@@ -264,7 +252,7 @@ func (c *Controller) checkMayStart(ctx context.Context, t *term, vm inventory.VM
 	if err := c.checkNoCopyRuns(ctx, vm, options.fenced); err != nil {
 		return err
 	}
-	if err := c.checkNoRivalRuns(vm.VM, options.newDisk); err != nil {
+	if err := c.checkUncontested(ctx, vm.VM, options.newDisk); err != nil {
 		return err
 	}
 	if vm.Guest.Disk != "" && (vm.Guest.DiskID == "" || options.newDisk) {
@@ -390,9 +378,6 @@ func (c *Controller) reassign(ctx context.Context, vm fleet.VM, to string) error
 	if err := c.checkRunsNowhereElse(ctx, vm, false); err != nil {
 		return err
 	}
-	if rival, shared := c.findRival(vm, false); rival != "" {
-		return fmt.Errorf("%w, because %s has its %s; delete it if a restore has brought it back", jobs.ErrMustStay, rival, shared)
-	}
 	if c.checkNoStrayWaits(ctx, fleet.VM{Spec: vm.Spec, Host: to}) != nil {
 		return fmt.Errorf("%w: %s runs a stray copy of that name; see `ferry audit`", jobs.ErrUnfitHost, to)
 	}
@@ -404,6 +389,10 @@ func (c *Controller) reassign(ctx context.Context, vm fleet.VM, to string) error
 		next.Host = to
 		next.Stopped = true
 	})
+	if errors.As(err, new(contradicted)) {
+		reason, _, _ := strings.Cut(messageOf(err), "\n")
+		return fmt.Errorf("%w: %s", jobs.ErrMustStay, reason)
+	}
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, reassertTimeout)
 		defer cancel()
@@ -435,11 +424,17 @@ func (c *Controller) confirmAbsent(ctx context.Context, vm fleet.VM) error {
 // permit and no move, as edited. It fails if the record has changed, as it does when a
 // destination settles its move.
 func (c *Controller) renew(ctx context.Context, vm fleet.VM, edit func(next *fleet.VM)) (fleet.VM, error) {
-	if _, err := audit.Outbid(vm, 0); err != nil {
+	forgotten, err := c.clearForRenewal(ctx, vm)
+	if err != nil {
+		return vm, err
+	}
+	aboveAll, err := audit.Outbid(vm, forgotten)
+	if err != nil {
 		return vm, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	c.fleet.SetBooted(vm.Name, false)
 	next := handover.Reboot(handover.Record{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()})
+	next.Sequence = max(next.Sequence, aboveAll)
 	edit(&next)
 	if next.Signed.Serial == 0 {
 		next.Spec = c.signSettings(ctx, next)

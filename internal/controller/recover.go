@@ -20,7 +20,7 @@ import (
 // and the older memory's caches no longer match it. So the source first asks the storage. Booting discards the memory, and
 // the guest finds its disk as after a power cut.
 func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMRequest) (*ferryv1.RecoverVMResponse, error) {
-	ctx, t, err := c.begin(ctx)
+	ctx, _, err := c.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMReques
 	case vm.State == ferryv1.Lost && !req.Boot:
 		return nil, errorf(connect.CodeFailedPrecondition, "%s is lost, so there is no copy of its memory to resume\n  try: ferry recover %[1]s --boot, which boots it again on %s", vm.Name, vm.Host)
 	case req.Boot:
-		return c.recoverByBooting(ctx, t, vm, req.Fenced)
+		return c.recoverByBooting(ctx, vm, req.Fenced)
 	case vm.MayHaveDisk() && !req.Resume:
 		return nil, c.askForChoice(vm, req.Fenced)
 	}
@@ -150,11 +150,8 @@ func (c *Controller) recoverByResuming(ctx context.Context, vm fleet.VM, fenced 
 	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm, ferryv1.Running), Resumed: resumed}, nil
 }
 
-func (c *Controller) recoverByBooting(ctx context.Context, t *term, vm inventory.VM, fenced bool) (*ferryv1.RecoverVMResponse, error) {
-	err := c.checkNoServerIsRival(ctx, t, []fleet.VM{vm.VM})
-	if err != nil {
-		return nil, err
-	}
+func (c *Controller) recoverByBooting(ctx context.Context, vm inventory.VM, fenced bool) (*ferryv1.RecoverVMResponse, error) {
+	var err error
 	switch vm.State {
 	case ferryv1.InDoubt:
 		err = c.checkDestinationGone(ctx, vm, fenced)

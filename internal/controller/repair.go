@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
@@ -39,7 +40,11 @@ func (c *Controller) auditRecords(ctx context.Context) (found []*ferryv1.WrongRe
 	if err := c.fleet.Sync(ctx); err != nil {
 		return nil, err
 	}
-	for _, p := range audit.Records(c.fleet.VMs(func(fleet.VM) bool { return true }), tombstones) {
+	deletedAt := make(map[location.Key]uint32, len(tombstones))
+	for _, t := range tombstones {
+		deletedAt[location.KeyOf(t.NIC)] = t.Sequence
+	}
+	for _, p := range audit.Records(c.fleet.VMs(func(fleet.VM) bool { return true }), deletedAt) {
 		wrong := &ferryv1.WrongRecord{Vm: p.VM, Problem: p.Description, Remedy: p.Remedy}
 		if p.Drifted {
 			p.Above = c.renewal(ctx, p.VM)

@@ -123,7 +123,11 @@ func (c *Controller) keepMendingRoutes(t *term) {
 			addrs[h.Name] = h.Addr
 		}
 		rest := mendingCheckInterval
-		if c.needsMending(m, false) {
+		due := c.needsMending(m, false)
+		if state := c.fleet.Recovery(); state.EverForgot() && (due || c.fleet.Quarantine().CheckedUnder != state.Incarnation) {
+			c.reconciler.Load().passes.Add(nil)
+		}
+		if due {
 			m.finish(c.mendRoutes(t))
 			rest = rests.Next()
 		} else {

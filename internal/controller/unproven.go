@@ -135,7 +135,15 @@ func (c *Controller) checkMayBoot(ctx context.Context, vm fleet.VM, fenced bool)
 	if err := c.checkRunsNowhereElse(ctx, vm, fenced); err != nil {
 		return err
 	}
-	return c.checkNoRivalRuns(vm, false)
+	return c.checkUncontested(ctx, vm, false)
+}
+
+// checkUncontested foresees, before a boot's first write, what clearForRenewal would refuse.
+func (c *Controller) checkUncontested(ctx context.Context, vm fleet.VM, newDisk bool) error {
+	if err := c.checkNoRivalRuns(vm, newDisk); err != nil {
+		return err
+	}
+	return c.checkNotQuarantined(ctx, vm)
 }
 
 // checkNoRivalRuns is for a VM that a restore has brought back from its deletion. Another VM may
@@ -165,7 +173,7 @@ func (c *Controller) findRival(vm fleet.VM, orDevice bool) (name, what string) {
 		return ""
 	}
 	for _, rival := range c.fleet.VMs(func(other fleet.VM) bool { return other.Name != vm.Name && !other.IsShutDown() && shared(other) != "" }) {
-		if c.fleet.State(rival) != ferryv1.Lost {
+		if state := c.fleet.State(rival); state != ferryv1.Lost && state != ferryv1.Quarantined {
 			return rival.Name, shared(rival)
 		}
 	}

@@ -39,7 +39,7 @@ func (c *Controller) SetVirtualIPs(ctx context.Context, req *ferryv1.SetVirtualI
 		if err := c.checkLedgerIsWhole(ctx, "the address "+req.Allow[0]); err != nil {
 			return nil, err
 		}
-		if err := c.checkNoServerHas(ctx, t, vms[0].VNI, change.Apply(fleet.AddrsOf()).All()); err != nil {
+		if err := c.checkNoServerHas(ctx, vms[0].VNI, change.Apply(fleet.AddrsOf()).All()); err != nil {
 			return nil, err
 		}
 	}

@@ -290,6 +290,7 @@ type VM struct {
 	// `disk-error` (it waits for storage that is full or failing),
 	// `suspended` (libvirt has the domain paused),
 	// `unplugged` (the domain has lost an interface that was on a tenant's network),
+	// `quarantined` (a restore has brought it back, and the routes contradict it),
 	// `disconnected` (it is external, and its interface is missing), or
 	// `unknown` (its host has not vouched for it lately).
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`

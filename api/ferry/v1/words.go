@@ -69,6 +69,10 @@ const (
 	// plugged in again is not on that network. In every other way it is Running.
 	Unplugged = "unplugged"
 
+	// Quarantined is the state of a record that a restore has brought back, and that the hosts'
+	// routes contradict. Its VM was probably deleted.
+	Quarantined = "quarantined"
+
 	// Disconnected is the state of an External VM whose interface is missing.
 	Disconnected = "disconnected"
 )

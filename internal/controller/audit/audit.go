@@ -14,7 +14,6 @@ import (
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/network/location"
 )
@@ -32,12 +31,8 @@ type Problem struct {
 	Drifted bool // the VM's host may know a higher sequence than its record
 }
 
-// Records returns the problems that the ledger alone shows, by VM.
-func Records(vms []fleet.VM, tombstones []ledger.Tombstone) (problems []Problem) {
-	deletedAt := make(map[location.Key]uint32, len(tombstones))
-	for _, t := range tombstones {
-		deletedAt[location.KeyOf(t.NIC)] = t.Sequence
-	}
+// Records returns the problems that the ledger alone shows, by VM. deletedAt has each tombstone's sequence.
+func Records(vms []fleet.VM, deletedAt map[location.Key]uint32) (problems []Problem) {
 	var addresses Addresses
 	for _, vm := range vms {
 		var deleted uint32

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/network/location"
 )
 
 func record(name string, vni uint32, mac, ip byte, sequence uint32) fleet.VM {
@@ -33,7 +33,7 @@ func TestWhichRecordsAreWrong(t *testing.T) {
 		{"a sequence that a liar has driven up", record("web", 1, 2, 2, 1<<20), 0, "above its permit"},
 	}
 	for _, test := range tests {
-		problems := Records([]fleet.VM{db, test.other}, []ledger.Tombstone{{NIC: db.NIC, Sequence: test.deletedAt}})
+		problems := Records([]fleet.VM{db, test.other}, map[location.Key]uint32{location.KeyOf(db.NIC): test.deletedAt})
 		if len(problems) != min(len(test.want), 1) || !strings.Contains(fmt.Sprint(problems), test.want) {
 			t.Errorf("%s: got %v, want %q", test.name, problems, test.want)
 		}

@@ -15,18 +15,19 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// A host puts back its own VMs, but it may never return with its disk. So each controller is a further
-// witness, and puts back from its register what is still missing, at one moment only:
+// A host puts back its own VMs, but it may never return with its disk. So each controller puts
+// back from its register what is still missing, at one moment only:
 //
 //   - Every host has reported or is fenced. So none of those VMs runs, and the hosts' lists have
 //     been heard on when the last deletion was.
-//   - The ledger has yet to be taken for whole. So nothing that those VMs had has been given out again.
+//   - The store is still recovering. So nothing that those VMs had has been given out again.
 
 const (
-	// importTimeout is how long the ledger is kept from being whole for a controller that has gone. It is a guess.
+	// importTimeout is how long the recovery waits for a controller that has gone. It is a guess.
 	importTimeout = 30 * time.Second
 
 	// A call waits importPatience for the other controllers, and looks every importInterval. Both are guesses.
@@ -42,7 +43,7 @@ func (b *Backup) mayImport(state recovery.State) bool {
 	return state.Importing && slices.Contains(state.Unimported, b.self)
 }
 
-// Complete is for the leader. It takes the ledger for whole if all hosts have reported, once the
+// Complete is for the leader. It ends the recovery if all hosts have reported, once the
 // controllers have put back what the hosts could not.
 func (b *Backup) Complete(ctx context.Context, allReported func() bool) (recovery.State, error) {
 	for {
@@ -77,7 +78,7 @@ func (b *Backup) Complete(ctx context.Context, allReported func() bool) (recover
 	}
 }
 
-// putBackVMs takes this controller's turn as a witness.
+// putBackVMs takes this controller's turn.
 func (b *Backup) putBackVMs(ctx context.Context) error {
 	select {
 	case b.importing <- struct{}{}:
@@ -89,22 +90,14 @@ func (b *Backup) putBackVMs(ctx context.Context) error {
 	if !b.mayImport(state) {
 		return err
 	}
-	kept, lastDeletion, err := b.register.load()
+	swaps, lastDeletion, err := b.reconcile(ctx, state)
 	if err != nil {
-		slog.Error("this controller cannot read its records of the VMs, and puts none back", "error", err)
-	} else if len(kept) > 0 && state.HasMissedDeletion(lastDeletion) {
-		slog.Warn("this controller has missed the deletion of a VM, and so puts no VMs back")
-		kept = nil
-	}
-	if err := b.fleet.Sync(ctx); err != nil {
 		return err
 	}
 	var writes errgroup.Group
 	writes.SetLimit(putBackAtOnce)
-	for _, vm := range fleet.InOrder(kept) {
-		if old, next, needed := b.toPutBack(state, vm); needed {
-			writes.Go(func() error { return b.putBackVM(ctx, old, next, lastDeletion) })
-		}
+	for _, swap := range swaps {
+		writes.Go(func() error { return b.putBackVM(ctx, ledger.Entry(swap.Old), swap.New, lastDeletion) })
 	}
 	if err := writes.Wait(); err != nil {
 		return err
@@ -117,16 +110,27 @@ func (b *Backup) putBackVMs(ctx context.Context) error {
 	return err
 }
 
-// toPutBack returns the write that a record in the register calls for, if any.
-func (b *Backup) toPutBack(state recovery.State, vm fleet.VM) (old ledger.Entry, next fleet.VM, needed bool) {
-	found, exists := b.fleet.VM(vm.Name)
-	if exists && b.hostDeniesStop(found, vm) {
-		vm.Stopped = false
+// reconcile returns the writes that the register calls for, and the last deletion that it reflects.
+func (b *Backup) reconcile(ctx context.Context, state recovery.State) (swaps []handover.Swap, lastDeletion int64, err error) {
+	kept, lastDeletion, err := b.register.load()
+	if err != nil {
+		slog.Error("this controller cannot read its records of the VMs, and puts none back", "error", err)
+	} else if len(kept) > 0 && state.HasMissedDeletion(lastDeletion) {
+		slog.Warn("this controller has missed the deletion of a VM, and so puts no VMs back")
 	}
-	old = ledger.Entry{VM: found, Exists: exists, Incarnation: state.Incarnation}
-	next, needed = handover.PutBack(handover.Record(old), handover.Record{VM: vm, Exists: true}, vm.Host)
-	claimed := found.Incarnation == state.Incarnation // by a host that runs it
-	return old, next, needed && !claimed && !b.mayHaveCopy(vm) && !b.mayHaveCopy(found)
+	if err := b.fleet.Sync(ctx); err != nil {
+		return nil, 0, err
+	}
+	e := b.fleet.Evidence()
+	e.State, e.Backup, e.Tombstones = state, recovery.Backup{VMs: kept, LastDeletion: lastDeletion}, map[location.Key]string{}
+	tombstones, err := b.ledger.Tombstones(ctx) // after the records, so that no deletion is missed
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, t := range tombstones {
+		e.Tombstones[location.KeyOf(t.NIC)] = t.Name
+	}
+	return recovery.Reconcile(e).PutBack, lastDeletion, nil
 }
 
 // YetToPutBack names a VM that this controller is going to put back on the host, or is empty.
@@ -134,53 +138,19 @@ func (b *Backup) YetToPutBack(ctx context.Context, state recovery.State, host st
 	if b.register == nil || !state.Recovering() || !slices.Contains(state.Unimported, b.self) {
 		return "", nil
 	}
-	kept, lastDeletion, _ := b.register.load() // one that cannot be read puts nothing back
-	for _, vm := range fleet.InOrder(kept) {
-		if vm.Host != host || state.MayHaveDeleted(vm.Name, lastDeletion) {
-			continue
-		}
-		if old, next, needed := b.toPutBack(state, vm); needed && next.Host == host {
-			if deleted, err := b.hasTombstone(ctx, old, next); err != nil || !deleted {
-				return vm.Name, err
-			}
+	swaps, _, err := b.reconcile(ctx, state)
+	for _, swap := range swaps {
+		if swap.New.Host == host {
+			return swap.New.Name, nil
 		}
 	}
-	return "", nil
-}
-
-// hasTombstone is needed since the store would take a VM back over the tombstone of a backup's record, which has a lower sequence.
-func (b *Backup) hasTombstone(ctx context.Context, old ledger.Entry, next fleet.VM) (bool, error) {
-	tombstone, err := b.ledger.Tombstone(ctx, next.NIC)
-	return err == nil && old.VM.NIC != next.NIC && tombstone.Name == next.Name, err
-}
-
-// hostDeniesStop reports whether the VM's host has reported, and has left its record as that of a running VM. A host puts
-// back a stop that still holds, so the register has missed a start. A later disk is news that the host lacked.
-func (b *Backup) hostDeniesStop(found, registered fleet.VM) bool {
-	h, known := b.fleet.Host(registered.Host)
-	leftRunning := found.Host == registered.Host && !found.Stopped && !found.Move.UnderWay()
-	return known && !h.Down && leftRunning && found.DiskGeneration >= registered.DiskGeneration
-}
-
-// mayHaveCopy reports whether one of the VM's own hosts holds a copy. No other host has a say. A standby has
-// no reports, and a host that has vouched may still hold a paused copy.
-func (b *Backup) mayHaveCopy(vm fleet.VM) bool {
-	return slices.ContainsFunc([]string{vm.Host, vm.Move.From, vm.Move.To}, func(name string) bool {
-		h, known := b.fleet.Host(name)
-		if h.Report.Answered() {
-			return h.Report.CopyOf(vm.Name) != nil
-		}
-		return known && !h.Down && vm.Move.UnderWay()
-	})
+	return "", err
 }
 
 // putBackVM writes only while the state allows it, however long this controller has been held up.
 func (b *Backup) putBackVM(ctx context.Context, old ledger.Entry, next fleet.VM, lastDeletion int64) error {
 	ctx = ledger.Observe(ctx, nil) // this is no change by the command that is waiting for it
 
-	if deleted, err := b.hasTombstone(ctx, old, next); err != nil || deleted {
-		return err
-	}
 	for {
 		document, err := b.ledger.Document(ctx, recovery.StateKey)
 		if err != nil {

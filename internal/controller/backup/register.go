@@ -20,7 +20,7 @@ const spareLines = 1000
 const rewriteInterval = 10 * time.Second
 
 // A register has the records of the VMs that Ferry boots, on one controller's disk, as they were
-// when the ledger was last whole, but for later settings. See putback.go for its use.
+// before the store began to recover, but for later settings. See putback.go for its use.
 type register struct {
 	log   Log
 	fleet *inventory.Inventory
@@ -32,7 +32,7 @@ type register struct {
 	lastDeletion int64
 	failed       time.Time
 
-	held map[string]fleet.VM // what the log has; kept only while the ledger is not whole
+	held map[string]fleet.VM // what the log has; kept only while the store recovers
 }
 
 // A line is one step of the log, and has one field.
@@ -104,7 +104,7 @@ func (b *Backup) SaveRecords(ctx context.Context, state recovery.State) {
 	})
 }
 
-// saveSettings takes nothing but later settings from a ledger that is not whole, and so may lack VMs or have old records.
+// saveSettings takes nothing but later settings from a store that is recovering, and so may lack VMs or have old records.
 func (r *register) saveSettings(state recovery.State) {
 	unread := r.held == nil
 	changes, current := r.fleet.TakeChanges(state.Incarnation, func(int) bool { return unread })

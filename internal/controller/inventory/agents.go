@@ -483,7 +483,7 @@ func (inv *Inventory) SetCopyingAhead(move string, ahead bool) {
 func (inv *Inventory) State(vm fleet.VM) string {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
-	return inv.state(vm)
+	return inv.shownState(vm)
 }
 
 func (inv *Inventory) state(vm fleet.VM) string {

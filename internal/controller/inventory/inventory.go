@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -53,6 +54,7 @@ type Inventory struct {
 	serialFloor int64                  // see AboveForgottenPermits
 	changedVMs  map[string]bool        // since TakeChanges; nil stands for all
 	history     history
+	quarantine  recovery.Quarantine
 	inherited   Vouched // from an earlier leader
 
 	sawSignedSettings bool // in any record, ever
@@ -328,7 +330,7 @@ func (inv *Inventory) All() iter.Seq2[fleet.VM, string] {
 		inv.mu.RLock()
 		defer inv.mu.RUnlock()
 		for _, vm := range inv.vms {
-			if !yield(vm, inv.state(vm)) {
+			if !yield(vm, inv.shownState(vm)) {
 				return
 			}
 		}

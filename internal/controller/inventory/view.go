@@ -86,6 +86,9 @@ func (inv *Inventory) show(h *host, v *job.View) {
 	} else if len(h.lostHolds) > 0 {
 		v.LostHolds[h.Name] = h.lostHolds
 	}
+	if rack := h.report.RefusedRack; rack != "" && rack != h.Rack && inv.history.EverForgot() {
+		shown.Memory = 0 // its record may be from a backup, and the host in a rack that is being drained
+	}
 	if namesake := inv.hosts[h.Rack]; namesake != nil && namesake.Name != "" {
 		shown.Memory = 0 // or it would take the VMs that are sent to that host
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/location"
 )
 
 // This file reads the routes of a few hosts, the witnesses, for a survey.
@@ -204,11 +206,16 @@ func (inv *Inventory) pastWitnesses() []Host {
 	return picked
 }
 
-// PastRoutesTo returns those of the NICs whose routes lead to one of the addresses, by most of the past witnesses that answer.
-func (inv *Inventory) PastRoutesTo(ctx context.Context, addrs []string, nics []fleet.NIC) (led map[fleet.NIC]string, err error) {
+// UnclaimedRoutesTo returns the routes that lead to one of the addresses, by most of the past witnesses
+// that answer, and have the MAC of a record that no host has claimed. It leaves out their sequences.
+func (inv *Inventory) UnclaimedRoutesTo(ctx context.Context, addrs []string) (routes []location.Route, err error) {
+	unclaimed := inv.VMs(func(vm fleet.VM) bool { return inv.stale[vm.Name] })
+	if len(unclaimed) == 0 {
+		return nil, nil
+	}
 	hosts, answered := inv.pastWitnesses(), 0
 	leadsTo := map[routeKey][]string{}
-	for _, answer := range inv.readRoutes(ctx, hosts, addrs) {
+	for _, answer := range fleet.InOrder(inv.readRoutes(ctx, hosts, addrs)) {
 		if answer != nil {
 			answered++
 		}
@@ -220,13 +227,13 @@ func (inv *Inventory) PastRoutesTo(ctx context.Context, addrs []string, nics []f
 	if answered == 0 && len(hosts) > 0 {
 		return nil, fmt.Errorf("%s has not shown its routes", hosts[0].Name)
 	}
-	led = map[fleet.NIC]string{}
-	for _, nic := range nics {
-		if said := leadsTo[routeKey{nic.VNI, nic.MAC}]; 2*len(said) > answered {
-			led[nic] = said[0]
+	for _, vm := range unclaimed {
+		if said := leadsTo[routeKey{vm.VNI, vm.MAC}]; 2*len(said) > answered {
+			addr, _ := netip.ParseAddr(said[0]) // which package boundary has checked
+			routes = append(routes, location.Route{Key: location.KeyOf(vm.NIC), Host: addr})
 		}
 	}
-	return led, nil
+	return routes, nil
 }
 
 // PastSequences asks the past witnesses for the sequences of these NICs' routes. It returns a list

@@ -1,8 +1,8 @@
 // Package rules decides which writes the store takes.
 //
 // A host may only describe itself and take the steps of a handover. Nobody may bring back a
-// deleted VM, or send a VM to a host that is held. How the records are kept and replicated is
-// left to package store.
+// deleted VM, or send a VM to a host that is held. While the store recovers from a loss, no command
+// may give out a name, an address or a disk. How the records are kept is left to package store.
 package rules
 
 import (
@@ -27,6 +27,7 @@ type Write struct {
 	req      *ledgerv1.WriteRequest
 	added    []newRoute
 	arrivals []arrival
+	grants   grants
 }
 
 // Check fails unless a write is well formed, and the caller may make it. self verifies permits.
@@ -35,7 +36,7 @@ func Check(self *pki.Identity, caller pki.Peer, req *ledgerv1.WriteRequest) (Wri
 	if err != nil {
 		return Write{}, err
 	}
-	return Write{caller, req, added, arrivalsOf(caller, req)}, nil
+	return Write{caller, req, added, arrivalsOf(caller, req), grantsOf(req)}, nil
 }
 
 // Apply makes the write, unless other records forbid it. If its conditions do not hold, Apply
@@ -49,6 +50,9 @@ func (w Write) Apply(ctx context.Context, r Records, incarnation string) (*ledge
 		if found, err := checkAgainstRecords(ctx, r.Read, changes); found != nil || err != nil {
 			return found, err
 		}
+	}
+	if err := w.grants.check(ctx, r, incarnation); err != nil {
+		return nil, err
 	}
 	guards, err := aboveTombstones(ctx, r, w.added)
 	if err != nil {

@@ -1,0 +1,69 @@
+package rules
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/controller/recovery"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+)
+
+// grants are the changes by which a leader gives a VM something that a forgotten VM may have. Every
+// command's writes carry their leader's term, so these rules hold whatever the command has checked.
+// Hosts' claims, and the records that a controller puts back from its backup, carry no term.
+type grants struct {
+	gainer  string     // a VM that gets a new name, virtual IP or disk
+	renewed []fleet.VM // the unconfirmed records that get a new permit
+}
+
+// grantsOf returns the grants in a write that checkWrite has passed.
+func grantsOf(req *ledgerv1.WriteRequest) (g grants) {
+	if !slices.Contains(keysOf(req.Changes), ledgerv1.LeaderKey) {
+		return g
+	}
+	for _, change := range req.Changes {
+		e, _ := parseEdit(change)
+		old, next := e.vm.old, e.vm.next
+		if next == nil {
+			continue
+		}
+		isNew := func(addr netip.Addr) bool { return !slices.Contains(old.Virtual.All(), addr) }
+		if old == nil || next.Guest.DiskID != old.Guest.DiskID || slices.ContainsFunc(next.Virtual.All(), isNew) {
+			g.gainer = next.Name
+		}
+		if old != nil && old.Incarnation != req.Incarnation && next.Permit.Serial != old.Permit.Serial {
+			g.renewed = append(g.renewed, *old)
+		}
+	}
+	return g
+}
+
+// check refuses a gain while the store is recovering, and the renewal of a quarantined record.
+func (g grants) check(ctx context.Context, r Records, incarnation string) error {
+	if g.gainer == "" && len(g.renewed) == 0 {
+		return nil
+	}
+	found, err := r.Read(ctx, []string{ledgerv1.DocumentPrefix + recovery.StateKey, ledgerv1.DocumentPrefix + recovery.QuarantineKey})
+	if err != nil {
+		return err
+	}
+	var state recovery.State
+	_ = json.Unmarshal(found.Records[0].Value, &state) // with none, the store is recovering
+	if g.gainer != "" && (state.Incarnation != incarnation || state.Recovering()) {
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the store may have forgotten VMs, and gives %s no name, address or disk until every host has reported or is fenced; see `ferry host list`", g.gainer))
+	}
+	var quarantine recovery.Quarantine
+	_ = json.Unmarshal(found.Records[1].Value, &quarantine) // there may be none
+	for _, vm := range g.renewed {
+		if err := quarantine.Check(vm); err != nil {
+			return connect.NewError(connect.CodeFailedPrecondition, err)
+		}
+	}
+	return nil
+}
