@@ -2,6 +2,8 @@ package agent
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -12,7 +14,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/trace"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
@@ -102,13 +103,44 @@ func TestAStuckKeeperDoesNotKeepItsHostFromVouchingAfterAWipe(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
 	r.await("the first claim", func() bool { return r.a.copy().State().Claimed })
-	defer r.a.stopKeeper()()
+	wake := sync.OnceFunc(r.a.stopKeeper())
+	defer wake()
 	r.ledger.edit(func() { r.ledger.entry = wiped })
 	_, err := r.a.copy().Reassert(t.Context())
-
-	bug := knownbug.Expect(t, 118, "the host cannot vouch")
-	defer bug.End()
 	if !ledgerAgrees(r.a.copy().State(), wiped.Incarnation) {
-		bug.Errorf("the host cannot vouch: %v", err)
+		t.Errorf("the host cannot vouch: %v", err)
 	}
+	if vm := r.ledger.read().VM; vm.Host != "A" || vm.Stopped {
+		t.Errorf("the host vouches, and the ledger has %+v", vm)
+	}
+
+	wake()
+	if sequence := must.Get(r.a.copy().Reassert(t.Context())); sequence != r.ledger.read().VM.Sequence {
+		t.Errorf("the keeper is left with the sequence %d", sequence)
+	}
+}
+
+func TestAStuckKeeperDoesNotKeepARestartedAgentFromVouching(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.await("the host to keep the record", func() bool {
+		_, err := os.Stat(filepath.Join(r.a.keepers, vmName+".record"))
+		return err == nil
+	})
+	wake := sync.OnceFunc(r.a.restartBesideStuckKeeper())
+	defer wake()
+	vouchesUnder := func(incarnation string) func() bool {
+		return func() bool { return r.a.mover().vms.Unadopted()[0].RecordedUnder == incarnation }
+	}
+	r.ledger.edit(func() { r.ledger.entry.Incarnation = "restarted" })
+	r.await("the host to vouch after a restart", vouchesUnder("restarted"))
+	r.ledger.edit(func() { r.ledger.entry = wiped })
+	r.await("the host to vouch after a wipe", vouchesUnder(wiped.Incarnation))
+	vm := r.ledger.read().VM
+	if err := handover.CheckWrite("A", handover.Record(wiped), vm); err != nil || vm.Host != "A" || vm.Stopped || vm.Incarnation == wiped.Incarnation {
+		t.Errorf("for a copy whose state is unknown, the ledger has %+v: %v", vm, err)
+	}
+
+	wake()
+	r.await("the copy to claim its record", func() bool { return r.ledger.read().VM.Incarnation == wiped.Incarnation })
 }

@@ -10,24 +10,30 @@ import (
 // lastRestoreFile is kept beside a store member's certificate, so that it outlasts the member's data.
 const lastRestoreFile = "last-restore.json"
 
+// A LastRestore has the epochs of the store's last restore, and of its last `ferry store begin`.
+type LastRestore struct {
+	Epoch  int64 `json:"epoch"`
+	Waiver int64 `json:"waiver,omitzero"`
+}
+
 type lastRestore struct {
 	Cluster string `json:"cluster"`
-	Epoch   int64  `json:"epoch"`
+	LastRestore
 }
 
 // RecallLastRestore reads what SaveLastRestore has written into dir. A file that is missing or damaged gives zero.
-func (id *Identity) RecallLastRestore(dir string) (epoch int64) {
+func (id *Identity) RecallLastRestore(dir string) LastRestore {
 	var file lastRestore
 	text, _ := os.ReadFile(filepath.Join(dir, lastRestoreFile))
 	if json.Unmarshal(text, &file) != nil || file.Cluster != id.clusterName() {
-		return 0
+		return LastRestore{}
 	}
-	return file.Epoch
+	return file.LastRestore
 }
 
-// SaveLastRestore notes in dir the epoch of the store's last restore, and returns once that is on the disk.
-func (id *Identity) SaveLastRestore(dir string, epoch int64) error {
-	text, err := json.Marshal(lastRestore{id.clusterName(), epoch})
+// SaveLastRestore notes in dir the store's last restore, and returns once that is on the disk.
+func (id *Identity) SaveLastRestore(dir string, last LastRestore) error {
+	text, err := json.Marshal(lastRestore{id.clusterName(), last})
 	if err == nil {
 		err = writeFile(dir, lastRestoreFile, text)
 	}

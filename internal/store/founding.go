@@ -62,7 +62,7 @@ func newCluster(c roster.Cluster, place int) roster.Cluster {
 		c.WholeSince = epoch
 	}
 	if c.Origin.Backup == c.Epoch {
-		c.Origin.Backup = epoch
+		c.Origin.Backup, c.Origin.Waiver.Epoch = epoch, epoch
 	}
 	c.Incarnation, c.Epoch = rand.Text(), epoch
 	return c

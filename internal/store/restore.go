@@ -36,9 +36,11 @@ func Restore(ctx context.Context, id *pki.Identity, config daemon.Config, record
 		return err
 	}
 	position, _ := disk.Position() // a damaged disk is a reason to restore
+	last, restore := id.RecallLastRestore(config.Certs), newRestore(records)
+	restore.On, restore.KnewWaiver = config.Addr, max(last.Waiver, position.Waiver.Epoch, position.Restore.KnewWaiver)
 	cluster := roster.Cluster{
-		Origin: roster.Position{Restore: newRestore(records), PastRestores: roster.PastRestores(position)},
-		Epoch:  max(position.Epoch, disk.Memo().LastEpoch, id.RecallLastRestore(config.Certs)) + 1,
+		Origin: roster.Position{Restore: restore, PastRestores: roster.PastRestores(position)},
+		Epoch:  max(position.Epoch, disk.Memo().LastEpoch, last.Epoch) + 1,
 	}
 	r, err := disk.Found(ctx, newCluster(cluster, 0), roster.Seat{Addr: config.Addr, Ticket: rand.Text()}, marked(records))
 	if err != nil {
@@ -59,15 +61,16 @@ func newRestore(records []*ledgerv1.Record) roster.Restore {
 	return roster.Restore{Name: fmt.Sprint(now, "-", rand.Text()[:8]), At: now, Digest: hex.EncodeToString(digest.Sum(nil)[:8])}
 }
 
-// noteLastRestore lets a later restore on this machine outrank every one that the member has heard of, even if
+// noteLastRestore lets a later restore on this machine outrank every restore and waiver that the member has heard of, even if
 // its data is lost and its clock is behind. A member that cannot write the note goes on: see roster/restore.go.
 func (m *member) noteLastRestore(others []roster.Report) {
-	epoch := max(roster.LastRestore(m.self), roster.LastRestore(others...))
-	if epoch <= m.lastRestore {
+	restore, waiver := roster.LastOrders(append(slices.Clone(others), m.self)...)
+	last := pki.LastRestore{Epoch: max(restore, m.lastRestore.Epoch), Waiver: max(waiver, m.lastRestore.Waiver)}
+	if last == m.lastRestore {
 		return
 	}
-	m.lastRestore = epoch
-	if err := m.Identity.SaveLastRestore(m.Certs, epoch); err != nil {
+	m.lastRestore = last
+	if err := m.Identity.SaveLastRestore(m.Certs, last); err != nil {
 		m.Log.Warn("check this machine's clock before you restore a backup on it", "error", err)
 	}
 }

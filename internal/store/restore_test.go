@@ -174,3 +174,26 @@ func TestARestoreOnANewMachineWithASlowClockIsNotIgnored(t *testing.T) {
 		t.Error("the second restore was ignored")
 	}
 }
+
+func TestARestoreByAFastClockOverrulesNoWriteThatWasConfirmedWithoutIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	must.Work(c.ledger.Create(t.Context(), filler(0, must.Get(c.ledger.Incarnation(t.Context())))))
+	var backup bytes.Buffer
+	must.Get(c.ledger.Backup(t.Context(), &backup))
+	c.playAll("kill 0 1 2")
+
+	disk := replica.Disk{Dir: c.path("data", 2), Certs: c.path("certs", 2), Identity: must.Get(pki.Load(c.path("certs", 2)))}
+	tomorrow := time.Now().Add(24 * time.Hour).UnixMilli()
+	origin := roster.Position{Restore: roster.Restore{Name: "fast", At: tomorrow, Digest: "empty", On: c.addrs[2]}}
+	fast := must.Get(disk.Found(t.Context(), roster.Cluster{Incarnation: "fast", Epoch: tomorrow, Origin: origin}, roster.Seat{Addr: c.addrs[2], Ticket: "fast"}, nil))
+	fast.Stop()
+	must.Work(disk.KeepRestored(fast))
+
+	c.playAll("start 0 1")
+	goOnAndRestoreAgain(c, backup.Bytes())
+	c.playAll("start 2", "settle")
+	if !must.Get(c.ledger.VM(t.Context(), "filler-0")).Exists || must.Get(c.ledger.VM(t.Context(), "filler-3")).Exists {
+		t.Error("the restore that followed the waiver was ignored")
+	}
+}

@@ -83,9 +83,9 @@ type member struct {
 	replica *replica.Replica // nil while waiting
 
 	// Only Run's own goroutine uses these.
-	kept        bool   // the disk keeps the running replica
-	committed   uint64 // by that replica, a round ago
-	lastRestore int64  // see noteLastRestore
+	kept        bool            // the disk keeps the running replica
+	committed   uint64          // by that replica, a round ago
+	lastRestore pki.LastRestore // see noteLastRestore
 	failedJoins int
 	failure     error // why the member stands aside
 	failedAt    time.Time

@@ -162,8 +162,7 @@ func (h *Host) takeOver(orphan keeper.Orphan, kept *keeper.Copy, finisher Finish
 	return nil
 }
 
-// watchUnadopted finds out whether the ledger knows of a VM whose keeper is slow to
-// answer, until ctx ends. A store that has been restored may not.
+// watchUnadopted sees to it that the ledger knows of a VM whose keeper is slow to answer, until ctx ends.
 func (h *Host) watchUnadopted(ctx context.Context, unadopted *Unadopted, socket string) {
 	if !wait.For(ctx, adoptionWait) {
 		return
@@ -171,9 +170,8 @@ func (h *Host) watchUnadopted(ctx context.Context, unadopted *Unadopted, socket 
 	spec := unadopted.Spec
 	h.config.Log.Error("a keeper does not answer; its copy keeps its room, and is adopted when it does", "vm", spec.Name, "socket", socket)
 	for ok := true; ok; ok = wait.For(ctx, lastAdoptionRetry) {
-		record, err := h.config.Records.Read(ctx, spec.Name)
-		if err == nil && record.Exists && record.VM.NIC == spec.NIC && record.VM.Incarnation == record.Incarnation {
-			h.room.change(func() { unadopted.RecordedUnder = record.Incarnation })
+		if incarnation := h.recordUnadopted(ctx, spec); incarnation != "" {
+			h.room.change(func() { unadopted.RecordedUnder = incarnation })
 		}
 	}
 }

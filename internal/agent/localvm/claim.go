@@ -31,8 +31,9 @@ func (c *Copy) Claim(ctx context.Context) (handover.Record, error) {
 			return record, c.agree(record)
 		}
 		// The source deletes its copy on this swap, so the swap must not speak for a
-		// hypervisor that has died or halted as it resumed, or has yet to.
-		if !record.IsOnlyConfirmedBy(want) {
+		// hypervisor that has died or halted as it resumed, or has yet to. A copy whose claim a
+		// store has only forgotten needs no such check, and so none from a keeper that is stuck.
+		if claimsAgain := c.hasClaimed && record.Incarnation != label.Incarnation; !claimsAgain && !record.IsOnlyConfirmedBy(want) {
 			if err := c.confirmRan(); err != nil {
 				return record, err
 			}
@@ -63,11 +64,11 @@ func offerSignatures(ctx context.Context, records Records, self string, record h
 	return record, nil
 }
 
-// noteRecorded lets the host vouch for a copy whose record has outlasted a restart of the store, even
+// noteRecorded lets the host vouch for a copy that a new incarnation of the store has recorded, even
 // if the keeper is stuck. It fails in that case, since agree would wait for the keeper without a limit.
 func (c *Copy) noteRecorded(record handover.Record) error {
 	label := c.State().Label
-	if label.Incarnation == record.Incarnation || label.Sequence != record.VM.Sequence {
+	if label.Incarnation == record.Incarnation {
 		return nil
 	}
 	c.update(func(s *State) { s.RecordedUnder = record.Incarnation })
@@ -99,6 +100,7 @@ func (c *Copy) agree(record handover.Record) error {
 		}
 	}
 	c.update(func(s *State) { s.Label, s.Claimed, s.RecordedUnder = label, true, "" })
+	c.hasClaimed = true
 	c.advertise(label.Sequence)
 	c.keepRecord(c.spec.Name, record)
 	c.host.Agreed(c, record.VM.Move)

@@ -43,6 +43,7 @@ type Copy struct {
 	opening *handover.Swap
 
 	leavesSpare bool // see Discard
+	hasClaimed  bool // the ledger has agreed, at some time, that the VM runs here
 
 	historian     historian
 	rhythmNotedAt time.Time

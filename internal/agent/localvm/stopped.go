@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/durable"
@@ -214,6 +215,24 @@ func (h *Host) CheckKept(ctx context.Context, vm string) error {
 	}
 	h.followKept(vm, kept, record)
 	return nil
+}
+
+// recordUnadopted puts back the record of a VM whose keeper does not answer, if the store has lost
+// it. It returns the store's incarnation if the ledger then accounts for the copy, and otherwise "".
+func (h *Host) recordUnadopted(ctx context.Context, spec fleet.Spec) (incarnation string) {
+	self := h.config.Self.Name
+	record, err := h.config.Records.Read(ctx, spec.Name)
+	if kept, found := h.stopped.get(spec.Name); found && err == nil {
+		if next, needed := handover.PutBackUnknown(record, kept, self); needed {
+			record, err = h.config.Records.Swap(ctx, record, next)
+		}
+	}
+	vm := record.VM
+	mayRunHere := vm.Host == self && !vm.Stopped || vm.Move.UnderWay() && vm.Move.To == self
+	if err != nil || !record.Exists || vm.NIC != spec.NIC || vm.Incarnation != record.Incarnation && !mayRunHere {
+		return ""
+	}
+	return record.Incarnation
 }
 
 // followKept replaces kept by a later reading, unless a boot or a deletion has come between.

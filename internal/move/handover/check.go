@@ -88,14 +88,13 @@ func opens(host string, r Record, next fleet.VM) bool {
 }
 
 // restores reports whether next is what its permit proves, written by a
-// host that runs the VM or has it stopped, or by a source that waits to hear how its move ended.
+// host that runs the VM, may run it or has it stopped, or by a source that waits to hear how its move ended.
 func restores(host string, r Record, next fleet.VM) bool {
 	vm := rebuilt(next.Spec, next.Permit)
-	if next.Stopped {
-		vm.DiskGeneration = next.DiskGeneration
-	}
 	if !next.Move.UnderWay() {
-		return reclaims(host, r, vm, next) || putsBack(host, r, vm, next)
+		kept := vm
+		kept.DiskGeneration = next.DiskGeneration
+		return reclaims(host, r, vm, next) || putsBack(host, r, kept, stopped(next))
 	}
 	vm.Sequence, vm.Incarnation = next.Sequence, next.Incarnation
 	plausible := int64(next.Sequence) <= int64(next.Permit.Sequence)+MaxDrift

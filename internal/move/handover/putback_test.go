@@ -51,6 +51,11 @@ func TestAStoppedVMIsPutBackUnlessTheStoreKnowsBetter(t *testing.T) {
 		}
 	}
 
+	wiped, mayRun := Record{Incarnation: "now"}, Record{running(kept.VM), true, "then"}
+	if next, needed := PutBackUnknown(wiped, mayRun, "B"); !needed || next != mayRun.VM || CheckWrite("B", wiped, next) != nil || CheckWrite("C", wiped, next) == nil {
+		t.Errorf("for a stuck keeper, the record comes back as %+v, or only from another host", next)
+	}
+
 	r := Record{VM: kept.VM, Exists: true, Incarnation: "now"}
 	next, err := Claim(r, spec, Label{Sequence: 4, Incarnation: "then", Permit: onC.Permit}, "C")
 	if err != nil || next.Host != "C" || next.Stopped || CheckWrite("C", r, next) != nil {

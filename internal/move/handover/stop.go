@@ -52,6 +52,13 @@ func PutBack(r, kept Record, host string) (next fleet.VM, needed bool) {
 	return next, next != r.VM
 }
 
+// PutBackUnknown is PutBack for a host whose copy may be running, and whose keeper does not answer.
+// The record comes back as a backup would have it: stale, and not stopped.
+func PutBackUnknown(r, kept Record, host string) (next fleet.VM, needed bool) {
+	next, needed = PutBack(r, kept, host)
+	return running(next), needed && r.yieldsTo(kept.VM.Permit)
+}
+
 // putBack is the record of a VM that was stopped on host under an earlier incarnation.
 func putBack(vm fleet.VM, host, incarnation string, sequence uint32) fleet.VM {
 	vm = reclaimed(vm, host, incarnation, 0)

@@ -59,6 +59,7 @@ type kept struct {
 	WholeSince   int64          `json:"whole_since,omitzero"`
 	Restore      roster.Restore `json:"restore,omitzero"`
 	PastRestores string         `json:"past_restores,omitzero"`
+	Waiver       roster.Waiver  `json:"waiver,omitzero"`
 
 	Served  bool         `json:"served,omitzero"`
 	Members []netip.Addr `json:"members,omitzero"`
@@ -102,7 +103,7 @@ func (d Disk) KeepRestored(r *Replica) error {
 
 func (d Disk) noteOf(r *Replica) kept {
 	c := r.Cluster
-	return kept{Replica: filepath.Base(r.Cfg.DataDir), Epoch: c.Epoch, Backup: c.Origin.Backup, PastRestores: c.Origin.PastRestores, WholeSince: c.WholeSince, Members: d.Members}
+	return kept{Replica: filepath.Base(r.Cfg.DataDir), Epoch: c.Epoch, Backup: c.Origin.Backup, PastRestores: c.Origin.PastRestores, Waiver: c.Origin.Waiver, WholeSince: c.WholeSince, Members: d.Members}
 }
 
 // KeptMembers is the list of members under which the kept replica ran, if that is known.

@@ -38,7 +38,7 @@ func (d Disk) Position() (roster.Position, error) {
 		return roster.Position{}, err
 	}
 	p := roster.Position{Restored: k.Restored, Backup: k.Backup, WholeSince: k.WholeSince, Epoch: k.Epoch, Term: log.snapshot.GetTerm(), Index: log.snapshot.GetIndex()}
-	p.Restore, p.PastRestores = k.Restore, k.PastRestores
+	p.Restore, p.PastRestores, p.Waiver = k.Restore, k.PastRestores, k.Waiver
 	if n := len(log.entries); n > 0 {
 		p.Term, p.Index = log.entries[n-1].GetTerm(), log.entries[n-1].GetIndex()
 	}

@@ -158,6 +158,7 @@ func considerFounding(self Report, others []Report) Step {
 	}
 	if !proven { // a disk that is waived may hold a backup, which must not overrule what is written from now on
 		cluster.Origin.Backup = cluster.Epoch
+		cluster.Origin.Waiver = Waiver{cluster.Epoch, list(slices.Concat(missing, needed))}
 	}
 	return Step{
 		Action: Found, Source: c.source, Cluster: cluster, Reluctant: intact && len(missing) > 0 && !self.waives(missing),

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 )
@@ -11,6 +12,7 @@ import (
 // restore can then rank as such a copy does. So each restore has a name too, and each disk lists those that
 // are over. A restore that ranks too low and is in no list is left to the operator. Names never rank a disk.
 // To begin without a disk ranks as a restore does, since it is the operator's later word on which records count.
+// Whether a restore on a waived member came before or after that word is not left to clocks: see Waiver.
 
 // maxPastRestores bounds a report. To forget a restore only makes an old copy of its disk ask for the operator.
 const maxPastRestores = 32
@@ -20,6 +22,23 @@ type Restore struct {
 	Name   string `json:"name"`   // random, after the time
 	At     int64  `json:"at"`     // by its machine's clock, in milliseconds
 	Digest string `json:"digest"` // of the backup's records
+
+	On         netip.Addr `json:"on,omitzero"`          // the member
+	KnewWaiver int64      `json:"knew_waiver,omitzero"` // the epoch of the last that the member had heard of
+}
+
+// A Waiver is one run of `ferry store begin`. A restore on one of the members that it left out
+// counts only if that member had heard of the waiver, which proves the restore to be the later order.
+type Waiver struct {
+	Epoch   int64  `json:"epoch"`   // of the cluster that it began
+	Without string `json:"without"` // the members, as list gives them
+}
+
+// overrules reports whether the other disk holds a backup without which p's store was told to go on.
+func (p Position) overrules(other Position) bool {
+	r := other.Restore
+	wasWaived := !r.On.IsValid() || slices.Contains(strings.Split(p.Waiver.Without, ", "), r.On.String())
+	return r.Name != "" && r != p.Restore && r.KnewWaiver < p.Waiver.Epoch && wasWaived
 }
 
 // knows reports whether p descends from the restore on the other disk, or from one that has replaced it.
@@ -75,10 +94,11 @@ func (c census) restoreInDoubt() string {
 	return ""
 }
 
-// LastRestore is the highest epoch of a restore that any of the reports shows.
-func LastRestore(reports ...Report) (epoch int64) {
+// LastOrders gives the highest epochs of a restore and of a waiver that any of the reports shows.
+func LastOrders(reports ...Report) (restore, waiver int64) {
 	for _, r := range reports {
-		epoch = max(epoch, r.Disk.Backup, r.Cluster.Origin.Backup)
+		restore = max(restore, r.Disk.Backup, r.Cluster.Origin.Backup)
+		waiver = max(waiver, r.Disk.Waiver.Epoch, r.Cluster.Origin.Waiver.Epoch)
 	}
-	return epoch
+	return restore, waiver
 }

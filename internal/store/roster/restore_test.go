@@ -2,10 +2,9 @@ package roster
 
 import (
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
-
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 func restoredDisk(name, backup string, epoch int64) Position {
@@ -87,10 +86,24 @@ func TestARestoreDoesNotOverruleAStoreThatBeganWithoutIt(t *testing.T) {
 }
 
 func TestARestoreByAFastClockDoesNotOverruleAStoreThatBeganWithoutIt(t *testing.T) {
-	bug := knownbug.Expect(t, 134, "an operator has restored a backup")
-	defer bug.End()
 	if step := stepAfterAWaiver(t, Position{Epoch: 30}, restoredDisk("early", "a", 70)); step.Action != Stay {
-		bug.Errorf("got %s, because %s", step.Action, step.Why)
+		t.Errorf("got %s, because %s", step.Action, step.Why)
+	}
+}
+
+func TestAWaiverOverrulesOnlyARestoreThatMayHaveComeBeforeIt(t *testing.T) {
+	written := Position{Epoch: 62, Backup: 61, Waiver: Waiver{Epoch: 61, Without: "10.0.0.2, 10.0.0.30"}}
+	for _, test := range []struct {
+		on         string
+		knewWaiver int64
+		lapsed     bool
+		want       int
+	}{{"10.0.0.2", 0, false, -1}, {"10.0.0.30", 40, true, -1}, {"10.0.0.2", 61, false, 1}, {"10.0.0.3", 0, false, 1}} {
+		restored := restoredDisk("fast", "a", 70)
+		restored.Restore.On, restored.Restore.KnewWaiver, restored.Restored = netip.MustParseAddr(test.on), test.knewWaiver, !test.lapsed
+		if restored.Compare(written) != test.want || written.Compare(restored) != -test.want {
+			t.Errorf("%+v: got %d", test, restored.Compare(written))
+		}
 	}
 }
 

@@ -131,11 +131,16 @@ type Position struct {
 
 	Restore      Restore `json:"restore,omitzero"`       // that made the disk, if no cluster has written to it since
 	PastRestores string  `json:"past_restores,omitzero"` // the names of those that are over, with spaces between
+	Waiver       Waiver  `json:"waiver,omitzero"`        // the last from which it descends
 }
 
 // Compare is positive if p is the better disk.
 func (p Position) Compare(q Position) int {
 	switch {
+	case p.overrules(q):
+		return 1
+	case q.overrules(p):
+		return -1
 	case p.Restored && !q.Restored && !q.descendsFrom(p):
 		return 1
 	case q.Restored && !p.Restored && !p.descendsFrom(q):
@@ -145,7 +150,9 @@ func (p Position) Compare(q Position) int {
 }
 
 // descendsFrom reports whether a restored backup has been used, as it has if its disk is an old copy.
-func (p Position) descendsFrom(restored Position) bool { return p.Backup >= restored.Epoch }
+func (p Position) descendsFrom(restored Position) bool {
+	return p.Backup >= restored.Epoch || p.overrules(restored)
+}
 
 // A Seat is a place in a Raft cluster. Only the holder of its ticket can take it.
 type Seat struct {
