@@ -183,12 +183,12 @@ func TestNoSecondCopyBootsAfterTheStoreAndTheControllersHaveGoneBackTogether(t *
 // its own term, which can end on a busy machine, so the VM moves again after each election.
 func (r *rig) moveToR0h0(name string) {
 	var movedIn []byte // the census, which each election changes
-	movesOnDisk := func() int64 {
+	movesIn := func(text []byte) int64 {
 		var kept recovery.Checkpoint
-		must.Do(r, json.Unmarshal(must.Get(os.ReadFile(r.disk)), &kept))
+		must.Do(r, json.Unmarshal(text, &kept))
 		return kept.Moves
 	}
-	before := movesOnDisk()
+	before := movesIn(must.Get(r.ledger.Document(r.Context(), "census")))
 	r.await("the controller's disk shows the move", func() bool {
 		if census := must.Get(r.ledger.Document(r.Context(), "census")); !bytes.Equal(census, movedIn) {
 			movedIn = census
@@ -196,7 +196,7 @@ func (r *rig) moveToR0h0(name string) {
 				vm.Host, vm.Move = "r0h0", fleet.Move{ID: vm.Move.ID + "m", From: "r0h1", To: "r0h0", State: fleet.Settled}
 			})
 		}
-		return eventually(3*time.Second, func() bool { return movesOnDisk() > before })
+		return eventually(3*time.Second, func() bool { return movesIn(must.Get(os.ReadFile(r.disk))) > before })
 	})
 }
 

@@ -424,7 +424,9 @@ func (c *Controller) confirmAbsent(ctx context.Context, vm fleet.VM) error {
 // permit and no move, as edited. It fails if the record has changed, as it does when a
 // destination settles its move.
 func (c *Controller) renew(ctx context.Context, vm fleet.VM, edit func(next *fleet.VM)) (fleet.VM, error) {
-	forgotten, err := c.clearForRenewal(ctx, vm)
+	next := handover.Reboot(handover.Record{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()})
+	edit(&next)
+	forgotten, err := c.clearForRenewal(ctx, vm, next)
 	if err != nil {
 		return vm, err
 	}
@@ -433,9 +435,7 @@ func (c *Controller) renew(ctx context.Context, vm fleet.VM, edit func(next *fle
 		return vm, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	c.fleet.SetBooted(vm.Name, false)
-	next := handover.Reboot(handover.Record{VM: vm, Exists: true, Incarnation: c.fleet.Incarnation()})
 	next.Sequence = max(next.Sequence, aboveAll)
-	edit(&next)
 	if next.Signed.Serial == 0 {
 		next.Spec = c.signSettings(ctx, next)
 	}

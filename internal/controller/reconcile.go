@@ -158,8 +158,9 @@ type contradicted struct{ error }
 //
 // The first call for an unproven record reads the hosts' routes. A caller that holds a lock avoids
 // that wait by calling checkNotQuarantined first. The store enforces any later quarantine.
-func (c *Controller) clearForRenewal(ctx context.Context, vm fleet.VM) (forgotten uint32, err error) {
-	if rival, shared := c.findRival(vm, false); rival != "" {
+func (c *Controller) clearForRenewal(ctx context.Context, vm, next fleet.VM) (forgotten uint32, err error) {
+	onlyStops := next.Stopped && next.Host == vm.Host && next.Incarnation == vm.Incarnation // its route is there already
+	if rival, shared := c.findRival(vm, false); rival != "" && !onlyStops {
 		return 0, connect.NewError(connect.CodeFailedPrecondition, contradicted{fmt.Errorf("%s is left as it is, because %s has its %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s", vm.Name, rival, shared)})
 	}
 	if _, read := c.reconciler.Load().sequences.Load(vm.NIC); !read || c.fleet.Quarantine().Check(vm) != nil {

@@ -12,6 +12,7 @@ package checkpoint
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,20 +71,18 @@ func (t *Taker) Run() {
 // Calls that come together share a checkpoint.
 func (t *Taker) Take(ctx context.Context, edit Edit) error { return t.checkpoints.Add(edit).Wait(ctx) }
 
-func noEdit(*recovery.State) {}
-
 // Cover returns once a checkpoint covers every permit and move that the inventory shows.
 func (t *Taker) Cover(ctx context.Context) error {
 	if t.isCovered() {
 		return nil
 	}
-	return t.Take(ctx, noEdit)
+	return t.Take(ctx, nil)
 }
 
 func (t *Taker) isCovered() bool { return t.covered.Load() == t.fleet.Placements() }
 
 // NoteOrder begins the checkpoint of an order for moves, and does not wait for it.
-func (t *Taker) NoteOrder() { t.ordered.Store(t.checkpoints.Add(noEdit)) }
+func (t *Taker) NoteOrder() { t.ordered.Store(t.checkpoints.Add(func(*recovery.State) {})) }
 
 // NotePermit must succeed before a job's permit goes to the ledger or to a host.
 func (t *Taker) NotePermit(ctx context.Context, vm string, permit fleet.Permit) error {
@@ -102,6 +101,9 @@ func (t *Taker) NotePermit(ctx context.Context, vm string, permit fleet.Permit) 
 }
 
 func (t *Taker) take(edits []Edit) error {
+	if edits = slices.DeleteFunc(edits, func(edit Edit) bool { return edit == nil }); len(edits) == 0 && t.isCovered() {
+		return nil // only Cover has asked, and the last checkpoint has served it
+	}
 	ctx := t.term
 	if !t.fleet.Recovery().Heard { // a new edition would hide a lost one
 		if err := t.HearHeralds(ctx); err != nil {

@@ -70,8 +70,8 @@ func TestCheckpointsFollowAnOrdersMovesAndDoNotHoldThemUp(t *testing.T) {
 	must.Do(t, client.Create(ctx, moving))
 	patient, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	must.Do(t, taker.NotePermit(patient, "db", fleet.Permit{Serial: 2, To: "c"}))
-	if named := must.Get(kept.Update(ctx, nil)).Permitted; !slices.Contains(named, recovery.Permitted{VM: "db", To: "c", Serial: 2}) {
+	must.Do(t, taker.NotePermit(patient, "web", fleet.Permit{Serial: 2, To: "c"}))
+	if named := must.Get(kept.Update(ctx, nil)).Permitted; !slices.Contains(named, recovery.Permitted{VM: "web", To: "c", Serial: 2}) {
 		t.Errorf("the ledger names only the moves %v", named)
 	}
 
