@@ -291,8 +291,10 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 159: a move's deadline starts late after a wipe or a restore](bug-159-a-deadline-that-starts-late.md) | Fixed. |
 | [Bug 160: a VM comes to a rack that its maintenance has called safe, once a cordon is lifted](bug-160-a-cordon-passes-for-a-seal.md) | Fixed. |
 | [Bug 161: after a wipe, a host is called safe before the store has its hold again](bug-161-safe-before-the-hold-is-back.md) | Fixed. |
-| [Bug 162: a destination's copy of a guest never finishes starting](bug-162-a-copy-that-never-starts.md) | Open. |
 | [Bug 168: input is dropped or misread in silence](bug-168-one-strict-reader.md) | Fixed. |
+| [Bug 162: a destination's copy of a guest never finishes starting](bug-162-a-copy-that-never-starts.md) | Fixed. |
+| [Bugs 163, 166, 167 and 177: guests on other QEMUs, and under KVM](other-qemus.md) | Fixed. |
+| [Bug 188: SIGCONT overwrites QEMU's errno](bug-188-sigcont-overwrites-errno.md) | Fixed. |
 
 ## Writing an entry
 

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
@@ -287,6 +288,25 @@ func TestNothingAfterTheCommitWaitsForStorage(t *testing.T) {
 		there.endStall()
 		g.awaitLines(destination, "checked", 8)
 	})
+}
+
+// The image's first-level table is too large to travel with the guest, so the destination must read
+// it. QEMU 10 would do that only after the commit (bug 163).
+func TestADestinationThatCannotReadItsImageFailsBeforeTheCommit(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", checkDisk, 0o600)
+	g.qemuImg("create", "-f", "qcow2", "-o", "cluster_size=4096", g.image, "200G")
+	there := mountImage(g, g.image)
+	source, destination := g.launch(g.image, false), g.launch(there.path, true)
+	g.awaitLines(source, "checked", 8)
+	must.Do(g, g.verify(source, destination))
+	devices := g.pause(source)
+
+	there.failReads.Store(true)
+	if err := g.load(source, destination, devices); err == nil || errors.Is(err, hypervisor.ErrDevicesRejected) {
+		t.Fatalf("the load should fail for a reason that may pass, and gave %v", err)
+	}
+	must.Do(g, errors.Join(destination.Destroy(), source.Resume(nil)))
+	g.awaitLines(source, "checked", 8)
 }
 
 // resumeDespiteStall returns once the guest's memory shows that it runs.

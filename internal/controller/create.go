@@ -218,6 +218,7 @@ func satisfies(have, want fleet.Spec) bool {
 	want.Guest.DiskID = have.Guest.DiskID
 	want.Guest.NetQueues = have.Guest.NetQueues
 	want.Guest.SpareSocket = have.Guest.SpareSocket
+	want.Guest.NoTunnelOffloads = have.Guest.NoTunnelOffloads
 	return have == want
 }
 
@@ -239,6 +240,10 @@ func (c *Controller) draftOne(ctx context.Context, spec fleet.Spec, at string, s
 		vm.Guest.Accelerator = cmp.Or(spec.Guest.Accelerator, host.Accelerator)
 		vm.Guest.NetQueues = vm.Guest.UsualNetQueues()
 		vm.Guest.SpareSocket = vm.Guest.NeedsSpareSocket()
+		vm.Guest.NoTunnelOffloads = vm.Guest.HasTunnelOffloads()
+		if err := vm.Guest.CheckCPUFlags(); err != nil {
+			return vm, errorf(connect.CodeInvalidArgument, "%s: %w", vm.Name, err)
+		}
 	}
 	if err := book.Assign(&vm.Spec); errors.Is(err, address.ErrFull) || errors.Is(err, address.ErrTooLarge) {
 		return vm, errorf(connect.CodeResourceExhausted, "%s: %w", vm.Name, err)

@@ -108,6 +108,9 @@ type Guest struct {
 
 	// SpareSocket gives the machine room for a second vCPU, if it needs that. Earlier versions of Ferry gave none.
 	SpareSocket bool `json:"spare_socket,omitzero"`
+
+	// NoTunnelOffloads keeps UDP tunnel offloads from a NIC that would have them. See HasTunnelOffloads.
+	NoTunnelOffloads bool `json:"no_tunnel_offloads,omitzero"`
 }
 
 // NeedsSpareSocket reports whether the guest would otherwise lose its memory barriers, without which a

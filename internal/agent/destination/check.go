@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -23,7 +25,10 @@ func (m *move) startChecking(paused stream.Message) (stop func()) {
 	var checking sync.WaitGroup
 	checking.Go(func() {
 		defer cancel()
-		if err := m.transfer.check(ctx, paused); err != nil {
+		if err := m.transfer.check(ctx, paused); errors.Is(err, hypervisor.ErrReplaced) {
+			m.inbox.Post(handover.Overdue{}) // which declines the pause, and undo starts the new hypervisor
+			m.log.Info("the hypervisor has been upgraded since the copy was staged, and is started again on the same memory")
+		} else if err != nil {
 			m.fail(err)
 		} else if ctx.Err() == nil {
 			m.reached(trace.Event{Phase: trace.Transferred, Digest: m.transfer.digest()})
@@ -36,10 +41,12 @@ func (m *move) startChecking(paused stream.Message) (stop func()) {
 // reopenCopy undoes the check after a pause that ran late.
 func (m *move) reopenCopy(stopChecking func()) {
 	stopChecking()
-	if err := m.transfer.undo(m.ctx); err != nil {
+	rewritten, err := m.transfer.undo(m.ctx)
+	if err != nil {
 		m.fail(fmt.Errorf("the copy cannot be readied for another pause: %w", err))
 		return
 	}
+	m.rewritten.Store(&rewritten)
 	m.inbox.Post(handover.Reopened{})
 }
 
@@ -55,6 +62,7 @@ type checker struct {
 	pages         *pages.Receiver
 	vm            stagedVM
 	devicesLoaded bool
+	sendsAgain    bool // the source can replace the pages that undo returns
 }
 
 // check waits for the last pages, compares the two hosts' digests, and loads the device
@@ -72,25 +80,25 @@ func (c *checker) check(ctx context.Context, paused stream.Message) error {
 	}
 	// Even for a VM without devices, this shows that its keeper and its hypervisor could run it.
 	c.devicesLoaded = len(paused.Devices) > 0
-	return c.vm.LoadDevices(paused.Devices)
+	err = c.vm.LoadDevices(paused.Devices)
+	return fleet.IncompatibleIf(errors.Is(err, hypervisor.ErrDevicesRejected), err)
 }
 
 // undo readies the copy for more pages. It reads the whole memory again, because the digest
 // would not show what the hypervisor wrote there as it loaded the devices.
-func (c *checker) undo(ctx context.Context) error {
+func (c *checker) undo(ctx context.Context) (rewritten []uint32, err error) {
 	if c.devicesLoaded {
 		c.devicesLoaded = false
 		if err := c.vm.UnloadDevices(); err != nil {
-			return err
+			return nil, err
 		}
-		digest, err := c.pages.Reread(ctx, c.vm.Memory())
-		if err != nil {
-			return err
+		if rewritten, err = c.pages.FindRewritten(ctx, c.vm.Memory()); err != nil {
+			return nil, err
 		}
-		if digest != c.pages.Digest() {
-			return errors.New("the hypervisor changed the VM's memory as it loaded the device state")
+		if len(rewritten) > 0 && !c.sendsAgain {
+			return nil, errors.New("the hypervisor changed the VM's memory as it loaded the device state, and the source's agent is too old to send those pages again")
 		}
 	}
 	c.pages.Unseal(c.vm.Memory())
-	return nil
+	return rewritten, nil
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -67,10 +68,22 @@ func TestACopyPassesOnlyWithTheSourcesDigest(t *testing.T) {
 
 func TestMemoryIsReadAgainAfterAPauseIsCalledOff(t *testing.T) {
 	for _, writes := range [][]byte{nil, {7}} {
-		c, paused := afterOnePass(t, writes)
+		c, paused := afterOnePass(t, writes) // from a source that is too old to send pages again
 		must.Do(t, c.check(t.Context(), paused))
-		if err := c.undo(t.Context()); (err != nil) != (writes != nil) {
+		if _, err := c.undo(t.Context()); (err != nil) != (writes != nil) {
 			t.Errorf("after the hypervisor wrote %v, undoing the check gave %v", writes, err)
 		}
+	}
+}
+
+func TestACopyAsksForThePagesThatItsHypervisorWroteAndNeverRunsWithoutThem(t *testing.T) {
+	c, paused := afterOnePass(t, []byte{7})
+	c.sendsAgain = true
+	must.Do(t, c.check(t.Context(), paused))
+	if rewritten, err := c.undo(t.Context()); err != nil || !slices.Equal(rewritten, []uint32{3}) {
+		t.Errorf("undoing the check asks for the pages %v, %v", rewritten, err)
+	}
+	if err := c.check(t.Context(), paused); !errors.Is(err, pages.ErrNotIdentical) {
+		t.Errorf("without that page, the next check gave %v", err)
 	}
 }

@@ -27,8 +27,8 @@ type transfer interface {
 	// check returns once the copy is whole, and could run.
 	check(ctx context.Context, paused stream.Message) error
 
-	// undo readies the copy for another pause.
-	undo(ctx context.Context) error
+	// undo readies the copy for another pause, and returns the pages that the source must send again.
+	undo(ctx context.Context) (rewritten []uint32, err error)
 
 	// digest is that of the copy's memory after check, or zero if the engine makes none.
 	digest() uint64
@@ -41,7 +41,7 @@ type transfer interface {
 func receivePages(vm *localvm.Copy, reused bool, offer stream.Hello) (transfer, error) {
 	region := vm.Keeper().Memory()
 	empty := func() transfer {
-		return &checker{pages: pages.NewReceiver(region, offer.Keys, offer.Channels), vm: vm.Keeper()}
+		return &checker{pages: pages.NewReceiver(region, offer.Keys, offer.Channels), vm: vm.Keeper(), sendsAgain: offer.SendsAgain}
 	}
 	if !reused {
 		return empty(), region.Clear()
@@ -51,7 +51,7 @@ func receivePages(vm *localvm.Copy, reused bool, offer stream.Hello) (transfer, 
 		return empty(), err
 	}
 	go func() { _ = region.MapAllocated() }() // or the guest maps each page as it first touches it
-	return &checker{pages: received, vm: vm.Keeper()}, nil
+	return &checker{pages: received, vm: vm.Keeper(), sendsAgain: offer.SendsAgain}, nil
 }
 
 func (c *checker) serve(conn *stream.Conn) error {

@@ -107,8 +107,8 @@ func (l *loader) check(ctx context.Context, _ stream.Message) error {
 	return nil
 }
 
-func (l *loader) undo(context.Context) error {
-	return errors.New("the pause ran late, and QEMU takes a guest only once")
+func (l *loader) undo(context.Context) ([]uint32, error) {
+	return nil, errors.New("the pause ran late, and QEMU takes a guest only once")
 }
 
 func (l *loader) digest() uint64 { return 0 }

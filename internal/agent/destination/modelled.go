@@ -27,6 +27,6 @@ func (echo) serve(channel *stream.Conn) error {
 }
 
 func (e echo) check(context.Context, stream.Message) error { return e.vm.PingKeeper() }
-func (echo) undo(context.Context) error                    { return nil }
+func (echo) undo(context.Context) ([]uint32, error)        { return nil, nil }
 func (echo) digest() uint64                                { return 0 }
 func (echo) fail(error)                                    {}

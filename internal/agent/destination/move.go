@@ -44,6 +44,8 @@ type move struct {
 	paused       stream.Message        // what the source said of its last pass
 	stopChecking func()                // calls off the check of that pass, and waits for its end
 	firstError   atomic.Pointer[error] // the reason to give if the copy is discarded
+
+	rewritten atomic.Pointer[[]uint32] // the pages that the latest undo has returned
 }
 
 // A message is what the source said, and the link on which to answer.
@@ -237,6 +239,9 @@ func (m *move) tell(word handover.Word) {
 		if err := m.firstError.Load(); err != nil {
 			answer.Incompatible = fleet.IsIncompatible(*err)
 		}
+	}
+	if rewritten := m.rewritten.Load(); word == handover.Ready && rewritten != nil {
+		answer.Rewritten = *rewritten
 	}
 	if m.link != nil {
 		m.link.Send(answer)

@@ -287,6 +287,9 @@ func (h *Host) launch(ctx context.Context, spec fleet.Spec, gate fleet.Gate, lab
 	}
 	defer tap.Close()
 	kept, err := keeper.LaunchOn(ctx, h.config.Keepers, spec, label.bytes(), tap, gate == fleet.Staged, memory)
+	if slow := new(keeper.SlowLaunch); errors.As(err, slow) {
+		h.config.Log.Error("a staged copy has not started in time, and is given up", "vm", spec.Name, "stacks", slow.Stacks)
+	}
 	if err != nil {
 		port.Close()
 		return nil, err

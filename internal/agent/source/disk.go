@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
@@ -41,7 +42,7 @@ func (m *Outbound) checkDisk() (*diskCheck, error) {
 	}
 	d := &diskCheck{vm: vm, link: m.peer.link, to: m.move.To, identity: identity}
 	d.ask(0)
-	_, err = d.awaitAnswer(m.copying, diskAnswerTimeout)
+	_, err = d.awaitAnswer(m.copying, limits.DiskCheck)
 	return d, err
 }
 
@@ -116,7 +117,7 @@ func (d *diskCheck) awaitAnswer(ctx context.Context, limit time.Duration) (passe
 			d.askedAt = time.Time{}
 			return true, nil
 		case <-timeout.C:
-			if time.Since(d.askedAt) < diskAnswerTimeout {
+			if time.Since(d.askedAt) < limits.DiskCheck {
 				return false, nil
 			}
 			return false, destinationError{errors.New(d.to + " has not said whether it can use the VM's disk")}

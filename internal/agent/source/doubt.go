@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -18,7 +19,7 @@ import (
 // updateDoubt shows whether only an operator can say where the VM is, and reports
 // the move as in doubt once that has lasted.
 func (h *sourceHandover) updateDoubt() {
-	inDoubt := h.machine.Stage() == handover.SourceReleased && (h.machine.Vanished() || time.Since(h.heardAt) > doubtAfter)
+	inDoubt := h.machine.Stage() == handover.SourceReleased && (h.machine.Vanished() || time.Since(h.heardAt) > limits.Doubt)
 	h.vm.SetInDoubt(inDoubt)
 	if h.machine.Stage() == handover.SourceReleased {
 		stage := control.Paused

@@ -49,4 +49,7 @@ type lastPass struct {
 	policy   fleet.Policy   // that the pause must keep to
 	took     time.Duration  // to find and send the last pages
 	paused   stream.Message // tells the destination what it should now hold
+
+	// sendAgain, unless nil, has the next pass send those pages whole.
+	sendAgain func(pages []uint32)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -53,6 +54,9 @@ func (m *Outbound) handOver(machine handover.Source, last lastPass) (trace.Outco
 		m.vm.Abandon(m.ctx, err)
 		return trace.Lost, err
 	case h.machine.Stage() == handover.SourceCopying && m.copying.Err() == nil:
+		if last.sendAgain != nil {
+			last.sendAgain(h.answer.Rewritten)
+		}
 		return "", errPauseRanLate
 	case h.machine.Stage() == handover.SourceCopying, h.machine.Stage() == handover.SourceCalledOff:
 		return m.abort(context.Cause(m.copying))
@@ -177,7 +181,7 @@ func (h *sourceHandover) run() error {
 
 // giveUpIfNeverReady ends the wait for a destination whose agent answers, and whose copy is stuck.
 func (h *sourceHandover) giveUpIfNeverReady() {
-	limit := reopenTimeout + slowestReopening.Time(h.spec.Memory)
+	limit := limits.Reopen(h.spec.Memory)
 	if h.machine.Stage() == handover.SourceCalledOff && time.Since(h.calledOffAt) > limit {
 		h.giveUp(destinationError{fmt.Errorf("%s has not readied its copy for another pause in %v; its keeper may be stuck", h.peer.to.Name, limit.Round(time.Second))})
 	}

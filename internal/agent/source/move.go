@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
@@ -67,7 +68,7 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Outbound {
 	if vm.Modelled() != nil {
 		m.engine = modelledEngine
 	}
-	hello := stream.Hello{VM: m.spec.Name, Move: order.ID, Keys: keyed.NewKeys(), Bursts: grant.Profile.Bursts, InUse: vm.InUse(grant.Profile.NonZero)}
+	hello := stream.Hello{VM: m.spec.Name, Move: order.ID, Keys: keyed.NewKeys(), Bursts: grant.Profile.Bursts, InUse: vm.InUse(grant.Profile.NonZero), SendsAgain: true}
 	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: hello}
 	m.progress.now = Progress{Grant: grant, goal: grant.Profile.NonZero}
 	return m
@@ -183,7 +184,7 @@ func (m *Outbound) retryWhileStoreUnavailable(call func() (handover.Record, erro
 			return record, err
 		}
 		time.Sleep(localvm.StoreRetryInterval)
-		if time.Since(m.stats.Started) > openTimeout {
+		if time.Since(m.stats.Started) > limits.Open {
 			return record, err
 		}
 	}

@@ -24,6 +24,7 @@ type PageSender interface {
 
 	Profile() (precopy.Profile, error)
 	UseDeltas(cache fleet.Bytes)
+	SendAgain(pages []uint32)
 	Passes() int
 	Digest() uint64
 	Close()

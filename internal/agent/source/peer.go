@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -77,6 +79,8 @@ func (p *peer) awaitStaged(ctx context.Context) error {
 			return fleet.IncompatibleIf(answer.Incompatible, refusal{answer.Reason})
 		}
 		<-ctx.Done()
+	case <-time.After(limits.Stage):
+		return fmt.Errorf("%s has not staged a copy in %v", p.to.Name, limits.Stage)
 	case <-ctx.Done():
 	}
 	return context.Cause(ctx)

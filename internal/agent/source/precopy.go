@@ -414,7 +414,7 @@ func (c *copier) pause() (lastPass, error) {
 	c.stats.Pause.Pages = time.Since(began) - c.stats.Pause.Stop
 
 	due := began.Add(precopy.Overdue(policy))
-	return lastPass{began, policy, c.lastPagesTook, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Due: due, Devices: devices}}, nil
+	return lastPass{began, policy, c.lastPagesTook, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Due: due, Devices: devices}, c.sender.SendAgain}, nil
 }
 
 // sendLastPages sends a paused VM's last pages, and saves its device state meanwhile.

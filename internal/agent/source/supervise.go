@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -179,8 +180,8 @@ func (w *stallWatch) check(now Progress, inHotPass bool) error {
 		*w = stallWatch{sent: now.Sent, round: now.Round}
 		return nil
 	}
-	if w.unchanged++; w.unchanged < int(hotPassStallTimeout/superviseEvery) {
+	if w.unchanged++; w.unchanged < int(limits.StalledPass/superviseEvery) {
 		return nil
 	}
-	return destinationError{fmt.Errorf("the destination has taken no page for %v", hotPassStallTimeout)}
+	return destinationError{fmt.Errorf("the destination has taken no page for %v", limits.StalledPass)}
 }

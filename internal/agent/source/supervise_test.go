@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
@@ -41,7 +42,7 @@ func TestOnlyAHotPassThatStandsStillIsGivenUp(t *testing.T) {
 		var w stallWatch
 		var err error
 		now := Progress{Grant: control.Grant{Mode: control.Finish}}
-		for i := 0; err == nil && i < int(3*hotPassStallTimeout/superviseEvery); i++ {
+		for i := 0; err == nil && i < int(3*limits.StalledPass/superviseEvery); i++ {
 			if i%50 == 0 {
 				test.advance(&now)
 			}

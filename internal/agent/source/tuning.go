@@ -3,7 +3,6 @@ package source
 import (
 	"time"
 
-	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -12,10 +11,6 @@ import (
 
 // Opening a move.
 const (
-	// openTimeout is how long a move waits for the store before it is aborted: two
-	// calls, each of which outlasts an election.
-	openTimeout = 2 * localvm.StoreTimeout
-
 	// withdrawalTimeout is how long a link stays open to tell the destination that its memory is not wanted.
 	withdrawalTimeout = time.Second
 )
@@ -32,9 +27,6 @@ const (
 	// begun, and quietSamplesToGoOn that it has ended: a hot pass in a burst is all wasted.
 	watchBurstsEvery   = 50 * time.Millisecond
 	quietSamplesToGoOn = 2
-
-	// hotPassStallTimeout is how long a hot pass may send nothing. Its VM may be throttled meanwhile.
-	hotPassStallTimeout = 20 * time.Second
 
 	// A pass cannot be stopped, only slowed. One that is granted nothing still gets
 	// this share of its path, which shows that its connections work.
@@ -93,11 +85,6 @@ const (
 	retryGrowth = 1.25
 	lastRetry   = 250 * time.Millisecond
 
-	// After a pause that was called off, a destination may start another hypervisor and read the
-	// whole memory. It has reopenTimeout for the first, and must do the second at slowestReopening.
-	reopenTimeout    = 10 * time.Second
-	slowestReopening = 250 * fleet.MBps
-
 	// stragglerGrace is how long the source's TAP is swept after the redirect.
 	// Packets have been seen to land there 44µs after it.
 	stragglerGrace = 10 * time.Millisecond
@@ -110,11 +97,7 @@ const (
 	// missedWriteTimeout is how long a source tries to tell the destination that the check has failed.
 	missedWriteTimeout = 5 * time.Second
 
-	// doubtAfter is how long a destination may be silent before the VM is shown as
-	// in doubt.
-	doubtAfter = 2 * time.Second
-
-	// The move is reported as in doubt after a further reportSilentAfter. If the
+	// The move is reported as in doubt reportSilentAfter after limits.Doubt. If the
 	// destination is back without its copy, only the ledger can still say that the
 	// VM settled, and reportVanishedAfter is time to read the ledger again.
 	reportSilentAfter   = 8 * time.Second
@@ -129,9 +112,7 @@ const (
 	diskLease         = 10 * time.Second
 
 	// diskPollTime is how long a source waits for the answer before it thinks of another pass.
-	// diskAnswerTimeout outlasts the destination's own patience with its storage.
-	diskPollTime      = time.Millisecond
-	diskAnswerTimeout = 20 * time.Second
+	diskPollTime = time.Millisecond
 )
 
 // A move whose hypervisor is known to be exiting waits exitTimeout for the keeper to say why. One

@@ -1,7 +1,6 @@
 package pages
 
 import (
-	"context"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
@@ -81,11 +80,6 @@ func (r *Receiver) Unseal(region memory.Region) { r.memory.unseal(region) }
 
 // Digest is the digest of the pages that have been stored.
 func (r *Receiver) Digest() uint64 { return r.memory.digest.value() }
-
-// Reread is the digest of the whole memory as it is now.
-func (r *Receiver) Reread(ctx context.Context, region memory.Region) (uint64, error) {
-	return Digest(ctx, region, r.memory.keys.Check, Channels(region.Size, 0))
-}
 
 func (r *Receiver) await(passes int) error {
 	r.mu.Lock()

@@ -48,6 +48,9 @@ type Hello struct {
 
 	// InUse, in an Offer, is how much memory the destination will really need for the VM.
 	InUse fleet.Bytes `json:"in_use,omitzero"`
+
+	// SendsAgain, in an Offer, means that the source heeds Message.Rewritten.
+	SendsAgain bool `json:"sends_again,omitzero"`
 }
 
 // An Acceptance is how a destination answers the definition of a domain, on the channel that then

@@ -35,6 +35,10 @@ type Message struct {
 	// Reused, with Ready, means that the copy holds what an earlier move of the VM had sent.
 	Reused bool `json:"reused,omitzero"`
 
+	// Rewritten, with the word Ready, lists the pages that the destination's hypervisor has
+	// written to. The source must send them again.
+	Rewritten []uint32 `json:"rewritten,omitzero"`
+
 	// Withdrawn means that the source has given the move up, and that no other is expected to follow.
 	Withdrawn bool `json:"withdrawn,omitzero"`
 

@@ -44,3 +44,13 @@ func (n *News) Tell() {
 		n.next = nil
 	}
 }
+
+// Awake is For, for a limit on another process. It counts the time in slices, so that a freeze of
+// the whole host uses up only one of them, and is not held against that process.
+func Awake(ctx context.Context, d time.Duration) bool {
+	const slices = 10
+	for range slices {
+		For(ctx, d/slices)
+	}
+	return ctx.Err() == nil
+}

@@ -159,6 +159,16 @@ type Transfer interface {
 // any other error, Resume is called again until the guest runs.
 var ErrNoDevices = errors.New("the copy has no device state yet")
 
+// LoadDevices fails with these.
+var (
+	// ErrReplaced means that nothing was loaded, because the guest would miss an update of the
+	// hypervisor. UnloadDevices starts the new program.
+	ErrReplaced = errors.New("the hypervisor has been replaced on disk since the copy was staged")
+
+	// ErrDevicesRejected begins an error that another pause would only repeat.
+	ErrDevicesRejected = errors.New("the hypervisor cannot load the guest's device state")
+)
+
 // NewStateFile returns an empty file in memory, for device state.
 func NewStateFile() (*os.File, error) {
 	fd, err := unix.MemfdCreate("devices", unix.MFD_CLOEXEC)

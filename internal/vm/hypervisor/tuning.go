@@ -1,10 +1,13 @@
 package hypervisor
 
-import "time"
+import (
+	"time"
 
-// AnswerTimeout is how long a driver waits for its hypervisor to answer. It is a
-// guess: a stand-in pauses in 0.2 ms, and QEMU's device state takes 8 ms.
-const AnswerTimeout = 2 * time.Second
+	"github.com/tallowmere/ferry/internal/move/limits"
+)
+
+// AnswerTimeout is how long a driver waits for its hypervisor to answer.
+const AnswerTimeout = limits.Hypervisor
 
 // The console. These are guesses.
 const (

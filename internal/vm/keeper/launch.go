@@ -35,7 +35,7 @@ type Config struct {
 
 // Launch starts a keeper and its hypervisor. A staged copy has untouched holes
 // for memory; any other has booted and is running. The caller still owns tap.
-// If ctx ends first, the copy is killed.
+// If ctx ends first, the copy is killed. So is a staged copy that is slow: see SlowLaunch.
 func Launch(ctx context.Context, config Config, spec fleet.Spec, label []byte, tap *os.File, staged bool) (*Copy, error) {
 	return LaunchOn(ctx, config, spec, label, tap, staged, nil)
 }
@@ -96,6 +96,11 @@ func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 		return nil, err
 	}
 	orders.Close()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	if o.Machine.Staged {
+		go limitLaunch(ctx, cmd.Process, giveUp)
+	}
 	t, g, shared, err := awaitGreeting(ctx, cmd.Process, conn, false)
 	if err != nil {
 		return nil, err

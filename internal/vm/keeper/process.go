@@ -30,6 +30,7 @@ func init() {
 // keep is the life of a keeper.
 func keep() {
 	ignoreStraySignals()
+	dumpStacksOnQuit()
 	var o order
 	orders := ipc.New(os.Stdin)
 	files, err := orders.Receive(&o)

@@ -2,6 +2,8 @@ package keeper
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -110,6 +112,11 @@ func (r reply) err() error {
 		return errNotReady
 	case errTooOld.Error(), tooOldInFirstVersion:
 		return errTooOld
+	case hypervisor.ErrReplaced.Error():
+		return hypervisor.ErrReplaced
+	}
+	if why, rejected := strings.CutPrefix(r.Error, hypervisor.ErrDevicesRejected.Error()); rejected {
+		return fmt.Errorf("%w%s", hypervisor.ErrDevicesRejected, why)
 	}
 	return errors.New(r.Error)
 }

@@ -453,6 +453,10 @@ func TestGuestsThatAHostRefuses(t *testing.T) {
 		{"chmod", func(g *fleet.Guest) { g.Kernel = g.Disk }},
 		{"unsupported machine type", func(g *fleet.Guest) { g.Machine = "pc-q35-99.0" }},
 		{"with its version", func(g *fleet.Guest) { g.Machine = "q35" }},
+		{"avx512f, avx512vbmi, ", func(g *fleet.Guest) { g.CPU = "Icelake-Server" }},
+		{"unsupported machine type", func(g *fleet.Guest) { g.Machine = "pc-q35-rhel9.6.0" }}, // by Debian's QEMU, and not by Ferry
+		{"can run guests of its own", func(g *fleet.Guest) { g.CPU, g.Accelerator = "Nehalem,+vmx", fleet.KVM }},
+		{"one NIC and at most one disk", func(g *fleet.Guest) { g.Devices = "virtio-net-pci" }},
 		{"requested feature", func(g *fleet.Guest) { g.CPU = "Icelake-Server" }},
 		{"differs from host to host", func(g *fleet.Guest) { g.CPU = "host" }},
 		{"may not have a romfile", func(g *fleet.Guest) { g.Devices = "virtio-rng-pci,romfile=/etc/passwd" }},

@@ -40,11 +40,7 @@ func (c *Copy) killIfStuck(call func() error) error {
 	var decided atomic.Bool
 	killing := make(chan error, 1)
 	go func() {
-		// The time is counted in slices, so that a freeze of the whole host is not held against the keeper.
-		const slices = 10
-		for range slices {
-			wait.For(waiting, replyTimeout/slices)
-		}
+		wait.Awake(waiting, replyTimeout)
 		if !decided.Swap(true) {
 			killing <- c.kill()
 		}

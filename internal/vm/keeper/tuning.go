@@ -3,7 +3,7 @@ package keeper
 import (
 	"time"
 
-	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/move/limits"
 )
 
 // Only speed depends on these numbers.
@@ -28,9 +28,7 @@ const (
 	// again. It is a guess.
 	resumeRetryInterval = 100 * time.Millisecond
 
-	// replyTimeout bounds the calls whose outcome need not be known. It outlasts a
-	// keeper that waits twice for its hypervisor, as it does in a pause that fails.
-	replyTimeout = 2*hypervisor.AnswerTimeout + time.Second
+	replyTimeout = limits.Keeper
 
 	// pressAgainAfter is for a guest that was still booting when its power button was pressed.
 	// It is a guess.
@@ -50,6 +48,9 @@ const (
 
 	// deputyRetryInterval is the least time between two starts of a deputy, in case each dies at once. It is a guess.
 	deputyRetryInterval = 100 * time.Millisecond
+
+	// stackDumpTime is how long a keeper has to write its stacks. It is a guess.
+	stackDumpTime = 200 * time.Millisecond
 
 	// exitTimeout is how long a keeper that has hung up may take to end. It is a guess.
 	exitTimeout = 2 * time.Second

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -46,7 +47,7 @@ func (r *rig) endKeeper(signal unix.Signal) {
 // hypervisorIsDoomed is for a keeper that has just ended. The kernel has signalled its hypervisor by then, if it ever will.
 func (r *rig) hypervisorIsDoomed() bool {
 	status := r.status()
-	return !strings.Contains(status, "VmSize") || !strings.Contains(status, "ShdPnd:\t0000000000000000")
+	return !strings.Contains(status, "VmSize") || regexp.MustCompile(`ShdPnd:\t\w*100\n`).MatchString(status)
 }
 
 func (r *rig) wantNotGone() {

@@ -1,16 +1,12 @@
 package qemu
 
 import (
-	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -19,17 +15,17 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
-// oldestVersion is the first QEMU that Ferry was tested with.
-var oldestVersion = []int{7, 2}
-
 // trackable lists the devices that a guest may add. They reach its memory only
 // through QEMU's own mapping. Others write by DMA (vfio), from another process
 // (vhost-user), or by discarding pages (balloon), and tracking would miss it.
 var trackable = []string{"i6300esb", "pvpanic", "virtio-keyboard-pci", "virtio-rng-pci"}
 
 var (
-	// An alias such as q35 means different machines to different QEMUs.
-	exactMachine = regexp.MustCompile(`^pc-q35-\d+\.\d+$`)
+	untrackable = regexp.MustCompile(`^(vfio|vhost|ivshmem|virtio-(balloon|mem|pmem))`)
+
+	// An alias such as q35 means different machines to different QEMUs. Distributions have
+	// versions of their own, such as pc-q35-rhel9.6.0.
+	exactMachine = regexp.MustCompile(`^pc-q35-[\w.-]+$`)
 
 	hardwareVirtualisation = regexp.MustCompile(`\b(vmx|svm)\b`)
 )
@@ -46,10 +42,13 @@ func Admit(spec fleet.Spec, dirs guestfile.Dirs) error {
 func Check(spec fleet.Spec) error {
 	g := spec.Guest
 	for device := range strings.FieldsSeq(g.Devices) {
-		if kind, _, _ := strings.Cut(device, ","); !slices.Contains(trackable, kind) || strings.Contains(device, "driver=") {
+		switch kind, _, _ := strings.Cut(device, ","); {
+		case untrackable.MatchString(kind):
 			return fmt.Errorf("writes by the device %s cannot be tracked; those of %s can", kind, strings.Join(trackable, ", "))
-		}
-		if strings.Contains(device, "romfile") { // the only option of those devices that names a file
+		case !slices.Contains(trackable, kind) || strings.Contains(device, "driver="):
+			return fmt.Errorf("a guest cannot add the device %s: it has one NIC and at most one disk already, and may add only %s; "+
+				"for other devices, have libvirt run the guest, and adopt it", device, strings.Join(trackable, ", "))
+		case strings.Contains(device, "romfile"): // the only option of those devices that names a file
 			return fmt.Errorf("the device %s may not have a romfile, which QEMU would read from anywhere on the host", device)
 		}
 	}
@@ -58,6 +57,8 @@ func Check(spec fleet.Spec) error {
 		return fmt.Errorf("the machine type must be a q35 with its version, such as %s, and not %q", fleet.DefaultGuest.Machine, g.Machine)
 	case model == "host" || model == "max":
 		return fmt.Errorf("the CPU %q differs from host to host; name a model, such as %s", model, fleet.DefaultGuest.CPU)
+	case g.Accelerator == fleet.KVM && g.CheckCPUFlags() != nil: // an emulated guest that has such a flag is safe to move
+		return g.CheckCPUFlags()
 	case g.NetQueues < 0 || g.NetQueues > fleet.MaxNetQueues:
 		return fmt.Errorf("a guest's NIC may have at most %d pairs of queues, and not %d", fleet.MaxNetQueues, g.NetQueues)
 	case spec.Memory%fleet.MiB != 0:
@@ -100,46 +101,6 @@ func checkBootFile(dirs guestfile.Dirs, path string) error {
 		return fmt.Errorf("QEMU does not run as root, and cannot read %s; try chmod o+r", path)
 	}
 	return err
-}
-
-// workingPlatforms holds the platforms that have been seen to work.
-var workingPlatforms sync.Map
-
-// probePlatform has QEMU build the guest's machine, empty. No list of machine types
-// and CPU flags could be as sure.
-func probePlatform(g fleet.Guest) error {
-	path, err := exec.LookPath(Program)
-	if err != nil {
-		return fmt.Errorf("%w (on Debian, install qemu-system-x86)", err)
-	}
-	binary, err := os.Stat(path)
-	if err != nil {
-		return err
-	}
-	key := fmt.Sprint(binary.ModTime(), platform(g))
-	if _, ok := workingPlatforms.Load(key); ok {
-		return nil
-	}
-
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
-	defer cancel()
-	cmd := exec.CommandContext(ctx, path, append(platform(g), "-S", "-monitor", "stdio")...)
-	cmd.Stdin = strings.NewReader("quit\n")
-	var stderr bytes.Buffer
-	cmd.Stderr = &stderr
-	banner, err := cmd.Output()
-	if err != nil {
-		return fmt.Errorf("QEMU cannot make a %s with %d of the CPU %s: %w: %s", g.Machine, g.CPUs, g.CPU, err, bytes.TrimSpace(stderr.Bytes()))
-	}
-	version := make([]int, 2)
-	if _, err := fmt.Sscanf(string(banner), "QEMU %d.%d", &version[0], &version[1]); err != nil {
-		return fmt.Errorf("QEMU's monitor began with %.60q, and not with its version", banner)
-	}
-	if slices.Compare(version, oldestVersion) < 0 {
-		return fmt.Errorf("QEMU is version %d.%d; upgrade it to %d.%d or later", version[0], version[1], oldestVersion[0], oldestVersion[1])
-	}
-	workingPlatforms.Store(key, true)
-	return nil
 }
 
 const kvmDevice = "/dev/kvm"

@@ -23,6 +23,9 @@ type CommandLine struct {
 	err error // from the first file that could not be opened
 }
 
+// onlyMigratable has QEMU refuse to start, if anything in the machine would block a migration.
+const onlyMigratable = "-only-migratable"
+
 // platform is the part of a command line that a host must be able to honour.
 func platform(g fleet.Guest) []string {
 	return []string{

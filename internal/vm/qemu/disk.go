@@ -160,14 +160,19 @@ func (d *driver) stopGuest() error {
 	return d.disk.Return(stop)
 }
 
-// checkDiskLoaded finds out whether QEMU could open a qcow2 image again as it loaded
-// the devices. If it could not, it still calls the migration completed, and would refuse
-// only the resume, after the commit. But it can no longer describe the disk.
-func (d *driver) checkDiskLoaded() error {
+// activateDisk has QEMU open a qcow2 image again before the commit, when a failure still costs
+// nothing. QEMU 10 would leave that until the resume. Earlier ones do it as they load the devices.
+func (d *driver) activateDisk() error {
+	return d.checkDiskLoaded(Command{Name: "blockdev-set-active", Arguments: Object{"active": true}, IfKnown: true})
+}
+
+// checkDiskLoaded finds out whether QEMU has a qcow2 image open, after any other commands. A QEMU
+// that could not open it still calls its migration completed, but cannot describe the disk.
+func (d *driver) checkDiskLoaded(first ...Command) error {
 	if d.disk == nil || d.disk.Layers()[0].Format != disk.Qcow2 {
 		return nil
 	}
-	if err := d.monitor.Run(Command{Name: "query-named-block-nodes", Arguments: Object{"flat": true}}); err != nil {
+	if err := d.monitor.Run(append(first, Command{Name: "query-named-block-nodes", Arguments: Object{"flat": true}})...); err != nil {
 		return fmt.Errorf("QEMU cannot read the qcow2 image: %w: %s", err, tail(d.stderr))
 	}
 	return nil

@@ -30,6 +30,8 @@ type driver struct {
 	halt    halt
 	witness *witness.Writer
 
+	installed installation
+
 	console *hypervisor.Console
 	serial  *os.File // the console's other end: QEMU's standard input and output
 	stderr  *os.File
@@ -177,8 +179,13 @@ func (d *driver) LoadDevices(from *os.File) (err error) {
 	if err := d.loadTables(from); err != nil {
 		return err
 	}
+	if d.installed.wasReplaced() {
+		return hypervisor.ErrReplaced
+	}
 	if err = d.loadMigration(from); err == nil {
-		err = d.checkDiskLoaded()
+		err = d.activateDisk()
+	} else if d.migration == "failed" {
+		err = fmt.Errorf("%w: QEMU said %q", hypervisor.ErrDevicesRejected, tail(d.stderr))
 	}
 	d.empty = err != nil
 	d.network.arriving = true

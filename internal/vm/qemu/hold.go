@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
@@ -36,10 +37,10 @@ func (d *driver) PreparePause(maxSilence time.Duration) (ready bool, err error) 
 	if h.began.IsZero() && time.Since(h.restEnds) > disk.StallLimit {
 		*h = hold{} // any that were let go were another move's
 	}
-	if h.restEnds.Sub(h.firstFailure) > longestHolding {
+	if h.restEnds.Sub(h.firstFailure) > limits.Hold {
 		*h = hold{}
 		return false, fmt.Errorf("for %v, the guest has not once taken the frames that wait for it within %v, which is half of its max_silence; "+
-			"the guest was not paused; try again when the guest or its host is less busy, or raise max_silence", longestHolding, patienceFor(maxSilence))
+			"the guest was not paused; try again when the guest or its host is less busy, or raise max_silence", limits.Hold, patienceFor(maxSilence))
 	}
 	if rest := time.Until(h.restEnds); rest > 0 {
 		time.Sleep(min(rest, disk.PollTime)) // callers ask again at once
@@ -64,7 +65,7 @@ func (d *driver) PreparePause(maxSilence time.Duration) (ready bool, err error) 
 // guestCatchesUp is for a guest that is too far behind with its frames for any one hold, as the last has
 // shown. Its frames are held first, and the clock starts only when a queue has run empty, or it is time to give up.
 func (d *driver) guestCatchesUp() bool {
-	failedLately := time.Since(d.hold.firstFailure) < longestHolding
+	failedLately := time.Since(d.hold.firstFailure) < limits.Hold
 	return failedLately && (d.disk == nil || !d.disk.Holding()) && d.network.tap.CatchUp(drainPollTime)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/network/guesttap"
 	"github.com/tallowmere/ferry/internal/network/guesttap/guesttaptest"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -39,7 +40,7 @@ func (g slowGuest) take() {
 
 // The guest takes just enough frames not to be deaf.
 func TestAQEMUGuestCannotCatchUpForEver(t *testing.T) {
-	g := newSlowGuest(t, time.Now().Add(time.Second/2-longestHolding))
+	g := newSlowGuest(t, time.Now().Add(time.Second/2-limits.Hold))
 	for range 1000 {
 		g.send()
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -17,14 +18,34 @@ type tracee struct {
 	entry uint64 // the address of its first instruction, which no thread comes to twice
 }
 
-// traceFromExec is for a process that is traced, and about to stop at exec.
-func traceFromExec(p *hypervisor.Process) (tracee, error) {
-	if err := awaitTrap(p.Pid); err != nil {
+// traceFromExec has a launcher's shell become QEMU, and stops that at its first instruction.
+func traceFromExec(p *hypervisor.Process, shell launcher) (tracee, error) {
+	if err := shell.awaitShell(); err != nil {
+		return tracee{}, err
+	}
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(p.Pid), 0, unix.PTRACE_O_TRACEEXEC, 0, 0); errno != 0 {
+		return tracee{}, errno
+	}
+	if err := shell.execQEMU(); err != nil {
+		return tracee{}, err
+	}
+	if err := awaitExec(p.Pid); err != nil {
 		return tracee{}, err
 	}
 	var regs unix.PtraceRegs
-	err := unix.PtraceGetRegs(p.Pid, &regs)
+	err := errors.Join(blockSIGCONT(p.Pid), unix.PtraceGetRegs(p.Pid, &regs))
 	return tracee{p, regs.Rip}, err
+}
+
+// blockSIGCONT keeps QEMU's handler of that signal from running. The handler overwrites errno, and
+// a throttle sends a thousand a second. The signal still ends a stall.
+// See journal/bug-188-sigcont-overwrites-errno.md.
+func blockSIGCONT(pid int) error {
+	mask := uint64(1) << (unix.SIGCONT - 1)
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_SETSIGMASK, uintptr(pid), unsafe.Sizeof(mask), uintptr(unsafe.Pointer(&mask)), 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 // takeFaults gets the userfaultfd by which QEMU's writes are tracked, and lets QEMU go. Only
@@ -97,7 +118,23 @@ func (t tracee) inject(call uint64, arguments ...uint64) (result int, err error)
 	return result, errors.Join(err, unix.PtraceSetRegs(pid, &saved))
 }
 
-// awaitTrap waits for the stop after exec or after a step. A signal that stops
+// awaitExec returns once a process has come back from execve.
+func awaitExec(pid int) error {
+	for {
+		status, err := awaitStop(pid)
+		if err != nil {
+			return err
+		}
+		if status.TrapCause() == unix.PTRACE_EVENT_EXEC {
+			return errors.Join(unix.PtraceSingleStep(pid), awaitTrap(pid))
+		}
+		if err := unix.PtraceCont(pid, 0); err != nil {
+			return err
+		}
+	}
+}
+
+// awaitTrap waits for the stop after a step. A signal that stops
 // the process first, such as the SIGSTOP of a host being frozen, is dropped.
 func awaitTrap(pid int) error {
 	for {

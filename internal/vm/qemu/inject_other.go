@@ -15,9 +15,9 @@ type tracee struct{}
 
 var errArchitecture = errors.New("QEMU guests need an x86-64 host")
 
-func traceFromExec(*hypervisor.Process) (tracee, error) { return tracee{}, errArchitecture }
-func (tracee) limitFileSize(int64) error                { return errArchitecture }
-func (tracee) takeFaults() (*os.File, error)            { return nil, errArchitecture }
+func traceFromExec(*hypervisor.Process, launcher) (tracee, error) { return tracee{}, errArchitecture }
+func (tracee) limitFileSize(int64) error                          { return errArchitecture }
+func (tracee) takeFaults() (*os.File, error)                      { return nil, errArchitecture }
 func (tracee) delegateCalls(*disk.Disk, uintptr, fleet.Bytes) (delegatedCalls, error) {
 	return delegatedCalls{}, errArchitecture
 }

@@ -185,7 +185,7 @@ func (d *driver) finishMigration() error {
 		return err
 	}
 	if d.migration != "completed" {
-		return fmt.Errorf("QEMU's migration of device state has %s", d.migration)
+		return fmt.Errorf("QEMU's migration of device state has %s: QEMU said %q", d.migration, tail(d.stderr))
 	}
 	return nil
 }

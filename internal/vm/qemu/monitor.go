@@ -39,6 +39,7 @@ type Command struct {
 	Arguments Object   `json:"arguments,omitempty"`
 	File      *os.File `json:"-"` // passed with it, if not nil
 	Result    any      `json:"-"` // receives what it returns, if not nil
+	IfKnown   bool     `json:"-"` // it is no error if this QEMU has no such command
 }
 
 // An Event is something that QEMU says unasked.
@@ -60,7 +61,7 @@ func (r Refusal) Error() string { return fmt.Sprintf("QEMU refused to %s: %s", r
 type message struct {
 	ID     int
 	Return json.RawMessage
-	Error  *struct{ Desc string }
+	Error  *struct{ Class, Desc string }
 	Event  string
 	Data   struct {
 		Status, Reason, Operation string
@@ -69,18 +70,21 @@ type message struct {
 	Timestamp struct{ Seconds, Microseconds int64 }
 }
 
-// NewMonitor waits for QEMU to start, on a blocking stream socket.
+// NewMonitor waits on a blocking stream socket until QEMU has started, or has ended. The caller
+// limits that wait by killing QEMU, as keeper.Launch does.
 func NewMonitor(socket *os.File, onEvent func(Event)) (*Monitor, error) {
 	m := &Monitor{socket: socket, onEvent: onEvent, unread: make([]byte, 0, usualLine)}
-	for {
-		// Starting takes as long as it takes: a command now could be lost.
-		if _, err := m.next(); !errors.Is(err, ErrNoAnswer) {
-			if err != nil {
-				return nil, err
-			}
-			return m, m.Run(Command{Name: "qmp_capabilities"})
-		}
+	_, err := m.next() // a command before the greeting could be lost
+	for errors.Is(err, ErrNoAnswer) {
+		_, err = m.next()
 	}
+	if err == nil {
+		err = m.Run(Command{Name: "qmp_capabilities"})
+	}
+	for errors.Is(err, ErrNoAnswer) { // QEMU greets before it builds the machine, and answers afterwards
+		err = m.AwaitAnswers()
+	}
+	return m, err
 }
 
 // inheritMonitor goes on where a keeper that has died left off.
@@ -111,6 +115,7 @@ func (m *Monitor) Run(commands ...Command) (refused error) {
 			continue
 		}
 		switch c := commands[answer.ID-first]; {
+		case answer.Error != nil && c.IfKnown && answer.Error.Class == "CommandNotFound":
 		case answer.Error != nil:
 			refused = errors.Join(refused, Refusal{c.Name, answer.Error.Desc})
 		case c.Result != nil:

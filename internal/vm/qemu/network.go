@@ -41,6 +41,9 @@ func netDevice(spec fleet.Spec) string {
 		// Whether QEMU could offer UDP fragmentation depends on the host's kernel.
 		device += fmt.Sprintf(",host_mtu=%d,guest_ufo=off,host_ufo=off", spec.Network.OrDefault().MTU)
 	}
+	if spec.Guest.NoTunnelOffloads {
+		device += ",host_tunnel=off,host_tunnel_csum=off,guest_tunnel=off,guest_tunnel_csum=off"
+	}
 	if queues > 1 {
 		device += fmt.Sprintf(",mq=on,vectors=%d", 2*queues+2)
 	}

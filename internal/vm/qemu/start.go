@@ -91,11 +91,13 @@ func (d *driver) start(ram memory.Region) error {
 	if err := d.network.connect(m); err != nil {
 		return err
 	}
-	monitor, err := d.spawn(m, ram.File)
+	d.installed = findInstallation()
+	monitor, shell, err := d.spawn(m, ram.File)
+	defer shell.Close()
 	if err != nil {
 		return err
 	}
-	traced, err := traceFromExec(d.Process)
+	traced, err := traceFromExec(d.Process, shell)
 	if err == nil {
 		err = traced.limitFileSize(d.largestFile())
 	}
@@ -108,8 +110,6 @@ func (d *driver) start(ram memory.Region) error {
 	if d.monitor, err = NewMonitor(monitor, d.handleEvent); err != nil {
 		return err
 	}
-	// Without "late-block-activate", QEMU reads a qcow2 image's tables as it loads the
-	// devices. That is before the commit, when a failure still costs nothing.
 	capability := func(name string) Object { return Object{"capability": name, "state": true} }
 	err = d.monitor.Run(
 		Command{Name: "migrate-set-capabilities", Arguments: Object{"capabilities": []Object{
@@ -136,6 +136,7 @@ func (d *driver) start(ram memory.Region) error {
 		return err
 	}
 	if m.Staged {
+		d.installed.addLibraries(string(maps))
 		touchCodeBuffers(d.Pid, string(maps), m.Spec.Guest.CPUs)
 	}
 	d.setRealtime()
@@ -159,27 +160,31 @@ func (d *driver) largestFile() int64 {
 	return largest
 }
 
-// spawn leaves QEMU traced and stopped at its first instruction.
-func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, err error) {
+// spawn starts the process that is to become QEMU.
+func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, shell launcher, err error) {
 	c := NewCommandLine(m.Spec, m.GuestDirs)
 	defer func() { ipc.CloseAll(c.ExtraFiles) }()
+	if shell, err = c.addLauncher(); err != nil {
+		return nil, shell, err
+	}
 	c.Add("-object", fmt.Sprintf("memory-backend-file,id=ram,share=on,size=%d,align=%d,mem-path=/proc/self/fd/%d", m.Spec.Memory, memory.HugePageSize, c.lend(int(ram.Fd()))))
+	c.Add(onlyMigratable)
 	c.addNetdev(m.Spec.Guest, d.network.tap)
 	if m.Staged {
 		c.Add("-incoming", "defer")
 	}
 	if d.disk != nil {
 		if err := c.addDisk(d.disk, m.Dir); err != nil {
-			return nil, err
+			return nil, shell, err
 		}
 	}
 	monitor, noMonitor := c.AddMonitor()
 	if err := errors.Join(c.Err(), noMonitor); err != nil {
-		return nil, err
+		return nil, shell, err
 	}
 
 	c.Stdin, c.Stdout, c.Stderr = d.serial, d.serial, d.stderr
-	c.SysProcAttr = &syscall.SysProcAttr{Ptrace: true, Credential: credential(m.Spec.Guest)}
+	c.SysProcAttr = &syscall.SysProcAttr{Credential: credential(m.Spec.Guest)}
 	if c.SysProcAttr.Credential != nil {
 		// QEMU is given all its sockets. A guest that breaks into it finds no network to send on.
 		c.SysProcAttr.Cloneflags = syscall.CLONE_NEWNET
@@ -188,7 +193,7 @@ func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, er
 	if err == nil {
 		d.Process = process
 	}
-	return monitor, err
+	return monitor, shell, err
 }
 
 // AddMonitor returns a socket for NewMonitor.
@@ -198,7 +203,7 @@ func (c *CommandLine) AddMonitor() (*os.File, error) {
 		return nil, os.NewSyscallError("socketpair", err)
 	}
 	theirs := c.Pass(os.NewFile(uintptr(ends[1]), "monitor"))
-	c.Add("-chardev", fmt.Sprintf("socket,id=qmp,fd=%d", theirs), "-mon", "qmp,mode=control")
+	c.Add("-chardev", fmt.Sprintf("socket,id=qmp,fd=%d", theirs), "-qmp", "chardev:qmp")
 	return os.NewFile(uintptr(ends[0]), "monitor"), nil
 }
 

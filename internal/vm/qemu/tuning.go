@@ -46,10 +46,8 @@ const (
 	// drainPollTime is how long one PreparePause waits for the guest to take its frames.
 	drainPollTime = time.Millisecond
 
-	// The rest after a hold that was let go is as long as the hold, up to longestRest. A move is given up after
-	// longestHolding of such holds, which is time to find several queues deaf, one after another.
-	longestRest    = time.Second
-	longestHolding = 30 * time.Second
+	// The rest after a hold that was let go is as long as the hold, up to longestRest.
+	longestRest = time.Second
 
 	// headStart is how long a resumed guest has the largest scheduler weight. With 80 ms
 	// of that on crowded cores, median silences fell from 81 and 63 ms to 48 and 49.

@@ -1,10 +1,13 @@
 package disk
 
-import "time"
+import (
+	"time"
 
-// StallLimit is how long a move waits for storage that answers nothing before it is given
-// up. It is a guess: longer than a hiccup, and shorter than an NFS server's failover.
-const StallLimit = 10 * time.Second
+	"github.com/tallowmere/ferry/internal/move/limits"
+)
+
+// StallLimit is how long any work waits for storage that answers nothing.
+const StallLimit = limits.Storage
 
 // PollTime is how long a call waits for the storage before it returns a Busy error. The guest
 // writes to its memory meanwhile, and a pause may have to carry that, so it is short.

@@ -1,0 +1,39 @@
+# Guests on other QEMUs, and under KVM (bugs 163, 166, 167 and 177)
+
+**Decision.** The destination asks QEMU for each thing that the commit depends on, and does not rely on one version's habits. A pause that finds the copy out of date is called off and repeated, which keeps the copied memory.
+
+Independent reviews found these by running Ferry on Debian 13's QEMU 10.0, under a software KVM, and by reading later QEMUs.
+
+## Bug 163: on QEMU 10 a move could commit with a dead disk
+
+QEMU 7.2 opens a qcow2 image again as it loads the devices. QEMU 10 leaves that until `cont`, which is after the commit, so the keeper's check always passed. The keeper now sends `blockdev-set-active` before its check, in the same write.
+It ignores only the answer that there is no such command. `TestADestinationThatCannotReadItsImageFailsBeforeTheCommit` fails on 10.0 without that, and passes on both versions with it.
+
+## Bug 166: guests with vmx, svm or invtsc were accepted
+
+The CPU writes a nested guest's APIC pages past the page tables, where tracking cannot see it. QEMU never migrates `invtsc` without a `tsc-frequency`. Creation now refuses all three.
+An existing guest with such a flag is refused a move or a boot only under KVM, because an emulator's writes all go through QEMU's mapping. QEMU also runs with `-only-migratable`, in the probe too, so that it refuses any later blocker by itself.
+
+## Bug 167: a prepared guest resumed in a QEMU that had been replaced
+
+| Option | Result |
+| --- | --- |
+| Abort the move, and start the next from its spare | Not built. Both hosts would hash the whole memory, and the destination would count as having failed. |
+| Watch for upgrades, and restart QEMU while pages arrive | Not built. It saves a pause, but needs the disk opened and the receiver stopped, and the pause must check anyway. |
+| **Check in the pause, and call that pause off** | Chosen. A pause that is called off already starts another QEMU on the same memory. |
+
+The keeper notes QEMU's program and libraries as it starts, and compares them before it loads the devices (`vm/qemu/installed.go`). A spare has no QEMU, so it was never affected.
+The cost is one more pause for each guest, and one reading of its memory on the destination. The test is `TestAPreparedGuestResumesInTheQEMUThatIsInstalledAtItsDrain`.
+
+## Bug 177: under KVM, a pause that was called off aborted the move
+
+KVM rewrites the guest's clock records as the devices load. The destination noticed that when it read its memory again, and could only give up. It now lists the pages that differ, and the source sends them whole (`move/pages/rewritten.go`).
+The destination's digest takes in what those pages really hold, so a copy that lacks one cannot commit. Keeping the old contents instead would need to know the pages beforehand. Accepting the new contents would corrupt the next delta.
+The tests are `pages.TestPagesThatAHypervisorHasRewrittenAreSentAgain` and `destination.TestACopyAsksForThePagesThatItsHypervisorWroteAndNeverRunsWithoutThem`.
+
+## Smaller things
+
+- A destination that cannot load a guest quotes QEMU, and is not tried again for that guest. Before, the guest was paused 8 times in 23 s for a firmware of another size.
+- `-qmp` replaces the deprecated `-mon`, and the probe no longer needs the human monitor.
+- Any versioned q35 is accepted, such as RHEL's. That was not run.
+- New guests of `pc-q35-10.2` or later get no UDP tunnel offloads, which depend on the host's kernel. The properties' names are from QEMU's patches. We had no such QEMU to try.
