@@ -50,6 +50,9 @@ type Client struct {
 
 	routineReads, routineWrites batcher
 
+	// lastTook is how long the last ordinary call took, and usualTook the lesser of the last two.
+	lastTook, usualTook atomic.Int64
+
 	hints struct {
 		sync.Mutex
 		leaders []int
@@ -125,6 +128,15 @@ func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration, met
 	defer cancel()
 	if isRoutine(ctx) {
 		return askInTurn(ctx, c, method, req)
+	}
+
+	if hedge == hedgeOrdinary {
+		// When the whole store is slow, asking every member would only multiply its work.
+		hedge = min(max(hedge, 2*time.Duration(c.usualTook.Load())), hedgeBulk)
+		defer func(began time.Time) {
+			took := int64(time.Since(began))
+			c.usualTook.Store(min(took, c.lastTook.Swap(took)))
+		}(time.Now())
 	}
 
 	type answer struct {
