@@ -26,6 +26,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/judge"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/test/cmdline"
 )
 
 // workDir holds the binaries and the labs. It is on a real disk, as the store's
@@ -291,7 +292,7 @@ func (l *lab) vm(name string) listedVM {
 func (l *lab) judged(args ...string) (*judge.Report, result) {
 	l.t.Helper()
 	path := filepath.Join(filepath.Dir(l.file), "report.json")
-	r := l.try(append([]string{"lab", "run", l.file, "--judge", "safety", "--report", path}, args...)...)
+	r := l.try(cmdline.With([]string{"lab", "run", l.file, "--judge", "safety", "--report", path}, args...)...)
 	report := new(judge.Report)
 	text, err := os.ReadFile(path)
 	if err == nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/test/cmdline"
 )
 
 // The tests with unmodified guests, keepalived and a TCP connection from outside are in hosts/network_test.go.
@@ -31,7 +32,7 @@ func (l *lab) createNetwork(tenant string) {
 
 func (l *lab) createStandIn(name, tenant string, flags ...string) listedVM {
 	l.t.Helper()
-	l.ferry(append([]string{"vm", "create", name, "--tenant", tenant, "--at", "r0h0", "--memory", "16MiB", "--max-silence", "2s"}, flags...)...)
+	l.ferry(cmdline.With([]string{"vm", "create", name, "--tenant", tenant, "--at", "r0h0", "--memory", "16MiB", "--max-silence", "2s"}, flags...)...)
 	return l.vm(name)
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 	"github.com/tallowmere/ferry/test/audit/record"
+	"github.com/tallowmere/ferry/test/cmdline"
 )
 
 // This file gives two hosts a libvirt each, and one domain. QEMU's migration can corrupt a Linux that it
@@ -175,7 +176,7 @@ func (s *shift) defineDomain(v *tenantVM, at *node) {
 }
 
 func (s *shift) adopt(v *tenantVM, at *node, flags ...string) {
-	s.insist(append([]string{"vm", "adopt", v.name, "--at", at.name, "--join", "tenant=" + shop, "--ip", v.mac + "=10.1.100.60", "--max-silence", fmt.Sprintf("%.0fs", v.maxSilence)}, flags...)...)
+	s.insist(cmdline.With([]string{"vm", "adopt", v.name, "--at", at.name, "--join", "tenant=" + shop, "--ip", v.mac + "=10.1.100.60", "--max-silence", fmt.Sprintf("%.0fs", v.maxSilence)}, flags...)...)
 }
 
 // followCount takes each new count on the disk for an answer, and requires that none is lower than the last.

@@ -14,11 +14,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/test/audit/record"
+	"github.com/tallowmere/ferry/test/cmdline"
 )
 
 // newGuest is the command that creates another guest, which nobody calls.
 func (s *shift) newGuest(flags ...string) []string {
-	return append([]string{"vm", "create", s.newID("extra"), "--memory", "128MiB", "--accelerator", "tcg", "--kernel", s.image.Kernel, "--initrd", s.image.Initrd}, flags...)
+	return cmdline.With([]string{"vm", "create", s.newID("extra"), "--memory", "128MiB", "--accelerator", "tcg", "--kernel", s.image.Kernel, "--initrd", s.image.Initrd}, flags...)
 }
 
 func guestFile(name string) string { return filepath.Join(home, "guests", name) }

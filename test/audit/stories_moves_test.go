@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/test/audit/record"
+	"github.com/tallowmere/ferry/test/cmdline"
 )
 
 // The stories in this file end moves badly. The judge sets each answer against where the VM ran.
@@ -108,7 +109,7 @@ func (s *shift) moveUnder(b blow, end, phase string, lasts float64, flags ...str
 		sleep(0.05) // for a killed process to be gone
 		go func() { sleep(lasts); undo(); close(undone) }()
 	})
-	c := s.run(append([]string{"move", b.vm, "--deadline", "20s", "--id", s.newID(phase)}, flags...)...)
+	c := s.run(cmdline.With([]string{"move", b.vm, "--deadline", "20s", "--id", s.newID(phase)}, flags...)...)
 	if s.onPhase.Swap(nil) == nil {
 		<-undone
 	}
