@@ -1,4 +1,4 @@
-.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-simulation test-hosts test-upgrade test-all audit record-release vulnerabilities rig bench bench-faults bench-disk bench-network bench-pause generate generate-proto generate-ebpf docs
+.PHONY: ferry package check lint generated-is-current unit simulation test test-ci test-long test-debian13 test-simulation test-hosts test-upgrade test-all audit record-release vulnerabilities rig bench bench-faults bench-disk bench-network bench-pause generate generate-proto generate-ebpf docs
 
 # Tests share out the machine's cores, so two targets must not run at once.
 .NOTPARALLEL:
@@ -17,14 +17,14 @@ package:
 TOOL = go tool -modfile=tools/go.mod
 UNITS = ./api/... ./cmd/... ./internal/...
 
-# Two files divide the tests into sets. Each list is used once to select tests and once
-# to leave the same tests out, so every test is in exactly one set.
+# Three files divide the tests into sets. Each list is used once to select tests and once
+# to leave the same tests out, so no test can fall between two sets.
 patterns = $(shell grep '^Test' $(1) | paste -sd '|')
 CORE_LABS = $(call patterns,test/core.txt)
+LONG_LABS = $(call patterns,test/long.txt)
 ROOT_TESTS = $(call patterns,test/needs-root.txt)
-ROOT_PACKAGES = $(shell grep '^\./' test/needs-root.txt)
-OTHER_PACKAGES = $(filter-out $(ROOT_PACKAGES),$(subst $(shell go list -m),.,$(shell go list $(UNITS))))
-MIXED_PACKAGES = $(filter $(shell grep -rlE --include='*_test.go' '$(ROOT_TESTS)' . | xargs dirname),$(OTHER_PACKAGES))
+packages = $(shell grep '^\./' $(1))
+units-but = $(filter-out $(call packages,$(1)),$(subst $(shell go list -m),.,$(shell go list $(UNITS))))
 
 # Unit tests that run real daemons stall on crowded cores, so each package gets eight, unless that leaves only one.
 PACKAGES_AT_ONCE = $(shell n=$$(($$(nproc) / 8)); echo $$((n > 2 ? n : 2)))
@@ -57,7 +57,7 @@ generated-is-current:
 
 unit:
 	@echo "go test (the unit tests that need no root)"
-	@go test -timeout 30m -skip '$(ROOT_TESTS)' $(OTHER_PACKAGES)
+	@go test -timeout 30m -skip '$(ROOT_TESTS)' $(call units-but,test/needs-root.txt)
 
 # simulation plays a few seconds of docs/simulation.md.
 simulation:
@@ -65,27 +65,42 @@ simulation:
 
 # test runs every unit test, and covers every promise on real labs. It needs root, and
 # installs the Debian packages that the tests need.
-test: unit
+test:
 	.ci/install
-	@echo "go test (the unit tests in test/needs-root.txt)"
-	@go test -count=1 -timeout 30m -p $(PACKAGES_AT_ONCE) $(ROOT_PACKAGES)
-	@go test -count=1 -timeout 30m -p $(PACKAGES_AT_ONCE) -run '$(ROOT_TESTS)' $(MIXED_PACKAGES)
+	go test -count=1 -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
 	@echo "go test (the lab tests in test/core.txt)"
 	@$(LABS) -run '$(CORE_LABS)' ./test
 
-# test-all is everything. The real hosts run by themselves, as they and the labs both count
-# on having every core.
-test-all: test-ci test-simulation test-hosts
+# test-all is everything.
+test-all: test-ci test-long test-debian13 test-simulation test-hosts
 
-# test-ci is what .ci/run runs: check, test, the unit tests under the race detector, and
-# all the other lab tests. ./test shares out every core, so the audit's labs run after it.
-test-ci: check test
-	go test -race -run '^$$' $(UNITS) >/dev/null # compile first: tests would stall beside the compilers
-	go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(UNITS)
-	@echo "go test (the lab tests that are not in test/core.txt)"
-	@$(LABS) -skip '$(CORE_LABS)' ./test
+# test-ci is the gate, which .ci/run runs. Work that only needs a processor takes the time that
+# `make test` leaves idle, and gives way to it.
+test-ci:
+	nice -n 19 sh -c "$(MAKE) lint generated-is-current simulation && go test -race -run '^$$' $(UNITS) >/dev/null" & \
+	$(MAKE) test; tested=$$?; wait $$! && exit $$tested
+	@echo "go test -race (the packages that are not in test/long.txt)"
+	@go test -race -timeout 30m -p $(PACKAGES_AT_ONCE) $(call units-but,test/long.txt)
+	@echo "go test (the lab tests that are in neither test/core.txt nor test/long.txt)"
+	@$(LABS) -skip '$(CORE_LABS)|$(LONG_LABS)' ./test
+
+# ./test shares out every core, so the audit's labs run after it.
+test-long:
+	.ci/install
+	go test -race -timeout 30m -p 1 $(call packages,test/long.txt)
+	@echo "go test (the lab tests in test/long.txt)"
+	@$(LABS) -run '$(LONG_LABS)' ./test
 	@echo "go test (the audit, and the other packages under test)"
 	@go test -count=1 -timeout 3h -p 1 -parallel $(PACKAGES_AT_ONCE) $(filter-out %/test %/hosts %/simulation,$(shell go list ./test/...))
+
+# test-debian13 runs the tests of guests and domains again, on QEMU 10 and libvirt 11.
+GUEST_FILES = $(filter-out test/versions_test.go,$(shell grep -liE 'linux|qemu|libvirt|diskGuest' test/*_test.go))
+GUEST_LABS = $(shell sed -nE 's/^func (Test\w+).*/^\1$$/p' $(GUEST_FILES) | paste -sd '|')
+test-debian13:
+	.ci/install
+	test/debian13/run go test -count=1 -timeout 30m -p $(PACKAGES_AT_ONCE) ./internal/vm/...
+	@echo "go test (the lab tests of guests and domains, on Debian 13's programs)"
+	@test/debian13/run $(LABS) -run '$(GUEST_LABS)' ./test
 
 test-simulation:
 	go test -count=1 -timeout 3h ./test/simulation -steps 1000000

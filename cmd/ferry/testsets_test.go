@@ -17,6 +17,7 @@ func TestTheListsOfTestsNameTestsThatExist(t *testing.T) {
 	repo := os.DirFS("../..")
 	for list, dirs := range map[string][]string{
 		"test/core.txt":       {"test"},
+		"test/long.txt":       {"test"},
 		"test/needs-root.txt": {"api", "cmd", "internal"},
 	} {
 		names := testNames(t, repo, dirs)

@@ -29,7 +29,7 @@ type labPlan struct {
 	older bool   // it begins with the binary of the commit that -from names
 }
 
-var upgradeFrom = flag.String("from", "4cce483", "the commit from which the stories of upgrades begin")
+var upgradeFrom = flag.String("from", "85a756e2", "the commit from which the stories of upgrades begin")
 
 // home holds the binary and the lab. It is set only inside the lab.
 var home = os.Getenv("FERRY_AUDIT")
