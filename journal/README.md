@@ -295,6 +295,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 162: a destination's copy of a guest never finishes starting](bug-162-a-copy-that-never-starts.md) | Fixed. |
 | [Bugs 163, 166, 167 and 177: guests on other QEMUs, and under KVM](other-qemus.md) | Fixed. |
 | [Bug 188: SIGCONT overwrites QEMU's errno](bug-188-sigcont-overwrites-errno.md) | Fixed. |
+| [Bug 173: a control plane that is short of CPU loses its leader for good](bug-173-a-slow-control-plane.md) | Fixed. |
 
 ## Writing an entry
 
