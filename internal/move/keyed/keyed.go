@@ -22,10 +22,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-
-	"lukechampine.com/adiantum/nh"
-
-	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // Keys are the secrets of one move. Its source makes them, and tells only its destination.
@@ -68,21 +64,17 @@ func (k *Key) UnmarshalText(text []byte) error {
 
 // A Hasher hashes with one key. It is not safe for concurrent use.
 type Hasher struct {
-	nhKey [fleet.PageSize + nhKeyExtra]byte
-	mac   cipher.Block
+	nh  nhKey
+	mac cipher.Block
 
-	value [2 * aes.BlockSize]byte // of NH
-	state [aes.BlockSize]byte     // of CBC-MAC
+	value nhValue
+	state [aes.BlockSize]byte // of CBC-MAC
 }
-
-// nhKeyExtra is how much longer NH's key is than its message: each of its four passes
-// shifts the key by 16 bytes.
-const nhKeyExtra = 48
 
 // Hasher takes a few microseconds.
 func (k Key) Hasher() *Hasher {
 	h := &Hasher{mac: newAES(k[aesKeySize:])}
-	cipher.NewCTR(newAES(k[:aesKeySize]), make([]byte, aes.BlockSize)).XORKeyStream(h.nhKey[:], h.nhKey[:])
+	h.nh.fill(newAES(k[:aesKeySize]))
 	return h
 }
 
@@ -97,7 +89,7 @@ func newAES(key []byte) cipher.Block {
 // Hash takes a multiple of 16 bytes, up to a page. The same data has unrelated hashes in
 // two places.
 func (h *Hasher) Hash(place uint64, data []byte) uint64 {
-	nh.Sum(&h.value, data, h.nhKey[:])
+	h.nh.sum(&h.value, data)
 	state := h.state[:]
 	binary.BigEndian.PutUint64(state, place)
 	binary.BigEndian.PutUint64(state[8:], uint64(len(data)))

@@ -1,10 +1,12 @@
 package keyed
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	mathrand "math/rand/v2"
 	"strings"
 	"testing"
 
@@ -41,7 +43,7 @@ func TestTheLibraryComputesNH(t *testing.T) {
 		hasher.Hash(0, data)
 		for pass := range 4 {
 			word := func(at int) uint64 {
-				return uint64(binary.LittleEndian.Uint32(data[at:]) + binary.LittleEndian.Uint32(hasher.nhKey[16*pass+at:]))
+				return uint64(binary.LittleEndian.Uint32(data[at:]) + binary.LittleEndian.Uint32(hasher.nh.bytes[16*pass+at:]))
 			}
 			var want uint64
 			for at := 0; at < size; at += 16 {
@@ -50,6 +52,41 @@ func TestTheLibraryComputesNH(t *testing.T) {
 			if got := binary.LittleEndian.Uint64(hasher.value[8*pass:]); got != want {
 				t.Errorf("pass %d over %d bytes gives %x, want %x", pass, size, got, want)
 			}
+		}
+	}
+}
+
+// A move's two hosts may have different CPUs.
+func FuzzEveryCPUComputesTheSameNH(f *testing.F) {
+	source := mathrand.NewChaCha8([32]byte{})
+	for size := 0; size <= 4096; size += nhUnit {
+		random := make([]byte, size+size%61)
+		must.Get(source.Read(random))
+		f.Add(source.Uint64(), random, uint8(size%61))
+	}
+	f.Add(uint64(1), bytes.Repeat([]byte{0xff}, 4096), uint8(0))
+	f.Fuzz(func(t *testing.T, seed uint64, data []byte, misalignment uint8) {
+		var key Key
+		binary.LittleEndian.PutUint64(key[:], seed)
+		hasher := key.Hasher()
+		data = data[min(int(misalignment), len(data)):]
+		for _, multiple := range []int{nhUnit, 128} {
+			message := data[:min(len(data), 4096)/multiple*multiple]
+			var got, want nhValue
+			hasher.nh.sum(&got, message)
+			if hasher.nh.sumPortably(&want, message); got != want {
+				t.Errorf("%d bytes give %x, want %x", len(message), got, want)
+			}
+		}
+	})
+}
+
+// These values are from commit 85a756e2. Its agents must reach the same digests as today's.
+func TestTheHashIsThatOfEarlierReleases(t *testing.T) {
+	hasher, data := Key{1, 31: 2}.Hasher(), bytes.Repeat([]byte("ferry"), 1000)
+	for size, want := range map[int]uint64{256: 0x28efab92c07a3d88, 4096: 0xdf2e4efe03706f1} {
+		if got := hasher.Hash(7, data[:size]); got != want {
+			t.Errorf("%d bytes give %#x, want %#x", size, got, want)
 		}
 	}
 }
