@@ -18,14 +18,34 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// checkTracking looks for a missed write while it can still do no harm: once in each move, before its hot
-// passes. That also shows how long the same check would take in a pause. A copy that has been compared
-// while it waited for its drain is read again only to learn that, and for no longer than a pause may last.
-func (c *copier) checkTracking() error {
+// checkBeforeHotPasses does its work once in each move.
+func (c *copier) checkBeforeHotPasses() error {
 	if c.trackingChecked {
 		return nil
 	}
 	c.trackingChecked = true
+	if err := c.sender.WaitAcked(0); err != nil {
+		return err
+	}
+
+	// Nothing is sent meanwhile. A move that seemed to be in its first pass would be taken for stuck.
+	shown := make(chan struct{})
+	slow := time.AfterFunc(superviseEvery, func() { defer close(shown); c.progress.enter(control.Copied) })
+	defer func() {
+		if !slow.Stop() {
+			<-shown
+		}
+	}()
+	if err := c.checkTracking(); err != nil || !c.checks.Fits(0, c.policy()) {
+		return err
+	}
+	return c.sender.MapMemory(c.ctx) // for the check in the pause
+}
+
+// checkTracking looks for a missed write while it can still do no harm. That also shows whether a pause
+// has the time for the same check. A copy that has been compared while it waited for its drain is read
+// again only to learn that, and for no longer than a pause may last.
+func (c *copier) checkTracking() error {
 	allocated, err := c.region.Allocated()
 	if err != nil {
 		return err
@@ -38,43 +58,55 @@ func (c *copier) checkTracking() error {
 		}
 		limit = precopy.Watchdog(c.policy())
 	}
-	if err := c.sender.WaitAcked(0); err != nil { // which is no part of the time
-		return err
-	}
 	ctx, cancel := context.WithTimeoutCause(c.ctx, limit, errPauseRanLate)
 	defer cancel()
-
-	// Nothing is sent meanwhile. A move that seemed to be in its first pass would be taken for stuck.
-	shown := make(chan struct{})
-	slow := time.AfterFunc(superviseEvery, func() { defer close(shown); c.progress.enter(control.Copied) })
-	began := time.Now()
-	if err = c.sender.CheckTracking(ctx); err == nil {
-		c.checks.Timed(time.Since(began))
-	}
-	if !slow.Stop() {
-		<-shown
-	}
+	err = c.timeCheck(ctx, precopy.LeastCheckTime(allocated, len(c.supervisor.conns)))
 	if errors.Is(err, errPauseRanLate) {
 		return nil
 	}
 	return err
 }
 
-// checkInPause looks once more when the VM can write no more, if the pause was expected to have the time.
-// The pause is then called off unless the check ends before the watchdog does.
-func (c *copier) checkInPause(watchdogEnds time.Time) error {
-	if !c.checks.Fits(c.rehearsed, c.policyForCheck()) {
-		return nil
+// timeCheck makes the check while the VM runs, and counts it as taking at least the given time.
+//
+// Whether a pause has the time goes by a reading that copies the pages, although the pause reads them
+// in place. That gain is thus spent on shorter pauses, and not on reading larger VMs in them.
+func (c *copier) timeCheck(ctx context.Context, least time.Duration) error {
+	if c.hugePages && least > precopy.Watchdog(c.policy()) { // so the time decides nothing
+		if err := c.sender.MapMemory(ctx); err != nil {
+			return err
+		}
 	}
+	began := time.Now()
+	err := c.sender.CheckTracking(ctx)
+	if err == nil {
+		c.checks.Timed(max(time.Since(began), least))
+	}
+	return err
+}
+
+// checkInPause looks once more when the VM can write no more. It reads the whole memory if the pause was
+// expected to have the time, and the pause is then called off unless the check ends before the watchdog
+// does. Any other pause reads the most recently written pages.
+func (c *copier) checkInPause(watchdogEnds time.Time) (err error) {
+	if c.checks.Fits(c.rehearsed, c.policyForCheck()) {
+		err = c.checkWholeMemory(watchdogEnds)
+	} else {
+		err = c.sender.CheckRecent(time.Now().Add(c.rule.TimeForRecentPages(time.Until(watchdogEnds))))
+	}
+	c.portNearlyFull = errors.Is(err, errPortMayFill)
+	if c.portNearlyFull || errors.Is(err, pages.ErrWrittenInPause) { // the next pause may meet fewer frames, and sends that page
+		return fmt.Errorf("%w: %w", errPauseRanLate, err)
+	}
+	return err
+}
+
+func (c *copier) checkWholeMemory(watchdogEnds time.Time) error {
 	ctx, cancel := context.WithDeadlineCause(c.ctx, watchdogEnds, errPauseRanLate)
 	defer cancel()
 	began := time.Now()
 	err := c.whilePortHasRoom(ctx, c.sender.CheckPaused)
 	c.checkTook = time.Since(began)
-	c.portNearlyFull = errors.Is(err, errPortMayFill)
-	if c.portNearlyFull || errors.Is(err, pages.ErrWrittenInPause) { // the next pause may meet fewer frames, and sends that page
-		return fmt.Errorf("%w: %w", errPauseRanLate, err)
-	}
 	return err
 }
 

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -19,8 +20,10 @@ type PageSender interface {
 	Last(context.Context) error
 	WaitAcked(inFlight int) error
 
+	MapMemory(context.Context) error
 	CheckTracking(context.Context) error
 	CheckPaused(context.Context) error
+	CheckRecent(until time.Time) error
 
 	Profile() (precopy.Profile, error)
 	UseDeltas(cache fleet.Bytes)

@@ -67,6 +67,7 @@ type copier struct {
 	rehearsed time.Duration // how long the next pause should take, by the latest pass
 	longHolds int           // that have left no time for a pause
 
+	hugePages       bool // the memory may be on huge pages
 	trackingChecked bool
 	checks          precopy.CheckRule
 	checkTook       time.Duration // in the latest pause
@@ -98,7 +99,7 @@ func (m *Outbound) newCopier(conns []*stream.Conn) (_ transfer, err error) {
 	sender := pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns)
 	sender.Compress(m.host.Compression)
 	c := m.copierOf(m.vm.Keeper(), region, tracker, sender, conns)
-	c.disk, c.endTracking = disk, m.endDiskTracking
+	c.disk, c.endTracking, c.hugePages = disk, m.endDiskTracking, region.HugePages
 	return c, nil
 }
 
@@ -187,7 +188,7 @@ func (c *copier) planConvergence() {
 func (c *copier) convergeAndPause() (lastPass, error) {
 	c.reached(trace.Event{Phase: trace.Converging})
 	defer c.unthrottle()
-	if err := c.checkTracking(); err != nil {
+	if err := c.checkBeforeHotPasses(); err != nil {
 		return lastPass{}, err
 	}
 	for {

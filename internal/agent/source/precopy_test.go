@@ -322,3 +322,23 @@ func TestAVMIsThrottledWithinItsPolicyAndOnlyWhileItsMoveMayFinish(t *testing.T)
 		t.Errorf("the VM is stalled for %v of its time", share)
 	}
 }
+
+// A senderWithRecentMiss has missed a write to a page that its VM had lately written.
+type senderWithRecentMiss struct {
+	PageSender
+	until time.Time
+}
+
+func (s *senderWithRecentMiss) CheckRecent(until time.Time) error {
+	s.until = until
+	return pages.ErrMissedWrite
+}
+
+func TestAPauseThatCannotReadTheWholeMemoryReadsTheRecentPages(t *testing.T) {
+	c, sender := newChecker(t, fleet.DefaultPolicy), new(senderWithRecentMiss)
+	c.sender, c.checks = sender, precopy.NewCheckRule(64*fleet.GiB, 64*fleet.GiB)
+	err := c.checkInPause(time.Now().Add(time.Hour))
+	if !errors.Is(err, pages.ErrMissedWrite) || errors.Is(err, errPauseRanLate) || time.Until(sender.until) > 2*time.Millisecond {
+		t.Errorf("the check gave %v, and could have gone on for %v", err, time.Until(sender.until))
+	}
+}

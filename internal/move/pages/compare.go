@@ -6,8 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sort"
-	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,7 +33,7 @@ func (s *Sender) Compare(span memory.Span) error {
 	}
 	var sent uint64
 	var changed []int
-	err := hashPages(s.keys.Check.Hasher(), s.region, span, func(index int, hash uint64) {
+	err := hashPages(s.keys.Check.Hasher(), s.region.ReadCopies, span, func(index int, hash uint64) {
 		if sent += s.digest.hashes[index]; hash != s.digest.hashes[index] {
 			changed = append(changed, index)
 		}
@@ -67,47 +66,71 @@ func (s *Sender) CheckTracking(ctx context.Context) error {
 // CheckPaused is CheckTracking after the last pass, when it leaves no write unseen. The VM waits for it.
 func (s *Sender) CheckPaused(ctx context.Context) error { return s.checkTracking(ctx, true) }
 
-func (s *Sender) checkTracking(ctx context.Context, paused bool) error {
-	allocated, err := s.region.AllocatedSpans()
-	if err != nil {
+// MapMemory maps the VM's allocated pages into this process, until Close. CheckTracking and
+// CheckPaused are two to four times as fast afterwards. It must not be called during either.
+func (s *Sender) MapMemory(ctx context.Context) (err error) {
+	if s.mapped != nil {
+		return nil
+	}
+	if s.mapped, err = s.region.NewReader(); err != nil {
 		return err
 	}
+	return sweep(ctx, s.region, s.keys.Check, len(s.channels), false, func(_ *keyed.Hasher, piece memory.Span) error {
+		return s.mapped.Populate(piece)
+	})
+}
+
+func (s *Sender) checkTracking(ctx context.Context, paused bool) error {
+	read := s.region.ReadCopies
+	if s.mapped != nil {
+		read = s.mapped.Read
+	}
+	return sweep(ctx, s.region, s.keys.Check, len(s.channels), paused, func(check *keyed.Hasher, piece memory.Span) error {
+		return s.checkPiece(check, read, piece, paused)
+	})
+}
+
+// sweep deals the pieces of a whole memory to some threads, each with a hasher of its own. They have
+// ordinary priority, unless a paused VM waits for them.
+func sweep(ctx context.Context, region memory.Region, key keyed.Key, threads int, paused bool, do func(*keyed.Hasher, memory.Span) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for channel := range s.channels {
+	var dealt atomic.Int64 // pages; a thread that gets no core then holds up no more than one piece
+	for range threads {
 		group.Go(func() error {
 			var bulk priority.Bulk
 			if !paused {
 				bulk.Begin()
 			}
 			defer bulk.End()
-			check := s.keys.Check.Hasher()
-			for stripe := range stripes(s.region.Pages(), channel, len(s.channels)) {
-				for piece := range stripe.Pieces(trackingCheckPages) {
-					if err := cmp.Or(context.Cause(ctx), s.checkPiece(check, piece, allocated, paused)); err != nil {
-						return err
-					}
+			for check := key.Hasher(); ; {
+				first := int(dealt.Add(trackingCheckPages)) - trackingCheckPages
+				if first >= region.Pages() {
+					return nil
+				}
+				piece := memory.Span{First: first, End: min(first+trackingCheckPages, region.Pages())}
+				if err := cmp.Or(context.Cause(ctx), do(check, piece)); err != nil {
+					return err
 				}
 			}
-			return nil
 		})
 	}
 	return group.Wait()
 }
 
-// checkPiece does not read a piece that is all holes.
-func (s *Sender) checkPiece(check *keyed.Hasher, piece memory.Span, allocated []memory.Span, paused bool) error {
+func (s *Sender) checkPiece(check *keyed.Hasher, read memory.ReadFunc, piece memory.Span, paused bool) error {
 	var changed []int
-	compare := func(index int, hash uint64) {
-		if hash != s.digest.hashes[index] {
-			changed = append(changed, index)
+	err := read(piece, func(run memory.Span, contents memory.View) {
+		for i, sent := range s.digest.hashes[run.First:run.End] {
+			var hash uint64
+			if contents != nil {
+				hash = hashPage(check, uint32(run.First+i), contents.Page(i))
+			}
+			if hash != sent {
+				changed = append(changed, run.First+i)
+			}
 		}
-	}
-	next := sort.Search(len(allocated), func(i int) bool { return allocated[i].End > piece.First })
-	if next == len(allocated) || allocated[next].First >= piece.End {
-		for index := piece.First; index < piece.End; index++ {
-			compare(index, 0)
-		}
-	} else if err := hashPages(check, s.region, piece, compare); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	if err := s.checkTracked(piece, changed); err != nil || !paused || len(changed) == 0 {
@@ -140,24 +163,25 @@ func (s *Sender) checkTracked(span memory.Span, changed []int) error {
 	return nil
 }
 
-var readBuffers = sync.Pool{New: func() any { return new([maxBatch * page]byte) }}
-
-// hashPages reads a span, and passes on the hash of each page. Holes stay holes.
-func hashPages(check *keyed.Hasher, region memory.Region, span memory.Span, each func(index int, hash uint64)) error {
-	return readPages(region, span, func(index int, data []byte) { each(index, hashPage(check, uint32(index), data)) })
+// hashPages reads a span, and passes on the hash of each page.
+func hashPages(check *keyed.Hasher, read memory.ReadFunc, span memory.Span, each func(index int, hash uint64)) error {
+	return read(span, pageByPage(func(index int, data []byte) { each(index, hashPage(check, uint32(index), data)) }))
 }
 
 // readPages passes on a copy of each page of a span, which is valid during the call.
 func readPages(region memory.Region, span memory.Span, each func(index int, data []byte)) error {
-	buf := readBuffers.Get().(*[maxBatch * page]byte)
-	defer readBuffers.Put(buf)
-	for piece := range span.Pieces(maxBatch) {
-		if err := region.Read(piece.First, buf[:piece.Len()*page]); err != nil {
-			return err
-		}
-		for i := range piece.Len() {
-			each(piece.First+i, buf[i*page:][:page])
+	return region.ReadCopies(span, pageByPage(each))
+}
+
+// pageByPage makes a callback for a memory.ReadFunc. each must not change the data.
+func pageByPage(each func(index int, data []byte)) func(memory.Span, memory.View) {
+	return func(run memory.Span, contents memory.View) {
+		for i := range run.Len() {
+			if contents == nil {
+				each(run.First+i, zeros[:])
+			} else {
+				each(run.First+i, contents.Page(i))
+			}
 		}
 	}
-	return nil
 }

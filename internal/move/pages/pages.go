@@ -30,11 +30,8 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/keyed"
-	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -128,26 +125,21 @@ func hashPage(check *keyed.Hasher, index uint32, data []byte) uint64 {
 // Digest reads all of a stopped VM's memory. Unlike the digest of the pages
 // that were sent, it does not depend on tracking, so it shows a missed write.
 func Digest(ctx context.Context, region memory.Region, key keyed.Key, threads int) (uint64, error) {
-	var whole digest
-	group, ctx := errgroup.WithContext(ctx)
-	for channel := range threads {
-		group.Go(func() error {
-			var bulk priority.Bulk
-			bulk.Begin()
-			defer bulk.End()
-			check := key.Hasher()
-			for stripe := range stripes(region.Pages(), channel, threads) {
-				for piece := range stripe.Pieces(maxBatch) {
-					var sum uint64
-					if err := cmp.Or(ctx.Err(), hashPages(check, region, piece, func(_ int, hash uint64) { sum += hash })); err != nil {
-						return err
-					}
-					whole.sum.Add(sum)
-				}
-			}
-			return ctx.Err()
-		})
+	read := region.ReadCopies
+	if region.HugePages {
+		mapped, err := region.NewReader()
+		if err != nil {
+			return 0, err
+		}
+		defer mapped.Close()
+		read = mapped.Read
 	}
-	err := group.Wait()
-	return whole.value(), err
+	var whole digest
+	err := sweep(ctx, region, key, threads, false, func(check *keyed.Hasher, piece memory.Span) error {
+		var sum uint64
+		err := hashPages(check, read, piece, func(_ int, hash uint64) { sum += hash })
+		whole.sum.Add(sum)
+		return err
+	})
+	return whole.value(), cmp.Or(err, ctx.Err()) // the VM may run again once ctx has ended
 }

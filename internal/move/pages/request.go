@@ -137,7 +137,7 @@ func (m *stagedMemory) hash(kind request, numbers []uint32, view memory.View) (h
 			return err
 		case kind == sumRequest && len(numbers) == 2 && numbers[1]-numbers[0] <= maxSummed:
 			var sum uint64
-			err := hashPages(m.keys.Check.Hasher(), m.region, memory.Span{First: int(numbers[0]), End: int(numbers[1])}, func(_ int, hash uint64) { sum += hash })
+			err := hashPages(m.keys.Check.Hasher(), m.region.ReadCopies, memory.Span{First: int(numbers[0]), End: int(numbers[1])}, func(_ int, hash uint64) { sum += hash })
 			hashes = binary.BigEndian.AppendUint64(nil, sum)
 			return err
 		}

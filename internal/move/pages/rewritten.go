@@ -39,7 +39,7 @@ func (r *Receiver) FindRewritten(ctx context.Context, region memory.Region) ([]u
 				}
 			}
 			for stripe := range stripes(region.Pages(), thread, len(found)) {
-				if err := cmp.Or(ctx.Err(), hashPages(check, region, stripe, compare)); err != nil {
+				if err := cmp.Or(ctx.Err(), hashPages(check, region.ReadCopies, stripe, compare)); err != nil {
 					return err
 				}
 			}

@@ -20,6 +20,7 @@ import (
 // error it is of no more use. Closing the connections interrupts a pass.
 type Sender struct {
 	region   memory.Region
+	mapped   *memory.Reader // nil until MapMemory
 	tracker  *memory.Tracker
 	keys     keyed.Keys
 	channels []*channelSender
@@ -64,6 +65,10 @@ func (s *Sender) UseDeltas(cache fleet.Bytes) {
 func (s *Sender) Close() {
 	for _, c := range s.channels {
 		c.dropCache()
+	}
+	if s.mapped != nil {
+		go s.mapped.Close() // the move's report need not wait for that
+		s.mapped = nil
 	}
 }
 
@@ -139,6 +144,7 @@ func (e *PeerError) Unwrap() error { return e.Err }
 func (s *Sender) pass(ctx context.Context, paced bool, choose func(*channelSender, memory.Span) error) error {
 	s.passes++
 	return s.eachChannel(func(c *channelSender) error {
+		c.recent.beginPass()
 		c.wait = func(n int) error {
 			if !paced {
 				return nil
@@ -180,6 +186,7 @@ type channelSender struct {
 	check  *keyed.Hasher
 	wait   func(bytes int) error // for this pass's pace
 	runs   []memory.Span         // scratch
+	recent recentRuns
 
 	encoder
 	patcher
@@ -207,6 +214,7 @@ func (c *channelSender) addWritten(stripe memory.Span) (err error) {
 		return err
 	}
 	c.runs = c.deferred.take(stripe, c.runs)
+	c.recent.runs = append(c.recent.runs, c.runs...)
 	for _, run := range c.runs {
 		if err := c.add(run); err != nil {
 			return err

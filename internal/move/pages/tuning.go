@@ -122,3 +122,12 @@ const (
 
 // trackingCheckPages is how much CheckTracking reads for each scan of the page tables. It is one such table.
 const trackingCheckPages = 512
+
+// Checking the most recently written pages. See journal/mapped-hash.md.
+const (
+	// keptRecentRuns is, for each channel, several times as many as it can read in the time that it gets.
+	keptRecentRuns = 4096
+
+	// recentCheckPages is how many pages are read between two looks at the clock: some 15 µs of work.
+	recentCheckPages = 16
+)

@@ -55,3 +55,15 @@ func (r *CheckRule) Overran() { r.overran++ }
 func (r CheckRule) Dropped() bool {
 	return r.overran >= maxOverrunChecks || r.overran+r.suspected >= maxLateChecks
 }
+
+// LeastCheckTime is the least that a check is taken to need, however fast it was. It keeps a faster
+// hash from lengthening the pauses of larger VMs.
+func LeastCheckTime(allocated fleet.Bytes, channels int) time.Duration {
+	return (fastestCheckPerChannel * fleet.Rate(channels)).Time(allocated)
+}
+
+// TimeForRecentPages is how long a pause may read the most recently written pages, given the time
+// that it has left. A pause that is short of time gives them less, so that they do not make it late.
+func (r *StopRule) TimeForRecentPages(left time.Duration) time.Duration {
+	return min(max((left-r.fixed)/2, shortestRecentCheck), longestRecentCheck)
+}

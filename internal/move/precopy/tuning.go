@@ -21,7 +21,11 @@ const (
 	// Sixteen read 32 GiB in under a second (refreshing.md).
 	checkRatePerChannel = 2000 * fleet.MBps
 
-	// rereadRate is the same for all the threads together, and is not cautious, since a move is refused by it.
+	// fastestCheckPerChannel is just above the best that a thread reached before the vector hash, on
+	// huge pages (mapped-hash.md).
+	fastestCheckPerChannel = 9000 * fleet.MBps
+
+	// rereadRate is checkRatePerChannel for all the threads together, and is not cautious, since a move is refused by it.
 	// It lies between those two measurements, for four threads and for sixteen.
 	rereadRate = 30_000 * fleet.MBps
 
@@ -115,6 +119,11 @@ const (
 	// It also does after maxLateChecks late pauses with a check in all. That is one more than a move's own five.
 	maxOverrunChecks = 3
 	maxLateChecks    = maxLatePauses + 1
+
+	// A pause that cannot read the whole memory reads the most recently written pages for between
+	// these times. Both are guesses; mapped-hash.md says how many pages that is.
+	shortestRecentCheck = 100 * time.Microsecond
+	longestRecentCheck  = 2 * time.Millisecond
 
 	// longestRestForTurn bounds the wait between the passes of a move that is ready to pause.
 	// It is a guess.

@@ -33,9 +33,10 @@ const (
 )
 
 type order struct {
-	Size    fleet.Bytes
-	Key     keyed.Key
-	Threads int
+	Size      fleet.Bytes
+	Key       keyed.Key
+	Threads   int
+	HugePages bool
 }
 
 type answer struct {
@@ -45,7 +46,7 @@ type answer struct {
 
 // Digest is pages.Digest. If the other process fails, the caller's does the work.
 func Digest(ctx context.Context, log *slog.Logger, vm string, region memory.Region, key keyed.Key, threads int) (uint64, error) {
-	digest, err := delegate(ctx, vm, region.File, order{region.Size, key, threads})
+	digest, err := delegate(ctx, vm, region.File, order{region.Size, key, threads, region.HugePages})
 	if err == nil || ctx.Err() != nil {
 		return digest, errors.Join(err, ctx.Err())
 	}
@@ -115,7 +116,7 @@ func serve(agent *ipc.Conn) {
 	}()
 	priority.YieldFor(o.Size)
 	var a answer
-	a.Digest, err = pages.Digest(context.Background(), memory.Region{File: files[0], Size: o.Size}, o.Key, o.Threads)
+	a.Digest, err = pages.Digest(context.Background(), memory.Region{File: files[0], Size: o.Size, HugePages: o.HugePages}, o.Key, o.Threads)
 	if err != nil {
 		a.Error = err.Error()
 	}

@@ -135,8 +135,6 @@ func (r Region) collapse(s Span) {
 
 // residentPages counts the pages of a span that are neither holes nor swapped out. It is 0 after an error.
 func (r Region) residentPages(s Span) int {
-	var stat unix.Cachestat_t
-	within := unix.CachestatRange{Off: uint64(s.First) * fleet.PageSize, Len: uint64(s.Len()) * fleet.PageSize}
-	_ = whileOpen(r.File, func(fd uintptr) error { return unix.Cachestat(uint(fd), &within, &stat, 0) })
+	stat, _ := r.cacheStat(s)
 	return int(stat.Cache)
 }

@@ -126,12 +126,10 @@ func (s story) try() error {
 // function that frees it.
 func newHugePages(count int) (r Region, ram View, free func(), err error) {
 	r = Region{Pid: os.Getpid(), Size: fleet.Bytes(count) * HugePageSize, HugePages: true}
-	room, err := unix.Mmap(-1, 0, int(r.Size+HugePageSize), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	room, ram, err := reserveAligned(r.Size)
 	if err != nil {
-		return r, nil, nil, os.NewSyscallError("mmap", err)
+		return r, nil, nil, err
 	}
-	toAlignment := -uintptr(unsafe.Pointer(&room[0])) % uintptr(HugePageSize)
-	ram = room[toAlignment:][:r.Size]
 	r.Base = uintptr(unsafe.Pointer(&ram[0]))
 	free = func() {
 		unix.Munmap(room)

@@ -1,0 +1,44 @@
+package pages
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// recentRuns lists the runs of written pages that one channel's hot passes have found, oldest first.
+type recentRuns struct {
+	runs    []memory.Span
+	earlier int // how many are from before the latest pass
+}
+
+func (r *recentRuns) beginPass() {
+	r.runs = r.runs[max(len(r.runs)-keptRecentRuns, 0):]
+	r.earlier = len(r.runs)
+}
+
+// CheckRecent is CheckPaused for a pause that cannot read the whole memory. It reads the pages that
+// the VM has written most recently, until the given time: a device that writes late, or through a
+// stale mapping, hits pages that were lately writable. It leaves out the last pass, which has read
+// its pages in the pause already.
+func (s *Sender) CheckRecent(until time.Time) error {
+	return s.eachChannel(func(c *channelSender) error {
+		checked := map[memory.Span]bool{} // the hottest pages are in every pass
+		for _, run := range slices.Backward(c.recent.runs[:c.recent.earlier]) {
+			for piece := range run.Pieces(recentCheckPages) {
+				if time.Now().After(until) {
+					return nil
+				}
+				if checked[piece] {
+					continue
+				}
+				checked[piece] = true
+				if err := s.checkPiece(c.check, s.region.ReadCopies, piece, true); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
