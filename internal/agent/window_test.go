@@ -111,3 +111,24 @@ func TestAMoveWithoutATurnStaysReady(t *testing.T) {
 	}
 	r.drain(move)
 }
+
+// Once a pause has begun, less than max_silence may be left until the deadline.
+func TestAPauseThatHasBegunInTimeIsNotGivenUpForTheDeadline(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.atEachPhase(func(e trace.Event) {
+		if e.Phase == trace.Paused {
+			late := wholePath
+			late.Deadline = time.Now().Add(testVM.Policy.MaxSilence)
+			r.latestMove().Grant(late)
+			time.Sleep(500 * time.Millisecond) // a long last pass
+		}
+	})
+	r.await("the VM to move", func() bool {
+		report := r.report(r.sendWith(wholePath))
+		if report.Outcome != trace.Moved && !report.DestinationFailed {
+			t.Fatalf("the move reports %+v", report)
+		}
+		return report.Outcome == trace.Moved
+	})
+}

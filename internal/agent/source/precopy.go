@@ -172,6 +172,7 @@ func (c *copier) planConvergence() {
 	c.planned = grant.PolicyFor(c.spec.Policy)
 	c.rule = precopy.NewStopRule(c.planned, cmp.Or(grant.Profile.Devices, keeper.Allowance(c.spec).Devices), grant.Path.Time(c.spec.Memory))
 	c.forecast = precopy.Estimate(grant.Profile, c.planned, grant.Path*precopy.Goodput)
+	c.rule.Follow(c.forecast)
 	c.warmUp = grant.Profile.WarmUp
 	c.mustThrottle = c.forecast.Slowdown > 0
 	if c.mustThrottle {
@@ -198,6 +199,7 @@ func (c *copier) convergeAndPause() (lastPass, error) {
 		if !c.mayPause() {
 			continue // the grant changed while the VM's disk was awaited
 		}
+		c.supervisor.inPause.Store(true)
 		switch last, err := c.pause(); {
 		case errors.Is(err, errHeldTooLong) && c.longHolds < maxLongHolds:
 			wait.For(c.ctx, c.rule.PutOff()) // the keeper lets the hold go
@@ -225,6 +227,7 @@ func (c *copier) restAfterLatePause() {
 
 // converge makes passes until the stop rule says that it is time to pause.
 func (c *copier) converge() error {
+	c.supervisor.inPause.Store(false)
 	c.supervisor.tune(stream.Hot)
 	for {
 		if err := c.awaitLeaveToFinish(); err != nil {
@@ -244,13 +247,14 @@ func (c *copier) converge() error {
 		if err != nil {
 			return err
 		}
+		c.rule.SetTimeLeft(c.timeToPause())
 		verdict := c.rule.After(took)
 		if c.mayPause() && (took < shortPass || verdict == precopy.Pause) {
 			c.expectPause()
 		}
 		switch verdict {
 		case precopy.Pause:
-			if c.mayPause() {
+			if c.mayPause() || c.getsTurnWithin(c.rule.VerdictLasts()) {
 				c.rehearsed = c.rule.Rehearsed()
 				return c.preparePause(took)
 			}
@@ -286,26 +290,6 @@ func (c *copier) awaitLeaveToFinish() error {
 		}
 		c.supervisor.tune(stream.Hot)
 	}
-}
-
-// mayPause reports whether the latest grant allows the pause that the passes have been made for.
-func (c *copier) mayPause() bool {
-	now, _ := c.progress.read()
-	grant := now.Grant
-	return grant.MayFinish() && grant.HasTurn(time.Now()) && now.trustsDestination(time.Now()) && grant.PolicyFor(c.spec.Policy) == c.planned
-}
-
-// restUntilTurn follows a pass after which the VM could have been paused. It returns when the
-// move's turn has come, or it is time for another pass.
-func (c *copier) restUntilTurn() {
-	c.progress.enter(control.Ready)
-	rest := c.rule.HeldBack()
-	if turn := c.progress.grant().Turn; turn != nil && turn.Opens.After(time.Now()) {
-		rest = min(rest, time.Until(turn.Opens))
-	}
-	ctx, stop := c.progress.while(c.ctx, func(p Progress) bool { return p.Grant.MayFinish() && !p.Grant.HasTurn(time.Now()) })
-	defer stop()
-	wait.For(ctx, rest)
 }
 
 // expectPause raises the priority of both agents for a moment.
@@ -375,7 +359,7 @@ func (c *copier) checkHold(held time.Duration) error {
 // pause stops the VM and sends what is left of it. If that fails or takes too
 // long, the pause is called off: the VM runs, and the move is still open.
 func (c *copier) pause() (lastPass, error) {
-	if grant := c.progress.grant(); time.Until(grant.Deadline) < precopy.Closing(grant.Profile, c.planned) {
+	if c.timeToPause() < 0 {
 		return lastPass{}, errors.New("the move's deadline came before its pause")
 	}
 	c.leaveThrottle()

@@ -37,6 +37,7 @@ type supervisor struct {
 	applying sync.Mutex // so that an older grant cannot overtake a newer one
 
 	inHotPass     atomic.Bool
+	inPause       atomic.Bool // which has begun in time, so the deadline must not cut its last pass short
 	awaitsStorage atomic.Bool // and so gives the path nothing to carry
 }
 
@@ -115,7 +116,7 @@ func (s *supervisor) run(vmGone <-chan struct{}) {
 		if s.awaitsStorage.Load() {
 			now.Grant.Rate = 0 // of which no path falls short
 		}
-		if err := deadline.check(now, now.Grant.PolicyFor(s.policy)); err != nil {
+		if err := deadline.check(now, now.Grant.PolicyFor(s.policy)); err != nil && !s.inPause.Load() {
 			s.giveUp(err)
 		}
 		if err := stall.check(now, s.inHotPass.Load()); err != nil {

@@ -113,6 +113,7 @@ func estimateWithBursts(p Profile, policy fleet.Policy, rate fleet.Rate) Forecas
 		f.Cold = quiet.Cold + fleet.Bytes(share*float64(busy.Cold-quiet.Cold))
 		f.Hot = quiet.Hot + fleet.Bytes(share*float64(busy.Hot-quiet.Hot))
 		f.Time = quiet.Time + scale(busy.Time-quiet.Time, share)
+		f.EarliestPause = quiet.EarliestPause
 		f.Hot = min(f.Hot, quiet.Hot+p.MostBurstBytes(f.Time))
 		return f
 	case min(quiet.Time, (rate-min(b.QuietRate, rate/2)).Time(b.written(b.Rate, b.For))) > b.Quiet+partlyBusy:

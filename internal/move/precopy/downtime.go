@@ -12,6 +12,7 @@ import (
 // A hypervisor pauses as soon as it may, so it is allowed nothing until its passes have stopped shrinking.
 type DowntimeRule struct {
 	devices, copyTime time.Duration
+	forecast          Forecast
 
 	policy  fleet.Policy // that stop was made for
 	stop    *StopRule
@@ -23,6 +24,9 @@ func NewDowntimeRule(devices, copyTime time.Duration) *DowntimeRule {
 	return &DowntimeRule{devices: devices, copyTime: copyTime}
 }
 
+// Follow is that of StopRule. It must come before the first pass.
+func (r *DowntimeRule) Follow(f Forecast) { r.forecast = f }
+
 // After takes the time of one more pass. It returns how long the hypervisor may plan to send the last
 // pages for, which is zero if it should not pause yet, or else the reason to give the move up.
 func (r *DowntimeRule) After(took time.Duration, policy fleet.Policy) (time.Duration, error) {
@@ -30,6 +34,7 @@ func (r *DowntimeRule) After(took time.Duration, policy fleet.Policy) (time.Dura
 	if r.stop == nil || policy != r.policy {
 		r.policy = policy
 		r.stop = NewStopRule(policy, r.devices, r.copyTime)
+		r.stop.Follow(r.forecast)
 		r.allowed = false
 	}
 	switch r.stop.After(took) {

@@ -25,6 +25,9 @@ type Forecast struct {
 	// stop shrinking. The rule then goes by a whole pass, which carries up to twice as much.
 	Rehearsal time.Duration
 
+	// EarliestPause is how far into the move its pause can begin, if the deadline allows no more passes.
+	EarliestPause time.Duration
+
 	// WaitsOutBursts means that the move can converge only between the VM's bursts. The
 	// other fields are then those of a move that meets no burst.
 	WaitsOutBursts bool
@@ -148,7 +151,11 @@ func simulate(p Profile, policy fleet.Policy, rate fleet.Rate, slowdown float64)
 		}
 		lastSent = sent
 		f.Fits = f.Rehearsal <= pauseLimit(policy) && f.Silence <= policy.MaxSilence
-		if f.Fits && !worthAnotherRound(last, f.Pause) {
+		done := f.Fits && !worthAnotherRound(last, f.Pause)
+		if f.EarliestPause == 0 && (done || p.pauseFor(sent, rate) <= pauseLimit(policy)) {
+			f.EarliestPause = f.Time
+		}
+		if done {
 			f.Hot += left
 			f.Time += f.Pause
 			break

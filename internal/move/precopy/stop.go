@@ -54,6 +54,9 @@ type StopRule struct {
 	burstWaits int  // how often the move may still wait at the first sign of a burst
 	waited     bool // it has been stuck once, and has waited instead of giving up
 
+	longFloor bool          // the forecast is that the passes stop shrinking while they are still long
+	timeLeft  time.Duration // in which the pause must begin
+
 	rest time.Duration // between passes, while the move waits for its turn to pause
 
 	latest    time.Duration // pass
@@ -65,13 +68,22 @@ type StopRule struct {
 // NewStopRule returns the rule for a VM with the given policy, whose device state
 // and whole memory take those times to carry.
 func NewStopRule(policy fleet.Policy, devices, copyTime time.Duration) *StopRule {
-	return &StopRule{policy: policy, fixed: handoverCost + devices, copyTime: copyTime, best: fleet.Forever}
+	return &StopRule{policy: policy, fixed: handoverCost + devices, copyTime: copyTime, best: fleet.Forever, timeLeft: fleet.Forever}
 }
+
+// Follow has the rule pause where the move's forecast does. The rule otherwise tries several passes
+// that gain nothing, which no forecast counts, and which cost little only while passes are short.
+func (r *StopRule) Follow(f Forecast) { r.longFloor = f.Fits && f.Rehearsal > longPass }
+
+// SetTimeLeft says how soon the pause must begin, if the move is to meet its deadline.
+func (r *StopRule) SetTimeLeft(left time.Duration) { r.timeLeft = left }
 
 // After takes the time of one more pass.
 func (r *StopRule) After(took time.Duration) Verdict {
 	// A move that has been stuck may get no other chance, unless its passes are shrinking fast.
 	lastChance := r.waited && took > scale(r.best, fastProgressRatio)
+	asForecast := r.longFloor && r.latest > longPass && !worthAnotherRound(r.latest, took)
+	outOfTime := r.timeLeft < scale(took, nextPassMargin)
 	r.latest = took
 	if took < scale(r.best, progressRatio) {
 		r.best, r.sinceBest, r.stale = took, 0, 0
@@ -89,7 +101,7 @@ func (r *StopRule) After(took time.Duration) Verdict {
 	switch {
 	case r.calledOff >= maxLatePauses:
 		return GiveUp
-	case predicted <= pauseLimit(r.policy) && (took <= shortEnough || r.atFloor(took) || lastChance):
+	case predicted <= pauseLimit(r.policy) && (took <= shortEnough || r.atFloor(took) || lastChance || asForecast || outOfTime):
 		return Pause
 	case r.burstWaits > 0 && r.stale > 0 && r.fixed+took > pauseLimit(r.policy):
 		r.burstWaits--
@@ -170,6 +182,15 @@ func (r *StopRule) HeldBack() time.Duration {
 	r.stale = min(r.stale, r.passesToFloor())
 	r.rest = min(max(2*r.rest, time.Millisecond), longestRestForTurn)
 	return r.rest
+}
+
+// VerdictLasts is how long the verdict Pause stays good without another pass. It is zero after a
+// short pass, which is cheap to repeat.
+func (r *StopRule) VerdictLasts() time.Duration {
+	if r.latest <= longPass {
+		return 0
+	}
+	return scale(r.latest, verdictLastsPerPass)
 }
 
 // Reason says why the rule gave up.

@@ -107,6 +107,16 @@ const (
 	highFloor       = 3 * time.Millisecond
 	highFloorPasses = 8
 
+	// A pass over longPass is too costly to repeat on hope alone. It is a guess (bug-178-passes-that-gain-nothing.md).
+	longPass = 100 * time.Millisecond
+
+	// A pause may follow a long pass by verdictLastsPerPass of that pass's time. A sweep leaves about half of
+	// its time's writes behind, so the pause then still carries less than the pass did.
+	verdictLastsPerPass = 1.0 / 4
+
+	// Another pass is made only if one of nextPassMargin times the last would end in time. It is a guess.
+	nextPassMargin = 1.5
+
 	// Each pass without progress widens "near the best" by tolerancePerPass. It is a guess.
 	tolerancePerPass = 1.0 / 8
 

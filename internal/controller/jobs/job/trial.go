@@ -204,7 +204,11 @@ func (t *Trial) checkPausesFitWindow() {
 		return
 	}
 	for _, m := range t.wanted {
-		if m.VM.Policy.MaxSilence < window || m.To == "" {
+		var copying time.Duration // at the least; the estimate counts on compression, which the cost does not
+		if !j.Scheduled() {
+			copying = max(min(m.Cost().EarliestPause, t.Estimate-m.Cost().Pause), 0)
+		}
+		if copying+m.VM.Policy.MaxSilence < window || m.To == "" {
 			continue
 		}
 		b := plan.Blocker{
@@ -212,6 +216,9 @@ func (t *Trial) checkPausesFitWindow() {
 			Reason: fmt.Sprintf("%s may be paused for its max_silence of %v, and the window lasts only %v", m.VM.Name, m.VM.Policy.MaxSilence, window),
 			Detail: "no pause begins that could outlast the deadline",
 			Cure:   fmt.Sprintf("raise --deadline, or lower the limit with `ferry vm policy %s --max-silence`", m.VM.Name),
+		}
+		if m.VM.Policy.MaxSilence < window {
+			b.Reason += fmt.Sprintf(", of which its copy needs %v", copying.Round(10*time.Millisecond))
 		}
 		if j.Scheduled() {
 			t.risk = cmp.Or(t.risk, describeBlocker(b))

@@ -1,0 +1,35 @@
+package job
+
+import (
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
+
+// The VM's copy needs three seconds, and its estimate of seven fits every deadline here.
+func TestAMoveIsRefusedIfItsPauseCouldNotBeginInTime(t *testing.T) {
+	for deadline, want := range map[time.Duration]Outcome{12 * time.Second: JobRefused, 15 * time.Second: ""} {
+		start := time.Unix(1e9, 0)
+		vm := fleet.Spec{Name: "a", Memory: 256 * fleet.MiB, Policy: fleet.Policy{MaxSilence: 10 * time.Second}, Hypervisor: fleet.Standin}
+		view := &View{Fleet: plan.Fleet{}, VMs: map[string]VM{"a": {VM: fleet.VM{Spec: vm, Host: "r0h0"}}}}
+		for _, name := range []string{"r0h0", "r1h0"} {
+			view.Fleet[name] = &plan.Host{Host: fleet.Host{Name: name, Rack: name[:2], Memory: fleet.GiB, Link: fleet.Gbit}}
+		}
+		draft := New(&ferryv1.Order{Move: []string{"a"}, Deadline: durationpb.New(deadline)}, "ann", start)
+		draft.Add(vm, "r0h0")
+		a := NewAdmission(draft)
+		curve := []precopy.Point{{Within: 10 * time.Millisecond, Written: 4e6}}
+		a.AddProfiles(draft.Tasks, map[string]precopy.Profile{"a": {Memory: vm.Memory, NonZero: vm.Memory, Curve: curve}}, true)
+		trial := a.NewTrial(newState(), view, 0, start)
+		trial.Plan()
+		if a.Conclude(trial, start); draft.Outcome != want {
+			t.Errorf("with %v the outcome is %q, want %q; blockers: %v", deadline, draft.Outcome, want, trial.Blockers)
+		}
+	}
+}
