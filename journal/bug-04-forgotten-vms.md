@@ -7,10 +7,10 @@
 **Cause.** A name, an address or a device with no record was taken to be free. A controller that started after the wipe knew of the missing host only from other hosts' routes.
 
 **Fix.** Each controller keeps the list of hosts on its own disk, with a count that the leader raises in the ledger before any VM uses a new name, address or
-disk (`controller/census`). When the store begins again, the controllers compare. The same count shows a plain restart. A lower one, a backup, or no controller that can tell,
+disk (`controller/backup`). When the store begins again, the controllers compare. The same count shows a plain restart. A lower one, a backup, or no controller that can tell,
 means that the ledger is not whole, through any later restarts, until every host has reported or is fenced. The newest list decides a host's address, and no list says that a host is down.
 
-The controllers can lose their disks with the store's, so every host keeps the list too, signed by the authority (`controller/hostlists.go`). Before a VM is created, 16 hosts, the heralds, get a new edition,
+The controllers can lose their disks with the store's, so every host keeps the list too, signed by the authority (`controller/checkpoint`). Before a VM is created, 16 hosts, the heralds, get a new edition,
 which also shows if the store and the controllers have gone back together. The others get one when the hosts have changed, or if no more than eight heralds have taken it. Each host reports its list's edition. One that has a newer edition than the census has not vouched until the leader has read that list.
 The missing hosts are then known by name, and no operator is needed if they all report.
 
@@ -35,5 +35,5 @@ Each controller reads the store a few more times a second. When a host joins, le
 The first create after a change of hosts waits until the answering hosts have the list, 500 at a time, and so does each create while half of the heralds are silent.
 
 **Tests.** `TestARepeatedCreateBootsNoSecondCopyOfAVMThatTheStoreHasForgotten`, `TestANewVMGetsNoAddressOfAVMThatTheStoreHasForgotten`, `TestNoCommandTakesAForgottenVMForOneThatDoesNotExist`,
-`TestADeadHostHoldsUpNoGroupIfTheStoreHasOnlyRestarted`, those in `cli/forgotten_test.go` and `census/taker_test.go`, and those in `cli/staledisk_test.go`, above all
+`TestADeadHostHoldsUpNoGroupIfTheStoreHasOnlyRestarted`, those in `cli/forgotten_test.go` and `backup/disk_test.go`, and those in `cli/staledisk_test.go`, above all
 `TestNoSecondCopyBootsAfterTheStoreAndTheControllersHaveLostTheirDisks` and `TestNoSecondCopyBootsIfOnlySilentHostsKnowThatTheStoreHasGoneBack`.

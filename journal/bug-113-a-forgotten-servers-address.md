@@ -1,6 +1,6 @@
 # Bug 113: a new VM gets the address of a forgotten server behind another speaker
 
-**State:** fixed in part.
+**State:** fixed.
 
 **How it showed.** An independent tester registered a server behind FRR, and put the store's disks back to before that. The next `ferry vm create` was given the server's address. Ferry then buried the server's route, and `ferry audit` found nothing wrong.
 
@@ -27,7 +27,8 @@ With FRR that start was then refused, the server kept its packets, and another r
 Another independent tester found two more ways to that address: `ferry recover --boot` of a deleted VM that the backup has as running, and `ferry vm adopt --join`. Both are now refused, at the same cost
 (`TestADeletedVMIsNotRecoveredWithAForgottenServersAddress` and `TestADomainIsNotAdoptedWithAForgottenServersAddress`). They were shown with stand-ins for the agents, and not on real processes.
 
-**Still open.** A drain renews the deleted VM's record, whose route then takes the server's address as in [bug 143](bug-143-a-deleted-vms-route.md). By reading, so does `ferry vm stop` if that VM is lost.
-The check of a boot was considered for it, but would compare all routes once for each stopped VM, and hold up a drain while no reflector answers. `TestADrainDoesNotRenewADeletedVMWithAForgottenServersAddress` shows the renewal, and is expected to fail.
+**The last cases.** A drain renewed the deleted VM's record, whose route then took the server's address as in [bug 143](bug-143-a-deleted-vms-route.md). So did `ferry vm stop` if that VM was lost.
+The checks of single commands are now gone. Such a record is [quarantined](recovery.md), and the store gives it no new permit, whoever asks. VMs that are renewed together share one comparison of the routes
+(`TestADrainDoesNotRenewADeletedVMWithAForgottenServersAddress`, `TestAStopDoesNotRenewADeletedVMWithAForgottenServersAddress`). A controller that has its disk also puts the server back.
 
-Another independent tester, with FRR, found the start refused also after every agent had restarted. The open part showed there too: after a drain of its host, the VM with the server's MAC booted, and the server got no more packets.
+Another independent tester, with FRR, found the start refused also after every agent had restarted. Before the quarantine, the drain's case showed there too: after a drain of its host, the VM with the server's MAC booted, and the server got no more packets.

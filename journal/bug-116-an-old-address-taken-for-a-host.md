@@ -1,6 +1,6 @@
 # Bug 116: after a restart of the store, a host's new address leaves its VMs deaf
 
-**State:** fixed in part.
+**State:** fixed.
 
 **How it showed.** An independent tester restarted the store, and later gave a host a new address. Its VM was `running` and deaf until `ferry audit` was run, as in bug 43. So it was after the restore of a backup from before such a change.
 If the host also had a stopped VM, no VM could be created any more, and no host was safe to power off.
@@ -9,10 +9,9 @@ If the host also had a stopped VM, no VM could be created any more, and no host 
 
 **Fix.** A route that only ties with the record is no better claim, and is outbid at once. And the census lists the addresses that hosts have left at an operator's order, so routes to those prove nothing.
 
-**Still open.** That list ends if the store forgets anything, because a forgotten host may have taken such an address since. A stopped VM's route then looks like a forgotten host's again, and the refusal says how to go on.
-One fix was tried, and dropped: to keep the list through a restore. The start then succeeded, but so did a create while routes led to that address. A forgotten host there would have looked just the same,
-and its VMs' names and addresses could have been given out. The refusal is the lesser harm.
-`TestAHostsOldAddressIsNotTakenForAForgottenHostAfterARestore` shows it, and is expected to fail.
+**After a restore.** That list used to end if the store forgot anything, because a forgotten host may have taken such an address since. To keep it was tried, and dropped: a create then succeeded
+while a forgotten host's routes led there. The list is now kept, in every checkpoint too, and the routes to such an address are read one by one. They prove nothing if each is that of a recorded VM, and no later than its record.
+A VM on a forgotten host has no record, or a higher sequence (`TestAHostsOldAddressIsNotTakenForAForgottenHostAfterARestore`, `TestAForgottenHostIsFoundAtAnotherHostsOldAddress`).
 
 **Cost.** The census has the new field `vacated`.
 

@@ -12,7 +12,7 @@ A disk image that had been rolled back still passed for the VM's own.
 - A host keeps the record of each VM that is shut down on it (`agent/localvm/stopped.go`). Each poll tells it which those are, so the record follows a drain, a change of settings and a deletion,
   also to a host that was away. The host vouches under a new incarnation only once it has put them back.
 - The record comes back stale, like one from a backup (`handover.PutBack`). It changes no route, and yields to a later permit, so a host that has missed the VM's start elsewhere does no harm.
-- Each controller keeps the networks on its disk, beside the list of hosts (`controller/census/networks.go`).
+- Each controller keeps the networks on its disk, beside the list of hosts (`controller/backup/networks.go`).
 - A shutdown raises a generation in an attribute of the image, and the stop records it. No VM boots from an earlier one without `--new-disk`.
 
 **What no fix can cover.** Old bytes that are copied into an image look like any other edit that an operator makes while the VM is stopped. A guest that crashed has marked nothing, so a rollback within its last run
@@ -26,14 +26,14 @@ It found no way to a second copy, on real processes too, nor by reading to an in
 - A wipe forgot a VM that was `lost`. A host now keeps the record of every VM that Ferry runs there, until the VM leaves or is deleted. One that has died comes back `stopped`: only a running copy may claim a route.
   At first that also overruled a restored record that had the VM on that host, which `TestTheRunbooksCuresForHosts` found. Such a VM stays `lost`, unless its host knows of later settings or a later disk (`TestARestoreDoesNotMakeALostVMAStoppedOne`).
   A libvirt domain that does not run has to be adopted again.
-- A VM that was deleted while its host was away came back after a wipe. The ledger now notes each host that is away when a VM is taken from it or deleted (`controller/census/absences.go`). The controllers
+- A VM that was deleted while its host was away came back after a wipe. The ledger now notes each host that is away when a VM is taken from it or deleted (`controller/backup/absences.go`). The controllers
   keep that VM's tombstones on their disks, and put them back, until the host has heard. A copy that still runs there is then a stray, as it would be without the wipe.
 - A stopped VM that a drain had just given to another host was on no host's disk until the next poll. The old host now keeps it until the new one has been told to.
 
 **A second review** found that such a stray could not be discarded once the store had begun again, so that its host never vouched, and after a wipe nothing could be created. `ferry vm discard` did not take the store's own refusal of the claim
 for a refusal, and now does, if the reason is that the VM was deleted (`TestADeletedVMsCopyCanBeDiscardedAfterAWipe`). On real processes, a lost VM that had been started elsewhere was put back by its old host, could not be started again, and yielded to the running copy.
 
-**A host that never returns with its disk** still took its VMs with it. The controllers are now a further witness (`controller/census/register.go` and `putback.go`).
+**A host that never returns with its disk** still took its VMs with it. The controllers are now a further witness (`controller/backup/register.go` and `putback.go`).
 
 - Each keeps a *register*: a log of the records of the VMs that Ferry boots, which follows the ledger while that is whole, and takes only [later settings](bug-138-settings-between-two-wipes.md) while it is not.
 - Once every host has reported or is fenced, and before the ledger is taken for whole, each controller puts back what is missing, with `handover.PutBack`. So none of those VMs runs, and nothing of theirs has been given out.
@@ -48,7 +48,7 @@ Two cases are refused by choice: a controller that returns only after the ledger
 
 **A deletion between two losses** was the last part. If a VM was deleted while the ledger was not whole, and the store began again before it was, every register was older than the mark, and nothing was put back.
 To raise the register's mark meanwhile would let one that had missed an earlier deletion pass for current. So the mark rises as before, and an *interim* goes with it, in the census, on the controllers' disks and in the
-hosts' lists (`controller/census/deletions.go`). It names the VMs that were deleted meanwhile, and gives the last deletion that it does not cover. A register that has that one puts back all but the named VMs.
+hosts' lists (`controller/recovery/deletions.go`). It names the VMs that were deleted meanwhile, and gives the last deletion that it does not cover. A register that has that one puts back all but the named VMs.
 Two interims merge into all their names and the later of those deletions. A mark that comes without an interim is such a deletion itself, so one that is dropped or heard of late only puts registers out of use.
 
 The interim ends when the ledger is whole, and the registers follow within half a second. It also ends beyond 5,000 VMs, so that the census fits its document. A second loss in that half second, or after that many deletions,
@@ -74,4 +74,4 @@ A deletion also waits for the heralds. The ledger becomes whole up to half a sec
 `TestAHostPutsBackAVMThatHadDiedBeforeTheStoreLostIt` and the three after it, `TestAVMThatWasDeletedWhileItsHostWasAwayStaysDeletedThroughAWipe`, `TestAVMThatWasTakenFromAnAbsentHostAndThenDeletedStaysDeleted`,
 `TestADrainedHostKeepsAStoppedVMsRecordUntilTheNextHostHasIt`, `TestANetworkWithNoVMOutlastsAWipeUnlessItWasDeleted`, `TestADiskThatWasRolledBackIsRefused`, and on real processes `TestAStoppedVMOutlastsADrainAndAWipe`
 and `TestAVMDoesNotBootFromAnImageThatWasRolledBack`.
-For the registers: `TestAStoppedVMOutlastsAWipeAndTheLossOfItsHost`, those in `cli/register_test.go`, `census/register_test.go` and `census/deletions_test.go`, and on real processes `TestAVMOutlastsAWipeTogetherWithItsHost`.
+For the registers: `TestAStoppedVMOutlastsAWipeAndTheLossOfItsHost`, those in `cli/register_test.go`, `backup/register_test.go` and `recovery/deletions_test.go`, and on real processes `TestAVMOutlastsAWipeTogetherWithItsHost`.

@@ -1,6 +1,6 @@
 # Bug 34: a former host can have an unproven record moved
 
-**State:** fixed.
+**State:** fixed. Moves [no longer wait for the heralds](recovery.md#the-heralds-wait) as they do below.
 
 **How it showed.** By reading, and in the exploration.
 
@@ -19,7 +19,7 @@
 2. A host claims no more than its permit allows. If its copy is higher, it has the record but does not yet use it (`handover.ErrDrifted`). The leader's repair of routes raises the record above the copy, and gives it a new permit once all hosts have reported.
 3. A boot from an unproven record raises the sequence by 64,000, and not 1,000. Its permit then outranks any backup that is up to 63,000 sequences, or some sixty restores, ahead.
 
-**An independent review found** two more cases, which are mended (`controller/permits.go`).
+**An independent review found** two more cases, which are mended (`controller/checkpoint`).
 
 1. The store and every controller restarted from disks that were older than a move. That looked like a plain restart, so the lying source's claim could be moved while the destination was silent.
    Now no source gets its permit until the census names the move, and the heralds of [bug 4](bug-04-forgotten-vms.md) have that edition. Moves that begin together share one.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"testing"
 
@@ -56,6 +57,20 @@ func TestADeadHostHoldsUpNothingAfterARestartThatLostNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestControllersThatHaveKeptRunningNeedNoHeralds(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r1h0")
+	r.expect(0, "vm stop db")
+	for i := range 15 {
+		r.setDead(fmt.Sprint("r2h", i), true)
+		r.register(rigHost(fmt.Sprint("r2h", i), byte(10+i)))
+	}
+	r.store.Restart()
+	r.expect(0, "vm start db")
+	r.expect(0, "vm create web --at r1h0")
 }
 
 // The store has lost a start and nothing else. The VM runs on a host that is cut off.

@@ -54,6 +54,18 @@ func TestARevocationOutlastsEveryControlMachine(t *testing.T) {
 	r.await("the store has the revocation again", func() bool { return r.isRevoked(thief) })
 }
 
+func TestARevocationIsConfirmedOnlyOnceTheHostsKeepIt(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create db --at r1h0")
+	r.expect(0, "revoke operator thief --force")
+	for _, host := range []string{"r0h0", "r0h1", "r1h0"} {
+		if r.listedRevocations(host) == 0 {
+			t.Errorf("%s could not tell rebuilt control machines of the revocation", host)
+		}
+	}
+}
+
 func TestAHostCannotRevokeByItsList(t *testing.T) {
 	t.Parallel()
 	victim := pki.Peer{Role: pki.Operator, Name: "victim"}

@@ -92,6 +92,24 @@ func TestAVMThatRanOnAHostThatIsLostWithTheStoreComesBackStopped(t *testing.T) {
 	r.expect(0, "vm start db --at r0h1", "running")
 }
 
+func TestAServerBehindAnotherSpeakerOutlastsAWipeUnlessItWasDeleted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "host add frr --addr 10.0.9.9")
+	r.expect(0, "host add former --addr 10.0.9.10")
+	r.expect(0, createServer)
+	r.expect(0, "vm create gone --at former --interface gone --mac 02:77:00:00:00:0a")
+	r.expect(0, "vm delete gone")
+	r.expect(0, "host remove former")
+	before := r.record("server")
+	r.afterPowerCut(r.store.Wipe)
+	if r.fenceAndComplete(); r.record("server") != before || r.exists("gone") || r.run("host list former").code == 0 {
+		t.Errorf("after the wipe there are:\n%s%s", r.expect(0, "vm list"), r.expect(0, "host list"))
+	}
+	r.expect(0, "host list frr", "10.0.9.9")
+	r.await("the server is running", func() bool { return strings.Contains(r.run("vm list server").stdout, "running") })
+}
+
 func TestAVMOutlastsAWipeThoughItsHostIsRemovedAtOnce(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

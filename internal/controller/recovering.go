@@ -44,6 +44,17 @@ func (c *Controller) advanceRecovery(ctx context.Context) (recovery.State, error
 	return c.backup.Complete(ctx, func() bool { return len(c.fleet.Unvouched()) == 0 })
 }
 
+// CheckpointRevocations returns once the hosts that answer keep a signed list with the latest
+// revocations. A controller that does not lead leaves that to the leader, which needs a few seconds.
+func (c *Controller) CheckpointRevocations(ctx context.Context) {
+	if _, err := c.leading(); err != nil {
+		return
+	}
+	if err := c.checkpoints().Take(ctx, func(*recovery.State) {}); err != nil {
+		slog.Warn("the hosts have yet to be given a list with the revocation", "error", err)
+	}
+}
+
 // proveIntact tells the inventory if the store has lost nothing: a controller's backup agrees with
 // the ledger, no host that answers has a later checkpoint, and the records explain every route
 // that leads to a host which has not reported.

@@ -59,7 +59,7 @@ func (c *Controller) findGapInLedger(ctx context.Context, subject string) (mayPa
 		return true, errorf(connect.CodeFailedPrecondition, "%s may know of a forgotten host on which a VM has %s, and has not shown its list of hosts\n  try: repeat this command in a few seconds; if that does not help, run `ferry doctor` on %[1]s, or stop its agent", unread[0].Name, subject)
 	}
 	if unheard := c.checkpoints().UnheardHeralds(); len(unheard) > 0 {
-		if unvouched := c.fleet.Unvouched(); len(unvouched) > 0 {
+		if unvouched := c.fleet.Unvouched(); len(unvouched) > 0 && !c.fleet.IsIntact() {
 			return !unvouched[0].Down, errorf(connect.CodeFailedPrecondition, "the store has begun again, and most of the hosts that would know if it had forgotten a VM that has %s do not answer: %s\n  try: start their agents; or confirm that each host which has not reported, such as %s, is powered off, and run ferry host down %[3]s --fenced; then repeat this command", subject, strings.Join(unheard, ", "), unvouched[0].Name)
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
-	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -86,17 +85,21 @@ func (b *Backup) putBackVMs(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	ctx = ledger.Observe(ctx, nil) // this is no change by the command that is waiting for it
 	state, err := b.Update(ctx, nil)
 	if !b.mayImport(state) {
 		return err
 	}
-	swaps, lastDeletion, err := b.reconcile(ctx, state)
+	verdict, lastDeletion, err := b.reconcile(ctx, state)
+	if err == nil {
+		err = b.ledger.RegisterHost(ctx, verdict.Speakers...)
+	}
 	if err != nil {
 		return err
 	}
 	var writes errgroup.Group
 	writes.SetLimit(putBackAtOnce)
-	for _, swap := range swaps {
+	for _, swap := range verdict.PutBack {
 		writes.Go(func() error { return b.putBackVM(ctx, ledger.Entry(swap.Old), swap.New, lastDeletion) })
 	}
 	if err := writes.Wait(); err != nil {
@@ -111,26 +114,26 @@ func (b *Backup) putBackVMs(ctx context.Context) error {
 }
 
 // reconcile returns the writes that the register calls for, and the last deletion that it reflects.
-func (b *Backup) reconcile(ctx context.Context, state recovery.State) (swaps []handover.Swap, lastDeletion int64, err error) {
-	kept, lastDeletion, err := b.register.load()
+func (b *Backup) reconcile(ctx context.Context, state recovery.State) (_ recovery.Verdict, lastDeletion int64, err error) {
+	kept, err := b.register.load()
 	if err != nil {
 		slog.Error("this controller cannot read its records of the VMs, and puts none back", "error", err)
-	} else if len(kept) > 0 && state.HasMissedDeletion(lastDeletion) {
+	} else if len(kept.VMs) > 0 && state.HasMissedDeletion(kept.LastDeletion) {
 		slog.Warn("this controller has missed the deletion of a VM, and so puts no VMs back")
 	}
 	if err := b.fleet.Sync(ctx); err != nil {
-		return nil, 0, err
+		return recovery.Verdict{}, 0, err
 	}
 	e := b.fleet.Evidence()
-	e.State, e.Backup, e.Tombstones = state, recovery.Backup{VMs: kept, LastDeletion: lastDeletion}, map[location.Key]string{}
+	e.State, e.Backup, e.Tombstones = state, kept, map[location.Key]string{}
 	tombstones, err := b.ledger.Tombstones(ctx) // after the records, so that no deletion is missed
 	if err != nil {
-		return nil, 0, err
+		return recovery.Verdict{}, 0, err
 	}
 	for _, t := range tombstones {
 		e.Tombstones[location.KeyOf(t.NIC)] = t.Name
 	}
-	return recovery.Reconcile(e).PutBack, lastDeletion, nil
+	return recovery.Reconcile(e), kept.LastDeletion, nil
 }
 
 // YetToPutBack names a VM that this controller is going to put back on the host, or is empty.
@@ -138,8 +141,8 @@ func (b *Backup) YetToPutBack(ctx context.Context, state recovery.State, host st
 	if b.register == nil || !state.Recovering() || !slices.Contains(state.Unimported, b.self) {
 		return "", nil
 	}
-	swaps, _, err := b.reconcile(ctx, state)
-	for _, swap := range swaps {
+	verdict, _, err := b.reconcile(ctx, state)
+	for _, swap := range verdict.PutBack {
 		if swap.New.Host == host {
 			return swap.New.Name, nil
 		}
@@ -149,8 +152,6 @@ func (b *Backup) YetToPutBack(ctx context.Context, state recovery.State, host st
 
 // putBackVM writes only while the state allows it, however long this controller has been held up.
 func (b *Backup) putBackVM(ctx context.Context, old ledger.Entry, next fleet.VM, lastDeletion int64) error {
-	ctx = ledger.Observe(ctx, nil) // this is no change by the command that is waiting for it
-
 	for {
 		document, err := b.ledger.Document(ctx, recovery.StateKey)
 		if err != nil {

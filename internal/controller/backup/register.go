@@ -19,8 +19,8 @@ const spareLines = 1000
 // rewriteInterval is how often a register is tried again on a disk that has failed. It is a guess.
 const rewriteInterval = 10 * time.Second
 
-// A register has the records of the VMs that Ferry boots, on one controller's disk, as they were
-// before the store began to recover, but for later settings. See putback.go for its use.
+// A register has the records of the VMs that Ferry boots, and of the servers behind other speakers,
+// as they were before the store began to recover, but for later settings. See putback.go for its use.
 type register struct {
 	log   Log
 	fleet *inventory.Inventory
@@ -32,13 +32,14 @@ type register struct {
 	lastDeletion int64
 	failed       time.Time
 
-	held map[string]fleet.VM // what the log has; kept only while the store recovers
+	held recovery.Backup // what the log has; kept only while the store recovers
 }
 
 // A line is one step of the log, and has one field.
 type line struct {
-	VM   *fleet.VM `json:"vm,omitzero"`
-	Gone string    `json:"gone,omitzero"`
+	VM      *fleet.VM   `json:"vm,omitzero"`
+	Speaker *fleet.Host `json:"speaker,omitzero"`
+	Gone    string      `json:"gone,omitzero"`
 
 	// LastDeletion is the state's. The lines above it have no VM that was deleted by then.
 	LastDeletion *int64 `json:"last_deletion,omitzero"`
@@ -106,7 +107,7 @@ func (b *Backup) SaveRecords(ctx context.Context, state recovery.State) {
 
 // saveSettings takes nothing but later settings from a store that is recovering, and so may lack VMs or have old records.
 func (r *register) saveSettings(state recovery.State) {
-	unread := r.held == nil
+	unread := r.held.VMs == nil
 	changes, current := r.fleet.TakeChanges(state.Incarnation, func(int) bool { return unread })
 	if !current {
 		return
@@ -121,20 +122,24 @@ func (r *register) saveSettings(state recovery.State) {
 			r.fail(err)
 			return
 		}
-		r.held, r.lastDeletion = parseRegister(text)
+		r.held = parseRegister(text)
+		r.lastDeletion = r.held.LastDeletion
 	}
 	changed := false
 	for _, vm := range changes.VMs {
-		if kept, has := r.held[vm.Name]; has && kept.WithNewerSettings(vm.Spec) != kept.Spec {
+		if kept, has := r.held.VMs[vm.Name]; has && kept.WithNewerSettings(vm.Spec) != kept.Spec {
 			kept.Spec = kept.WithNewerSettings(vm.Spec)
-			r.held[vm.Name], changed = kept, true
+			r.held.VMs[vm.Name], changed = kept, true
 		}
 	}
 	if !changed {
 		return
 	}
 	var lines []line
-	for _, vm := range fleet.InOrder(r.held) {
+	for _, speaker := range fleet.InOrder(r.held.Speakers) {
+		lines = append(lines, line{Speaker: &speaker})
+	}
+	for _, vm := range fleet.InOrder(r.held.VMs) {
 		lines = append(lines, line{VM: &vm})
 	}
 	r.write(r.log.Save, lines) // afresh, as nothing is read beyond a damaged line
@@ -142,7 +147,7 @@ func (r *register) saveSettings(state recovery.State) {
 }
 
 func (r *register) save(state recovery.State) {
-	r.held = nil
+	r.held = recovery.Backup{}
 	changes, current := r.fleet.TakeChanges(state.Incarnation, func(vms int) bool { return r.lines == 0 || r.lines > 2*vms+spareLines })
 	if !current {
 		return
@@ -154,6 +159,9 @@ func (r *register) save(state recovery.State) {
 	for i, vm := range changes.VMs {
 		if vm.Hypervisor.Abilities().Boots {
 			lines = append(lines, line{VM: &changes.VMs[i]})
+		} else if h, _ := r.fleet.Host(vm.Host); h.ThirdParty {
+			speaker := fleet.Host{Name: h.Name, Rack: h.Rack, Addr: h.Addr, ThirdParty: true}
+			lines = append(lines, line{Speaker: &speaker}, line{VM: &changes.VMs[i]})
 		} else if !changes.All {
 			lines = append(lines, line{Gone: vm.Name}) // it may have taken a deleted VM's name
 		}
@@ -183,38 +191,38 @@ func (r *register) write(write func([]byte) error, lines []line) {
 
 func (r *register) fail(err error) {
 	slog.Error("this controller cannot save the VMs' records, and will keep trying", "error", err)
-	r.lines, r.held, r.failed = 0, nil, time.Now()
+	r.lines, r.held, r.failed = 0, recovery.Backup{}, time.Now()
 }
 
-// load returns the records, and the last deletion that they reflect.
-func (r *register) load() (vms map[string]fleet.VM, lastDeletion int64, err error) {
+func (r *register) load() (recovery.Backup, error) {
 	var text []byte
-	var errLoad error
-	if !r.workNext(importTimeout, func() { text, errLoad = r.log.Load() }) {
-		return nil, 0, errDiskHangs
+	var err error
+	if !r.workNext(importTimeout, func() { text, err = r.log.Load() }) {
+		return recovery.Backup{}, errDiskHangs
 	}
-	if errLoad != nil {
-		return nil, 0, errLoad
+	if err != nil {
+		return recovery.Backup{}, err
 	}
-	vms, lastDeletion = parseRegister(text)
-	return vms, lastDeletion, nil
+	return parseRegister(text), nil
 }
 
 // parseRegister reads no further than a damaged line.
-func parseRegister(text []byte) (vms map[string]fleet.VM, lastDeletion int64) {
-	vms = map[string]fleet.VM{}
+func parseRegister(text []byte) recovery.Backup {
+	kept := recovery.Backup{VMs: map[string]fleet.VM{}, Speakers: map[string]fleet.Host{}}
 	for one := range bytes.Lines(text) {
 		var l line
 		switch err := json.Unmarshal(one, &l); {
 		case err != nil:
-			return vms, lastDeletion
+			return kept
 		case l.VM != nil:
-			vms[l.VM.Name] = *l.VM
+			kept.VMs[l.VM.Name] = *l.VM
+		case l.Speaker != nil:
+			kept.Speakers[l.Speaker.Name] = *l.Speaker
 		case l.LastDeletion != nil:
-			lastDeletion = *l.LastDeletion
+			kept.LastDeletion = *l.LastDeletion
 		default:
-			delete(vms, l.Gone)
+			delete(kept.VMs, l.Gone)
 		}
 	}
-	return vms, lastDeletion
+	return kept
 }

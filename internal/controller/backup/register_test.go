@@ -15,7 +15,8 @@ func TestADamagedRegisterDoesNotPassForCurrent(t *testing.T) {
 	must.Do(t, file.Save([]byte(`{"vm":{"name":"db"}}`+"\n"+`{"vm":{"name":"web"}}`+"\n"+`{"last_deletion":1}`+"\n")))
 	must.Do(t, file.Append([]byte(`{"gone":"web"}`+"\n"+`{"last_deletion":2}`+"\n")))
 	must.Do(t, file.Append([]byte("\x00\x00\x00\n"+`{"last_deletion":3}`+"\n")))
-	vms, lastDeletion, err := (&register{log: file}).load()
+	loaded, err := (&register{log: file}).load()
+	vms, lastDeletion := loaded.VMs, loaded.LastDeletion
 	if _, kept := vms["db"]; err != nil || !kept || len(vms) != 1 || lastDeletion != 2 {
 		t.Errorf("the register has %v, as of deletion %d: %v", vms, lastDeletion, err)
 	}

@@ -3,7 +3,9 @@ package checkpoint
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/store/storetest"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -43,19 +46,55 @@ func (h *herald) KeepHostList(_ context.Context, req *connect.Request[agentv1.Ke
 	return connect.NewResponse(&agentv1.KeepHostListResponse{}), nil
 }
 
-func TestCheckpointsFollowAnOrdersMovesAndDoNotHoldThemUp(t *testing.T) {
-	ctx, store, h := t.Context(), storetest.Start(t), new(herald)
+// start runs a Taker with a real store and disk, for one host with each agent.
+func start(t testing.TB, agents ...*herald) (*Taker, *ledger.Client) {
+	ctx, store := t.Context(), storetest.Start(t)
 	client := store.Client(pki.Controller, "controller")
-	must.Do(t, client.RegisterHost(ctx, fleet.Host{Name: "a", Addr: netip.MustParseAddr("10.0.0.1")}))
-	hosts := inventory.New(client, func(fleet.Host) agentv1.AgentServiceClient { return h })
-	kept := backup.New("controller", client, hosts)
+	var records []fleet.Host
+	byName := map[string]*herald{}
+	for i, agent := range agents {
+		records = append(records, fleet.Host{Name: fmt.Sprint("h", i), Addr: netip.AddrFrom4([4]byte{10, byte(i >> 8), byte(i), 1})})
+		byName[records[i].Name] = agent
+	}
+	must.Do(t, client.RegisterHost(ctx, records...))
+	hosts := inventory.New(client, func(h fleet.Host) agentv1.AgentServiceClient { return byName[h.Name] })
+	kept, dir := backup.New("controller", client, hosts), t.TempDir()
+	kept.UseDisk(backup.File(filepath.Join(dir, "hosts.json")), backup.File(filepath.Join(dir, "vms.jsonl")))
 	taker := New(ctx, kept, hosts, store.Authority)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { hosts.Run(ctx) })
 	must.Get(kept.Update(ctx, nil))
 	running.Go(taker.Run)
+	return taker, client
+}
 
+// BenchmarkWait compares what a move waits for with a whole checkpoint. The hosts have no network and no disk.
+func BenchmarkWait(b *testing.B) {
+	for _, hosts := range []int{8, 4000} {
+		agents := make([]*herald, hosts)
+		for i := range agents {
+			agents[i] = new(herald)
+		}
+		taker, _ := start(b, agents...)
+		take := func() { must.Do(b, taker.Take(b.Context(), func(*recovery.State) {})) }
+		take()
+		b.Run(fmt.Sprint("checkpoint/", hosts), func(b *testing.B) {
+			for b.Loop() {
+				take()
+			}
+		})
+		b.Run(fmt.Sprint("permit/", hosts), func(b *testing.B) {
+			for b.Loop() {
+				must.Do(b, taker.NotePermit(b.Context(), "web", fleet.Permit{Serial: time.Now().UnixMicro(), To: "h1"}))
+			}
+		})
+	}
+}
+
+func TestCheckpointsFollowAnOrdersMovesAndDoNotHoldThemUp(t *testing.T) {
+	ctx, h := t.Context(), new(herald)
+	taker, client := start(t, h)
 	taker.NoteOrder()
 	must.Do(t, taker.NotePermit(ctx, "web", fleet.Permit{Serial: 1, To: "b"}))
 	ordered := h.edition()
@@ -66,12 +105,12 @@ func TestCheckpointsFollowAnOrdersMovesAndDoNotHoldThemUp(t *testing.T) {
 	h.frozen.Lock()
 	thaw := sync.OnceFunc(h.frozen.Unlock)
 	defer thaw()
-	moving := fleet.VM{Spec: fleet.Spec{Name: "web"}, Host: "a", Sequence: 1, Incarnation: hosts.Incarnation(), Permit: fleet.Permit{Serial: 1, To: "b"}}
+	moving := fleet.VM{Spec: fleet.Spec{Name: "web"}, Host: "h0", Sequence: 1, Incarnation: taker.fleet.Incarnation(), Permit: fleet.Permit{Serial: 1, To: "b"}}
 	must.Do(t, client.Create(ctx, moving))
 	patient, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	must.Do(t, taker.NotePermit(patient, "web", fleet.Permit{Serial: 2, To: "c"}))
-	if named := must.Get(kept.Update(ctx, nil)).Permitted; !slices.Contains(named, recovery.Permitted{VM: "web", To: "c", Serial: 2}) {
+	if named := must.Get(taker.backup.Update(ctx, nil)).Permitted; !slices.Contains(named, recovery.Permitted{VM: "web", To: "c", Serial: 2}) {
 		t.Errorf("the ledger names only the moves %v", named)
 	}
 

@@ -36,13 +36,16 @@ type Report struct {
 // A Backup is a controller's copy of the VMs' records, and the last deletion that it reflects.
 type Backup struct {
 	VMs          map[string]fleet.VM
+	Speakers     map[string]fleet.Host // the third parties that have servers
 	LastDeletion int64
 }
 
 // A Verdict is what follows from Evidence.
 type Verdict struct {
-	// PutBack has the writes that bring back, as stopped, the backup's VMs that no host has.
-	PutBack []handover.Swap
+	// PutBack has the writes that bring back the backup's VMs that no host has. A VM that Ferry boots
+	// comes back stopped. A server behind another speaker comes back as it was, after that speaker.
+	PutBack  []handover.Swap
+	Speakers []fleet.Host
 
 	// Servers are behind other EVPN speakers, and have routes but no records. Such a speaker has no
 	// agent to put a record back, so only the routes show their addresses to be taken.
@@ -55,8 +58,14 @@ type Verdict struct {
 func Reconcile(e Evidence) Verdict {
 	v := Verdict{Quarantine: Quarantine{CheckedUnder: e.State.Incarnation}}
 	for _, kept := range fleet.InOrder(e.Backup.VMs) {
-		if swap, needed := e.putBack(kept); needed {
-			v.PutBack = append(v.PutBack, swap)
+		swap, needed := e.putBack(kept)
+		if !needed {
+			continue
+		}
+		v.PutBack = append(v.PutBack, swap)
+		_, recorded := e.Hosts[kept.Host]
+		if isListed := func(h fleet.Host) bool { return h.Name == kept.Host }; kept.Hypervisor == fleet.External && !recorded && !slices.ContainsFunc(v.Speakers, isListed) {
+			v.Speakers = append(v.Speakers, e.Backup.Speakers[kept.Host])
 		}
 	}
 	if len(e.Routes) > 0 {
@@ -76,8 +85,22 @@ func (e Evidence) putBack(kept fleet.VM) (swap handover.Swap, needed bool) {
 		kept.Stopped = false
 	}
 	swap.Old = handover.Record{VM: found, Exists: exists, Incarnation: e.State.Incarnation}
+	if kept.Hypervisor == fleet.External {
+		swap.New = kept
+		return swap, kept.Permit.Serial > found.Permit.Serial && e.hasPlaceFor(e.Backup.Speakers[kept.Host])
+	}
 	swap.New, needed = handover.PutBack(swap.Old, handover.Record{VM: kept, Exists: true}, kept.Host)
 	return swap, needed
+}
+
+// hasPlaceFor reports whether a speaker is in the ledger, or has only been forgotten.
+func (e Evidence) hasPlaceFor(speaker fleet.Host) bool {
+	for _, h := range e.Hosts { // any order
+		if (h.Name == speaker.Name) != (h.Addr == speaker.Addr) || h.Name == speaker.Name && !h.ThirdParty {
+			return false
+		}
+	}
+	return speaker.ThirdParty && !slices.Contains(e.State.Overruled, speaker.Name)
 }
 
 // isConfirmed reports whether a host or a controller has written the record under this incarnation.

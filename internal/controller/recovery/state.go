@@ -122,8 +122,11 @@ func (s State) Checkpoint(hosts []fleet.Host) Checkpoint {
 func (s State) Recovering() bool { return !s.Confirmed || s.Short }
 
 // SeemsIntact reports whether the store has begun again with all that the checkpoints show it had.
-// A host that has yet to answer may still show otherwise.
-func (s State) SeemsIntact() bool { return s.CountFound > 0 && !s.Forgot && !s.Recovering() && s.Heard }
+// The heralds need not be heard if every controller has kept running, and so cannot have gone back.
+func (s State) SeemsIntact() bool {
+	outlived := len(s.Controllers) > 0 && s.AllRecall(s.Recalled[s.Controllers[0]].Digest)
+	return s.CountFound > 0 && !s.Forgot && !s.Recovering() && (s.Heard || outlived)
+}
 
 // EverForgot reports whether the store is known to have been wiped or restored, at any time.
 func (s State) EverForgot() bool { return s.Forgot || s.ForgotEarlier }

@@ -68,6 +68,9 @@ type Server struct {
 	// LedgerIsWhole, unless it is nil, reports whether no VM's record is still to be put back.
 	LedgerIsWhole func(context.Context) bool
 
+	// Checkpoint, unless it is nil, has the hosts keep the revocations for control machines that are rebuilt.
+	Checkpoint func(context.Context)
+
 	// Record, unless it is nil, is told who has made a token or revoked a certificate, and for whom.
 	Record func(ctx context.Context, author, kind, subject string) error
 
@@ -280,6 +283,9 @@ func (s Server) Revoke(ctx context.Context, req *enrollv1.RevokeRequest) (*enrol
 		if err := s.Identity.SaveRevocations(s.Certs); err != nil {
 			return nil, connect.NewError(connect.CodeInternal, fmt.Errorf("%s is revoked, but that may not outlast a restore of the store, because controller %s cannot %w", holder, s.Identity.Name, err))
 		}
+	}
+	if s.Checkpoint != nil {
+		s.Checkpoint(ctx)
 	}
 	// A source that is cut off may hand a VM to the host until its lease has run out.
 	if holder.Role == pki.Host && !wait.For(ctx, ledger.RevocationLease) {
