@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 
+	"github.com/tallowmere/ferry/internal/controller/checkpoint"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -44,13 +45,19 @@ func (c *Controller) advanceRecovery(ctx context.Context) (recovery.State, error
 	return c.backup.Complete(ctx, func() bool { return len(c.fleet.Unvouched()) == 0 })
 }
 
-// CheckpointRevocations returns once the hosts that answer keep a signed list with the latest
-// revocations. A controller that does not lead leaves that to the leader, which needs a few seconds.
+// CheckpointRevocations returns once hosts keep a signed list with the latest revocations, or none
+// has taken that in time. A standby waits for the leader to give it to them.
 func (c *Controller) CheckpointRevocations(ctx context.Context) {
-	if _, err := c.leading(); err != nil {
-		return
+	ctx, cancel := context.WithTimeout(ctx, checkpointRevocationsTimeout)
+	defer cancel()
+	_, err := c.leading()
+	if err == nil {
+		err = c.checkpoints().Take(ctx, func(*recovery.State) {})
 	}
-	if err := c.checkpoints().Take(ctx, func(*recovery.State) {}); err != nil {
+	if err != nil {
+		err = checkpoint.AwaitRevocations(ctx, c.fleet, c.authority, c.ledger.KnownRevocations())
+	}
+	if err != nil {
 		slog.Warn("the hosts have yet to be given a list with the revocation", "error", err)
 	}
 }

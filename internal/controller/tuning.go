@@ -77,6 +77,9 @@ const (
 	// recoveryInterval is how often the leader looks whether every host has reported. It is a guess.
 	recoveryInterval = time.Second
 
+	// checkpointRevocationsTimeout is how long `ferry revoke` waits for the hosts' lists. It is a guess.
+	checkpointRevocationsTimeout = 3 * time.Second
+
 	// endAbsencesInterval is how soon a host that is back hears of the VMs that it has lost meanwhile. It is a guess.
 	endAbsencesInterval = 5 * time.Second
 

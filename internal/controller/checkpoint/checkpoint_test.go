@@ -46,6 +46,21 @@ func (h *herald) KeepHostList(_ context.Context, req *connect.Request[agentv1.Ke
 	return connect.NewResponse(&agentv1.KeepHostListResponse{}), nil
 }
 
+func (h *herald) ShowHostList(context.Context, *connect.Request[agentv1.ShowHostListRequest]) (*connect.Response[agentv1.ShowHostListResponse], error) {
+	return connect.NewResponse(&agentv1.ShowHostListResponse{List: h.list.Load()}), nil
+}
+
+func TestAStandbyCanWaitUntilAHeraldKeepsARevocation(t *testing.T) {
+	h := new(herald)
+	taker, client := start(t, h)
+	must.Do(t, taker.Cover(t.Context()))
+	must.Do(t, client.Revoke(t.Context(), pki.Peer{Role: pki.Operator, Name: "thief"}))
+	must.Do(t, AwaitRevocations(t.Context(), taker.fleet, taker.authority, client.KnownRevocations()))
+	if list := must.Get(backup.OpenList(h.list.Load(), taker.authority)); len(list.Revoked) == 0 {
+		t.Error("the herald's list has no revocation")
+	}
+}
+
 // start runs a Taker with a real store and disk, for one host with each agent.
 func start(t testing.TB, agents ...*herald) (*Taker, *ledger.Client) {
 	ctx, store := t.Context(), storetest.Start(t)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -44,7 +46,7 @@ func (t *Taker) readHostList(ctx context.Context, h inventory.Host, current reco
 	if !h.Report.HostList.Supersedes(current.Edition) {
 		return current, nil // another host has shown that list
 	}
-	shown, err := t.fetchHostList(ctx, h.Name)
+	shown, err := fetchHostList(ctx, t.fleet, h.Name)
 	if err != nil {
 		slog.Debug("a host has yet to show its list of hosts", "host", h.Name, "error", err)
 		t.stalled.Store(h.Name, nil)
@@ -77,8 +79,30 @@ func (t *Taker) UnreadLists(current recovery.State) []inventory.Host {
 	})
 }
 
-func (t *Taker) fetchHostList(ctx context.Context, host string) (*agentv1.HostList, error) {
-	agent, err := t.fleet.Agent(host)
+// AwaitRevocations returns once a herald keeps a list with all of the revocations.
+func AwaitRevocations(ctx context.Context, hosts *inventory.Inventory, authority *pki.Authority, revoked pki.Revocations) error {
+	return wait.Until(ctx, func() error {
+		few := heralds(hosts.Hosts(""))
+		var kept atomic.Bool
+		wait.Do(few, func(h inventory.Host) {
+			shown, _ := fetchHostList(ctx, hosts, h.Name) // a herald that fails keeps none
+			list, _ := backup.OpenList(shown, authority)
+			for holder, generation := range revoked { // any order
+				if list.Revoked[holder] < generation {
+					return
+				}
+			}
+			kept.Store(true)
+		})
+		if len(few) > 0 && !kept.Load() {
+			return errors.New("no herald has shown such a list")
+		}
+		return nil
+	})
+}
+
+func fetchHostList(ctx context.Context, hosts *inventory.Inventory, host string) (*agentv1.HostList, error) {
+	agent, err := hosts.Agent(host)
 	if err != nil {
 		return nil, err
 	}
