@@ -29,29 +29,34 @@ func TestADeadHostHoldsUpNoBootAfterTheStoreRestarts(t *testing.T) {
 
 func TestAStuckKeeperHoldsUpNoOtherVMAfterAWipe(t *testing.T) {
 	l := newLab(t, fourHosts).up()
-	stuck := l.createStandIn("stuck", "acme")
-	keeper, _ := l.process("ferry-keeper", "stuck")
-	must.Do(t, syscall.Kill(keeper, syscall.SIGSTOP))
-
-	// The second time, the agent has never heard from that keeper.
-	for _, name := range []string{"first", "second"} {
-		store := l.kill("store0")
-		must.Do(t, os.RemoveAll(*store.flag("--data")))
-		if name == "second" {
-			l.kill("r0h0").start()
+	vms := []listedVM{l.createStandIn("stuck", "acme"), l.createStandIn("unadopted", "acme", "--at", "r0h1")}
+	l.awaitAudit()
+	signalKeepers := func(signal syscall.Signal) {
+		for _, vm := range vms {
+			keeper, _ := l.process("ferry-keeper", vm.Name)
+			must.Do(t, syscall.Kill(keeper, signal))
 		}
-		store.start()
-		l.eventually("a VM can be created", func() bool {
-			return l.try("vm", "create", name, "--tenant", "acme", "--at", "r0h0", "--memory", "16MiB", "--max-silence", "2s").code == 0
-		})
-		l.ferry("move", name, "--to", "r1h0")
-		l.try("vm", "start", "stuck", "--at", "r1h1")
-		if now := l.vm("stuck"); now.Host != "r0h0" || now.State == "stopped" || now.State == "lost" || l.vm(name).IP == stuck.IP {
-			t.Fatalf("after the %s wipe there are:\n%s", name, l.ferry("vm", "list"))
+	}
+	signalKeepers(syscall.SIGSTOP)
+	store := l.kill("store0")
+	must.Do(t, os.RemoveAll(*store.flag("--data")))
+	l.kill("r0h1").start()
+	store.start()
+
+	l.eventually("a VM can be created", func() bool {
+		return l.try("vm", "create", "new", "--tenant", "acme", "--at", "r0h0", "--memory", "16MiB", "--max-silence", "2s").code == 0
+	})
+	l.ferry("move", "new", "--to", "r0h1")
+	for _, vm := range vms {
+		l.try("vm", "start", vm.Name, "--at", "r1h1")
+		if now := l.vm(vm.Name); now.Host != vm.Host || now.State == "stopped" || now.State == "lost" || l.vm("new").IP == vm.IP {
+			t.Fatalf("after the wipe there are:\n%s", l.ferry("vm", "list"))
 		}
 	}
 
-	must.Do(t, syscall.Kill(keeper, syscall.SIGCONT))
-	l.eventually("the VM moves once its keeper runs", func() bool { return l.try("move", "stuck", "--to", "r1h1").code == 0 })
-	l.wantPing(stuck, "r1h0")
+	signalKeepers(syscall.SIGCONT)
+	for _, vm := range vms {
+		l.eventually(vm.Name+" moves once its keeper runs", func() bool { return l.try("move", vm.Name, "--to", "r1h1").code == 0 })
+		l.wantPing(vm, "r1h0")
+	}
 }
