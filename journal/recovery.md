@@ -50,7 +50,8 @@ but no longer for one that is fenced. It used to need the host's removal.
 | Let a move keep the rank of its VM's last permit, and tell nobody | A former host that lies could have its stale copy moved after a wipe. That is bug 34. |
 | Tell the heralds of every planned move when the order is accepted | After a power cut in mid-drain, each VM that was only *planned* for a dead host would wait for it. |
 | Tell the heralds only in the background | Tried by accident, when the order's checkpoint was left out. `TestAMoveIsNotForgottenIfTheControllersGoBackWithTheStore` failed. |
-| **One checkpoint for the order, begun before its VMs are measured; the rest in the background** | A move waits for one write to the ledger, which names its destination. An order's first moves also wait for what is left of its checkpoint. |
+| Begin a checkpoint for each order before its VMs are measured | That hides the wait best, and was built. The simulation then found an order that was refused, and had changed the ledger (seed 558326483). |
+| **One checkpoint for the order, begun as it is accepted; the rest in the background** | A move waits for one write to the ledger, which names its destination. An order's first moves also wait for what is left of its checkpoint. |
 
 `BenchmarkWait` gives the mean of 20 waits. It has a real store and a real leader's disk, and hosts with neither network nor disk. The three runs had four cores of a machine whose load was about 200, so only the ratios mean much.
 

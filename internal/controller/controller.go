@@ -151,7 +151,7 @@ func (c *Controller) lead(ctx context.Context) {
 	}
 	background.Go(func() { eventLog.Run(c.fleet.VM, c.Webhooks) })
 
-	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority, c.checkpoints().NotePermit, eventLog, c.routes, c.reassign)
+	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority, c.checkpoints(), eventLog, c.routes, c.reassign)
 	if err != nil {
 		slog.Warn("this controller was elected, but could not take over", "error", err)
 		return

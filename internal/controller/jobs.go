@@ -26,9 +26,6 @@ func (c *Controller) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobReques
 		// The wait for the hosts' reports must not put off the order's deadline.
 		req.Waited = durationpb.New(req.Waited.AsDuration() + time.Since(began))
 	}
-	if !req.GetOrder().GetDryRun() {
-		c.checkpoints().NoteOrder()
-	}
 	job, err := t.jobs.Submit(ctx, req, daemon.Caller(ctx).Name)
 	return &ferryv1.SubmitJobResponse{Job: job}, err
 }

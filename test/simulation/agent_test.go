@@ -71,6 +71,7 @@ func (a *agent) Status(ctx context.Context, req *connect.Request[agentv1.StatusR
 		}
 		status.Copies = append(status.Copies, held)
 	}
+	status.HostList = agentv1.EditionOf(a.h.hostList.GetEdition().Fleet())
 	a.falsify(status)
 	return connect.NewResponse(status), nil
 }
@@ -91,6 +92,17 @@ func (a *agent) falsify(status *agentv1.StatusResponse) {
 			}
 		}
 	}
+}
+
+func (a *agent) KeepHostList(_ context.Context, req *connect.Request[agentv1.KeepHostListRequest]) (*connect.Response[agentv1.KeepHostListResponse], error) {
+	if has, given := a.h.hostList.GetEdition().Fleet(), req.Msg.List.GetEdition().Fleet(); has.Founded != given.Founded || has.Number <= given.Number {
+		a.h.hostList = req.Msg.List
+	}
+	return connect.NewResponse(&agentv1.KeepHostListResponse{}), nil
+}
+
+func (a *agent) ShowHostList(context.Context, *connect.Request[agentv1.ShowHostListRequest]) (*connect.Response[agentv1.ShowHostListResponse], error) {
+	return connect.NewResponse(&agentv1.ShowHostListResponse{List: a.h.hostList}), nil
 }
 
 func (a *agent) NextHops(context.Context, *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {

@@ -30,6 +30,8 @@ type host struct {
 	copies map[string]*vmCopy
 	moves  map[string]*move // from here, since its agent started
 
+	hostList *agentv1.HostList // on its disk
+
 	discarded []string // the moves whose staged copy this agent has destroyed
 
 	ledgerTime int64 // as it was told at toldTime, since it last booted

@@ -5,7 +5,7 @@
 // even together with every controller, whoever has the checkpoint gives that away.
 //
 // No VM boots before a checkpoint covers its record. An order for moves gets one checkpoint, while
-// its VMs are measured. The moves themselves wait for no disk but the store's: checkpoints follow
+// its job is stored. The moves themselves wait for no disk but the store's: checkpoints follow
 // them in the background.
 package checkpoint
 

@@ -139,7 +139,7 @@ func (t *Taker) giveHostList(ctx context.Context, host string, list *agentv1.Hos
 func (t *Taker) publishHostList(ctx context.Context) (list backup.List, lacking []inventory.Host, err error) {
 	current, err := t.ReadLists(ctx)
 	keepers := slices.DeleteFunc(t.fleet.Hosts(""), func(h inventory.Host) bool {
-		return !h.Report.Answered() || !h.Report.KeepsHostList || h.Report.HostList.Supersedes(current.Edition)
+		return !h.Report.Answered() || h.Report.HostList.Supersedes(current.Edition)
 	})
 	if err != nil || len(keepers) == 0 {
 		return list, nil, err
@@ -241,7 +241,7 @@ func (t *Taker) tellHeralds(ctx context.Context) error {
 	}
 	told := slices.DeleteFunc(few, func(h inventory.Host) bool {
 		h, _ = t.fleet.Host(h.Name)
-		return !h.Report.Answered() || h.Report.KeepsHostList && list.Edition.Supersedes(h.Report.HostList)
+		return !h.Report.Answered() || list.Edition.Supersedes(h.Report.HostList)
 	})
 	if len(told) <= maxHeralds/2 {
 		err = t.giveHostLists(ctx, list, rest)

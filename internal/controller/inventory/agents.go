@@ -47,7 +47,6 @@ type Report struct {
 	RefusedRack string // which its settings name, and its record may not
 
 	ReadsSignedSettings bool
-	KeepsHostList       bool
 	HostList            fleet.Edition // of the list of hosts that it keeps
 }
 
@@ -219,7 +218,6 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		h.report.ReadsSignedSettings = status.ReadsSignedSettings
 		h.report.Starting = status.Starting
 		h.report.RefusedRack = status.RefusedRack
-		h.report.KeepsHostList = status.HostList != nil
 		h.report.HostList = status.HostList.Fleet()
 		if status.LacksRoutes {
 			h.report.LacksRoutes = cmp.Or(before.LacksRoutes, asked)

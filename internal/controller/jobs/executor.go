@@ -109,7 +109,7 @@ func (r *Runner) revokePermit(a job.RevokePermit) {
 	if vm := entry.VM; err == nil && entry.Exists && vm.Incarnation == entry.Incarnation && !vm.Move.UnderWay() && vm.Permit.Serial < a.Serial {
 		vm.Permit.Serial = a.Serial // which the new one exceeds, whatever this controller's clock says
 		vm.Permit = r.permits.PermitToRun(vm)
-		if err = r.herald(r.term, vm.Name, vm.Permit); err == nil {
+		if err = r.checkpoints.NotePermit(r.term, vm.Name, vm.Permit); err == nil {
 			_, _, err = r.ledger.Swap(r.term, entry, vm)
 		}
 	}

@@ -177,8 +177,7 @@ func (s *stage) elect() {
 func (s *stage) serveTerm(term context.Context, end func()) {
 	eventLog, err := events.Open(term, s.ledger, "controller0")
 	s.must(err)
-	noHeralds := func(context.Context, string, fleet.Permit) error { return nil }
-	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, noHeralds, eventLog, fastFabric{}, nil)
+	runner, err := jobs.Resume(term, s.ledger, s.fleet, s.authority, noCheckpoints{}, eventLog, fastFabric{}, nil)
 	s.must(err)
 	s.events = eventLog
 	var running sync.WaitGroup
@@ -433,3 +432,9 @@ func (a actor) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequ
 type fastFabric struct{}
 
 func (fastFabric) Pace(context.Context) float64 { return 1000 }
+
+type noCheckpoints struct{}
+
+func (noCheckpoints) NoteOrder() {}
+
+func (noCheckpoints) NotePermit(context.Context, string, fleet.Permit) error { return nil }

@@ -68,7 +68,7 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 	if (first != nil || f.runner.events.Owes(notice)) && f.runner.events.Announce(ctx, notice) != nil {
 		return
 	}
-	for first != nil && f.runner.herald(ctx, f.vm, first.permit) != nil {
+	for first != nil && f.runner.checkpoints.NotePermit(ctx, f.vm, first.permit) != nil {
 		if !wait.For(ctx, tick) {
 			return
 		}

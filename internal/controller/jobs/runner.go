@@ -44,16 +44,16 @@ var errDeposed = connect.NewError(connect.CodeUnavailable, errors.New("this cont
 
 // A Runner runs the jobs of one term of leadership. It is safe for concurrent use.
 type Runner struct {
-	term     context.Context
-	ledger   *ledger.Client
-	fleet    *inventory.Inventory
-	permits  *pki.Authority
-	herald   Herald
-	events   *events.Log
-	reassign Reassigner
-	records  *records
-	profiler *profiler
-	pacer    *pacer
+	term        context.Context
+	ledger      *ledger.Client
+	fleet       *inventory.Inventory
+	permits     *pki.Authority
+	checkpoints Checkpoints
+	events      *events.Log
+	reassign    Reassigner
+	records     *records
+	profiler    *profiler
+	pacer       *pacer
 
 	clockPatience time.Duration // zero if no job waits for learnTime
 
@@ -76,14 +76,19 @@ type Runner struct {
 // A Reassigner gives a stopped VM to another host, and fails if its record has changed.
 type Reassigner func(ctx context.Context, vm fleet.VM, to string) error
 
-// A Herald sees to it that a permit is not forgotten unnoticed. It must succeed before the permit is used.
-type Herald func(ctx context.Context, vm string, permit fleet.Permit) error
+// Checkpoints see to it that the store forgets no move unnoticed.
+type Checkpoints interface {
+	NoteOrder() // is for a job that has been accepted, and does not wait
+
+	// NotePermit must succeed before the permit is used.
+	NotePermit(ctx context.Context, vm string, permit fleet.Permit) error
+}
 
 // Resume takes over the jobs that the ledger holds. The term must be one of
 // ledger.Client.Lead.
-func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority, herald Herald, eventLog *events.Log, fabric Fabric, reassign Reassigner) (*Runner, error) {
+func Resume(term context.Context, store *ledger.Client, hosts *inventory.Inventory, permits *pki.Authority, checkpoints Checkpoints, eventLog *events.Log, fabric Fabric, reassign Reassigner) (*Runner, error) {
 	r := &Runner{
-		term: term, ledger: store, fleet: hosts, permits: permits, herald: herald, events: eventLog, reassign: reassign,
+		term: term, ledger: store, fleet: hosts, permits: permits, checkpoints: checkpoints, events: eventLog, reassign: reassign,
 		records: newRecords(term, store, hosts.Incarnation, eventLog.NoteStage), profiler: newProfiler(hosts), pacer: newPacer(fabric),
 		changed: make(chan struct{}, 1), health: health.NewTracker(), known: catalog{}, followers: map[*attempt.Attempt]*follower{},
 	}
