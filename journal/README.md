@@ -22,6 +22,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Huge pages](huge-pages.md) | Memory is registered for tracking only where it is being watched, and guests get huge pages if a self-test passes. |
 | [The destination's digest](destination-digest.md) | The destination hashes each page where it has stored it, and aborts the move at the first difference. |
 | [Keyed hashes](keyed-hashes.md) | Memory is hashed as in UMAC, with secret keys for each move, so that no tenant can make hashes collide. |
+| [Checking memory in a pause](mapped-hash.md) | A pause hashes the whole memory in place with AVX-512, or else the most recently written pages. |
 | [The stop rule](stop-rule.md) | The duration of the latest passes decides when to pause, and when to throttle. |
 | [One throttle for every VM](one-throttle.md) | A VM is stalled past its policy's share only on evidence that holds for any pattern of writes. |
 | [VMs that write in bursts](bursts.md) | A cheap history finds a VM's rhythm, and its move waits for a quiet spell without holding the link. |
@@ -145,7 +146,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 12: a restore rolls back running VMs' settings](bug-12-restored-settings.md) | Fixed. |
 | [Bug 13: a late duplicate of a write undoes a later one](bug-13-late-duplicate.md) | Fixed. |
 | [Bug 14: a keeper's death kills its VM](bug-14-keeper-kills-vm.md) | Fixed in part. |
-| [Bug 15: a move commits a write that tracking has missed](bug-15-missed-write-committed.md) | Fixed in part. |
+| [Bug 15: a move commits a write that tracking has missed](bug-15-missed-write-committed.md) | Fixed in part. The rest is a stated limit. |
 | [Bug 16: a wipe loses stopped VMs](bug-16-wiped-stopped-vms.md) | Fixed. |
 | [Bug 17: `recover --resume` runs a domain beside one that libvirt has booted](bug-17-autostart-before-settling.md) | Fixed. |
 | [Bug 18: a `virsh` command in mid-copy runs on the sealed source](bug-18-commands-in-a-move.md) | Fixed. |
@@ -293,6 +294,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 160: a VM comes to a rack that its maintenance has called safe, once a cordon is lifted](bug-160-a-cordon-passes-for-a-seal.md) | Fixed. |
 | [Bug 161: after a wipe, a host is called safe before the store has its hold again](bug-161-safe-before-the-hold-is-back.md) | Fixed. |
 | [Bug 168: input is dropped or misread in silence](bug-168-one-strict-reader.md) | Fixed. |
+| [Bug 178: a move with a generous `max_silence` wastes passes, and misses its deadline](bug-178-passes-that-gain-nothing.md) | Fixed. |
 | [Bug 162: a destination's copy of a guest never finishes starting](bug-162-a-copy-that-never-starts.md) | Fixed. |
 | [Bugs 163, 166, 167 and 177: guests on other QEMUs, and under KVM](other-qemus.md) | Fixed. |
 | [Bug 188: SIGCONT overwrites QEMU's errno](bug-188-sigcont-overwrites-errno.md) | Fixed. |

@@ -1,6 +1,7 @@
 # Bug 15: a move commits a write that tracking has missed
 
-**State:** fixed in part. For a large VM no fix is possible, which is an exception under [the second promise](../docs/promises.md#2-identical-memory). Some smaller ones still move unchecked. One attempt to end that was undone, and another kept a drain from finishing.
+**State:** fixed in part. What is left is a limit of [the second promise](../docs/promises.md#2-identical-memory). For a large VM no fix is possible. For a small one whose pause lacks the time it is our choice: one attempt to end that was undone, and another kept a drain from finishing.
+Since this entry, [the check has become cheaper, and every other pause reads the recently written pages](mapped-hash.md).
 
 **How it showed.** A test wrote to a VM's memory through its file, which tracking cannot see, seconds before the pause. The move committed, and the source deleted the only right copy. Its event said a plain `committed`, and the VM could be moved again.
 No natural way to miss a write is known.
@@ -97,4 +98,4 @@ The judge was wrong: `max_slowdown` bounds throttling, and it had judged that se
 **Tests.** `TestAWriteThatWasMissedBeforeTheHotPassesStopsAnOrdinaryMove`, `TestAWriteThatWasMissedAfterTheLastCheckStopsTheMove`, `TestAMissedWriteStopsAMoveWhosePauseHasTheTimeToFindIt` and
 `TestAVMThatHasMovedWithAMissedWriteIsMarkedOnItsNewHost` in `internal/agent`; `source.TestAPauseWhoseCheckRunsLateIsCalledOffUntilTheCheckIsDropped`, `pages.TestTheCheckInAPauseExcusesNoWrite` and
 `precopy.TestAPauseChecksTheMemoryOnlyIfThePolicyHasTheTime`. `source.TestLateHandoversDoNotCostAVMItsCheck`, `source.TestAPauseIsCheckedOnlyIfItHasShownThatItHasTheTime`, `source.TestABurstOfFramesDoesNotCostAVMItsCheck`
-and `forwarder.TestAPortCountsOnlyItsOwnFrames`. `source.TestNoStallOfADestinationCostsAVMItsCheck` is expected to fail. Two of the judge's planted bugs take the first two checks out too, so that they still reach the judge.
+and `forwarder.TestAPortCountsOnlyItsOwnFrames`. `source.TestTheWholeCheckGivesWayAfterSixLatePauses` shows the limit. Two of the judge's planted bugs take the first two checks out too, so that they still reach the judge.

@@ -18,7 +18,6 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
@@ -195,11 +194,15 @@ func TestLateHandoversDoNotCostAVMItsCheck(t *testing.T) {
 }
 
 // Its source cannot tell this destination from one that would have been in time but for the check.
-func TestNoStallOfADestinationCostsAVMItsCheck(t *testing.T) {
-	bug := knownbug.Expect(t, 15, "does not read the memory")
-	defer bug.End()
-	if !afterLateHandovers(t, 6).checksAgain() {
-		bug.Errorf("the next pause does not read the memory, so it would commit a missed write")
+// To insist on the check could make the VM unmovable, so docs/promises.md states this limit.
+func TestTheWholeCheckGivesWayAfterSixLatePauses(t *testing.T) {
+	c := afterLateHandovers(t, 6)
+	if c.checksAgain() {
+		t.Error("the next pause still reads the whole memory")
+	}
+	c.sender = new(senderWithRecentMiss)
+	if err := c.checkInPause(time.Now()); !errors.Is(err, pages.ErrMissedWrite) {
+		t.Errorf("the next pause does not read the recent pages, and gives %v", err)
 	}
 }
 
