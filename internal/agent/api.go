@@ -243,13 +243,13 @@ func (a *api) Sequences(_ context.Context, req *connect.Request[agentv1.Sequence
 
 func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
 	var profiling sync.WaitGroup
-	var vms []*localvm.Copy
+	watches := map[*localvm.Copy]localvm.FrameWatch{}
 	for _, name := range req.Msg.Vms {
 		vm, err := a.vms.Find(name)
-		if err != nil || vm == nil || !vm.Spec().Hypervisor.Abilities().Moves() {
+		if err != nil || vm == nil || watches[vm] != nil || !vm.Spec().Hypervisor.Abilities().Moves() {
 			continue
 		}
-		vms = append(vms, vm)
+		watches[vm] = vm.WatchFrames()
 		profiling.Go(func() {
 			if err := a.sender.Profile(ctx, vm); err != nil {
 				vm.Log().Debug("cannot profile the VM", "error", err)
@@ -258,8 +258,10 @@ func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileR
 	}
 	profiling.Wait()
 	profiles := map[string]*agentv1.Profile{}
-	for _, vm := range vms {
+	for vm, watch := range watches {
+		frames := watch.EndNow()
 		if now := vm.State(); now.Gate == fleet.Running && now.Profile.Memory > 0 {
+			now.Profile.Frames = frames
 			profiles[vm.Spec().Name] = agentv1.ProfileOf(now.Profile)
 		}
 	}

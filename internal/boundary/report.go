@@ -62,6 +62,10 @@ func checkParts(name string, value reflect.Value) error {
 	switch value.Kind() {
 	case reflect.String:
 		value.SetString(printable(value.String()))
+	case reflect.Pointer:
+		if !value.IsNil() {
+			return checkValue(name, value.Elem())
+		}
 	case reflect.Struct:
 		for field, part := range value.Fields() {
 			if err := checkValue(name+"."+field.Name, part); err != nil {

@@ -92,6 +92,9 @@ func TestEveryTypeInAReportHasARule(t *testing.T) {
 		if value.Kind() == reflect.Slice {
 			value.Set(reflect.MakeSlice(value.Type(), 1, 1))
 			fill(value.Index(0))
+		} else if value.Kind() == reflect.Pointer {
+			value.Set(reflect.New(value.Type().Elem()))
+			fill(value.Elem())
 		} else if value.Kind() == reflect.Struct && value.Type() != reflect.TypeFor[time.Time]() {
 			for _, part := range value.Fields() {
 				fill(part)

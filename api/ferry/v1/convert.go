@@ -268,6 +268,7 @@ func AttemptOf(m fleet.Move, r trace.Report) *Attempt {
 		a.Rounds = append(a.Rounds, &Round{Sent: int64(round.Sent), Took: span(round.Took)})
 	}
 	a.Pause, a.CalledOff = pauseOf(r.Pause), pauseOf(r.CalledOff)
+	a.Frames = FramesOf(r.Frames)
 	return a
 }
 

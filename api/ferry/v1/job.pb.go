@@ -1541,8 +1541,11 @@ type Forecast struct {
 	// With the path to itself.
 	Time *durationpb.Duration `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
 	// As its clients will hear it: an emulated guest stays silent for a while after.
-	Pause         *durationpb.Duration `protobuf:"bytes,5,opt,name=pause,proto3" json:"pause,omitempty"`
-	Slowdown      float64              `protobuf:"fixed64,6,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
+	Pause    *durationpb.Duration `protobuf:"bytes,5,opt,name=pause,proto3" json:"pause,omitempty"`
+	Slowdown float64              `protobuf:"fixed64,6,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
+	// Set if the VM was behind its traffic while it was profiled: its port dropped frames, or one
+	// waited for longer than 100 ms or its `max_silence`.
+	Behind        *Frames `protobuf:"bytes,7,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1619,6 +1622,13 @@ func (x *Forecast) GetSlowdown() float64 {
 	return 0
 }
 
+func (x *Forecast) GetBehind() *Frames {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
+}
+
 // An Attempt is the source's account of one try at a move.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1652,7 +1662,10 @@ type Attempt struct {
 	MemoryCheck string `protobuf:"bytes,26,opt,name=memory_check,json=memoryCheck,proto3" json:"memory_check,omitempty"`
 	// If the job took the attempt over from a preparation: what that had sent, and for how
 	// long it had run. The other fields leave this out.
-	Ahead         *Round `protobuf:"bytes,20,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Ahead *Round `protobuf:"bytes,20,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// From the attempt's start, with any copying ahead, until the VM had taken the frames of its pause.
+	// Left out if the source did not measure it.
+	Frames        *Frames `protobuf:"bytes,40,opt,name=frames,proto3" json:"frames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1827,6 +1840,68 @@ func (x *Attempt) GetAhead() *Round {
 	return nil
 }
 
+func (x *Attempt) GetFrames() *Frames {
+	if x != nil {
+		return x.Frames
+	}
+	return nil
+}
+
+// Frames says how the frames for a VM fared at its port.
+type Frames struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many found the port full.
+	Dropped uint64 `protobuf:"varint,1,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// The longest that one waited on a host until the hypervisor took it, to within about 5 ms.
+	LongestWait   *durationpb.Duration `protobuf:"bytes,2,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Frames) Reset() {
+	*x = Frames{}
+	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Frames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Frames) ProtoMessage() {}
+
+func (x *Frames) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Frames.ProtoReflect.Descriptor instead.
+func (*Frames) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Frames) GetDropped() uint64 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *Frames) GetLongestWait() *durationpb.Duration {
+	if x != nil {
+		return x.LongestWait
+	}
+	return nil
+}
+
 // A Round is one pass over a VM's memory while it runs.
 type Round struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1838,7 +1913,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1925,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[13]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1938,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{13}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Round) GetSent() int64 {
@@ -1899,7 +1974,7 @@ type Pause struct {
 
 func (x *Pause) Reset() {
 	*x = Pause{}
-	mi := &file_api_ferry_v1_job_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1986,7 @@ func (x *Pause) String() string {
 func (*Pause) ProtoMessage() {}
 
 func (x *Pause) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_job_proto_msgTypes[14]
+	mi := &file_api_ferry_v1_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1999,7 @@ func (x *Pause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pause.ProtoReflect.Descriptor instead.
 func (*Pause) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{14}
+	return file_api_ferry_v1_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Pause) GetStop() *durationpb.Duration {
@@ -2112,7 +2187,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06within\x18\x0f \x01(\tR\x06within\x12\x19\n" +
 	"\bin_doubt\x18\x10 \x01(\bR\ainDoubt\x12)\n" +
 	"\x06domain\x18\x1e \x01(\v2\x11.ferry.v1.LibvirtR\x06domain\x12!\n" +
-	"\fmemory_check\x18\x1f \x01(\tR\vmemoryCheck\"\xd8\x01\n" +
+	"\fmemory_check\x18\x1f \x01(\tR\vmemoryCheck\"\x82\x02\n" +
 	"\bForecast\x12\x1d\n" +
 	"\n" +
 	"write_rate\x18\x01 \x01(\x01R\twriteRate\x12\x1b\n" +
@@ -2120,7 +2195,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12-\n" +
 	"\x04time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04time\x12/\n" +
 	"\x05pause\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05pause\x12\x1a\n" +
-	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\"\xf9\x04\n" +
+	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\x12(\n" +
+	"\x06behind\x18\a \x01(\v2\x10.ferry.v1.FramesR\x06behind\"\xa3\x05\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2143,7 +2219,11 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06digest\x18\x0f \x01(\x06R\x06digest\x12\x16\n" +
 	"\x06frozen\x18\x10 \x01(\x06R\x06frozen\x12!\n" +
 	"\fmemory_check\x18\x1a \x01(\tR\vmemoryCheck\x12%\n" +
-	"\x05ahead\x18\x14 \x01(\v2\x0f.ferry.v1.RoundR\x05ahead\"J\n" +
+	"\x05ahead\x18\x14 \x01(\v2\x0f.ferry.v1.RoundR\x05ahead\x12(\n" +
+	"\x06frames\x18( \x01(\v2\x10.ferry.v1.FramesR\x06frames\"`\n" +
+	"\x06Frames\x12\x18\n" +
+	"\adropped\x18\x01 \x01(\x04R\adropped\x12<\n" +
+	"\flongest_wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\vlongestWait\"J\n" +
 	"\x05Round\x12\x12\n" +
 	"\x04sent\x18\x01 \x01(\x03R\x04sent\x12-\n" +
 	"\x04took\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04took\"\xdf\x01\n" +
@@ -2166,7 +2246,7 @@ func file_api_ferry_v1_job_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_job_proto_rawDescData
 }
 
-var file_api_ferry_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_ferry_v1_job_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_ferry_v1_job_proto_goTypes = []any{
 	(*Order)(nil),                 // 0: ferry.v1.Order
 	(*Job)(nil),                   // 1: ferry.v1.Job
@@ -2181,78 +2261,82 @@ var file_api_ferry_v1_job_proto_goTypes = []any{
 	(*Task)(nil),                  // 10: ferry.v1.Task
 	(*Forecast)(nil),              // 11: ferry.v1.Forecast
 	(*Attempt)(nil),               // 12: ferry.v1.Attempt
-	(*Round)(nil),                 // 13: ferry.v1.Round
-	(*Pause)(nil),                 // 14: ferry.v1.Pause
-	nil,                           // 15: ferry.v1.Maintenance.HomesEntry
-	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 17: google.protobuf.Timestamp
-	(*Policy)(nil),                // 18: ferry.v1.Policy
-	(*Libvirt)(nil),               // 19: ferry.v1.Libvirt
+	(*Frames)(nil),                // 13: ferry.v1.Frames
+	(*Round)(nil),                 // 14: ferry.v1.Round
+	(*Pause)(nil),                 // 15: ferry.v1.Pause
+	nil,                           // 16: ferry.v1.Maintenance.HomesEntry
+	(*durationpb.Duration)(nil),   // 17: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
+	(*Policy)(nil),                // 19: ferry.v1.Policy
+	(*Libvirt)(nil),               // 20: ferry.v1.Libvirt
 }
 var file_api_ferry_v1_job_proto_depIdxs = []int32{
-	16, // 0: ferry.v1.Order.deadline:type_name -> google.protobuf.Duration
-	17, // 1: ferry.v1.Order.at:type_name -> google.protobuf.Timestamp
-	16, // 2: ferry.v1.Order.keep:type_name -> google.protobuf.Duration
-	18, // 3: ferry.v1.Order.policy:type_name -> ferry.v1.Policy
+	17, // 0: ferry.v1.Order.deadline:type_name -> google.protobuf.Duration
+	18, // 1: ferry.v1.Order.at:type_name -> google.protobuf.Timestamp
+	17, // 2: ferry.v1.Order.keep:type_name -> google.protobuf.Duration
+	19, // 3: ferry.v1.Order.policy:type_name -> ferry.v1.Policy
 	0,  // 4: ferry.v1.Job.order:type_name -> ferry.v1.Order
-	17, // 5: ferry.v1.Job.started:type_name -> google.protobuf.Timestamp
-	17, // 6: ferry.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	18, // 5: ferry.v1.Job.started:type_name -> google.protobuf.Timestamp
+	18, // 6: ferry.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	7,  // 7: ferry.v1.Job.plan:type_name -> ferry.v1.Plan
 	9,  // 8: ferry.v1.Job.progress:type_name -> ferry.v1.Progress
 	10, // 9: ferry.v1.Job.moves:type_name -> ferry.v1.Task
 	5,  // 10: ferry.v1.Job.interventions:type_name -> ferry.v1.Intervention
 	6,  // 11: ferry.v1.Job.samples:type_name -> ferry.v1.Sample
-	17, // 12: ferry.v1.Job.due:type_name -> google.protobuf.Timestamp
+	18, // 12: ferry.v1.Job.due:type_name -> google.protobuf.Timestamp
 	8,  // 13: ferry.v1.Job.holdup:type_name -> ferry.v1.Blocker
 	3,  // 14: ferry.v1.Job.preparation:type_name -> ferry.v1.Preparation
 	4,  // 15: ferry.v1.Job.copied_ahead:type_name -> ferry.v1.CopiedAhead
-	17, // 16: ferry.v1.Job.opens:type_name -> google.protobuf.Timestamp
+	18, // 16: ferry.v1.Job.opens:type_name -> google.protobuf.Timestamp
 	8,  // 17: ferry.v1.Job.at_risk:type_name -> ferry.v1.Blocker
-	16, // 18: ferry.v1.Job.clock_corrected:type_name -> google.protobuf.Duration
-	17, // 19: ferry.v1.Maintenance.created:type_name -> google.protobuf.Timestamp
-	17, // 20: ferry.v1.Maintenance.opens:type_name -> google.protobuf.Timestamp
-	17, // 21: ferry.v1.Maintenance.closes:type_name -> google.protobuf.Timestamp
-	15, // 22: ferry.v1.Maintenance.homes:type_name -> ferry.v1.Maintenance.HomesEntry
-	17, // 23: ferry.v1.Preparation.begins:type_name -> google.protobuf.Timestamp
-	17, // 24: ferry.v1.Preparation.ready:type_name -> google.protobuf.Timestamp
-	17, // 25: ferry.v1.Preparation.answered:type_name -> google.protobuf.Timestamp
-	17, // 26: ferry.v1.Preparation.expires:type_name -> google.protobuf.Timestamp
-	16, // 27: ferry.v1.Preparation.drain_estimate:type_name -> google.protobuf.Duration
-	16, // 28: ferry.v1.CopiedAhead.copied_for:type_name -> google.protobuf.Duration
-	16, // 29: ferry.v1.CopiedAhead.refreshed_for:type_name -> google.protobuf.Duration
+	17, // 18: ferry.v1.Job.clock_corrected:type_name -> google.protobuf.Duration
+	18, // 19: ferry.v1.Maintenance.created:type_name -> google.protobuf.Timestamp
+	18, // 20: ferry.v1.Maintenance.opens:type_name -> google.protobuf.Timestamp
+	18, // 21: ferry.v1.Maintenance.closes:type_name -> google.protobuf.Timestamp
+	16, // 22: ferry.v1.Maintenance.homes:type_name -> ferry.v1.Maintenance.HomesEntry
+	18, // 23: ferry.v1.Preparation.begins:type_name -> google.protobuf.Timestamp
+	18, // 24: ferry.v1.Preparation.ready:type_name -> google.protobuf.Timestamp
+	18, // 25: ferry.v1.Preparation.answered:type_name -> google.protobuf.Timestamp
+	18, // 26: ferry.v1.Preparation.expires:type_name -> google.protobuf.Timestamp
+	17, // 27: ferry.v1.Preparation.drain_estimate:type_name -> google.protobuf.Duration
+	17, // 28: ferry.v1.CopiedAhead.copied_for:type_name -> google.protobuf.Duration
+	17, // 29: ferry.v1.CopiedAhead.refreshed_for:type_name -> google.protobuf.Duration
 	12, // 30: ferry.v1.CopiedAhead.not_identical:type_name -> ferry.v1.Attempt
-	17, // 31: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
-	16, // 32: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
-	16, // 33: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
-	16, // 34: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
+	18, // 31: ferry.v1.Intervention.at:type_name -> google.protobuf.Timestamp
+	17, // 32: ferry.v1.Sample.at:type_name -> google.protobuf.Duration
+	17, // 33: ferry.v1.Plan.estimate:type_name -> google.protobuf.Duration
+	17, // 34: ferry.v1.Plan.wire_bound:type_name -> google.protobuf.Duration
 	8,  // 35: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
-	16, // 36: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
+	17, // 36: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
 	8,  // 37: ferry.v1.Plan.unmanaged:type_name -> ferry.v1.Blocker
-	16, // 38: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	17, // 38: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
 	11, // 39: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
 	12, // 40: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
-	17, // 41: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
-	18, // 42: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
-	19, // 43: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
-	16, // 44: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	16, // 45: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	17, // 46: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	16, // 47: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	16, // 48: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	13, // 49: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	14, // 50: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	14, // 51: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
-	13, // 52: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
-	16, // 53: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	16, // 54: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	16, // 55: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	16, // 56: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	16, // 57: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	18, // 41: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
+	19, // 42: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
+	20, // 43: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
+	17, // 44: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	17, // 45: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	13, // 46: ferry.v1.Forecast.behind:type_name -> ferry.v1.Frames
+	18, // 47: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	17, // 48: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	17, // 49: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	14, // 50: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	15, // 51: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	15, // 52: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
+	14, // 53: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
+	13, // 54: ferry.v1.Attempt.frames:type_name -> ferry.v1.Frames
+	17, // 55: ferry.v1.Frames.longest_wait:type_name -> google.protobuf.Duration
+	17, // 56: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	17, // 57: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	17, // 58: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	17, // 59: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	17, // 60: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }
@@ -2267,7 +2351,7 @@ func file_api_ferry_v1_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_job_proto_rawDesc), len(file_api_ferry_v1_job_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2727,8 +2727,11 @@ type Profile struct {
 	// How many times zstd shrinks the memory, and how many cores the host may spend on compressing.
 	CompressionRatio float64 `protobuf:"fixed64,10,opt,name=compression_ratio,json=compressionRatio,proto3" json:"compression_ratio,omitempty"`
 	CompressionCores float64 `protobuf:"fixed64,11,opt,name=compression_cores,json=compressionCores,proto3" json:"compression_cores,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How the VM's frames fared at its port while it was measured.
+	DroppedFrames uint32 `protobuf:"varint,12,opt,name=dropped_frames,json=droppedFrames,proto3" json:"dropped_frames,omitempty"`
+	LongestWaitNs int64  `protobuf:"varint,13,opt,name=longest_wait_ns,json=longestWaitNs,proto3" json:"longest_wait_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Profile) Reset() {
@@ -2834,6 +2837,20 @@ func (x *Profile) GetCompressionRatio() float64 {
 func (x *Profile) GetCompressionCores() float64 {
 	if x != nil {
 		return x.CompressionCores
+	}
+	return 0
+}
+
+func (x *Profile) GetDroppedFrames() uint32 {
+	if x != nil {
+		return x.DroppedFrames
+	}
+	return 0
+}
+
+func (x *Profile) GetLongestWaitNs() int64 {
+	if x != nil {
+		return x.LongestWaitNs
 	}
 	return 0
 }
@@ -4273,7 +4290,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bprofiles\x18\x01 \x03(\v2-.ferry.agent.v1.ProfileResponse.ProfilesEntryB\x0f\xbaH\f\x9a\x01\t\x10\x80 \"\x04r\x02(@R\bprofiles\x1aT\n" +
 	"\rProfilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xd0\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xbd\x05\n" +
 	"\aProfile\x12(\n" +
 	"\x06memory\x18\x01 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x10(\x80 R\x06memory\x12*\n" +
 	"\bnon_zero\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
@@ -4293,7 +4310,10 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"long_curve\x18\t \x03(\v2\x17.ferry.agent.v1.WrittenB\b\xbaH\x05\x92\x01\x02\x10 R\tlongCurve\x12D\n" +
 	"\x11compression_ratio\x18\n" +
 	" \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00\x00\x00\x00\x00 @)\x00\x00\x00\x00\x00\x00\x00\x00R\x10compressionRatio\x12D\n" +
-	"\x11compression_cores\x18\v \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00\x00\x00\x00\x00\x90@)\x00\x00\x00\x00\x00\x00\x00\x00R\x10compressionCores\"\x94\x02\n" +
+	"\x11compression_cores\x18\v \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00\x00\x00\x00\x00\x90@)\x00\x00\x00\x00\x00\x00\x00\x00R\x10compressionCores\x122\n" +
+	"\x0edropped_frames\x18\f \x01(\rB\v\xbaH\b*\x06\x18\xff\xff\xff\xff\aR\rdroppedFrames\x127\n" +
+	"\x0flongest_wait_ns\x18\r \x01(\x03B\x0f\xbaH\f\"\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\rlongestWaitNs\"\x94\x02\n" +
 	"\x06Bursts\x12&\n" +
 	"\x06for_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\x05forNs\x12*\n" +

@@ -1,6 +1,7 @@
 package agentv1
 
 import (
+	"math"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -13,6 +14,7 @@ func ProfileOf(p precopy.Profile) *Profile {
 		Memory: int64(p.Memory), NonZero: int64(p.NonZero), Channels: int32(p.Channels),
 		Changed: p.Changed, DevicesNs: int64(p.Devices), WarmUpNs: int64(p.WarmUp),
 		CompressionRatio: p.Compression.Ratio, CompressionCores: p.Compression.Cores,
+		DroppedFrames: uint32(min(p.Frames.Dropped, math.MaxInt32)), LongestWaitNs: int64(p.Frames.LongestWait),
 	}
 	for _, point := range p.Curve {
 		msg.Curve = append(msg.Curve, &Written{WithinNs: int64(point.Within), Bytes: int64(point.Written)})
@@ -35,6 +37,7 @@ func (msg *Profile) Precopy() precopy.Profile {
 		Memory: fleet.Bytes(msg.GetMemory()), NonZero: fleet.Bytes(msg.GetNonZero()), Channels: int(msg.GetChannels()),
 		Changed: msg.GetChanged(), Devices: time.Duration(msg.GetDevicesNs()), WarmUp: time.Duration(msg.GetWarmUpNs()),
 		Compression: precopy.Compression{Ratio: msg.GetCompressionRatio(), Cores: msg.GetCompressionCores()},
+		Frames:      fleet.Frames{Dropped: uint64(msg.GetDroppedFrames()), LongestWait: time.Duration(msg.GetLongestWaitNs())},
 	}
 	for _, point := range msg.GetCurve() {
 		p.Curve = append(p.Curve, precopy.Point{Within: time.Duration(point.WithinNs), Written: fleet.Bytes(point.Bytes)})

@@ -189,6 +189,7 @@ func (m *move) do(action handover.Action) error {
 	case handover.Tell:
 		m.tell(action.Word)
 		if action.Word == handover.Resumed {
+			go m.tellOfFrames(m.link)
 			m.reached(trace.Event{Phase: trace.Resumed})
 		}
 		return nil

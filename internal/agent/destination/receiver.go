@@ -119,7 +119,7 @@ func (r *Receiver) serveConn(socket net.Conn) {
 			giveSlotBack()
 			conn.ExpectDevices()
 			defer m.sourceHungUp()
-			link.Send(stream.Message{Ready: true, Reused: m.reused})
+			link.Send(stream.Message{Ready: true, Reused: m.reused, CountsFrames: true})
 		}
 	}
 	for message := range link.In {

@@ -29,3 +29,10 @@ const (
 // listedDiscards is how many discarded moves a status names. It is several times the VMs of a
 // host. The outcome of a move that has dropped off the list waits for its source.
 const listedDiscards = 128
+
+// catchUpTimeout is how long a move's report waits for the guest to take the frames of its pause. It is
+// five times the default max_silence, and is all that a hung guest adds to its move.
+const catchUpTimeout = 250 * time.Millisecond
+
+// redirectTime is how soon after the resume the first frames of the pause are taken to have arrived. It is a guess.
+const redirectTime = 5 * time.Millisecond

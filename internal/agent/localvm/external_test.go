@@ -79,3 +79,7 @@ func TestADeletedGatewayIsNotConnectedFromARestoredRecord(t *testing.T) {
 		}
 	}
 }
+
+func (*gatewayWire) Watch(int) func(context.Context) fleet.Frames {
+	return func(context.Context) fleet.Frames { return fleet.Frames{} }
+}

@@ -76,6 +76,7 @@ type Port interface {
 	Redirect() error                 // pass waiting and later packets to the VM's new host
 	Allow(virtual fleet.Addrs) error // let the VM hold these addresses, and no others but its own
 	Delivered() uint64               // counts the frames that the port has been given
+	Watch(hypervisor int) (end func(context.Context) fleet.Frames)
 	InterfaceRemoved() bool
 	Close() error
 }

@@ -45,6 +45,7 @@ type Outbound struct {
 	peer       *peer
 	progress   progress
 	profiler   profiler
+	frames     localvm.FrameWatch // nil until the move runs
 	requests   chan operatorRequest
 	stats      trace.Report // filled in as the move goes
 	redirected time.Time    // when the VM's packets began to follow it
@@ -76,6 +77,7 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Outbound {
 
 // run is a whole move, as its source sees it.
 func (m *Outbound) run() (trace.Outcome, error) {
+	m.frames = m.vm.WatchFrames()
 	m.reached(trace.Event{Phase: trace.Staging})
 	if err := m.checkMovable(); err != nil {
 		return m.abort(err)
@@ -291,6 +293,7 @@ func (m *Outbound) report(outcome trace.Outcome, reason error) {
 		m.giveUp(errors.New("the move has ended"))
 		report := m.stats
 		report.Outcome, report.Took = outcome, time.Since(report.Started)
+		report.Frames = m.countFrames(outcome)
 		now, _ := m.progress.read()
 		report.Ahead = now.Ahead
 		report.Comparisons = now.Comparisons

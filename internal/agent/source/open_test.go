@@ -151,3 +151,7 @@ func everyStory(swaps int) (stories [][]fate) {
 }
 
 func (*slowLedger) HearRevocation(context.Context, pki.Peer) error { return nil }
+
+func (noNetwork) Watch(int) func(context.Context) fleet.Frames {
+	return func(context.Context) fleet.Frames { return fleet.Frames{} }
+}

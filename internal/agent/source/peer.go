@@ -26,6 +26,8 @@ type peer struct {
 	lookedUp atomic.Pointer[fleet.Host] // see lookUp
 
 	reused bool // the destination's copy holds what an earlier move had sent
+
+	countsFramesOn *stream.Link // nil unless the destination has promised the figures of its port
 }
 
 // call opens a new link to the destination, without waiting for it to connect.
@@ -73,6 +75,9 @@ func (p *peer) awaitStaged(ctx context.Context) error {
 	case answer, ok := <-p.link.In:
 		if ok && answer.Ready {
 			p.reused = answer.Reused
+			if answer.CountsFrames {
+				p.countsFramesOn = p.link
+			}
 			return nil
 		}
 		if ok {

@@ -94,6 +94,10 @@ const (
 	// settle within 5ms, and the wait keeps the hashing away from their pause.
 	checkAfter = 250 * time.Millisecond
 
+	// framesTimeout is how long a source waits for the figures of the destination's port. It outlasts the
+	// destination's own wait for its guest.
+	framesTimeout = 500 * time.Millisecond
+
 	// missedWriteTimeout is how long a source tries to tell the destination that the check has failed.
 	missedWriteTimeout = 5 * time.Second
 

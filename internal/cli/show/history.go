@@ -181,6 +181,9 @@ func attempt(w io.Writer, a *ferryv1.Attempt, queued time.Duration) {
 	if a.Pauses > 1 {
 		fmt.Fprintf(w, "  %s would have exceeded max_silence, so the VM was resumed and copying went on\n", Count(int(a.Pauses-1), "earlier pause"))
 	}
+	if a.Frames != nil {
+		fmt.Fprintf(w, "  at the VM's port: %s\n", frameFigures(a.Frames.Fleet()))
+	}
 	if a.Throttle > 0 {
 		fmt.Fprintf(w, "  the VM was throttled by up to %s, so that the copy could keep up with its writes\n", share(a.Throttle))
 	}

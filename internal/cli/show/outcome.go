@@ -38,6 +38,7 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 		replaced(w, job)
 		beyondPolicy(w, job)
 		costs(w, job)
+		frameCosts(w, job)
 		differences(w, inState(job, ferryv1.Committed))
 		copiedAhead(w, job)
 		leftBehind(w, job)
@@ -344,6 +345,7 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 	}
 	replaced(w, job)
 	plannedDrain(w, job)
+	alreadyBehind(w, job)
 	if job.Order.At == nil { // a schedule's is part of its plan
 		atRisk(w, job)
 	}

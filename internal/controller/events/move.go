@@ -201,6 +201,10 @@ func outcomeEvent(notice *ferryv1.Event, report trace.Report) *ferryv1.Event {
 	details := maps.Clone(notice.Details)
 	delete(details, "max_silence")
 	delete(details, permitDetail)
+	if frames := report.Frames; frames != nil {
+		details["dropped"] = strconv.FormatUint(frames.Dropped, 10)
+		details["longest_wait"] = frames.LongestWait.Round(time.Millisecond).String()
+	}
 	if report.Pause.Total > 0 {
 		details["pause"] = report.Pause.Total.Round(time.Microsecond).String()
 	}

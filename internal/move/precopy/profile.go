@@ -43,6 +43,9 @@ type Profile struct {
 
 	// WarmUp is how long it stays silent on a new host, after its pause has ended.
 	WarmUp time.Duration
+
+	// Frames is how its traffic fared while it was measured.
+	Frames fleet.Frames
 }
 
 // A Point says how much distinct memory a VM writes within some time.

@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/peerclock"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -38,6 +40,10 @@ type Message struct {
 	// Rewritten, with the word Ready, lists the pages that the destination's hypervisor has
 	// written to. The source must send them again.
 	Rewritten []uint32 `json:"rewritten,omitzero"`
+
+	// CountsFrames, with Ready, promises a message with Frames on this link once the VM has resumed.
+	CountsFrames bool          `json:"counts_frames,omitzero"`
+	Frames       *fleet.Frames `json:"frames,omitzero"`
 
 	// Withdrawn means that the source has given the move up, and that no other is expected to follow.
 	Withdrawn bool `json:"withdrawn,omitzero"`
@@ -81,6 +87,9 @@ type Link struct {
 	// In delivers what is heard, and is closed after the link has broken.
 	In <-chan Message
 
+	// Frames delivers the first Message.Frames, which In does not, and is closed with In.
+	Frames chan fleet.Frames
+
 	made   time.Time
 	out    chan Message
 	broken context.Context
@@ -94,10 +103,11 @@ type Link struct {
 // NewLink returns at once, with a link over whatever connect returns.
 func NewLink(ctx context.Context, connect func(context.Context) (*Conn, error)) *Link {
 	in := make(chan Message, maxQueued)
-	l := &Link{In: in, made: time.Now(), out: make(chan Message, maxQueued), retimed: make(chan struct{}, 1)}
+	l := &Link{In: in, Frames: make(chan fleet.Frames, 1), made: time.Now(), out: make(chan Message, maxQueued), retimed: make(chan struct{}, 1)}
 	l.broken, l.fail = context.WithCancelCause(ctx)
 	go func() {
 		defer close(in)
+		defer close(l.Frames)
 		c, err := connect(l.broken)
 		if err != nil {
 			l.fail(err)
@@ -197,6 +207,12 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 			return err
 		case m.Patient != nil:
 			l.retime(*m.Patient)
+			continue
+		case m.Frames != nil:
+			if len(l.Frames) == 0 {
+				// The controller would refuse this host's whole report for an absurd figure from the other host.
+				l.Frames <- fleet.Frames{Dropped: min(m.Frames.Dropped, math.MaxUint32), LongestWait: min(m.Frames.LongestWait, time.Hour)}
+			}
 			continue
 		case !m.Ready && !m.Withdrawn && !m.PauseIsNear && !m.MissedWrite && m.Disk == nil && m.Word == "" && m.Reason == "":
 			continue

@@ -79,6 +79,8 @@ type Forwarder struct {
 	hasChecksumLink bool
 
 	porting sync.Mutex // keeps two copies of one VM from racing for its entry
+
+	watcher watcher
 }
 
 // Open starts forwarding for the host with that address, or takes over from an
@@ -100,6 +102,10 @@ func (f *Forwarder) open() (err error) {
 		return err
 	}
 	if f.packets, err = openPacketSocket(); err != nil {
+		return err
+	}
+	f.watcher.watches = map[*watch]bool{}
+	if f.watcher.devices, err = os.Open("/proc/thread-self/net/dev"); err != nil {
 		return err
 	}
 	if f.tunnel, err = openTunnel(f.links); err != nil {
@@ -163,6 +169,7 @@ func (f *Forwarder) Close() error {
 		f.links.Close()
 	}
 	f.packets.Close()
+	f.watcher.devices.Close()
 	f.firewall.close()
 	return f.kernel.Close()
 }

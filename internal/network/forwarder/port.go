@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
@@ -24,6 +25,10 @@ type Port struct {
 	f       *Forwarder
 	nic     fleet.NIC
 	ifindex uint32
+	name    string
+
+	expected   atomic.Bool // from Expect until the next Watch
+	redirected atomic.Bool
 
 	handOverForeign func() error // nil unless the port is of another process's TAP
 
@@ -122,7 +127,7 @@ func (f *Forwarder) connect(nic fleet.NIC, link netlink.Link, tap *os.File) (*Po
 	if !nic.IP.Is4() {
 		return nil, fmt.Errorf("connect %s: its address %s is not IPv4", nic.MAC, nic.IP)
 	}
-	p := &Port{f: f, nic: nic, ifindex: uint32(link.Attrs().Index), tap: noTAP}
+	p := &Port{f: f, nic: nic, ifindex: uint32(link.Attrs().Index), name: link.Attrs().Name, tap: noTAP}
 	err := errors.Join(f.openChecksumLink(), f.links.LinkSetGroup(link, portGroup), f.links.LinkSetMTU(link, nic.Network.OrDefault().MTU),
 		f.joinTenant(nic.VNI, p.ifindex), p.describe(), p.beginCount(), p.setGuest(false))
 	if err == nil {
@@ -160,6 +165,7 @@ func (p *Port) Expect(source netip.Addr) error {
 	if err := p.f.kernel.CameFrom.Put(p.ifindex, hostNumber(source)); err != nil {
 		return fmt.Errorf("note where %s comes from: %w", p.nic.MAC, err)
 	}
+	p.expected.Store(true)
 	return p.receive(hostNumber(source))
 }
 
@@ -171,6 +177,7 @@ func (p *Port) receive(onlyFrom uint32) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.stopSweeping()
+	p.redirected.Store(false)
 	if err := errors.Join(p.setGuest(false), p.claim(onlyFrom)); err != nil {
 		return fmt.Errorf("open the port of %s: %w", p.nic.MAC, err)
 	}

@@ -15,6 +15,7 @@ func (p *Port) Redirect() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.stopSweeping()
+	p.redirected.Store(true)
 
 	// The port goes on queueing until it is empty, so that a frame that arrives
 	// meanwhile cannot overtake those that wait.

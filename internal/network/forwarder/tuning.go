@@ -16,6 +16,11 @@ const (
 	firstSweep = 100 * time.Microsecond
 	lastSweep  = time.Second
 
+	// watchInterval is how often the counters of watched ports are read, and so by how much a wait may be
+	// understated. A wait is followed through maxArrivals readings with new frames, which is 20 s or more.
+	watchInterval = 5 * time.Millisecond
+	maxArrivals   = 4096
+
 	// maxMembers is the most routes that a tenant may have here and still use broadcast and multicast.
 	// It has room for deleted VMs whose tombstones come after their successors' routes.
 	maxMembers = fleet.MaxBroadcastVMs + 512

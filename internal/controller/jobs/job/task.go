@@ -183,6 +183,9 @@ func (t *Task) RecordForecast() {
 		WriteRate: float64(t.Profile().WriteRate()), PathRate: float64(c.Path), Bytes: int64(c.Bytes()),
 		Time: durationpb.New(c.Time), Pause: durationpb.New(c.Silence), Slowdown: c.Slowdown,
 	}
+	if frames := t.Profile().Frames; frames.Dropped > 0 || frames.LongestWait > min(t.VM.Policy.MaxSilence, behindAfter) {
+		t.forecast.Behind = ferryv1.FramesOf(&frames)
+	}
 }
 
 // RecordAttempt adds an attempt that has ended to the job's report. A drain may try

@@ -138,3 +138,7 @@ const (
 
 // maxStoppedRefusals is how many hosts a drain asks to take a stopped VM, one after another, before it leaves the VM where it is. It is a guess.
 const maxStoppedRefusals = 64
+
+// A VM is behind its traffic once a frame has waited for behindAfter, whatever its max_silence: a
+// profile is too short to see a much longer wait. It is a guess.
+const behindAfter = 100 * time.Millisecond
