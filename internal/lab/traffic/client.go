@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/system/cores"
 	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
@@ -206,17 +207,6 @@ func sleepUntil(t time.Time) {
 
 // pinToCores confines the calling thread to one of so many parts of its cores.
 func pinToCores(part, parts int) {
-	var all, own unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &all); err != nil {
-		return
-	}
-	for core, seen, count := 0, 0, all.Count(); seen < count; core++ {
-		if all.IsSet(core) {
-			if seen*parts/count == part {
-				own.Set(core)
-			}
-			seen++
-		}
-	}
-	unix.SchedSetaffinity(0, &own) // if this fails, only the cover is lost
+	all := cores.Of(0)
+	cores.Pin(0, all[part*len(all)/parts:(part+1)*len(all)/parts])
 }

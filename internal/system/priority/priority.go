@@ -19,7 +19,7 @@ import (
 func SetRealtime() { SetProcessRealtime(os.Getpid()) }
 
 // SetProcessRealtime is SetRealtime for another process.
-func SetProcessRealtime(pid int) { eachThread(pid, SetThreadRealtime) }
+func SetProcessRealtime(pid int) { EachThread(pid, SetThreadRealtime) }
 
 // SetThreadRealtime is SetRealtime for one thread: the caller's, if id is 0.
 func SetThreadRealtime(id int) {
@@ -30,7 +30,7 @@ func SetThreadRealtime(id int) {
 func ResetThread() { setThreadNice(0, ordinaryNice) }
 
 // ResetProcess undoes SetProcessRealtime.
-func ResetProcess(pid int) { eachThread(pid, func(id int) { setThreadNice(id, ordinaryNice) }) }
+func ResetProcess(pid int) { EachThread(pid, func(id int) { setThreadNice(id, ordinaryNice) }) }
 
 // SetLowLatency gives this process a large weight and short time slices, so that
 // it runs soon after it wakes. It is for a daemon that also does long work, which
@@ -38,7 +38,7 @@ func ResetProcess(pid int) { eachThread(pid, func(id int) { setThreadNice(id, or
 func SetLowLatency() {
 	lowLatency.Store(true)
 	setGroupNice(lowLatencyNice)
-	eachThread(os.Getpid(), setThreadLowLatency)
+	EachThread(os.Getpid(), setThreadLowLatency)
 }
 
 // lowLatency is whether SetLowLatency has been called.
@@ -57,7 +57,7 @@ func ResetWeight(pid int) { setProcessNice(pid, ordinaryNice) }
 
 func setProcessNice(pid, nice int) {
 	setGroupNice(nice)
-	eachThread(pid, func(id int) { setThreadNice(id, nice) })
+	EachThread(pid, func(id int) { setThreadNice(id, nice) })
 }
 
 func setThreadNice(id, nice int) {
@@ -66,8 +66,9 @@ func setThreadNice(id, nice int) {
 
 func setScheduling(thread int, attr unix.SchedAttr) { _ = unix.SchedSetAttr(thread, &attr, 0) }
 
-// eachThread goes round twice, to catch a thread that was being created the first time.
-func eachThread(pid int, do func(id int)) {
+// EachThread calls do for every thread of a process. It goes round twice, to catch a thread
+// that was being created the first time.
+func EachThread(pid int, do func(id int)) {
 	for range 2 {
 		for _, id := range threads(pid) {
 			do(id)
