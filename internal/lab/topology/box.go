@@ -77,7 +77,7 @@ func (b *box) plugIn(mtu int, oneQueue bool) error {
 	}
 	b.cable, c.oneQueue = c, oneQueue
 	if b.node != nil {
-		if err := errors.Join(c.below.assign(*b.node), c.below.followSenders(usableCPUs())); err != nil {
+		if err := errors.Join(c.below.assign(*b.node), c.below.steer(steer)); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/cores"
 )
 
 const (
@@ -45,11 +46,11 @@ type cable struct {
 
 // connect lays an unshaped cable from below's NIC to a new port of above.
 func connect(below, above *Namespace, portName string, mtu int, steer bool) (*cable, error) {
-	steering := "core/rps_default_mask=0"
+	mask := "core/rps_default_mask=0"
 	if steer {
-		steering = "core/rps_default_mask=" + cpuMask(usableCPUs())
+		mask = "core/rps_default_mask=" + cpuMask(cores.Of(0))
 	}
-	if err := errors.Join(below.set(steering), above.set(steering)); err != nil {
+	if err := errors.Join(below.set(mask), above.set(mask)); err != nil {
 		return nil, fmt.Errorf("turn on receive packet steering: %w", err)
 	}
 	veth := &netlink.Veth{
@@ -152,7 +153,7 @@ func plug(guest, host *Namespace, name string, nic fleet.NIC) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(host.bringUp(outside), guest.bringUp(inside)); err != nil {
+	if err := errors.Join(steerAsClient(nic.MAC), host.bringUp(outside), guest.bringUp(inside)); err != nil {
 		return err
 	}
 	network := nic.Network.OrDefault()

@@ -1,14 +1,17 @@
 package topology
 
 import (
+	"errors"
 	"fmt"
-	"math"
 	"strings"
+	"sync"
 
 	"github.com/cilium/ebpf"
-	"github.com/cilium/ebpf/asm"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/cores"
 )
 
 // Whichever CPU runs a port's queue would also deliver its packets, which
@@ -20,20 +23,13 @@ import (
 // stamps each with the one that picks the CPU which sent it. Only pages are
 // steered by flow: they wait in queues, and are sent from whichever CPU hears an
 // acknowledgement.
+//
+// A busy VM is the exception, since no real switch takes time from a VM's core. Its packets
+// detour through their NIC's receiving side to another CPU, called their lane, which runs the
+// shapers. Pages keep off that lane, and off the VM's core unless they are for the VM's own host.
 
-// usableCPUs lists those that the lab may use, or none if there are too many to list.
-func usableCPUs() (cpus []int) {
-	var set unix.CPUSet
-	if unix.SchedGetaffinity(0, &set) != nil {
-		return nil
-	}
-	for cpu := 0; len(cpus) < set.Count(); cpu++ {
-		if set.IsSet(cpu) {
-			cpus = append(cpus, cpu)
-		}
-	}
-	return cpus
-}
+//go:generate go tool bpf2go -target bpfel -output-stem steer steering steer.c -- -mcpu=v3 -Wall -Werror -I/usr/include/x86_64-linux-gnu
+//go:generate sh -c "sha256sum steer.c steer_bpfel.go steer_bpfel.o >steer.sha256"
 
 // cpuMask writes CPUs as the kernel reads them: words of 32 bits in hexadecimal,
 // the highest first.
@@ -52,20 +48,51 @@ func cpuMask(cpus []int) string {
 	return strings.Join(text, ",")
 }
 
-// followSenders stamps the packets that leave by p.
-func (p port) followSenders(cpus []int) error {
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: "follow_sender", Type: ebpf.SchedCLS, Instructions: stamp(cpus)})
+// steering is shared by all of this process's nodes, as its CPUs are.
+var steering = sync.OnceValues(func() (*steeringObjects, error) {
+	spec, err := loadSteering()
 	if err != nil {
-		return fmt.Errorf("load the program that steers packets: %w", err)
+		return nil, err
 	}
-	defer program.Close()
+	cpus := cores.Of(0)
+	var places [1024]uint16 // MAX_CPUS, and all that a unix.CPUSet holds
+	for place, cpu := range cpus {
+		places[cpu] = uint16(place)
+	}
+	objects := new(steeringObjects)
+	err = errors.Join(
+		spec.Variables["cpus"].Set(uint32(max(len(cpus), 1))),
+		spec.Variables["place_of_cpu"].Set(places),
+		spec.Variables["window_ns"].Set(uint64(busyWindow)),
+		spec.Variables["busy_packets"].Set(uint32(busyPackets)),
+		spec.Variables["claim_ns"].Set(uint64(coreClaim)),
+		spec.LoadAndAssign(objects, nil),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("load the programs that steer packets: %w", err)
+	}
+	return objects, nil
+})
+
+// steer chooses a CPU for each packet that leaves a node by p.
+func (p port) steer(shaped bool) error {
+	programs, err := steering()
+	if err != nil {
+		return err
+	}
 	index := p.link.Attrs().Index
-	err = p.ns.netlink.QdiscReplace(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_CLSACT}})
-	if err == nil {
-		err = p.ns.netlink.FilterAdd(&netlink.BpfFilter{
-			FilterAttrs: netlink.FilterAttrs{LinkIndex: index, Parent: netlink.HANDLE_MIN_EGRESS, Priority: 1, Protocol: unix.ETH_P_IP},
+	attach := func(hook uint32, priority uint16, program *ebpf.Program) error {
+		return p.ns.netlink.FilterAdd(&netlink.BpfFilter{
+			FilterAttrs: netlink.FilterAttrs{LinkIndex: index, Parent: hook, Priority: priority, Protocol: unix.ETH_P_IP},
 			Fd:          program.FD(), DirectAction: true,
 		})
+	}
+	const first, last = 1, 0 // given zero, the kernel leaves room for other filters in front
+	err = p.ns.netlink.QdiscReplace(&netlink.Clsact{QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Handle: netlink.MakeHandle(0xffff, 0), Parent: netlink.HANDLE_CLSACT}})
+	if err == nil && shaped {
+		err = errors.Join(attach(netlink.HANDLE_MIN_INGRESS, last, programs.EndDetour), attach(netlink.HANDLE_MIN_EGRESS, first, programs.LeaveShaped))
+	} else if err == nil {
+		err = attach(netlink.HANDLE_MIN_EGRESS, first, programs.LeaveUnshaped)
 	}
 	if err != nil {
 		return fmt.Errorf("steer the packets of %s: %w", p.link.Attrs().Name, err)
@@ -73,26 +100,11 @@ func (p port) followSenders(cpus []int) error {
 	return nil
 }
 
-// stamp is the program. The kernel cuts the range of hashes into equal parts, one
-// for each CPU of the mask.
-func stamp(cpus []int) asm.Instructions {
-	const tos, carryOn = 14 + 1, -1 // its place in a frame; TC_ACT_UNSPEC
-	program := asm.Instructions{
-		asm.Mov.Reg(asm.R6, asm.R1),
-		asm.LoadAbs(tos, asm.Byte),
-		asm.And.Imm(asm.R0, dscpBits),
-		asm.JNE.Imm(asm.R0, 0, "done"),
-		asm.FnGetSmpProcessorId.Call(),
+// steerAsClient has a client carry its own packets through the switches, however many it sends.
+func steerAsClient(mac fleet.MAC) error {
+	programs, err := steering()
+	if err != nil {
+		return err
 	}
-	part := math.MaxUint32 / uint32(max(len(cpus), 1))
-	for i, cpu := range cpus {
-		program = append(program, asm.Mov.Imm32(asm.R2, int32(part*uint32(i)+part/2)), asm.JEq.Imm(asm.R0, int32(cpu), "stamp"))
-	}
-	return append(program,
-		asm.Mov.Imm32(asm.R2, 1), // a CPU outside the mask
-		asm.Mov.Reg(asm.R1, asm.R6).WithSymbol("stamp"),
-		asm.FnSetHash.Call(),
-		asm.Mov.Imm(asm.R0, carryOn).WithSymbol("done"),
-		asm.Return(),
-	)
+	return programs.Senders.Put(mac[:], steeringSender{IsClient: 1})
 }

@@ -13,6 +13,14 @@ const (
 	burstTime = time.Millisecond
 )
 
+// A VM is busy while it sends busyPackets in each busyWindow. Below that, the switches take under a
+// sixth of its core. A core is free again coreClaim after the VM's last packet from it.
+const (
+	busyWindow  = 100 * time.Millisecond
+	busyPackets = 800
+	coreClaim   = 10 * time.Millisecond
+)
+
 // These are an Arbiter's, and are guesses. journal/separate-machines.md has how
 // well they held an uplink to its rate.
 const (

@@ -1,0 +1,164 @@
+//go:build ignore
+
+// The programs on a node's NIC that choose which CPU carries a packet through the lab's
+// switches. steer.go says why.
+
+#include <linux/bpf.h>
+#include <linux/if_ether.h>
+#include <linux/in.h>
+#include <linux/ip.h>
+#include <linux/pkt_cls.h>
+#include <linux/udp.h>
+#include <bpf/bpf_endian.h>
+#include <bpf/bpf_helpers.h>
+
+#define MAX_CPUS 1024
+#define MOST_TRIES 32 // to find a free CPU
+#define VXLAN_PORT 4789
+#define VXLAN_HLEN 8
+#define DSCP_BITS 0xfc
+#define DETOUR_MARK 0x4c414201
+
+volatile const __u32 cpus; // how many the lab may use
+
+// A VM is busy once it has sent busy_packets in one window.
+volatile const __u64 window_ns;
+volatile const __u32 busy_packets;
+volatile const __u64 claim_ns; // how long one packet claims its CPUs for
+
+// The lab's CPUs are numbered from zero, as in the mask for receive packet steering.
+volatile const __u16 place_of_cpu[MAX_CPUS];
+
+struct core {
+	__u64 vm_until;   // a busy VM runs here
+	__u64 lane_until; // a busy VM's packets cross the switches here
+	__be32 host;      // of the VM that runs here
+};
+
+struct sender {
+	__u64 window_began;
+	__u64 busy_until;
+	__u32 packets; // in the window
+	__u32 lane;
+	__u64 is_client; // and so no VM
+};
+
+struct {
+	__uint(type, BPF_MAP_TYPE_ARRAY);
+	__uint(max_entries, MAX_CPUS);
+	__type(key, __u32);
+	__type(value, struct core);
+} cores SEC(".maps");
+
+struct {
+	__uint(type, BPF_MAP_TYPE_HASH);
+	__uint(map_flags, BPF_F_NO_PREALLOC);
+	__uint(max_entries, 1 << 14);
+	__type(key, __u8[ETH_ALEN]);
+	__type(value, struct sender);
+} senders SEC(".maps");
+
+// The kernel cuts the range of hashes into equal parts, one for each CPU of the mask.
+static __always_inline __u32 place_of_hash(__u32 hash) { return (__u64)hash * cpus >> 32; }
+
+static __always_inline int steer_to(struct __sk_buff *skb, __u32 place)
+{
+	__u32 part = 0xffffffff / cpus;
+	bpf_set_hash(skb, part * place + part / 2);
+	return TC_ACT_UNSPEC;
+}
+
+// next_free returns the first unclaimed place after one, or that same place if all are claimed.
+static __always_inline __u32 next_free(__u32 place, __u64 now)
+{
+	for (__u32 step = 1; step < MOST_TRIES && step < cpus; step++) {
+		__u32 next = (place + step) % cpus;
+		struct core *core = bpf_map_lookup_elem(&cores, &next);
+		if (core && core->vm_until < now && core->lane_until < now)
+			return next;
+	}
+	return place;
+}
+
+// steer_pages keeps pages off the cores of other hosts' busy VMs. A real NIC does not spare
+// the VMs of its own host, and so neither does this.
+static __always_inline int steer_pages(struct __sk_buff *skb, __be32 to)
+{
+	__u64 now = bpf_ktime_get_ns();
+	__u32 place = place_of_hash(bpf_get_hash_recalc(skb));
+	struct core *core = bpf_map_lookup_elem(&cores, &place);
+	if (core && ((core->vm_until > now && core->host != to) || core->lane_until > now))
+		return steer_to(skb, next_free(place, now));
+	return TC_ACT_UNSPEC;
+}
+
+// busy_sender counts a packet, and returns its sender if that is a busy VM.
+static __always_inline struct sender *busy_sender(struct __sk_buff *skb, const struct iphdr *ip, __u64 now)
+{
+	struct {
+		struct udphdr udp;
+		__u8 vxlan[VXLAN_HLEN];
+		struct ethhdr inner;
+	} tunnel;
+	if (ip->protocol != IPPROTO_UDP || bpf_skb_load_bytes(skb, ETH_HLEN + sizeof(*ip), &tunnel, sizeof(tunnel)) ||
+	    tunnel.udp.dest != bpf_htons(VXLAN_PORT))
+		return NULL;
+	struct sender *sender = bpf_map_lookup_elem(&senders, tunnel.inner.h_source);
+	if (!sender) {
+		struct sender first = {.lane = bpf_get_prandom_u32() % cpus};
+		bpf_map_update_elem(&senders, tunnel.inner.h_source, &first, BPF_NOEXIST);
+		return NULL;
+	}
+	if (sender->is_client)
+		return NULL;
+	if (now > sender->window_began + window_ns) {
+		sender->window_began = now;
+		sender->packets = 0;
+	}
+	if (++sender->packets >= busy_packets)
+		sender->busy_until = now + 2 * window_ns;
+	return sender->busy_until > now ? sender : NULL;
+}
+
+static __always_inline int leave(struct __sk_buff *skb, int may_detour)
+{
+	struct iphdr ip;
+	if (bpf_skb_load_bytes(skb, ETH_HLEN, &ip, sizeof(ip)))
+		return TC_ACT_UNSPEC;
+	if (ip.tos & DSCP_BITS)
+		return steer_pages(skb, ip.daddr);
+	__u32 here = place_of_cpu[bpf_get_smp_processor_id() % MAX_CPUS];
+	if (!may_detour || skb->mark == DETOUR_MARK)
+		return steer_to(skb, here);
+
+	__u64 now = bpf_ktime_get_ns();
+	struct sender *vm = busy_sender(skb, &ip, now);
+	struct core *own = bpf_map_lookup_elem(&cores, &here);
+	if (!vm || !own)
+		return steer_to(skb, here);
+	own->vm_until = now + claim_ns;
+	own->host = ip.saddr;
+
+	// A VM keeps its lane until a busy VM comes to run there, since a change can reorder packets.
+	__u32 place = vm->lane;
+	struct core *lane = bpf_map_lookup_elem(&cores, &place);
+	if (lane && lane->vm_until > now)
+		vm->lane = place = next_free(place, now);
+	else if (lane)
+		lane->lane_until = now + claim_ns;
+	steer_to(skb, place);
+	skb->mark = DETOUR_MARK;
+	return bpf_redirect(skb->ifindex, BPF_F_INGRESS);
+}
+
+SEC("tc")
+int leave_unshaped(struct __sk_buff *skb) { return leave(skb, 0); }
+
+SEC("tc")
+int leave_shaped(struct __sk_buff *skb) { return leave(skb, 1); }
+
+// end_detour runs on a packet's lane, and sends the packet out again.
+SEC("tc")
+int end_detour(struct __sk_buff *skb) { return skb->mark == DETOUR_MARK ? bpf_redirect(skb->ifindex, 0) : TC_ACT_UNSPEC; }
+
+char LICENSE[] SEC("license") = "Apache-2.0";
