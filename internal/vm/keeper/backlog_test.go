@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 )
@@ -68,8 +67,6 @@ func TestAThrottleKeepsABusyVMWithinReachOfItsTraffic(t *testing.T) {
 
 // The VM is held still until its port is full, as a copy can do to one that has little time to spare.
 func TestAMoveWaitsForAVMThatIsLosingFrames(t *testing.T) {
-	bug := knownbug.Expect(t, 68, "ready for its pause")
-	defer bug.End()
 	r := start(t, small, false)
 	must.Do(t, unix.Kill(r.Memory().Pid, unix.SIGSTOP))
 	defer unix.Kill(r.Memory().Pid, unix.SIGCONT)
@@ -77,8 +74,9 @@ func TestAMoveWaitsForAVMThatIsLosingFrames(t *testing.T) {
 	for unix.Send(r.wire, make([]byte, 60), unix.MSG_DONTWAIT) == nil {
 	}
 	if must.Get(r.PreparePause(time.Second)) {
-		bug.Error("the VM's port is full, and it is called ready for its pause, which loses every frame that comes meanwhile")
+		t.Error("the VM's port is full, and it is called ready for its pause, which loses every frame that comes meanwhile")
 	}
+	r.eventually("a VM that has hung no longer holds its move up", func() bool { return must.Get(r.PreparePause(time.Second)) })
 }
 
 // stallWithoutKeeper leaves the VM as a keeper does that is stopped in a stall.

@@ -63,6 +63,7 @@ type driver struct {
 	tap     *os.File
 	sent    int
 	running bool // as it was last told
+	catchUp catchUp
 
 	stealPage *os.File
 	stolen    *atomic.Int64
@@ -118,10 +119,8 @@ func newConsole(spec fleet.Spec) *hypervisor.Console {
 	return hypervisor.NewNotice(fmt.Sprintf("%s is a stand-in with %v of memory. It has no operating system, and reads no input.\r\n", spec.Name, spec.Memory))
 }
 
-// PreparePause has nothing to do: a stand-in has no disk.
-func (d *driver) PreparePause(time.Duration) (bool, error) { return true, nil }
-func (d *driver) Held() time.Duration                      { return 0 }
-func (d *driver) KeepHold() bool                           { return true }
+func (d *driver) Held() time.Duration { return 0 }
+func (d *driver) KeepHold() bool      { return true }
 
 func (d *driver) Pause() error                   { return d.setRunning(false) }
 func (d *driver) Resume() error                  { return d.setRunning(true) }

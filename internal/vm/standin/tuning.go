@@ -14,6 +14,11 @@ const (
 	// usually takes 104 to 129 µs (journal/stand-in.md).
 	frameOverdue = 500 * time.Microsecond
 
+	// A pause waits up to longestCatchUp for the guest to take its frames. One call of PreparePause looks
+	// for catchUpSlice, and the wait is over if no call comes for as long as it may last. Both are guesses.
+	longestCatchUp = time.Second
+	catchUpSlice   = time.Millisecond
+
 	// maxBatch is how many requests share one write to the disk, inside Linux. A guest keeps up
 	// with a thousand requests a second for as long as a write takes less than a second.
 	maxBatch = 1024
