@@ -35,6 +35,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/priority"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
@@ -123,6 +124,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 		Departed: filepath.Join(node.Data, "departed"), Autostarts: domain.Autostarts(filepath.Join(node.Data, "autostart")), Markers: libvirt.MarkersIn(node.Data),
 		Arrivals: vet.Rules{GuestDirs: config.GuestDirs, Allowed: config.DomainsMayUse},
 	}
+	moveBegins := make(chan struct{}, 1)
 	mover, err := startMover(ctx, node.Identity, platform.Dial, storeDialer.HeardFrom, localvm.Config{
 		Self: self, Records: localvm.Records{Ledger: store}, Network: kernel, Routes: routes, Log: node.Log, Compression: compression,
 		Keepers: keeper.Config{Dir: keepersDir, StopNotes: stopNotes, Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,
@@ -133,6 +135,9 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 			metrics.observe(e)
 			phases.observe(e)
 			hooks.Observe(e)
+			if e.Phase == trace.Staging {
+				wait.Wake(moveBegins)
+			}
 		},
 	})
 	if err != nil {
@@ -151,6 +156,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 		go configureGuests(ctx, kernel.Forwarder, node.Log)
 		go releaseMemoryAfter(ctx, routes.Synced())
 		go releaseMemoryWhenIdle(ctx, mover.vms)
+		go keepOffGuestsCores(ctx, mover.vms, moveBegins)
 	}
 	go metrics.follow(ctx, kernel)
 	node.Check(func() error { return health(registration, routes, mover.vms.Unadopted()) })

@@ -55,3 +55,10 @@ const maxRoutesAge = time.Minute
 // cancelledStartWait is how long a host does not vouch because of a start that has been called off. One that
 // takes longer waits for its storage, and launches nothing afterwards, so it must not hold up the fleet. It is a guess.
 const cancelledStartWait = 10 * time.Second
+
+// Guests' cores are surveyed every surveyInterval during a move, and otherwise every idleSurveyInterval.
+// In the lab, a busy thread changes its core about once a second.
+const (
+	surveyInterval     = 100 * time.Millisecond
+	idleSurveyInterval = time.Second
+)

@@ -86,6 +86,9 @@ func (r *Receiver) Serve(listener net.Listener) {
 
 func (r *Receiver) serveConn(socket net.Conn) {
 	conn, from, hello, err := stream.Accept(socket, r.config.Identity)
+	if errors.Is(err, stream.ErrOnGuestsCore) {
+		return
+	}
 	if err != nil {
 		r.config.Log.Warn("bad connection", "error", err)
 		return
@@ -119,7 +122,7 @@ func (r *Receiver) serveConn(socket net.Conn) {
 			giveSlotBack()
 			conn.ExpectDevices()
 			defer m.sourceHungUp()
-			link.Send(stream.Message{Ready: true, Reused: m.reused, CountsFrames: true})
+			link.Send(stream.Message{Ready: true, Reused: m.reused, CountsFrames: true, SparesCores: new(stream.SparesCores())})
 		}
 	}
 	for message := range link.In {

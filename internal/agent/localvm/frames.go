@@ -42,3 +42,14 @@ func (d *domainPorts) Watch(int) func(context.Context) fleet.Frames {
 		return all
 	}
 }
+
+// HypervisorPid is that of the process that runs the guest, or zero if there is none.
+func (c *Copy) HypervisorPid() int {
+	if kept := c.Keeper(); kept != nil {
+		return kept.Memory().Pid
+	}
+	if kept := c.Domain(); kept != nil {
+		return kept.HypervisorPid()
+	}
+	return 0
+}

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,7 @@ type peer struct {
 	reused bool // the destination's copy holds what an earlier move had sent
 
 	countsFramesOn *stream.Link // nil unless the destination has promised the figures of its port
+	triesChannels  bool         // either host has cores to keep the channels off
 }
 
 // call opens a new link to the destination, without waiting for it to connect.
@@ -75,6 +77,7 @@ func (p *peer) awaitStaged(ctx context.Context) error {
 	case answer, ok := <-p.link.In:
 		if ok && answer.Ready {
 			p.reused = answer.Reused
+			p.triesChannels = answer.SparesCores != nil && (*answer.SparesCores || stream.SparesCores())
 			if answer.CountsFrames {
 				p.countsFramesOn = p.link
 			}
@@ -97,7 +100,7 @@ func (p *peer) dialPageConns(ctx context.Context) ([]*stream.Conn, error) {
 	var dialing errgroup.Group
 	for i := range conns {
 		dialing.Go(func() (err error) {
-			conns[i], err = p.host.Dial(ctx, p.to, stream.Hello{Purpose: stream.Channel, VM: p.hello.VM, Move: p.hello.Move})
+			conns[i], err = p.dialPageConn(ctx)
 			if err == nil {
 				context.AfterFunc(ctx, func() { conns[i].Close() })
 			}
@@ -105,6 +108,17 @@ func (p *peer) dialPageConns(ctx context.Context) ([]*stream.Conn, error) {
 		})
 	}
 	return conns, dialing.Wait()
+}
+
+// dialPageConn prefers a connection whose packets arrive on no guest's core, on either host.
+func (p *peer) dialPageConn(ctx context.Context) (*stream.Conn, error) {
+	hello := stream.Hello{Purpose: stream.Channel, VM: p.hello.VM, Move: p.hello.Move}
+	for trials := 0; ; trials++ {
+		hello.OnTrial = p.triesChannels && trials < maxChannelTrials
+		if conn, err := p.host.Dial(ctx, p.to, hello); !errors.Is(err, stream.ErrOnGuestsCore) {
+			return conn, err
+		}
+	}
 }
 
 // withdraw is hangUp, but has the destination free the VM's memory too.

@@ -11,6 +11,10 @@ import (
 
 // Opening a move.
 const (
+	// maxChannelTrials is how many connections a channel may turn down. Each takes about a millisecond. If guests
+	// need half the cores of both hosts, one channel in a hundred still lands on such a core.
+	maxChannelTrials = 15
+
 	// withdrawalTimeout is how long a link stays open to tell the destination that its memory is not wanted.
 	withdrawalTimeout = time.Second
 )

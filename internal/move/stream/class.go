@@ -30,10 +30,14 @@ func (c *Conn) Tune(class Class, rate fleet.Rate) {
 		c.window = window{path: rate, slack: hotSlack, target: hotQueueTarget}
 		timeout = hotRetransmitTimeout
 	}
+	c.mark(class)
 	c.control(func(fd int) {
-		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, int(class))
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(timeout.Microseconds()))
 	})
+}
+
+func (c *Conn) mark(class Class) {
+	c.control(func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TOS, int(class)) })
 }
 
 // LimitUnread keeps a receiver that is slower than its link from collecting more than that. Only speed depends on it.

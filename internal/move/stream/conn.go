@@ -40,6 +40,9 @@ type Hello struct {
 	Move     string  `json:"move"`
 	Channels int     `json:"channels,omitzero"` // in an Offer: how many will follow
 
+	// OnTrial, for a Channel, means that either host may yet turn it down. See placement.go.
+	OnTrial bool `json:"on_trial,omitzero"`
+
 	// Keys, in an Offer, are what both hosts hash the VM's memory with.
 	Keys keyed.Keys `json:"keys,omitzero"`
 
@@ -116,8 +119,14 @@ func sendHello(ctx context.Context, socket net.Conn, id *pki.Identity, host stri
 	c := newConn(socket, tls.Client, id.ClientTLS(pki.Host, host))
 	hello.Protocol = daemon.Protocol
 	err := c.tls.HandshakeContext(ctx)
+	if hello.OnTrial {
+		c.mark(Hot) // since a mark may choose the queue
+	}
 	if err == nil {
 		err = c.send(hello, nil)
+	}
+	if err == nil && hello.OnTrial {
+		err = c.decideTrial(ctx)
 	}
 	if err != nil {
 		c.Close()
@@ -166,6 +175,8 @@ func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hell
 	case !slices.Contains(daemon.AcceptedProtocols, hello.Protocol):
 		err = fmt.Errorf("%s speaks protocol %q and %s speaks %q; upgrade the older one", peer.Name, hello.Protocol, id.Name, daemon.Protocol)
 		err = errors.Join(err, c.send(Message{Reason: err.Error()}, nil))
+	case hello.OnTrial:
+		err = c.answerTrial()
 	}
 	if err != nil {
 		c.Close()

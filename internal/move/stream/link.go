@@ -45,6 +45,10 @@ type Message struct {
 	CountsFrames bool          `json:"counts_frames,omitzero"`
 	Frames       *fleet.Frames `json:"frames,omitzero"`
 
+	// SparesCores, with Ready, says whether the destination wants channels to be on trial. It is nil from an
+	// agent that cannot try them.
+	SparesCores *bool `json:"spares_cores,omitzero"`
+
 	// Withdrawn means that the source has given the move up, and that no other is expected to follow.
 	Withdrawn bool `json:"withdrawn,omitzero"`
 

@@ -25,6 +25,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/cgroup"
+	"github.com/tallowmere/ferry/internal/system/cores"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/domain/tap"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
@@ -229,7 +230,7 @@ func (c *Copy) spawnUnlessStarting(last <-chan struct{}) <-chan struct{} {
 	cmd.Args = append(cmd.Args, string(c.files))
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true}
-	if cmd.Start() != nil {
+	if cores.Start(cmd) != nil {
 		return nil
 	}
 	exited := make(chan struct{})

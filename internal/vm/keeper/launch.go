@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/cgroup"
+	"github.com/tallowmere/ferry/internal/system/cores"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
@@ -119,7 +120,7 @@ func spawn(ctx context.Context, cmd *exec.Cmd, o order, files ...*os.File) (orde
 	cmd.Stdin = theirs
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	cmd.SysProcAttr = &unix.SysProcAttr{Setsid: true}
-	if err := cmd.Start(); err != nil {
+	if err := cores.Start(cmd); err != nil {
 		orders.Close()
 		return nil, err
 	}
