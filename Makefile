@@ -52,7 +52,8 @@ generated-is-current:
 		cmp -s "$$fresh/$$file" "$$file" || { echo "$$file is out of date; run: make generate-proto"; exit 1; }; \
 	done
 	@(cd internal/network/forwarder && sha256sum --check --quiet forward.sha256) && \
-		(cd internal/network/guesttap && sha256sum --check --quiet splice.sha256) || \
+		(cd internal/network/guesttap && sha256sum --check --quiet splice.sha256) && \
+		(cd internal/lab/topology && sha256sum --check --quiet steer.sha256) || \
 		{ echo "the eBPF object does not match its source; run: make generate-ebpf"; exit 1; }
 
 unit:
@@ -172,7 +173,7 @@ generate-proto:
 
 # generate-ebpf needs clang and libbpf's headers.
 generate-ebpf:
-	go generate ./internal/network/forwarder ./internal/network/guesttap
+	go generate ./internal/network/forwarder ./internal/network/guesttap ./internal/lab/topology
 
 # docs rewrites the references from the code. The metrics' needs a lab, and so root.
 docs:
