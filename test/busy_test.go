@@ -30,7 +30,7 @@ func (l *lab) hypervisorOf(vm string) (pid int) {
 
 // A VM stands still during a dry run. It does so again early in its move, while it is sent more frames than its port holds.
 func TestAMoveReportsTheFramesThatItsVMLost(t *testing.T) {
-	const sent, portFrames, stall = 70_000, 1 << 14, 200 * time.Millisecond
+	const sent, portFrames, stall = 40_000, 32767, 200 * time.Millisecond
 	for _, hypervisor := range []string{"standin", "qemu"} {
 		t.Run(hypervisor, func(t *testing.T) {
 			l := newLab(t, fmt.Sprintf(`

@@ -45,13 +45,13 @@ func openPacketSocket() (*os.File, error) {
 }
 
 // newTAP makes a TAP that lasts as long as its file.
-func newTAP(links *netlink.Handle) (*os.File, netlink.Link, error) {
+func newTAP(links *netlink.Handle, frames int) (*os.File, netlink.Link, error) {
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
 	tap := os.NewFile(uintptr(fd), "tap")
-	link, err := setUpTAP(links, fd)
+	link, err := setUpTAP(links, fd, frames)
 	if err != nil {
 		tap.Close()
 		return nil, nil, err
@@ -59,7 +59,7 @@ func newTAP(links *netlink.Handle) (*os.File, netlink.Link, error) {
 	return tap, link, nil
 }
 
-func setUpTAP(links *netlink.Handle, fd int) (netlink.Link, error) {
+func setUpTAP(links *netlink.Handle, fd, frames int) (netlink.Link, error) {
 	request, err := unix.NewIfreq("vm%d") // the kernel picks the number
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func setUpTAP(links *netlink.Handle, fd int) (netlink.Link, error) {
 	// With no queue in front of the TAP's own, reading the TAP dry finds every
 	// waiting frame, and a full one is seen by the program that counts it.
 	none := &netlink.GenericQdisc{QdiscType: "noqueue", QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT}}
-	return link, errors.Join(links.LinkSetTxQLen(link, tapFrames), links.QdiscReplace(none))
+	return link, errors.Join(links.LinkSetTxQLen(link, frames), links.QdiscReplace(none))
 }
 
 var ownTAPName = regexp.MustCompile(`^vm[0-9]+$`)

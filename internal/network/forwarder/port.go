@@ -46,7 +46,8 @@ func (f *Forwarder) NewTAP(nic fleet.NIC) (*Port, *os.File, error) {
 	if err := f.checkMTU(nic); err != nil {
 		return nil, nil, err
 	}
-	tap, link, err := newTAP(f.links)
+	frames := max(tapFrames*usualMTU/max(nic.Network.OrDefault().MTU, usualMTU), leastTAPFrames)
+	tap, link, err := newTAP(f.links, frames)
 	if err != nil {
 		return nil, nil, fmt.Errorf("make a TAP for %s: %w (the agent needs root)", nic.MAC, err)
 	}

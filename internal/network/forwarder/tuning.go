@@ -7,9 +7,14 @@ import (
 )
 
 const (
-	// tapFrames is how many frames wait for a paused VM: 0.8s at 20,000 a second,
-	// which is far beyond any usual pause. More are dropped and counted.
-	tapFrames = 16384
+	// tapFrames is how many frames wait for a paused VM: the default max_silence at 650,000 a
+	// second, and the most that Linux 7.3 allows. More are dropped and counted.
+	// A port cannot grow for a move, since the kernel drops
+	// frames while it changes a queue's length. A port with a larger MTU than usualMTU holds as
+	// many bytes, but at least leastTAPFrames.
+	tapFrames      = 32767
+	usualMTU       = 1500
+	leastTAPFrames = 16384
 
 	// After a redirect, the old TAP is checked for late frames at intervals that double
 	// from firstSweep to lastSweep. Frames have been seen to land there 44µs late.

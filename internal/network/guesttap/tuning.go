@@ -23,8 +23,8 @@ const (
 	// frames at a million a second.
 	refusedRetryInterval = 500 * time.Microsecond
 
-	// longestStreak is a full port. If the guest has kept up with so many replayed frames and
-	// more still wait, then the replay is the bottleneck, and new frames may overtake.
+	// If the guest has kept up with longestStreak replayed frames and more still wait,
+	// then the replay is the bottleneck, and new frames may overtake.
 	longestStreak = 16384
 
 	// A guest's answers have been timed once it has given promptAnswersNeeded, each within promptAnswer.
