@@ -33,14 +33,16 @@ struct core {
 	__u64 vm_until;   // a busy VM runs here
 	__u64 lane_until; // a busy VM's packets cross the switches here
 	__be32 host;      // of the VM that runs here
+	__u32 lane_owner;
 };
 
 struct sender {
 	__u64 window_began;
 	__u64 busy_until;
 	__u32 packets; // in the window
-	__u32 lane;
-	__u64 is_client; // and so no VM
+	__u32 id;
+	__u32 lane_offset; // of the lane that leads to it, from the place that its id picks
+	__u32 is_client; // and so no VM
 };
 
 struct {
@@ -68,16 +70,20 @@ static __always_inline int steer_to(struct __sk_buff *skb, __u32 place)
 	return TC_ACT_UNSPEC;
 }
 
-// next_free returns the first unclaimed place after one, or that same place if all are claimed.
+// next_free returns the first unclaimed place after one, or else one that no busy VM runs on.
 static __always_inline __u32 next_free(__u32 place, __u64 now)
 {
+	__u32 best = place;
 	for (__u32 step = 1; step < MOST_TRIES && step < cpus; step++) {
 		__u32 next = (place + step) % cpus;
 		struct core *core = bpf_map_lookup_elem(&cores, &next);
-		if (core && core->vm_until < now && core->lane_until < now)
+		if (!core || core->vm_until > now)
+			continue;
+		if (core->lane_until < now)
 			return next;
+		best = next;
 	}
-	return place;
+	return best;
 }
 
 // steer_pages keeps pages off the cores of other hosts' busy VMs. A real NIC does not spare
@@ -92,32 +98,48 @@ static __always_inline int steer_pages(struct __sk_buff *skb, __be32 to)
 	return TC_ACT_UNSPEC;
 }
 
-// busy_sender counts a packet, and returns its sender if that is a busy VM.
-static __always_inline struct sender *busy_sender(struct __sk_buff *skb, const struct iphdr *ip, __u64 now)
+// inner_frame reads the header of the tenant's frame in a packet, if there is one.
+static __always_inline int inner_frame(struct __sk_buff *skb, const struct iphdr *ip, struct ethhdr *frame)
 {
-	struct {
-		struct udphdr udp;
-		__u8 vxlan[VXLAN_HLEN];
-		struct ethhdr inner;
-	} tunnel;
-	if (ip->protocol != IPPROTO_UDP || bpf_skb_load_bytes(skb, ETH_HLEN + sizeof(*ip), &tunnel, sizeof(tunnel)) ||
-	    tunnel.udp.dest != bpf_htons(VXLAN_PORT))
-		return NULL;
-	struct sender *sender = bpf_map_lookup_elem(&senders, tunnel.inner.h_source);
+	const int udp_at = ETH_HLEN + sizeof(*ip);
+	struct udphdr udp;
+	return ip->protocol == IPPROTO_UDP && !bpf_skb_load_bytes(skb, udp_at, &udp, sizeof(udp)) && udp.dest == bpf_htons(VXLAN_PORT) &&
+	       !bpf_skb_load_bytes(skb, udp_at + sizeof(udp) + VXLAN_HLEN, frame, sizeof(*frame));
+}
+
+// count_packet returns the packet's sender, unless this is its first.
+static __always_inline struct sender *count_packet(const __u8 *mac, __u64 now)
+{
+	struct sender *sender = bpf_map_lookup_elem(&senders, mac);
 	if (!sender) {
-		struct sender first = {.lane = bpf_get_prandom_u32() % cpus};
-		bpf_map_update_elem(&senders, tunnel.inner.h_source, &first, BPF_NOEXIST);
+		struct sender first = {};
+		bpf_map_update_elem(&senders, mac, &first, BPF_NOEXIST);
 		return NULL;
 	}
-	if (sender->is_client)
-		return NULL;
+	if (!sender->id)
+		sender->id = bpf_get_prandom_u32();
 	if (now > sender->window_began + window_ns) {
 		sender->window_began = now;
 		sender->packets = 0;
 	}
 	if (++sender->packets >= busy_packets)
 		sender->busy_until = now + 2 * window_ns;
-	return sender->busy_until > now ? sender : NULL;
+	return sender;
+}
+
+// lane_of keeps a lane until another needs its core, since a change can reorder packets.
+static __always_inline __u32 lane_of(struct sender *owner, __u64 now)
+{
+	__u32 place = (owner->id % cpus + owner->lane_offset) % cpus;
+	struct core *core = bpf_map_lookup_elem(&cores, &place);
+	if (core && (core->vm_until > now || (core->lane_until > now && core->lane_owner != owner->id))) {
+		place = next_free(place, now);
+		owner->lane_offset = place + cpus - owner->id % cpus;
+	} else if (core && owner->busy_until > now) {
+		core->lane_until = now + claim_ns;
+		core->lane_owner = owner->id;
+	}
+	return place;
 }
 
 static __always_inline int leave(struct __sk_buff *skb, int may_detour)
@@ -128,25 +150,21 @@ static __always_inline int leave(struct __sk_buff *skb, int may_detour)
 	if (ip.tos & DSCP_BITS)
 		return steer_pages(skb, ip.daddr);
 	__u32 here = place_of_cpu[bpf_get_smp_processor_id() % MAX_CPUS];
-	if (!may_detour || skb->mark == DETOUR_MARK)
+	struct ethhdr frame;
+	if (!may_detour || skb->mark == DETOUR_MARK || !inner_frame(skb, &ip, &frame))
 		return steer_to(skb, here);
 
 	__u64 now = bpf_ktime_get_ns();
-	struct sender *vm = busy_sender(skb, &ip, now);
+	struct sender *vm = count_packet(frame.h_source, now);
 	struct core *own = bpf_map_lookup_elem(&cores, &here);
-	if (!vm || !own)
+	if (!vm || vm->is_client || vm->busy_until < now || !own)
 		return steer_to(skb, here);
 	own->vm_until = now + claim_ns;
 	own->host = ip.saddr;
 
-	// A VM keeps its lane until a busy VM comes to run there, since a change can reorder packets.
-	__u32 place = vm->lane;
-	struct core *lane = bpf_map_lookup_elem(&cores, &place);
-	if (lane && lane->vm_until > now)
-		vm->lane = place = next_free(place, now);
-	else if (lane)
-		lane->lane_until = now + claim_ns;
-	steer_to(skb, place);
+	// Each receiver has its own lane: one lane for all of a VM's packets would fill before the VM's core.
+	struct sender *receiver = bpf_map_lookup_elem(&senders, frame.h_dest);
+	steer_to(skb, lane_of(receiver ? receiver : vm, now));
 	skb->mark = DETOUR_MARK;
 	return bpf_redirect(skb->ifindex, BPF_F_INGRESS);
 }

@@ -18,7 +18,7 @@ type steeringCore struct {
 	VmUntil   uint64
 	LaneUntil uint64
 	Host      uint32
-	_         [4]byte
+	LaneOwner uint32
 }
 
 type steeringSender struct {
@@ -26,8 +26,9 @@ type steeringSender struct {
 	WindowBegan uint64
 	BusyUntil   uint64
 	Packets     uint32
-	Lane        uint32
-	IsClient    uint64
+	Id          uint32
+	LaneOffset  uint32
+	IsClient    uint32
 }
 
 // Names of all BPF objects in the ELF.
