@@ -145,7 +145,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 11: a source lets go for a copy that cannot run](bug-11-destination-cannot-run.md) | Fixed. |
 | [Bug 12: a restore rolls back running VMs' settings](bug-12-restored-settings.md) | Fixed. |
 | [Bug 13: a late duplicate of a write undoes a later one](bug-13-late-duplicate.md) | Fixed. |
-| [Bug 14: a keeper's death kills its VM](bug-14-keeper-kills-vm.md) | Fixed in part. |
+| [Bug 14: a keeper's death kills its VM](bug-14-keeper-kills-vm.md) | Fixed. |
 | [Bug 15: a move commits a write that tracking has missed](bug-15-missed-write-committed.md) | Fixed in part. The rest is a stated limit. |
 | [Bug 16: a wipe loses stopped VMs](bug-16-wiped-stopped-vms.md) | Fixed. |
 | [Bug 17: `recover --resume` runs a domain beside one that libvirt has booted](bug-17-autostart-before-settling.md) | Fixed. |

@@ -1,13 +1,16 @@
 # Bug 14: a keeper's death kills its VM
 
-**State:** fixed in part. A guest outlives its keeper at every step of a move, in a shutdown, and while its agent is down. It does not if the keeper and whoever holds its will die together, nor in two rare states of its disk.
+**State:** fixed. A guest outlives its keeper at any instant, with or without an agent. Its gate is in a locked state file, and its hypervisor holds its descriptors.
+[The present design](#the-second-fix-a-state-file-a-lock-and-a-store-in-the-hypervisor) replaced a first one of wills and deputies, which comes first below.
 
 **How it showed.** By reading. Any `kill` of a keeper ended its VM. Nothing steered the OOM killer, so a copy that was being staged could cost another tenant its running VM. And any error of a release or a
 resume had the source destroy its own copy, even if the keeper was alive.
 
 **The cause.** The hypervisor was set to die with its keeper, because only that process had its monitor, its port, its disk's locks and its gate.
 
-**What is fixed.**
+## The first fix: wills and deputies
+
+This section describes 85a756e2, and names files that are gone.
 
 - A keeper ignores SIGHUP, SIGINT, SIGQUIT, SIGTERM and SIGABRT.
 - It sets its own `oom_score_adj` to -1000, and a staged hypervisor's to 1000 until the resume. The memory of a staged copy that has died is freed, and not kept as a spare.
@@ -51,7 +54,7 @@ after QEMU had repeated it, and zero what the guest wrote next. With Linux 6.1 a
 A keeper now counts its calls in memory that the next one inherits (`disk/unfinished.go`). On local file systems, devices and FUSE, a process lasts until its calls have ended. On NFS the next keeper waits out
 the writes, by one read through the page cache, which the client holds back until they have ended. That was seen to work in the same experiment. The tests stand in for NFS.
 
-**What is left, and why.**
+**What that left.**
 
 - *The keeper dies together with the holder of its will.* That is before it has started a deputy, which it does as soon as its agent, its last deputy or the last keeper has gone, or while it is stuck and so has not noticed that, or if both are killed.
   It starts at most one deputy in 100 ms. At first it waited a second, to spare an agent that restarts the competition, and did not replace a deputy that was killed. That was found by reading.
@@ -78,5 +81,44 @@ QEMU's end of a disk's socket has the kernel's usual buffer, and no longer 1 MiB
 earlier output, perhaps one frame, and the knowledge of which signal later ends its hypervisor. Under systemd it gets a scope of its own, beside its hypervisor's; that has not been tested, nor has KVM.
 Keepers of 0.1.0 get none of this until their VMs move.
 
-**Tests.** In `internal/vm/keeper`: `TestNoStraySignalEndsAKeeper`, `TestTheOOMKillerTakesAStagedQEMUFirstAndNoKeeper`, and those of `will_test.go`, of which `TestAGuestOutlivesItsKeeperAtAnyTime` is expected to fail.
-`localvm.TestNoCopyIsStagedIntoMemoryThatTheHostLacks` and its neighbours, and `agent.TestAMoveOutlastsTheKeeperOfTheCopyThatRuns`. `disk/unfinished_test.go`. In `test`: `TestAGuestLosesNoWriteToKeepersThatDieAsTheyServeItsDisk`, `TestAGuestOutlivesAKeeperThatDiesAsItsDiskChangesPath`, `TestALinuxGuestOutlivesItsKeepersWhileItHasAnAgent`, `TestAGuestGoesOnWritingAfterItsKeepersDeath` and `TestAGuestThatWaitsForItsStorageOutlivesItsKeeper`.
+## The second fix: a state file, a lock, and a store in the hypervisor
+
+**The problem.** A guest's descriptors lived only in processes that can be killed, so some pair of kills always ended it. The gate lived with them, so it had to be taken back before each change, which left gaps.
+
+**The decision** is in `vm/keeper/reattach.go`.
+
+- The gate and the label are in a state file. The keeper writes it before it resumes a guest, and before it answers a release. If it dies between a release and that write, nobody has heard of the release, so the guest may run.
+- Each keeper holds a lock on that file for life. That is what the standing deputy lacked. The file also numbers the agents, so an agent that has been cut off can start no keeper.
+- The descriptors wait in the queue of a socket that the hypervisor inherited, and knows nothing of. A new keeper takes that socket with `pidfd_getfd`, and recognises it by its `SO_COOKIE`.
+  The lifeline's other end is in there too. So a hypervisor outlives its keeper exactly when another can take over, and a staged copy, whose store is empty, still dies with its keeper.
+- If the keeper cannot write the file, it empties the store. No keeper can then act on an old gate.
+
+An independent review proposed to recover each descriptor by itself instead. We considered that, and did not build it:
+
+| Descriptor | That proposal | What it would lose |
+| --- | --- | --- |
+| The port | a persistent TAP | Its queue is purged at the last close, with the frames of a pause. It would also outlive a guest that died with no keeper. |
+| The disk's locks | QEMU's own copies | QEMU has none until a second after a move, so the locks would lapse just when two copies exist. |
+| The monitor | a listening socket | A dead keeper's unread `cont` would no longer be ordered before the next keeper's commands. |
+| The userfaultfd | inject a new one | The move under way, and the agent's old one blocks a new registration. |
+
+**We had ruled this out wrongly.** The first fix says that QEMU cannot hold the will, because a guest that broke out could take the port and the userfaultfd. Neither gives it anything new. Frames written to the port meet the same filter as those from its own TAP.
+It can already hide writes from tracking, through the memfd. What it must not have is the gate, the label and the keeper's listening socket, and those are not in the store. It could refill the store with other descriptors, so a keeper believes only
+a message that the kernel says came from the keeper's own user. It can write to the page through which its delegated calls come, so the keeper now checks the mode of `fallocate` itself.
+
+**What it costs.** There is no deputy, so a guest whose keeper dies while its agent is down has none until the agent is back. It runs meanwhile, unless it was paused or stalled, or needs the keeper for its disk.
+If it powers itself off just then, it is listed as lost and not as stopped, unless a shutdown had been ordered. A release costs two small writes to the run directory, and a first resume those and one message. Each copy has a state file of 64 KiB.
+A lab must now find a QEMU that has no keeper, to cut its power. It goes by the namespace of QEMU's console.
+
+**Earlier keepers.** A keeper of 85a756e2 still gives its agent a will. The agent keeps that keeper's program open, and starts it again if the keeper dies (`vm/keeper/previous.go`). So its guest is as safe as before, and is fully covered from its next move.
+Reading the old will in the new keeper would have kept its format alive, and the old hypervisor has no store. A keeper of 0.1.0 is adopted, so that its guest keeps its routes, but its guest is not moved. The agent's health names that guest.
+
+**The evidence.** `randomkills_test.go` runs a real agent process through a source's steps, and kills it and the keeper at a random instant, in either order, or as it starts a keeper. A released copy's label is a hash of its memory, so any later run shows.
+
+## What no design removes
+
+While a keeper carries out a guest's disk calls, it can die in one. NFS forgets a killed process's discard, and other network file systems its writes too, so nothing shows when such a call can no longer land on top of a later write.
+The same holds once a keeper has died after reads of 500 different blocks failed in one move, because QEMU may be about to write what it did not read. In those cases the next keeper ends the guest and says why, which keeps its disk whole.
+
+**Tests.** `reattach_test.go` and `randomkills_test.go` in `internal/vm/keeper`, `agent.TestAVMOutlivesItsKeeperAndAgentAtEveryPhase`, `ipc.TestAStoreIsNotBelievedOnceAnotherUserHasFilledIt` and `disk/unfinished_test.go`.
+In `test`: `TestALinuxGuestOutlivesItsKeepers`, and the keepers' deaths in `lostwrites_test.go`.

@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -45,7 +46,13 @@ func (l *lab) restartAgent(host string, keeper int, flags ...string) {
 	agent, argv := l.process(filepath.Join(l.dir, "nodes", host, "certs"))
 	must.Do(l.t, syscall.Kill(agent, syscall.SIGKILL))
 	l.eventually("the agent has ended", func() bool { return syscall.Kill(agent, 0) != nil })
+	for setting := range slices.Chunk(flags, 2) { // no flag may have two values
+		if i := slices.Index(argv, setting[0]); i >= 0 {
+			argv = slices.Delete(argv, i, i+2)
+		}
+	}
 	next := exec.Command("nsenter", slices.Concat([]string{"--target", strconv.Itoa(keeper), "--net", "--mount", "--pid", l.bin}, argv[1:], flags)...)
+	next.Env = append(os.Environ(), "FERRY_LAB="+l.dir) // so that process finds it, and its keepers
 	next.Stderr = must.Get(os.Create(filepath.Join(ferrylab.LogDir(l.dir), host+"-restarted.log")))
 	must.Do(l.t, next.Start())
 	go next.Wait() // it ends with the lab
@@ -101,7 +108,7 @@ func TestAStuckKeeperHoldsUpOnlyItsOwnVMInADrain(t *testing.T) {
 	must.Do(t, drain.Wait())
 }
 
-func TestALinuxGuestOutlivesItsKeepersWhileItHasAnAgent(t *testing.T) {
+func TestALinuxGuestOutlivesItsKeepers(t *testing.T) {
 	l := newLab(t, `
 fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}
 vms: [{group: web, at: r0h0, memory: 192MiB, hypervisor: qemu, fill: {zero: 0.9}, policy: {max_silence: 5s}}]
@@ -127,9 +134,27 @@ vms: [{group: web, at: r0h0, memory: 192MiB, hypervisor: qemu, fill: {zero: 0.9}
 	killKeeper(3)
 	l.ferry("audit")
 
-	qemu, _ := l.process("qemu-system", "web-0")
+	l.ferry("vm", "create", "other", "--at", "r1h0", "--memory", "16MiB")
+	other, _ := l.process("ferry-keeper", "other")
 	keeper, _ := l.process("ferry-keeper", "web-0")
-	agent := l.pid("r1h0")
-	must.Do(t, errors.Join(syscall.Kill(agent, syscall.SIGSTOP), syscall.Kill(keeper, syscall.SIGKILL), syscall.Kill(agent, syscall.SIGKILL)))
-	l.eventually("the guest has ended", func() bool { return syscall.Kill(qemu, 0) != nil })
+	web := l.vm("web-0")
+	again, answers := converse(t, l.command("lab", "exec", "--tenant", web.Tenant, "--host", "r0h0", "--",
+		"sh", "-c", "for n in 1 2; do ping -c 1 -i 0.1 -w 60 $0 >/dev/null; echo status $?; read line; done", web.IP))
+	wantAnswer := func() {
+		t.Helper()
+		for line := ""; line != "status 0\n"; {
+			if line = must.Get(answers.ReadString('\n')); line == "status 1\n" {
+				t.Fatal("the guest does not answer")
+			}
+		}
+	}
+	wantAnswer() // so its host has the client's route
+	must.Do(t, errors.Join(syscall.Kill(l.pid("r1h0"), syscall.SIGSTOP), syscall.Kill(keeper, syscall.SIGKILL)))
+	fmt.Fprint(again, "\n\n")
+	wantAnswer() // with neither an agent nor a keeper
+	l.restartAgent("r1h0", other)
+	l.eventually("the agent has adopted both VMs", func() bool { return strings.Count(l.restartedLog("r1h0"), `"adopted"`) == 2 })
+	l.eventually("the guest is listed as running", func() bool { return l.vm("web-0").State == "running" })
+	l.ferry("move", "web-0", "--to", "r0h0")
+	l.wantPing(web, "r0h0")
 }

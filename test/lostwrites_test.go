@@ -106,26 +106,20 @@ func keeperOf(vm *keeper.Copy) (pid int) {
 	return pid
 }
 
-// killKeeperSlowly lets QEMU run between the closing of its keeper's other files and that of its
-// lifeline, which is its only pipe.
-func (g *diskGuest) killKeeperSlowly(vm *keeper.Copy) {
-	for _, link := range must.Get(filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", vm.Memory().Pid))) {
-		if target, _ := os.Readlink(link); strings.HasPrefix(target, "pipe:") {
-			lifeline := must.Get(os.OpenFile(link, os.O_WRONLY, 0))
-			defer lifeline.Close()
-		}
-	}
-	g.killKeeperAndGuest(vm)
-	time.Sleep(time.Second)
-}
-
-// killKeeperAndGuest leaves nobody with the keeper's will, so that the guest dies with it.
-func (g *diskGuest) killKeeperAndGuest(vm *keeper.Copy) {
+// killKeeperAndAgent leaves the guest with no keeper, and nobody to start one.
+func (g *diskGuest) killKeeperAndAgent(vm *keeper.Copy) {
 	pid := keeperOf(vm)
 	must.Do(g, unix.Kill(pid, unix.SIGSTOP))
 	vm.Close()
 	must.Do(g, unix.Kill(pid, unix.SIGKILL))
 	g.await("the keeper has ended", func() bool { return unix.Kill(pid, 0) != nil })
+}
+
+// killKeeperAndGuest lets the guest run for a second without its keeper.
+func (g *diskGuest) killKeeperAndGuest(vm *keeper.Copy) {
+	g.killKeeperAndAgent(vm)
+	time.Sleep(time.Second)
+	must.Do(g, unix.Kill(vm.Memory().Pid, unix.SIGKILL))
 }
 
 // QEMU is waiting for its keeper to read a block, of which the guest is writing a part.
@@ -142,7 +136,7 @@ func TestAKeepersDeathDoesNotRuinTheRestOfABlock(t *testing.T) {
 	here.failReads.Store(true)
 	reads := here.read.Load()
 	g.await("reads fail", func() bool { return here.read.Load() > reads+4 })
-	g.killKeeperSlowly(vm)
+	g.killKeeperAndGuest(vm)
 	g.await("QEMU has ended", func() bool { return here.opened.Load() == 0 })
 	g.wantOtherSectorsUnchanged(old)
 }
@@ -207,6 +201,37 @@ func TestAGuestLosesNoWriteToKeepersThatDieAsTheyServeItsDisk(t *testing.T) {
 			g.qemuImg("check", "--force-share", g.image)
 		}
 	})
+}
+
+// Nobody starts a keeper until the next agent does. The disk must stay locked meanwhile.
+func TestAGuestLosesNoWriteToKeepersThatDieWithTheirAgents(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", checkDisk, 0o600)
+	vm := g.launch(g.image, false)
+	g.awaitLines(vm, "checked", 4)
+	for _, step := range []func(){
+		func() { vm = g.move(vm, g.image) }, // so that QEMU has yet to open the image itself
+		func() { g.awaitDirect(vm) },
+		func() { g.prepare(vm) },
+		func() { g.pause(vm) },
+	} {
+		step()
+		g.console(vm)
+		g.killKeeperAndAgent(vm)
+		if said, _ := exec.Command("qemu-img", "info", g.image).CombinedOutput(); !strings.Contains(string(said), `"write" lock`) {
+			t.Errorf("the image is not locked: %s", said)
+		}
+		for _, orphan := range must.Get(keeper.Orphans(g.dir)) {
+			if adopted, err := orphan.Adopt(); err == nil { // the move's source may not have ended yet
+				t.Cleanup(func() { adopted.Destroy(); adopted.Close() })
+				vm = adopted
+			}
+		}
+		for worker := range 4 {
+			g.awaitLines(vm, fmt.Sprint("checked ", worker), 2)
+		}
+	}
+	g.pause(vm)
+	g.qemuImg("check", "--force-share", g.image)
 }
 
 // QEMU is waiting for the storage, in the middle of opening the image for itself.

@@ -1,6 +1,8 @@
 package test
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -62,7 +64,7 @@ func (l *lab) restartedLog(host string) string {
 	return string(must.Get(os.ReadFile(filepath.Join(ferrylab.LogDir(l.dir), host+"-restarted.log"))))
 }
 
-// This test holds the TAP, as a hypervisor would that had somehow outlived its keeper.
+// This test holds the TAP, as a hypervisor would that had outlived its keeper and its state file.
 func TestAnAgentVouchesForNothingWhileATAPHasNoKeeper(t *testing.T) {
 	l := newLab(t, twoKeepers).up()
 	keeper, _ := l.process("ferry-keeper", "stuck-0")
@@ -71,7 +73,7 @@ func TestAnAgentVouchesForNothingWhileATAPHasNoKeeper(t *testing.T) {
 	defer tap.Close()
 	agent := l.pid("r0h0")
 	must.Do(t, syscall.Kill(agent, syscall.SIGSTOP))
-	must.Do(t, syscall.Kill(keeper, syscall.SIGKILL))
+	l.killCopy(keeper)
 	l.restartAgent("r0h0", other)
 
 	l.eventually("the agent says what is wrong", func() bool { return strings.Contains(l.restartedLog("r0h0"), "An agent cannot find a keeper") })
@@ -83,6 +85,13 @@ func TestAnAgentVouchesForNothingWhileATAPHasNoKeeper(t *testing.T) {
 	tap.Close()
 	l.eventually("the VM is known to be lost", func() bool { return l.vm("stuck-0").State == "lost" })
 	l.expect(0, "move well-0 --to r1h0")
+}
+
+// killCopy kills a stand-in and its keeper, which gets no time to clear up.
+func (l *lab) killCopy(keeper int) {
+	var standin int
+	must.Get(fmt.Sscan(string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", keeper)))), &standin))
+	must.Do(l.t, errors.Join(syscall.Kill(keeper, syscall.SIGSTOP), syscall.Kill(standin, syscall.SIGKILL), syscall.Kill(keeper, syscall.SIGKILL)))
 }
 
 func borrowTAP(t *testing.T, pid int) *os.File {

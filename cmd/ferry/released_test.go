@@ -114,7 +114,7 @@ func layoutOf(typ btf.Type) (layout string) {
 var (
 	jsonRecords  = []string{"fleet.VM", "fleet.Host"}
 	jsonMessages = []string{
-		"vm/keeper.greeting", "vm/keeper.request", "vm/keeper.reply", "vm/keeper.will", "vm/qemu.will", "vm/standin.will",
+		"vm/keeper.greeting", "vm/keeper.request", "vm/keeper.reply", "vm/keeper.state", "vm/keeper.exported", "vm/qemu.exported", "vm/standin.exported",
 		"agent/localvm.Label", "vm/qemu/disk.Identity",
 		"vm/domain.note", "vm/domain.request", "vm/domain.reply", "vm/libvirt.Offer", "vm/libvirt.Needs", "move/stream.Acceptance",
 		"move/stream.Hello", "move/stream.frame", "store/roster.Report", "ledger.Tombstone", "ledger.Leader",

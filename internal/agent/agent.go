@@ -159,7 +159,9 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 		go keepOffGuestsCores(ctx, mover.vms, moveBegins)
 	}
 	go metrics.follow(ctx, kernel)
-	node.Check(func() error { return health(registration, routes, mover.vms.Unadopted()) })
+	node.Check(func() error {
+		return cmp.Or(health(registration, routes, mover.vms.Unadopted()), mover.vms.CheckKeeperVersions())
+	})
 	node.Check(storeDialer.Check)
 
 	mux := http.NewServeMux()

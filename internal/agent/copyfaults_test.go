@@ -106,13 +106,44 @@ func TestAMoveOutlastsTheKeeperOfTheCopyThatRuns(t *testing.T) {
 			t.Parallel()
 			r := newRig(t)
 			r.moveAndStrike(phase, func(r *rig) {
-				must.Work(runs(r).copy().PingKeeper()) // by which time it has made its will
 				must.Work(unix.Kill(runs(r).keeperPid(), unix.SIGKILL))
 			})
 			if owner := r.awaitRest(); owner != "B" {
 				t.Errorf("the VM runs on %q after %v", owner, r.passed())
 			}
 		})
+	}
+}
+
+// killAgentAndKeeper gives neither a moment to notice the other's end, and starts the next agent.
+func (h *host) killAgentAndKeeper() {
+	kept, keeper := h.copy().Keeper(), h.keeperPid()
+	h.rig.freeze(keeper)
+	h.killAgent()
+	kept.Close()
+	must.Work(unix.Kill(keeper, unix.SIGKILL))
+	h.startAgent()
+}
+
+func TestAVMOutlivesItsKeeperAndAgentAtEveryPhase(t *testing.T) {
+	t.Parallel()
+	for name, phases := range map[string][]trace.Phase{
+		"A": slices.Concat([]trace.Phase{trace.Staging, trace.Released, trace.Committed, trace.Resumed, trace.Advertised}, beforeTheCommit),
+		"B": slices.Concat([]trace.Phase{trace.Resumed, trace.Advertised}, beforeTheCommit), // for Committed, see TestACopyThatDiesAfterItsCommitLeavesTheSourcesWhole
+	} {
+		for _, phase := range phases {
+			t.Run(fmt.Sprint(name, " at ", phase), func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t)
+				r.setMaxSilence(4 * time.Second) // a source asks again only once its pause is overdue
+				r.moveAndStrike(phase, func(r *rig) { map[string]*host{"A": r.a, "B": r.b}[name].killAgentAndKeeper() })
+				if owner := r.awaitRest(); owner == "" {
+					t.Errorf("the VM is lost after %v", r.passed())
+				} else if owner == "A" {
+					r.moveUntilCommitted()
+				}
+			})
+		}
 	}
 }
 

@@ -26,7 +26,7 @@ import (
 type process struct {
 	pid  int
 	args []string
-	net  string // names its network namespace, or for QEMU, which has one of its own, its keeper's
+	net  string // names its network namespace, or for QEMU, which has one of its own, its host's
 }
 
 func processes() (all []process) {
@@ -40,13 +40,26 @@ func processes() (all []process) {
 		if args := strings.Split(strings.TrimSuffix(string(line), "\x00"), "\x00"); len(args) > 1 && space != "" {
 			p := process{pid, args, space}
 			if p.isQEMU() && p.domain() == "" {
-				keeper := keeperOf(pid)
-				p.net, _ = os.Readlink(procPath(keeper, "ns/net"))
+				p.net = hostNetOf(pid)
 			}
 			all = append(all, p)
 		}
 	}
 	return all
+}
+
+// hostNetOf names the namespace in which a QEMU's console was made. That QEMU may have no keeper.
+func hostNetOf(qemu int) string {
+	handle, _ := unix.PidfdOpen(qemu, 0)
+	defer unix.Close(handle)
+	console, _ := unix.PidfdGetfd(handle, unix.Stdin, 0)
+	defer unix.Close(console)
+	space, err := unix.IoctlRetInt(console, unix.SIOCGSKNS)
+	if err != nil {
+		return "" // the process has ended
+	}
+	defer unix.Close(space)
+	return get(os.Readlink(fmt.Sprint("/proc/self/fd/", space)))
 }
 
 func (p process) isQEMU() bool { return filepath.Base(p.args[0]) == "qemu-system-x86_64" }

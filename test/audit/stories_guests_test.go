@@ -273,10 +273,7 @@ func killAGuestsKeepersInItsMoves(s *shift) {
 	}
 	host := s.hostOf(v)
 	restart := s.inflict(blow{kind: "kill", on: host})
-	for range 2 {
-		sleep(4) // for its deputy
-		s.inflict(blow{kind: "kill-keeper", on: host, vm: v.name})()
-	}
+	s.inflict(blow{kind: "kill-keeper", on: host, vm: v.name})()
 	sleep(3)
 	restart()
 	outlives("while its agent was dead")

@@ -113,7 +113,7 @@ func (h *Host) adoptOrphan(orphan keeper.Orphan, finisher Finisher) bool {
 			return true
 		}
 		if err == nil {
-			if err = h.takeOver(orphan, kept, finisher); err == nil {
+			if err = h.takeOver(kept, finisher); err == nil {
 				return true
 			}
 			kept.Close()
@@ -125,7 +125,7 @@ func (h *Host) adoptOrphan(orphan keeper.Orphan, finisher Finisher) bool {
 	}
 }
 
-func (h *Host) takeOver(orphan keeper.Orphan, kept *keeper.Copy, finisher Finisher) error {
+func (h *Host) takeOver(kept *keeper.Copy, finisher Finisher) error {
 	if err := h.ctx.Err(); err != nil {
 		return err // the agent has stopped meanwhile
 	}
@@ -154,11 +154,9 @@ func (h *Host) takeOver(orphan keeper.Orphan, kept *keeper.Copy, finisher Finish
 	if err := h.Start(c, finisher(c)); err != nil {
 		c.log.Error("cannot deliver the VM's packets", "error", err)
 	}
-	go func() {
-		if err := orphan.Upgrade(h.ctx, kept); err != nil {
-			c.log.Warn("the VM may still be in the agent's cgroup; move the VM to start a new keeper", "error", err)
-		}
-	}()
+	if err := kept.CheckVersion(); err != nil {
+		c.log.Error("the VM's keeper is too old", "error", err)
+	}
 	return nil
 }
 

@@ -137,7 +137,7 @@ func (h *Host) newCopy(spec fleet.Spec, held holder, port Port, gate fleet.Gate,
 
 func (c *Copy) logNewKeeper(err error) {
 	if err != nil {
-		c.log.Error("the VM runs without a keeper, and would die with this agent; a new keeper could not be started yet", "error", err)
+		c.log.Error("the VM has no keeper, and may be paused or waiting for its disk; a new keeper could not be started yet", "error", err)
 	} else {
 		c.log.Warn("the VM's keeper has died, and a new one has taken the VM over")
 	}
@@ -187,6 +187,14 @@ func (c *Copy) PingKeeper() (err error) {
 		_, _, err = kept.State()
 	}
 	return err
+}
+
+// CheckKeeperVersion fails if the copy's keeper is too old for a move.
+func (c *Copy) CheckKeeperVersion() error {
+	if kept := c.Keeper(); kept != nil {
+		return kept.CheckVersion()
+	}
+	return nil
 }
 
 // confirmRan is PingKeeper, but also fails if the guest has yet to run in this copy.

@@ -137,6 +137,14 @@ func (h *Host) FindAfterBoot(ctx context.Context, vm string) (*Copy, error) {
 // All returns the host's copies, by name.
 func (h *Host) All() []*Copy { return h.room.all() }
 
+// CheckKeeperVersions names each VM whose keeper is too old for a move.
+func (h *Host) CheckKeeperVersions() (err error) {
+	for _, c := range h.All() {
+		err = errors.Join(err, c.CheckKeeperVersion())
+	}
+	return err
+}
+
 // Boot starts a VM that the ledger gives to this host, unless it runs already.
 func (h *Host) Boot(ctx context.Context, name string) error {
 	done, err := h.awaitOtherBoots(ctx, name)

@@ -160,12 +160,8 @@ func (h *Host) recordStop(ctx context.Context, vm string) error {
 	return err
 }
 
-// nextDiskGeneration marks the disk of a VM that has shut down. A VM without signed settings may be in a
-// fleet that has agents of release 0.1, which would not boot it from a record with a generation.
+// nextDiskGeneration marks the disk of a VM that has shut down.
 func (h *Host) nextDiskGeneration(vm fleet.VM) uint32 {
-	if vm.Signed.Serial == 0 {
-		return vm.DiskGeneration
-	}
 	generation, err := disk.NextGeneration(h.config.Keepers.GuestDirs, vm.Guest.Disk, vm.Guest.DiskID, vm.DiskGeneration)
 	if err != nil {
 		h.config.Log.Warn("cannot mark the disk of a VM that has shut down, so a rollback to its last run would not be noticed", "vm", vm.Name, "error", err)

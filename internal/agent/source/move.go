@@ -146,7 +146,7 @@ func (m *Outbound) checkMovable() error {
 	if m.vm.State().Label.MissedWrite {
 		return fmt.Errorf("%s cannot be moved safely, because dirty page tracking has missed a write to it; stop it, and start it on another host", m.spec.Name)
 	}
-	return nil
+	return m.vm.CheckKeeperVersion()
 }
 
 // openInLedger writes the move into the ledger, waiting out an election if need be.

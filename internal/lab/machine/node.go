@@ -173,7 +173,7 @@ func (n *node) powerOff() error {
 	if n.daemon != nil {
 		n.daemon.mayEnd.Store(true)
 	}
-	alive := mappedBy(pids, n.WitnessDir()) // first, because a hypervisor dies with its keeper
+	alive := mappedBy(pids, n.WitnessDir()) // first, because a staged hypervisor dies with its keeper
 	for pid := range pids {
 		signal(pid, unix.SIGKILL)
 	}

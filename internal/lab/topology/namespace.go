@@ -84,7 +84,7 @@ func (ns *Namespace) DialContext(ctx context.Context, network, address string) (
 }
 
 // Pids lists the other processes that run in ns, whoever started them. It adds their children
-// that have left it, as QEMU does, and the hypervisors that they keep in place of a dead parent.
+// that have left it, as QEMU does, and any QEMU that has outlived its parent.
 func (ns *Namespace) Pids() ([]int, error) {
 	self, err := ns.file.Stat()
 	if err != nil {
@@ -106,21 +106,29 @@ func (ns *Namespace) Pids() ([]int, error) {
 			outside = append(outside, pid)
 		}
 	}
-	var inherited []int
-	for _, pid := range pids {
-		inherited = append(inherited, inheritedBy(pid))
-	}
-	children := slices.DeleteFunc(outside, func(pid int) bool { return !slices.Contains(pids, parentOf(pid)) && !slices.Contains(inherited, pid) })
+	children := slices.DeleteFunc(outside, func(pid int) bool {
+		return !slices.Contains(pids, parentOf(pid)) && consoleNamespaceOf(pid) != inodeOf(self, nil)
+	})
 	return append(pids, children...), nil
 }
 
-// inheritedBy is zero for any process but a keeper that has replaced another, whose command line names its hypervisor.
-func inheritedBy(pid int) (hypervisor int) {
-	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-	if words := bytes.Split(line, []byte{0}); len(words) > 2 && string(words[0]) == "ferry-keeper" {
-		hypervisor, _ = strconv.Atoi(string(words[2]))
+// consoleNamespaceOf is the ID of the namespace in which a process's standard input was made, or
+// zero if that is no socket. QEMU's is its console, which its first keeper made.
+func consoleNamespaceOf(pid int) uint64 {
+	if input, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/0", pid)); !strings.HasPrefix(input, "socket:") {
+		return 0
 	}
-	return hypervisor
+	process, _ := unix.PidfdOpen(pid, 0) // after any failure, the last call fails too
+	defer unix.Close(process)
+	socket, _ := unix.PidfdGetfd(process, unix.Stdin, 0)
+	defer unix.Close(socket)
+	fd, err := unix.IoctlRetInt(socket, unix.SIOCGSKNS)
+	if err != nil {
+		return 0
+	}
+	ns := os.NewFile(uintptr(fd), "namespace")
+	defer ns.Close()
+	return inodeOf(ns.Stat())
 }
 
 // ID tells a namespace from all others that exist. It is zero for one that has been closed.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/system/namespace"
 )
 
 // A testbed has racks r0 and r1, and a node with many addresses on the spine.
@@ -266,19 +268,15 @@ func TestPidsFindsAHypervisorWhoseFirstKeeperHasDied(t *testing.T) {
 	ns := must.Get(NewNamespace())
 	defer ns.Close()
 	hypervisor := exec.Command("sleep", "60")
+	must.Do(t, namespace.Inside(ns.file, func() error {
+		console, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		hypervisor.Stdin = os.NewFile(uintptr(console), "console")
+		return err
+	}))
 	must.Do(t, hypervisor.Start())
 	defer hypervisor.Wait()
 	defer hypervisor.Process.Kill()
-	keeper := exec.Command("sleep", "60", fmt.Sprint(hypervisor.Process.Pid))
-	keeper.Args[0] = "ferry-keeper"
-	must.Do(t, ns.Start(keeper))
-	defer keeper.Wait()
-	defer keeper.Process.Kill()
-	var pids []int
-	for deadline := time.Now().Add(time.Minute); len(pids) < 2 && time.Now().Before(deadline); { // a command line appears a moment after the exec
-		pids = must.Get(ns.Pids())
-	}
-	if !slices.Equal(pids, []int{keeper.Process.Pid, hypervisor.Process.Pid}) {
-		t.Errorf("Pids() = %v; want %d and %d", pids, keeper.Process.Pid, hypervisor.Process.Pid)
+	if pids := must.Get(ns.Pids()); !slices.Equal(pids, []int{hypervisor.Process.Pid}) {
+		t.Errorf("Pids() = %v; want %d", pids, hypervisor.Process.Pid)
 	}
 }

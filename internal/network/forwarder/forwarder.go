@@ -55,9 +55,8 @@ type Forwarder struct {
 	links  *netlink.Handle
 	tunnel netlink.Link
 
-	firewall       *firewall
-	hasGroupedTAPs bool // only Tend uses it
-	linkMTU        atomic.Uint32
+	firewall *firewall
+	linkMTU  atomic.Uint32
 
 	rights      []location.Right // as SetRights last set them
 	knowsRights bool             // the kernel has those, and no others

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/network/guesttap"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -25,16 +24,7 @@ func (f *Forwarder) Tend(ctx context.Context, log *slog.Logger) {
 }
 
 func (f *Forwarder) mend() error {
-	return errors.Join(f.firewall.keep(), f.keepChecksumLink(), f.forgetVanishedPorts(), f.groupOlderTAPs())
-}
-
-// groupOlderTAPs needs to succeed only once, since keepers now do that themselves.
-func (f *Forwarder) groupOlderTAPs() (err error) {
-	if !f.hasGroupedTAPs {
-		err = guesttap.GroupOlderTAPs(f.links)
-		f.hasGroupedTAPs = err == nil
-	}
-	return err
+	return errors.Join(f.firewall.keep(), f.keepChecksumLink(), f.forgetVanishedPorts())
 }
 
 // distrustLastHosts ends, after lastHostTrust, what Expect has allowed a VM's source. It takes and returns

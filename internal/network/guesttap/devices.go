@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
-	"strings"
 
 	"github.com/cilium/ebpf"
 	"github.com/vishvananda/netlink"
@@ -115,32 +113,6 @@ func setUp(links *netlink.Handle, link netlink.Link) error {
 		return fmt.Errorf("bring up %s: %w", link.Attrs().Name, err)
 	}
 	return nil
-}
-
-// GroupOlderTAPs puts in Group the TAPs that keepers of release 0.1 have made.
-func GroupOlderTAPs(links *netlink.Handle) error {
-	all, err := links.LinkList()
-	for _, link := range all {
-		if attrs := link.Attrs(); attrs.Group == Group || !strings.HasPrefix(attrs.Name, NamePrefix) {
-			continue
-		}
-		filters, failure := links.FilterList(link, netlink.HANDLE_MIN_INGRESS)
-		if slices.ContainsFunc(filters, isOwnFilter) {
-			failure = links.LinkSetGroup(link, Group)
-		}
-		if !errors.Is(failure, unix.ENODEV) {
-			err = errors.Join(err, failure)
-		}
-	}
-	if err != nil {
-		return fmt.Errorf("keep other processes out of guests' TAPs: %w", err)
-	}
-	return nil
-}
-
-func isOwnFilter(filter netlink.Filter) bool {
-	program, ok := filter.(*netlink.BpfFilter)
-	return ok && program.Name == filterName
 }
 
 // attach runs program at one of link's hooks, in place of any earlier one. It lasts as long as link.

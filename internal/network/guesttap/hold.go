@@ -184,6 +184,3 @@ func (t *TAP) Release() {
 	t.replaySome()
 	t.wake()
 }
-
-// Inject gives the guest a frame, ahead of those that are held.
-func (t *TAP) Inject(frame []byte) error { return send(t.direct, nil, frame) }

@@ -32,8 +32,8 @@ type Backend struct {
 	// Start starts one copy of a VM, with its guest stopped.
 	Start func(Machine) (Driver, error)
 
-	// Inherit takes over a copy whose keeper has died. After an error the guest is as it was.
-	Inherit func(Machine, Inheritance) (Driver, error)
+	// Reattach takes over a copy whose keeper has died. After an error the guest is as it was.
+	Reattach func(Machine, Exported) (Driver, error)
 }
 
 // A Machine is what a backend is given to start one copy of a VM.
@@ -53,8 +53,11 @@ type Machine struct {
 	// Memory, unless nil, is that of an earlier staged copy, whose hypervisor has ended.
 	Memory *os.File `json:"-"`
 
-	// RenewWill is the keeper's. See Succession.
-	RenewWill func() `json:"-"`
+	// Store is the file of the keeper's ipc.DescriptorStore, which the hypervisor keeps open.
+	Store *os.File `json:"-"`
+
+	// Reexport is the keeper's. See Exporter.
+	Reexport func() `json:"-"`
 }
 
 // OpenMemory returns the memory that the copy is to run on.
@@ -72,7 +75,7 @@ type Driver interface {
 	Lifetime
 	Transfer
 	Storage
-	Succession
+	Exporter
 
 	Console() *Console
 }
@@ -124,6 +127,9 @@ type Lifetime interface {
 
 	// ExitFd returns a descriptor that is readable once the copy has ended.
 	ExitFd() int
+
+	// StoreFd is the number that Machine.Store has in the hypervisor's process.
+	StoreFd() int
 
 	// Wait returns once the copy has ended. The first call says how it did.
 	Wait() (how string)

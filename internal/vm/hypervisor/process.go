@@ -23,19 +23,21 @@ type Process struct {
 	memory memory.Region
 
 	lifeline  *os.File // see newLifeline
-	inherited bool     // from the keeper whose child it was
+	storeFd   int
+	inherited bool // from the keeper whose child it was
 }
 
 // Spawn starts a hypervisor that dies with its lifeline. Until it clears its parent-death signal,
 // which covers the moment before that is tied, it also dies with the calling thread.
-func Spawn(cmd *exec.Cmd) (*Process, error) {
+func (m Machine) Spawn(cmd *exec.Cmd) (*Process, error) {
 	theirs, ours, err := newLifeline()
 	if err != nil {
 		return nil, err
 	}
 	defer theirs.Close()
-	cmd.ExtraFiles = append(cmd.ExtraFiles, theirs)
-	p := &Process{lifeline: ours}
+	defer func(given []*os.File) { cmd.ExtraFiles = given }(cmd.ExtraFiles) // which the caller may close
+	cmd.ExtraFiles = append(cmd.ExtraFiles, theirs, m.Store)
+	p := &Process{lifeline: ours, storeFd: 2 + len(cmd.ExtraFiles)}
 	if cmd.SysProcAttr == nil {
 		cmd.SysProcAttr = new(unix.SysProcAttr)
 	}
@@ -100,6 +102,9 @@ func (p *Process) signal(signal unix.Signal) { unix.PidfdSendSignal(p.Handle, si
 
 // ExitFd returns a descriptor that is readable once the process has ended.
 func (p *Process) ExitFd() int { return p.Handle }
+
+// StoreFd is the number that Machine.Store has in the process.
+func (p *Process) StoreFd() int { return p.storeFd }
 
 // Wait returns once the process has ended. The first call says how it did.
 func (p *Process) Wait() (how string) {

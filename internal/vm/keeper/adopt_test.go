@@ -2,7 +2,6 @@ package keeper
 
 import (
 	"errors"
-	"os"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
-	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
 func (r *rig) wantOrphan(want fleet.Spec) Orphan {
@@ -26,16 +24,6 @@ func TestAStuckKeeperIsListedWithItsVM(t *testing.T) {
 	r := start(t, small, false)
 	r.stopKeeper()
 	defer r.signalKeeper(unix.SIGCONT)
-	r.wantOrphan(small)
-}
-
-func TestTheKeeperOfAnOlderAgentGetsItsSpecWhenItIsAdopted(t *testing.T) {
-	r := start(t, small, false)
-	must.Do(t, os.Remove(r.files(specSuffix)))
-	orphan := r.wantOrphan(fleet.Spec{})
-	r.Close()
-	r.restartAgent()
-	must.Do(t, orphan.Upgrade(t.Context(), r.Copy))
 	r.wantOrphan(small)
 }
 
@@ -57,19 +45,4 @@ func TestAPauseThatWasGivenUpEndsByItself(t *testing.T) {
 	r.wantRunning()
 	r.wantStallsToEnd()
 	r.wantGate(fleet.Running, "awake")
-}
-
-// Moving its VM is the only way to be rid of an old keeper, so that must always work.
-func TestAKeeperThatIsTooOldToPrepareIsReadyToPause(t *testing.T) {
-	for _, refusal := range []string{errTooOld.Error(), tooOldInFirstVersion} {
-		ours, theirs, err := ipc.Pair()
-		must.Do(t, err)
-		defer ours.Close()
-		old := ipc.New(theirs)
-		defer old.Close()
-		must.Do(t, old.Send(reply{Gate: fleet.Running, Error: refusal}))
-		if ready, err := (&Copy{tie: tie{conn: ours}}).PreparePause(time.Second); !ready || err != nil {
-			t.Errorf("after %q, ready is %t, %v", refusal, ready, err)
-		}
-	}
 }

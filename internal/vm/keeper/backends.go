@@ -13,8 +13,8 @@ import (
 
 // backends is all that this package knows of the kinds of VM.
 var backends = map[fleet.Hypervisor]hypervisor.Backend{
-	fleet.QEMU:    {Admit: qemu.Admit, Allowance: qemu.Allowance, Start: qemu.Start, Inherit: qemu.Inherit},
-	fleet.Standin: {Admit: standin.Admit, Allowance: standin.Allowance, Start: standin.Start, Inherit: standin.Inherit},
+	fleet.QEMU:    {Admit: qemu.Admit, Allowance: qemu.Allowance, Start: qemu.Start, Reattach: qemu.Reattach},
+	fleet.Standin: {Admit: standin.Admit, Allowance: standin.Allowance, Start: standin.Start, Reattach: standin.Reattach},
 }
 
 // Admit says why this host cannot run a VM, or returns nil. It starts nothing.

@@ -21,6 +21,9 @@ const launcherName = "ferry-test-launcher"
 
 // Under that name, the test binary launches a copy and then waits to be killed.
 func TestMain(m *testing.M) {
+	if os.Args[0] == agentName {
+		playAgent(os.Args[1])
+	}
 	if os.Args[0] != launcherName {
 		m.Run()
 		return

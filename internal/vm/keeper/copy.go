@@ -4,7 +4,7 @@
 // is the hypervisor's parent and holds the VM's memory and TAP. It promises
 // that the copy runs only while its gate says so, and that an agent which dies
 // or freezes leaves no VM paused or throttled, unless it had let go of it.
-// A keeper that dies after its guest has run is replaced (will.go).
+// A guest outlives its keeper too, and an agent then starts another (reattach.go).
 //
 // When a gate may be opened is the handover's business. This file is the
 // agent's end; keeper.go is the process.
@@ -55,6 +55,7 @@ type Copy struct {
 	tap    *os.File
 	gone   chan struct{}
 	killed atomic.Bool // by this Copy
+	tooOld bool        // see CheckVersion
 
 	heldSince atomic.Pointer[time.Time] // nil unless the last PreparePause found a hold
 	guard     stallGuard
@@ -94,11 +95,7 @@ func (c *Copy) State() (gate fleet.Gate, label []byte, err error) {
 // ConfirmRan fails unless the guest has run in this copy. An open gate is no proof of that, and
 // the source of a move deletes its own copy on this word.
 func (c *Copy) ConfirmRan() error {
-	r, _, err := c.call(request{Op: opState, Probe: true})
-	if err == nil && r.Starting { // all that an older keeper can tell
-		return fmt.Errorf("%s %s: %w", opState, c.spec.Name, errNotRun)
-	}
-	return err
+	return c.do(request{Op: opState, Probe: true})
 }
 
 // WarmUp is how long a guest that has moved here took to answer, or zero if that is not known yet.
@@ -118,11 +115,8 @@ func (c *Copy) PreparePause(maxSilence time.Duration) (ready bool, err error) {
 	if r.Held > 0 {
 		c.heldSince.Store(new(asked.Add(-r.Held)))
 	}
-	switch {
-	case errors.Is(err, errNotReady):
+	if errors.Is(err, errNotReady) {
 		return false, nil
-	case errors.Is(err, errTooOld):
-		return true, nil // such a keeper does it all in the pause
 	}
 	return err == nil, err
 }
@@ -261,7 +255,7 @@ func (c *Copy) CauseOfDeath() string {
 	// The keeper has hung up, so this does not wait. An overdue reply may come first.
 	for _, _, err := c.receive(); err == nil; _, _, err = c.receive() {
 	}
-	return cmp.Or(c.died, "the keeper ended without giving a reason, as it does when it is killed, and no other could take over")
+	return cmp.Or(c.died, "the keeper ended without giving a reason, as it does when it is killed, and the hypervisor has ended too")
 }
 
 // Close lets go of the copy and leaves it be. Every Copy must be closed, even

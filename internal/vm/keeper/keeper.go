@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -24,12 +25,12 @@ type keeper struct {
 	self     *os.File // a pidfd, for agents to watch
 	listener *os.File
 	agent    *ipc.Conn // nil while there is none
+	agents   int       // that the copy has had, so the latest has this number
 
 	hostShutdown int // an eventfd
 
 	gate          gate
-	testament     testament
-	deputy        deputy
+	saved         saved
 	throttle      throttle
 	shutdown      shutdown
 	resumePending bool // the gate is open, and the hypervisor has yet to follow
@@ -44,20 +45,19 @@ func (k *keeper) serve() {
 	for !k.destroyed {
 		k.runTimers()
 		events, nextTending := k.tendDisk()
-		k.updateWill()
+		k.save()
 		fds := []unix.PollFd{
 			ipc.Readable(k.driver.ExitFd()),
 			ipc.Readable(int(k.listener.Fd())),
 			ipc.Readable(-1),
 			ipc.Readable(k.hostShutdown),
-			k.deputy.hangUp(),
 			ipc.Readable(events),
 		}
 		if k.agent != nil {
 			fds[2] = ipc.Readable(k.agent.Fd())
 		}
 		now := time.Now()
-		wait := min(k.gate.wait(now), k.throttle.wait(now), k.shutdownWait(now), k.deputy.wait(now), nextTending)
+		wait := min(k.gate.wait(now), k.throttle.wait(now), k.shutdownWait(now), nextTending)
 		if k.resumePending {
 			wait = min(wait, resumeRetryInterval)
 		}
@@ -74,13 +74,11 @@ func (k *keeper) serve() {
 			k.handleRequest()
 		case fds[3].Revents != 0:
 			k.hostShutsDown()
-		case fds[4].Revents != 0:
-			k.loseDeputy()
 		}
 	}
 }
 
-// runTimers does what falls due without being asked: the watchdog, a shutdown, stalls and a deputy.
+// runTimers does what falls due without being asked: the watchdog, a shutdown and stalls.
 func (k *keeper) runTimers() {
 	now := time.Now()
 	if k.gate.overdue(now) {
@@ -90,9 +88,6 @@ func (k *keeper) runTimers() {
 	}
 	k.continueShutdown(now)
 	k.continueThrottle(now)
-	if k.deputy.wait(now) <= 0 { // last, since the guest must not wait for it
-		k.appointDeputy()
-	}
 }
 
 func (k *keeper) continueThrottle(now time.Time) {
@@ -115,30 +110,30 @@ func (k *keeper) unstall() { k.driver.Unstall(min(k.throttle.stall, longestStall
 
 func (k *keeper) acceptAgent() {
 	if agent, err := ipc.Accept(k.listener); err == nil {
-		k.dropAgent()
-		k.greet(agent)
+		k.greetNew(agent)
 	}
+}
+
+// greetNew saves the new agent's number first, so that the last agent does not replace this keeper
+// for hanging up.
+func (k *keeper) greetNew(agent *ipc.Conn) {
+	k.agents++
+	k.save()
+	k.dropAgent()
+	k.greet(agent)
 }
 
 func (k *keeper) greet(agent *ipc.Conn) {
 	k.agent = agent
 	memory := k.driver.Memory()
-	hello := greeting{Spec: k.machine.Spec, Pid: memory.Pid, Base: memory.Base, HugePages: memory.HugePages}
-	files := []*os.File{memory.File, memory.Faults, k.machine.TAP, k.self}
-	if locker, err := ipc.NewLocker(); err == nil { // or else the guest would die with this keeper
-		k.testament.locker = locker
-		k.updateWill()
-		hello.HasLocker, files = true, append(files, locker.File())
-	}
-	if err := agent.Send(hello, files...); err != nil {
-		k.loseAgent(err)
+	hello := greeting{Spec: k.machine.Spec, Pid: memory.Pid, Base: memory.Base, HugePages: memory.HugePages, Agent: k.agents}
+	if err := agent.Send(hello, memory.File, memory.Faults, k.machine.TAP, k.self, k.saved.file.File); err != nil {
+		k.dropAgent()
 	}
 }
 
 // dropAgent hangs up on the agent, and ends any pause or throttle that it had imposed.
 func (k *keeper) dropAgent() {
-	k.testament.close()
-	k.deputy.dismiss()
 	if k.agent != nil {
 		k.agent.Close()
 		k.agent = nil
@@ -152,15 +147,13 @@ func (k *keeper) handleRequest() {
 	var q request
 	given, err := k.agent.Receive(&q)
 	if err != nil {
-		k.loseAgent(err)
+		k.dropAgent()
 		return
 	}
 	defer ipc.CloseAll(given)
 	result, err := k.do(q, given)
 	defer ipc.CloseAll(result)
-	if q.Op != opRelease { // whose reply the guest's clients wait for
-		k.updateWill()
-	}
+	k.save()
 
 	r := reply{Gate: k.gate.state, Starting: k.resumePending && !k.hasRun}
 	if q.Op == opState {
@@ -183,7 +176,7 @@ func (k *keeper) handleRequest() {
 		r.Pid, r.Base, passed = memory.Pid, memory.Base, []*os.File{memory.Faults}
 	}
 	if err := k.agent.Send(r, passed...); err != nil {
-		k.loseAgent(err)
+		k.dropAgent()
 	}
 }
 
@@ -211,7 +204,7 @@ func (k *keeper) do(q request, given []*os.File) (result []*os.File, err error) 
 	case opPause:
 		err = k.pause(q.For, q.Prepared)
 	case opSave:
-		return k.save()
+		return k.saveDevices()
 	case opRelease:
 		err = k.release(q.Label)
 	case opLoad:
@@ -302,8 +295,8 @@ func (k *keeper) pause(watchdog time.Duration, prepared bool) error {
 }
 
 func (k *keeper) release(label []byte) error {
-	if k.gate.state == fleet.Paused {
-		k.testament.revoke()
+	if k.gate.state == fleet.Released && bytes.Equal(label, k.gate.label) {
+		return nil // the last keeper died before it could answer
 	}
 	now := time.Now()
 	if !k.gate.release(now, label) {
@@ -315,7 +308,7 @@ func (k *keeper) release(label []byte) error {
 	return nil
 }
 
-func (k *keeper) save() ([]*os.File, error) {
+func (k *keeper) saveDevices() ([]*os.File, error) {
 	if k.gate.state != fleet.Paused && k.gate.state != fleet.Released {
 		return nil, ErrNotPaused
 	}
@@ -350,12 +343,10 @@ func (k *keeper) unload() error {
 // resume opens the gate first: if the hypervisor's answer is lost, the VM may
 // be running, and the gate must never say less than that.
 func (k *keeper) resume(label []byte) error {
-	if k.gate.state == fleet.Released {
-		k.testament.revoke()
-	}
 	if !k.gate.resume(label) {
 		return nil
 	}
+	k.save()
 	// This is now the only copy that may run, so it is not given up for being
 	// slow: runTimers tells it again. If it has died, the agent hears of that anyway.
 	if err := k.resumeHypervisor(); errors.Is(err, hypervisor.ErrNoDevices) {
@@ -377,7 +368,6 @@ func (k *keeper) resumeHypervisor() error {
 // destroy returns once the guest can never run. Behind a shut gate that is at
 // once, long before the kernel has taken a large process apart.
 func (k *keeper) destroy() {
-	k.testament.revoke()
 	k.destroyed = true
 	k.driver.Kill()
 	if k.gate.state == fleet.Running {

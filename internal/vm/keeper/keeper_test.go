@@ -226,9 +226,9 @@ func TestTheEndOfACopy(t *testing.T) {
 		"destroyed while running": func(r *rig) { must.Do(r, r.Destroy()) },
 		"destroyed while paused":  func(r *rig) { must.Do(r, errors.Join(r.Pause(time.Hour), r.Destroy())) },
 		"the hypervisor dies":     func(r *rig) { must.Do(r, unix.Kill(r.Memory().Pid, unix.SIGKILL)) },
-		"the keeper dies with no will, under a stopped hypervisor": func(r *rig) {
+		"the keeper dies with an empty store, under a stopped hypervisor": func(r *rig) {
 			r.stopKeeper()
-			must.Get(unix.Read(ipc.Descriptor(r.will), make([]byte, 1))) // which empties the locker
+			must.Get(r.hypervisorsStore().Read(make([]byte, 1))) // which empties it
 			must.Do(r, unix.Kill(r.Memory().Pid, unix.SIGSTOP))
 			r.signalKeeper(unix.SIGKILL)
 		},
@@ -243,7 +243,7 @@ func TestTheEndOfACopy(t *testing.T) {
 				t.Errorf("resume gave %v", err)
 			}
 			must.Do(t, r.Destroy())
-			if left := adoptAll(t, r.config.Dir); len(left) != 0 || r.socket()+r.files(specSuffix) != "" {
+			if left := adoptAll(t, r.config.Dir); len(left) != 0 || r.socket()+r.files(specSuffix)+r.files(stateSuffix) != "" {
 				t.Errorf("adopted %d copies, and found the files %q", len(left), r.files(""))
 			}
 			if allocated, _ := r.Memory().Allocated(); allocated != 0 && strings.HasPrefix(name, "destroyed") {

@@ -70,22 +70,21 @@ func LaunchOn(ctx context.Context, config Config, spec fleet.Spec, label []byte,
 func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 	// The files come first, so that no keeper ever exists which the next
 	// agent would not find.
-	if err := os.MkdirAll(filepath.Dir(o.Socket), 0o700); err != nil {
-		return nil, err
-	}
-	if err := writeSpec(o.Socket, o.Machine.Spec); err != nil {
-		return nil, err
-	}
-	listener, err := ipc.Listen(o.Socket)
+	listener, err := listen(o)
 	if err != nil {
-		return nil, fmt.Errorf("%w (the path of a socket must be under 108 bytes)", err)
+		return nil, err
 	}
+	defer listener.Close()
+	file, err := createStateFile(beside(o.Socket, stateSuffix))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
 	conn, err := ipc.Dial(o.Socket)
 	if err != nil {
-		listener.Close()
 		return nil, err
 	}
-	files := []*os.File{tap, listener}
+	files := []*os.File{tap, listener, file.File}
 	if o.Machine.Memory != nil {
 		files = append(files, o.Machine.Memory)
 	}
@@ -104,6 +103,9 @@ func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 	}
 	t, g, shared, err := awaitGreeting(ctx, cmd.Process, conn, false)
 	if err != nil {
+		if s, booted, _ := file.read(); booted {
+			s.Store.kill()
+		}
 		return nil, err
 	}
 	return newCopy(t, g, shared), nil
@@ -138,7 +140,8 @@ func spawn(ctx context.Context, cmd *exec.Cmd, o order, files ...*os.File) (orde
 
 // awaitGreeting is receiveGreeting for a keeper that has just been spawned. It kills one that fails, or is too late.
 //
-// A successor that has greeted is tied to even then. It may have changed its disk's path since, which only its own will says.
+// A successor that has greeted is tied to even then, and is replaced in turn. A previousKeeper's
+// successor may have changed its disk's path since, which only its own will says.
 func awaitGreeting(ctx context.Context, keeper *os.Process, conn *ipc.Conn, isSuccessor bool) (t tie, g greeting, shared []*os.File, err error) {
 	spare := context.AfterFunc(ctx, func() { keeper.Kill() })
 	t, g, shared, err = receiveGreeting(conn)
@@ -148,8 +151,9 @@ func awaitGreeting(ctx context.Context, keeper *os.Process, conn *ipc.Conn, isSu
 	if err != nil {
 		keeper.Kill()
 		keeper.Wait()
-		conn.Close() // no sooner, or the keeper could leave a deputy
-		ipc.CloseAll(append(shared, t.keeper, t.will))
+		t.conn = conn
+		t.Close()
+		ipc.CloseAll(shared)
 		return tie{}, g, nil, err
 	}
 	go reap(keeper)
@@ -194,22 +198,27 @@ func receiveGreeting(conn *ipc.Conn) (t tie, g greeting, shared []*os.File, err 
 		err = ErrGone
 	case err == nil && g.Error != "":
 		err = fmt.Errorf("%s; %w", g.Error, ErrGone)
-	case err == nil && len(files) < 4, err == nil && g.HasLocker && len(files) < 5:
+	case err == nil && len(files) < 4, err == nil && (g.Agent != 0 || g.HasLocker) && len(files) < 5:
 		err = fmt.Errorf("only %d of the keeper's files arrived (raise the agent's limit on open files)", len(files))
 	}
 	if err != nil {
 		ipc.CloseAll(files)
 		return tie{}, g, nil, err
 	}
-	t = tie{conn: conn, keeper: files[3]}
-	if g.HasLocker {
-		t.will = files[4]
+	t = tie{conn: conn, keeper: files[3], agent: g.Agent}
+	switch {
+	case g.Agent != 0:
+		t.state = stateFile{files[4]}
+	case g.HasLocker:
+		t.previous = newPreviousKeeper(t.keeper, files[4])
+	default:
+		t.previous = new(previousKeeper)
 	}
 	return t, g, files[:3], nil
 }
 
 func newCopy(t tie, g greeting, shared []*os.File) *Copy {
-	c := &Copy{spec: g.Spec, tap: shared[2], gone: make(chan struct{})}
+	c := &Copy{spec: g.Spec, tap: shared[2], gone: make(chan struct{}), tooOld: g.Agent == 0 && !g.HasLocker}
 	c.open, c.letGo = context.WithCancel(context.Background())
 	c.memory.Store(&memory.Region{File: shared[0], Faults: shared[1], Pid: g.Pid, Base: g.Base, Size: g.Spec.Memory, HugePages: g.HugePages, KVM: g.Spec.Guest.Accelerator == fleet.KVM})
 	c.tieTo(t)

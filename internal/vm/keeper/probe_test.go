@@ -10,7 +10,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
-	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
 func TestAnOpenGateIsNoProofThatTheGuestHasRun(t *testing.T) {
@@ -25,20 +24,6 @@ func TestAnOpenGateIsNoProofThatTheGuestHasRun(t *testing.T) {
 	}
 	must.Do(t, unix.Kill(r.Memory().Pid, unix.SIGCONT))
 	r.eventually("the keeper vouches for the guest", func() bool { return r.ConfirmRan() == nil })
-}
-
-func TestAKeeperThatIsTooOldToProbeIsBelievedOnceItsGuestHasStarted(t *testing.T) {
-	for _, starting := range []bool{true, false} {
-		ours, theirs, err := ipc.Pair()
-		must.Do(t, err)
-		defer ours.Close()
-		old := ipc.New(theirs)
-		defer old.Close()
-		must.Do(t, old.Send(reply{Starting: starting}))
-		if err := (&Copy{tie: tie{conn: ours}}).ConfirmRan(); errors.Is(err, errNotRun) != starting {
-			t.Errorf("with starting %t, ConfirmRan gave %v", starting, err)
-		}
-	}
 }
 
 // A halted is a hypervisor that has said yes to the resume, and has then stopped its guest.

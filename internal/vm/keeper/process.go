@@ -21,10 +21,6 @@ func init() {
 		keep()
 		unix.Exit(0) // os.Exit would idle for a second under the race detector
 	}
-	if os.Args[0] == deputyName {
-		deputize()
-		unix.Exit(1)
-	}
 }
 
 // keep is the life of a keeper.
@@ -38,20 +34,24 @@ func keep() {
 	switch {
 	case err != nil || len(files) == 0:
 		return
-	case o.Inherit:
-		if err := k.inherit(files[0]); err != nil {
+	case o.Reattach:
+		if err := k.reattach(stateFile{files[0]}, o.Agent, orders); err != nil {
 			_ = orders.Send(greeting{Error: err.Error()}) // the agent may have gone
 			return
 		}
-		k.greet(orders)
-	case len(files) < 2:
+		if o.Agent == 0 {
+			k.greetNew(orders)
+		} else {
+			k.greet(orders)
+		}
+	case len(files) < 3:
 		return
 	default:
 		if err := k.start(o, files); err != nil {
 			if agent, gone := ipc.Accept(k.listener); gone == nil {
 				_ = agent.Send(greeting{Error: err.Error()}) // the agent may have gone
 			}
-			removeFiles(o.Socket)
+			k.removeFiles()
 			return
 		}
 	}
@@ -59,9 +59,7 @@ func keep() {
 	priority.FindGroup()
 	priority.SetRealtime()
 	k.serve()
-	k.testament.close()
-	k.deputy.dismiss()
-	defer removeFiles(k.order.Socket)  // no sooner, since a keeper that panics leaves them to its successor
+	defer k.removeFiles()              // no sooner, since a keeper that panics leaves them to its successor
 	priority.ResetProcess(os.Getpid()) // any of its threads may be the last, which unmaps all its memory
 	if k.gate.state == fleet.Released {
 		priority.YieldFor(k.machine.Spec.Memory) // the VM runs elsewhere, and others here are on their way out
@@ -86,6 +84,12 @@ func keep() {
 	}
 }
 
+// removeFiles is for a copy that has ended.
+func (k *keeper) removeFiles() {
+	_ = k.saved.file.clear() // or else another keeper finds that the hypervisor has ended
+	removeFiles(k.order.Socket)
+}
+
 func (k *keeper) watchSelf() (err error) {
 	if k.hostShutdown, err = watchForHostShutdown(); err != nil {
 		return err
@@ -101,11 +105,17 @@ func (k *keeper) watchSelf() (err error) {
 // start takes the files that came with the order.
 func (k *keeper) start(o order, files []*os.File) (err error) {
 	k.order, k.machine = o, o.Machine
-	k.machine.TAP, k.listener = files[0], files[1]
-	k.machine.RenewWill = k.renewWill
-	if len(files) > 2 {
-		k.machine.Memory = files[2]
+	k.machine.TAP, k.listener, k.saved.file = files[0], files[1], stateFile{files[2]}
+	if len(files) > 3 {
+		k.machine.Memory = files[3]
 	}
+	if err := k.saved.file.lock(); err != nil {
+		return err
+	}
+	if k.saved.store, err = ipc.NewDescriptorStore(); err != nil {
+		return err
+	}
+	k.machine.Store, k.machine.Reexport = k.saved.store.File(), k.reexport
 	k.gate, k.seenRunning = gate{state: fleet.Staged, label: o.Label}, !o.Machine.Staged
 	if err := k.watchSelf(); err != nil {
 		return err
@@ -115,6 +125,7 @@ func (k *keeper) start(o order, files []*os.File) (err error) {
 	}
 	k.steerOOMKiller()
 	if k.machine.Staged {
+		k.rehearseSaving()
 		return nil
 	}
 	return k.resume(k.gate.label)

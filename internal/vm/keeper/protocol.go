@@ -13,11 +13,11 @@ import (
 // A keeper starts with an order. It answers each connection with a greeting,
 // and then each request with a reply:
 //
-//	order, with TAP, listener and perhaps a memfd →
-//	                                              ←  greeting, with memfd, userfaultfd, TAP, its own pidfd and its locker
-//	request                                       →
-//	                                              ←  reply
-//	                                              ←  one more reply, unasked, if the hypervisor dies
+//	order    →  with the TAP, the listener, the state file and perhaps a memfd
+//	greeting ←  with the memfd, the userfaultfd, the TAP, the keeper's pidfd and the state file
+//	request  →
+//	reply    ←
+//	reply    ←  once more, unasked, if the hypervisor dies
 //
 // A keeper may be older than the agent that adopts it, so fields may be added
 // to these messages but never changed.
@@ -29,8 +29,9 @@ type order struct {
 
 	StopNotes StopNotes
 
-	// Inherit comes alone, with a locker that holds a will. The keeper then greets on the same connection.
-	Inherit bool `json:",omitempty"`
+	// Reattach comes only with Agent and the state file. The keeper then greets on the same connection.
+	Reattach bool `json:"Inherit,omitempty"`
+	Agent    int  `json:",omitempty"` // as the last keeper has numbered it; zero for a new agent
 }
 
 type greeting struct {
@@ -38,7 +39,8 @@ type greeting struct {
 	Pid       int
 	Base      uintptr
 	HugePages bool
-	HasLocker bool   `json:",omitempty"` // older keepers have none
+	HasLocker bool   `json:",omitempty"` // the last file is no state file: see previous.go
+	Agent     int    `json:",omitempty"` // counts the agents that the copy has had
 	Error     string // why the launch failed; no files come with it
 }
 
@@ -75,8 +77,8 @@ type request struct {
 	Input      []byte `json:",omitempty"`
 	Identity   []byte `json:",omitempty"` // of the source's disk
 	KeepMemory bool   `json:",omitempty"` // with opDestroy
-	Prepared   bool   `json:",omitempty"` // with opPause: fail if the hold has been let go. Older keepers hold again.
-	Probe      bool   `json:",omitempty"` // with opState and opRelabel: ask the hypervisor too. Older keepers do not.
+	Prepared   bool   `json:",omitempty"` // with opPause: fail if the hold has been let go.
+	Probe      bool   `json:",omitempty"` // with opState and opRelabel: ask the hypervisor too.
 }
 
 type reply struct {
@@ -88,7 +90,7 @@ type reply struct {
 	Base     uintptr `json:",omitempty"`
 	Died     string  `json:",omitempty"` // how; this reply answers no request, and is the last
 
-	Held    time.Duration            `json:",omitempty"` // after opPrepare. Older keepers do not say.
+	Held    time.Duration            `json:",omitempty"` // after opPrepare
 	WarmUp  time.Duration            `json:",omitempty"`
 	Console hypervisor.ConsoleOutput `json:",omitzero"`
 	Disk    hypervisor.DiskStatus    `json:",omitzero"`
@@ -96,9 +98,6 @@ type reply struct {
 
 // errTooOld is a keeper's reply to an op that it does not know.
 var errTooOld = errors.New("the keeper is too old for this request; move the VM to start a new keeper")
-
-// tooOldInFirstVersion is how the first keepers said the same.
-const tooOldInFirstVersion = "its keeper is older than the agent and cannot; move the VM to renew it"
 
 func (r reply) err() error {
 	switch r.Error {
@@ -110,8 +109,6 @@ func (r reply) err() error {
 		return ErrHoldLapsed
 	case errNotReady.Error():
 		return errNotReady
-	case errTooOld.Error(), tooOldInFirstVersion:
-		return errTooOld
 	case hypervisor.ErrReplaced.Error():
 		return hypervisor.ErrReplaced
 	}

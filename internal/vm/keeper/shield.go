@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A keeper's end can be its VM's, so nothing short of SIGKILL may end one by accident.
+// A keeper's end can cost its VM a move or some silence, so nothing short of SIGKILL may end one by accident.
 
 // ignoreStraySignals takes those that end a process unless it asks for them. They are caught, and
 // not ignored, since the hypervisor would inherit that.

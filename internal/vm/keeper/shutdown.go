@@ -27,14 +27,7 @@ var errShuttingDown = errors.New("the VM is shutting down")
 // grace. The keeper sees to that even if the agent goes, and then leaves a StopNote. The VM
 // cannot be paused any more. A second call can only bring the end forward.
 func (c *Copy) ShutDown(grace time.Duration) error {
-	err := c.do(request{Op: opShutDown, For: grace})
-	switch {
-	case errors.Is(err, errTooOld) && grace == 0:
-		return c.Destroy()
-	case errors.Is(err, errTooOld):
-		return fmt.Errorf("%w; or shut the guest down from inside, or use --force", err)
-	}
-	return err
+	return c.do(request{Op: opShutDown, For: grace})
 }
 
 // A shutdown decides when a guest that has been asked to shut down is asked again, and when

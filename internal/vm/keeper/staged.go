@@ -22,7 +22,7 @@ func (c *Copy) Commit(label []byte) error {
 }
 
 // Discard is Destroy. With keepMemory, the copy's memory lasts as long as the agent holds it, and
-// kept says that no process will touch it once the copy is Gone. An older keeper frees it all the same.
+// kept says that no process will touch it once the copy is Gone.
 func (c *Copy) Discard(keepMemory bool) (kept bool, err error) {
 	if !c.killed.Load() {
 		err = c.killIfStuck(func() error { return c.destroy(request{Op: opDestroy, KeepMemory: keepMemory}) })

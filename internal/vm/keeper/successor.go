@@ -7,31 +7,38 @@ import (
 	"os"
 	"strconv"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
-// This file is the agent's end of will.go.
+// This file is how an agent replaces a keeper that has died. reattach.go is the new keeper's end.
 
 // A tie is a Copy's hold on one keeper process.
 type tie struct {
 	conn   *ipc.Conn
 	keeper *os.File // a pidfd
-	will   *os.File // a locker; nil if the keeper is too old to have one
+	state  stateFile
+	agent  int // this agent's number in the state
+
+	previous *previousKeeper // nil unless the keeper has no state file
 }
 
 func (t tie) Close() error {
-	ipc.CloseAll([]*os.File{t.keeper, t.will})
+	ipc.CloseAll([]*os.File{t.keeper, t.state.File})
+	t.previous.close()
 	return t.conn.Close()
 }
 
-// hasWill fails if the tie has been closed.
-func (t tie) hasWill() (bool, error) {
-	if t.will == nil {
-		return false, nil
+// outlivesKeeper is false once the agent knows that it has no copy for another keeper to take over.
+func (t tie) outlivesKeeper() bool {
+	if t.previous != nil {
+		return t.previous.hasWill()
 	}
-	return ipc.LockerIsFull(t.will)
+	s, found, err := t.state.read()
+	return err != nil || found && s.Agent == t.agent
 }
 
 // Replaced is told of each attempt to replace a keeper that has died, and of its error.
@@ -50,35 +57,31 @@ func (c *Copy) tieTo(t tie) {
 
 // watch returns once a keeper has been replaced, or the copy has ended with it, or the Copy is closed.
 func (c *Copy) watch(t tie) {
-	if !awaitExit(t.keeper) {
-		return
-	}
-	for {
-		switch survives, err := t.hasWill(); {
-		case err != nil:
-			return
-		case !survives:
-			close(c.gone)
-			return
-		}
-		c.mu.Lock()
-		replaced := c.tie != t || c.replaceKeeper() == nil
-		c.mu.Unlock()
-		if replaced || !wait.For(c.open, successorRetryInterval) {
-			return
+	if awaitExit(t.keeper) {
+		for !c.dealWithEndOf(t) && wait.For(c.open, successorRetryInterval) {
 		}
 	}
 }
 
-// exchangeWithAnyKeeper repeats a request whose keeper has died and left a will. Any request can be
-// repeated, though one that needs a pause finds that over. The caller holds the mutex.
+func (c *Copy) dealWithEndOf(t tie) (done bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.tie != t, c.open.Err() != nil, t.outlivesKeeper() && c.replaceKeeper() == nil:
+	case t.outlivesKeeper():
+		return false
+	default:
+		close(c.gone)
+	}
+	return true
+}
+
+// exchangeWithAnyKeeper repeats a request whose keeper has died. Any request can be repeated,
+// though one that needs a pause finds that over. The caller holds the mutex.
 func (c *Copy) exchangeWithAnyKeeper(q request, files []*os.File) (reply, []*os.File, error) {
 	for failures := 0; ; failures++ {
 		r, passed, err := c.exchange(q, files)
-		if !hungUp(err) || c.died != "" {
-			return r, passed, err
-		}
-		if survives, _ := c.hasWill(); !survives || c.open.Err() != nil {
+		if !hungUp(err) || c.died != "" || c.open.Err() != nil || !c.outlivesKeeper() {
 			return r, passed, err
 		}
 		if failures > 0 && q.Op.mayGiveUp() {
@@ -90,31 +93,41 @@ func (c *Copy) exchangeWithAnyKeeper(q request, files []*os.File) (reply, []*os.
 	}
 }
 
-// replaceKeeper starts a successor on the will. After an error the will is as it was, and the guest
-// runs on. The caller holds the mutex.
+// replaceKeeper leaves the guest as it was after an error. The caller holds the mutex.
 func (c *Copy) replaceKeeper() (err error) {
-	if c.replaced != nil {
-		defer func() { c.replaced(err) }()
-	}
+	defer func() {
+		if c.replaced != nil && (err == nil || c.outlivesKeeper()) {
+			c.replaced(err)
+		}
+	}()
+	// A keeper that has hung up on the agent that holds its copy is of no more use.
+	_ = unix.PidfdSendSignal(ipc.Descriptor(c.keeper), unix.SIGKILL, nil, 0) // fails only if it has ended
 	if !ipc.AwaitFor(ipc.Descriptor(c.keeper), exitTimeout) {
 		return errors.New("the last keeper has yet to end")
 	}
-	ctx, cancel := context.WithTimeout(c.open, successorTimeout)
-	defer cancel()
-	// The hypervisor is no child of this keeper, so the command line says which one it is.
-	cmd := hypervisor.Self(processName, c.spec.Name)
-	cmd.Args = append(cmd.Args, strconv.Itoa(c.Memory().Pid))
-	conn, err := spawn(ctx, cmd, order{Inherit: true}, c.will)
-	if err != nil {
-		return fmt.Errorf("start a keeper: %w", err)
-	}
-	next, _, shared, err := awaitGreeting(ctx, cmd.Process, conn, true)
+	next, _, shared, err := c.startSuccessor(c.open, c.spec.Name, c.Memory().Pid)
 	if err != nil {
 		return err
 	}
 	ipc.CloseAll(shared) // which the Copy has already
-	// The old will goes before any request can make it untrue.
 	c.tie.Close()
 	c.tieTo(next)
 	return nil
+}
+
+// startSuccessor starts a keeper in place of t's, which has ended.
+func (t tie) startSuccessor(ctx context.Context, vm string, hypervisorPid int) (next tie, g greeting, shared []*os.File, err error) {
+	ctx, cancel := context.WithTimeout(ctx, successorTimeout)
+	defer cancel()
+	// The hypervisor is no child of this keeper, so the command line says which one it is.
+	cmd, from := hypervisor.Self(processName, vm), t.state.File
+	cmd.Args = append(cmd.Args, strconv.Itoa(hypervisorPid))
+	if t.previous != nil {
+		cmd.Path, from = t.previous.path(), t.previous.will
+	}
+	conn, err := spawn(ctx, cmd, order{Reattach: true, Agent: t.agent}, from)
+	if err != nil {
+		return tie{}, g, nil, fmt.Errorf("start a keeper: %w", err)
+	}
+	return awaitGreeting(ctx, cmd.Process, conn, true)
 }

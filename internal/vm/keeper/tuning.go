@@ -46,9 +46,6 @@ const (
 	// started after successorRetryInterval. Both are guesses.
 	successorTimeout, successorRetryInterval = 30 * time.Second, time.Second
 
-	// deputyRetryInterval is the least time between two starts of a deputy, in case each dies at once. It is a guess.
-	deputyRetryInterval = 100 * time.Millisecond
-
 	// stackDumpTime is how long a keeper has to write its stacks. It is a guess.
 	stackDumpTime = 200 * time.Millisecond
 

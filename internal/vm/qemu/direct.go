@@ -27,7 +27,7 @@ type route struct {
 	flusher     *disk.Flusher // nil until the first rehearsal, or if QEMU could not be given one
 }
 
-// A path is written in wills, so its numbers never change.
+// A path is exported to later keepers, so its numbers never change.
 type path int
 
 const (
@@ -57,7 +57,7 @@ func (d *driver) PrepareTracking(maxSilence time.Duration) (ready bool, err erro
 		return false, err
 	}
 	d.route.tracked = true
-	d.machine.RenewWill()
+	d.machine.Reexport()
 	return true, nil
 }
 
@@ -90,7 +90,7 @@ func (d *driver) EndTracking() {
 	d.route.slowSince = time.Time{}
 	if d.route.tracked {
 		d.route.tracked = false
-		d.machine.RenewWill()
+		d.machine.Reexport()
 		d.route.due = time.Now().Add(directDelay)
 	}
 }
@@ -112,14 +112,14 @@ func (d *driver) connectFlusher() {
 	)
 	if !errors.As(err, new(Refusal)) { // a QEMU that has not answered will yet obey
 		d.route.flusher = flusher
-		d.machine.RenewWill()
+		d.machine.Reexport()
 	}
 }
 
 func (d *driver) switchToServed() error {
 	before := d.route.path
 	d.route.path = unknown
-	d.machine.RenewWill()
+	d.machine.Reexport()
 	if err := d.reopen(servedNode); err != nil {
 		if errors.As(err, new(Refusal)) || errors.Is(err, errRuined) {
 			d.route.path = before
@@ -176,7 +176,7 @@ func (d *driver) stepToDirect() error {
 	}
 	// After a failure the size stays fixed, until QEMU has said which path it is on.
 	d.route.path = unknown
-	d.machine.RenewWill()
+	d.machine.Reexport()
 	err := d.addDirectNodes()
 	if err == nil {
 		err = d.reopen(directNode)
@@ -221,7 +221,7 @@ func (d *driver) notePath(taken path) {
 		d.disk.WentDirect()
 	}
 	d.disk.UnfixSize()
-	d.machine.RenewWill()
+	d.machine.Reexport()
 }
 
 // addDirectNodes fails if a node is left over. Each must be new, since QEMU notes a file's

@@ -9,6 +9,7 @@ package qemu
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -149,13 +150,16 @@ func (d *driver) contIfStopped() error {
 	return d.monitor.Run(Command{Name: "cont"})
 }
 
-// SaveDevices returns an empty list of frames, QEMU's migration stream, and the disk's tables.
+// stateHeader begins the device state. Other versions of Ferry expect it.
+var stateHeader = [2]byte{}
+
+// SaveDevices returns stateHeader, QEMU's migration stream, and the disk's tables.
 func (d *driver) SaveDevices() (*os.File, error) {
 	state, err := hypervisor.NewStateFile()
 	if err != nil {
 		return nil, err
 	}
-	_, err = state.Write(noFrames)
+	_, err = state.Write(stateHeader[:])
 	if err == nil {
 		err = d.saveMigration(state)
 	}
@@ -173,8 +177,9 @@ func (d *driver) LoadDevices(from *os.File) (err error) {
 	if !d.empty || !d.migrating() {
 		return errors.New("the copy's device state has been loaded already")
 	}
-	if d.network.arrived, err = readFrames(from); err != nil {
-		return fmt.Errorf("read device state: %w", err)
+	var header [len(stateHeader)]byte
+	if _, err := io.ReadFull(from, header[:]); err != nil || header != stateHeader {
+		return errors.New("the device state has no header")
 	}
 	if err := d.loadTables(from); err != nil {
 		return err

@@ -31,7 +31,7 @@ func stoppedIn(t *testing.T, state string) *driver {
 			fmt.Fprintf(theirs, `{"id": %d, "return": {"status": %q}}`+"\n", command.ID, state)
 		}
 	}()
-	d := &driver{Process: must.Get(hypervisor.Spawn(exec.Command("sleep", "600")))}
+	d := &driver{Process: must.Get(hypervisor.Machine{}.Spawn(exec.Command("sleep", "600")))}
 	t.Cleanup(func() { d.Kill(); d.Wait() })
 	d.monitor = must.Get(NewMonitor(ours, d.handleEvent))
 	return d

@@ -87,8 +87,8 @@ func NewMonitor(socket *os.File, onEvent func(Event)) (*Monitor, error) {
 	return m, err
 }
 
-// inheritMonitor goes on where a keeper that has died left off.
-func inheritMonitor(socket *os.File, onEvent func(Event)) *Monitor {
+// reattachMonitor goes on where a keeper that has died left off.
+func reattachMonitor(socket *os.File, onEvent func(Event)) *Monitor {
 	return &Monitor{socket: socket, onEvent: onEvent, unread: make([]byte, 0, usualLine), sent: hypervisor.UnusedCommandNumber(), midLine: true}
 }
 

@@ -1,10 +1,8 @@
 package qemu
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"sync"
@@ -20,8 +18,7 @@ import (
 
 // A network is the guest's TAP, and what the keeper has seen of the guest through it.
 type network struct {
-	arrived  [][]byte // frames that came with the device state
-	arriving bool     // the guest's next resume is its first on this host
+	arriving bool // the guest's next resume is its first on this host
 
 	mu       sync.Mutex // for the goroutines in watch.go
 	tap      *guesttap.TAP
@@ -120,33 +117,6 @@ func (n *network) resume(cont func() error) error {
 		n.tap.TimeAnswers()
 		go n.measureWarmUp()
 	}
-	for _, frame := range n.arrived {
-		_ = n.tap.Inject(frame) // the TAP is empty, and has room for them all
-	}
-	n.arrived = nil
 	n.tap.Release()
 	return nil
-}
-
-// Device state begins with a list of frames: each after its length, and then a length of zero.
-// Earlier keepers listed those that their guest had not taken. This one's list is always empty.
-var noFrames = []byte{0, 0}
-
-// maxListedFrames is more than any keeper has listed.
-const maxListedFrames = 1024
-
-// readFrames reads that list, and not a byte more.
-func readFrames(from io.Reader) (frames [][]byte, err error) {
-	for len(frames) <= maxListedFrames {
-		var length uint16
-		if err := binary.Read(from, binary.BigEndian, &length); err != nil || length == 0 {
-			return frames, err
-		}
-		frame := make([]byte, length)
-		if _, err := io.ReadFull(from, frame); err != nil {
-			return nil, err
-		}
-		frames = append(frames, frame)
-	}
-	return nil, errors.New("the device state has more network frames than a keeper can have held")
 }

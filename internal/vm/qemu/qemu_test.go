@@ -1,8 +1,6 @@
 package qemu
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -17,22 +15,6 @@ import (
 )
 
 // The driver is tested against the real QEMU in package keeper.
-
-func FuzzReadFrames(f *testing.F) {
-	f.Add([]byte{0, 1, 1, 0, 2, 2, 3, 0, 0})
-	f.Add([]byte{0xff, 0xff, 1})
-	f.Fuzz(func(t *testing.T, state []byte) {
-		rest := bytes.NewBuffer(state)
-		frames, err := readFrames(rest)
-		var list []byte
-		for _, frame := range frames {
-			list = append(binary.BigEndian.AppendUint16(list, uint16(len(frame))), frame...)
-		}
-		if err == nil && !bytes.Equal(state, slices.Concat(list, noFrames, rest.Bytes())) {
-			t.Errorf("read %x from %x", frames, state)
-		}
-	})
-}
 
 // converse runs two commands against a QEMU that says what it is told to, and then ends.
 func converse(t *testing.T, says string) (events []string, err error) {

@@ -189,7 +189,7 @@ func (d *driver) spawn(m hypervisor.Machine, ram *os.File) (monitor *os.File, sh
 		// QEMU is given all its sockets. A guest that breaks into it finds no network to send on.
 		c.SysProcAttr.Cloneflags = syscall.CLONE_NEWNET
 	}
-	process, err := hypervisor.Spawn(c.Cmd)
+	process, err := m.Spawn(c.Cmd)
 	if err == nil {
 		d.Process = process
 	}

@@ -88,7 +88,7 @@ func Start(m hypervisor.Machine) (hypervisor.Driver, error) {
 	}
 	cmd := hypervisor.Self(ProcessName, m.Spec.Name)
 	cmd.Stdin, cmd.Env = theirs, RuntimeSettings
-	process, err := hypervisor.Spawn(cmd)
+	process, err := m.Spawn(cmd)
 	theirs.Close()
 	if err != nil {
 		return nil, err

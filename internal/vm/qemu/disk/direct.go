@@ -65,6 +65,10 @@ func (d *Disk) LargestSize() int64 { return d.layers[0].size }
 
 // Allocate calls fallocate on an image that is writable, within its largest size.
 func (d *Disk) Allocate(mode uint32, offset, size int64) error {
+	// QEMU's filter refuses these too, but QEMU holds the page through which its calls come.
+	if mode&^(unix.FALLOC_FL_ZERO_RANGE|unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE) != 0 {
+		return unix.EOPNOTSUPP
+	}
 	if mode&unix.FALLOC_FL_PUNCH_HOLE == 0 && (offset < 0 || size > d.LargestSize()-offset) {
 		return unix.EFBIG
 	}

@@ -18,12 +18,12 @@ import (
 // inherit returns the disk as the next keeper would find it now, if it were on that file system.
 func inherit(t *testing.T, d *Disk, fileSystem int64) *Disk {
 	var files ipc.Descriptors
-	w := d.Bequeath(nil, &files)
+	w := d.Export(nil, &files)
 	w.FileSystem = fileSystem
 	for i, fd := range files {
 		files[i] = must.Get(unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0))
 	}
-	next, _, err := w.Inherit(guestfile.Anywhere, d.path, files)
+	next, _, err := w.Reattach(guestfile.Anywhere, d.path, files)
 	must.Do(t, err)
 	return next
 }

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"sync"
@@ -16,21 +16,16 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
+	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
 func (r *rig) currentTie() tie {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.tie
-}
-
-func (r *rig) awaitRest() {
-	r.Helper()
-	r.eventually("the keeper has a will", func() bool { return must.Get(r.currentTie().hasWill()) })
 }
 
 // endKeeper returns once the keeper has ended.
@@ -121,9 +116,8 @@ func TestAGuestOutlivesSuccessorsThatDie(t *testing.T) {
 	r.wantNotGone()
 }
 
-// The agent was frozen for longer than successorTimeout. The first keeper's will may by then say that a disk
-// is served which is not, and a move would not track what that disk writes to memory.
-func TestAnAgentThatHearsASuccessorLateKeepsThatOnesWill(t *testing.T) {
+// The agent was frozen for longer than successorTimeout.
+func TestAnAgentThatHearsASuccessorLateReplacesThatOne(t *testing.T) {
 	r := start(t, small, false)
 	r.mu.Lock()
 	thaw := sync.OnceFunc(r.mu.Unlock)
@@ -133,7 +127,7 @@ func TestAnAgentThatHearsASuccessorLateKeepsThatOnesWill(t *testing.T) {
 		t.Fatal("the keeper is still there")
 	}
 	cmd := hypervisor.Self(processName, small.Name)
-	conn := must.Get(spawn(t.Context(), cmd, order{Inherit: true}, r.will))
+	conn := must.Get(spawn(t.Context(), cmd, order{Reattach: true, Agent: r.agent}, r.state.File))
 	r.eventually("the successor has greeted", func() bool { return ipc.Await(conn.Fd(), time.Now()) })
 
 	over, end := context.WithCancel(t.Context())
@@ -143,8 +137,8 @@ func TestAnAgentThatHearsASuccessorLateKeepsThatOnesWill(t *testing.T) {
 	ipc.CloseAll(shared)
 	r.tie.Close()
 	r.tieTo(next)
-	if !ipc.AwaitFor(ipc.Descriptor(next.keeper), testTimeout) || !must.Get(next.hasWill()) {
-		t.Error("the successor has not ended, or has left no will")
+	if !ipc.AwaitFor(ipc.Descriptor(next.keeper), testTimeout) || !next.outlivesKeeper() {
+		t.Error("the successor has not ended, or has left no state")
 	}
 	thaw()
 	r.wantGate(fleet.Running, "launched")
@@ -157,7 +151,6 @@ func TestQEMUOutlivesItsKeeperAndMovesOn(t *testing.T) {
 	source := start(t, spec, false)
 	for range 2 { // once as it was booted, and once as it has arrived
 		source.wantCounting()
-		source.awaitRest()
 		identity := must.Get(source.DiskStatus()).Identity
 		source.endKeeper(unix.SIGKILL)
 		source.wantCounting()
@@ -214,26 +207,21 @@ func TestAPauseEndsWithItsKeeper(t *testing.T) {
 	r.wantRunning()
 }
 
-// release returns once the keeper has made the will of a released copy.
 func (r *rig) release() {
 	r.Helper()
 	must.Do(r, errors.Join(r.Pause(time.Hour), r.Release([]byte("released"))))
 	r.wantGate(fleet.Released, "released")
 }
 
-// The first keeper's will says that the guest may run, and holds the lifeline too.
 func TestAReleasedCopyStaysSoUnderItsNextKeepers(t *testing.T) {
 	r := start(t, small, false)
-	first := r.currentTie()
 	r.endKeeper(unix.SIGKILL)
 	r.release()
-	if _, err := first.hasWill(); err == nil {
-		t.Error("the agent still holds the first keeper's will")
-	}
 	for range 2 {
 		r.endKeeper(unix.SIGKILL)
 		r.wantGate(fleet.Released, "released")
-		must.Do(t, r.Commit([]byte("released"))) // which probes the hypervisor
+		must.Do(t, r.Release([]byte("released"))) // as if its answer had been lost
+		must.Do(t, r.Commit([]byte("released")))  // which probes the hypervisor
 		r.wantStill()
 	}
 	must.Do(t, r.Resume([]byte("resumed")))
@@ -242,12 +230,18 @@ func TestAReleasedCopyStaysSoUnderItsNextKeepers(t *testing.T) {
 	r.wantRunning()
 }
 
-func TestQEMUOutlivesItsKeeperAtEachStepOfAPause(t *testing.T) {
-	t.Parallel()
+// countingOnQcow2 has an image that QEMU closes as it saves its devices.
+func countingOnQcow2(t *testing.T) fleet.Spec {
 	spec := counting(t)
 	raw := spec.Guest.Disk
-	spec.Guest.Disk += ".qcow2" // which QEMU closes as it saves its devices
+	spec.Guest.Disk += ".qcow2"
 	must.Do(t, exec.Command("qemu-img", "convert", "-f", "raw", "-O", "qcow2", raw, spec.Guest.Disk).Run())
+	return spec
+}
+
+func TestQEMUOutlivesItsKeeperAtEachStepOfAPause(t *testing.T) {
+	t.Parallel()
+	spec := countingOnQcow2(t)
 	source, destination := start(t, spec, false), start(t, spec, true)
 	steps := []func(){
 		func() { source.beginMigration(time.Hour) },
@@ -286,153 +280,127 @@ func TestAnAgentThatHasBeenCutOffStartsNoKeeper(t *testing.T) {
 	r.wantStill()
 }
 
-// The next agent would find no keeper, and say that the VM is lost.
-func TestQEMUDiesWithTheLastWhoCouldFindIt(t *testing.T) {
-	t.Parallel()
-	r := start(t, counting(t), false)
-	r.awaitRest()
-	r.mu.Lock() // as if the agent were frozen
-	must.Do(t, unix.PidfdSendSignal(ipc.Descriptor(r.keeper), unix.SIGKILL, nil, 0))
-	if !ipc.AwaitFor(ipc.Descriptor(r.keeper), testTimeout) || r.hypervisorIsDoomed() {
-		t.Error("the guest has not outlived its keeper")
-	}
-	r.will.Close()
-	r.mu.Unlock()
-	r.eventually("QEMU has ended", func() bool { return !strings.Contains(r.status(), "VmSize") })
-}
-
-// process returns zero unless the copy has a process of that name, which is not its first keeper.
-func (r *rig) process(name string) (pid int) {
-	wanted := fmt.Sprintf("%s\x00%s\x00%d\x00", name, r.spec.Name, r.Memory().Pid)
-	for _, entry := range must.Get(os.ReadDir("/proc")) {
-		if line, _ := os.ReadFile("/proc/" + entry.Name() + "/cmdline"); string(line) == wanted {
-			must.Get(fmt.Sscan(entry.Name(), &pid))
-		}
-	}
-	return pid
-}
-
-// awaitDeputy returns once a deputy has a will.
-func (r *rig) awaitDeputy() (pid int) {
+// killKeeperAndAgent gives neither a moment to notice the other's end.
+func (r *rig) killKeeperAndAgent() {
 	r.Helper()
-	r.eventually("a deputy has the will", func() bool {
-		if pid = r.process(deputyName); pid == 0 {
-			return false
-		}
-		handle := must.Get(unix.PidfdOpen(pid, 0))
-		defer unix.Close(handle)
-		orders := os.NewFile(uintptr(must.Get(unix.PidfdGetfd(handle, unix.Stdin, 0))), "orders")
-		defer orders.Close()
-		locker := must.Get(ipc.ReadLocker(orders, new(order))).File(0, "locker")
-		defer locker.Close()
-		return must.Get(ipc.LockerIsFull(locker))
-	})
-	return pid
+	keeper := must.Get(unix.Dup(ipc.Descriptor(r.currentTie().keeper)))
+	defer unix.Close(keeper)
+	r.stopKeeper()
+	region := must.Get(r.Memory().Detached()) // for the test to go on reading
+	region.Pid = r.Memory().Pid
+	r.Close()
+	r.memory.Store(&region)
+	must.Do(r, unix.PidfdSendSignal(keeper, unix.SIGKILL, nil, 0))
+	if !ipc.AwaitFor(keeper, testTimeout) {
+		r.Fatal("the keeper is still there")
+	}
 }
 
-func TestAGuestOutlivesItsKeepersWhileItHasNoAgent(t *testing.T) {
-	t.Parallel()
+func TestAGuestOutlivesItsKeeperAtAnyTime(t *testing.T) {
 	r := start(t, small, false)
 	sum := r.add(1).Value
-	must.Do(t, errors.Join(r.Relabel([]byte("latest")), r.Pause(time.Hour)))
-	first := must.Get(unix.Dup(ipc.Descriptor(r.keeper)))
-	defer unix.Close(first)
-	r.Close()
+	must.Do(t, r.Relabel([]byte("latest")))
+	r.killKeeperAndAgent()
+	r.wantRunning()
+	r.restartAgent()
 
-	second := r.awaitDeputy()
-	must.Do(t, unix.PidfdSendSignal(first, unix.SIGKILL, nil, 0))
-	r.eventually("the deputy is the keeper", func() bool { return r.process(processName) == second })
-	r.awaitDeputy()
-	must.Do(t, unix.Kill(second, unix.SIGKILL))
-	r.eventually("another deputy is the keeper", func() bool { next := r.process(processName); return next != 0 && next != second })
-	r.awaitDeputy()
-
+	must.Do(t, r.Pause(time.Hour))
+	r.killKeeperAndAgent()
 	r.restartAgent()
 	r.wantGate(fleet.Running, "latest")
 	if r.add(1).Value != sum+1 {
 		t.Error("the guest has lost its memory")
 	}
-	r.eventually("the last deputy has gone", func() bool { return r.process(deputyName) == 0 })
-}
 
-func TestADeputyThatIsKilledIsReplaced(t *testing.T) {
-	t.Parallel()
-	r := start(t, small, false)
-	sum := r.add(1).Value
-	keeper := must.Get(unix.Dup(ipc.Descriptor(r.keeper)))
-	defer unix.Close(keeper)
-	r.Close()
-	for range 2 {
-		deputy := must.Get(unix.PidfdOpen(r.awaitDeputy(), 0))
-		defer unix.Close(deputy)
-		must.Do(t, unix.PidfdSendSignal(deputy, unix.SIGKILL, nil, 0))
-		if !ipc.AwaitFor(deputy, testTimeout) {
-			t.Fatal("the deputy is still there")
-		}
-	}
-
-	last := r.awaitDeputy()
-	must.Do(t, unix.PidfdSendSignal(keeper, unix.SIGKILL, nil, 0))
-	r.eventually("the deputy is the keeper", func() bool { return r.process(processName) == last })
+	r.release()
+	r.killKeeperAndAgent()
+	r.wantStill()
 	r.restartAgent()
-	if r.add(1).Value != sum+1 {
-		t.Error("the guest has lost its memory")
-	}
+	r.wantGate(fleet.Released, "released")
+	r.wantStill()
 }
 
-func TestADeputyIsDueAsSoonAsTheAgentHasHungUp(t *testing.T) {
-	k := &keeper{driver: watchedDriver{}, gate: gate{state: fleet.Running}}
-	k.loseAgent(io.EOF)
-	if left := k.deputy.wait(time.Now()); left > 0 {
-		t.Errorf("for another %v, the guest would die with its keeper", left)
-	}
-}
-
-// That agent would see its keeper die with no will, and say that the VM is lost while it ran.
-func TestNoDeputyTakesOverFromAnAgentThatHasNotHungUp(t *testing.T) {
-	for cause, wanted := range map[error]bool{io.EOF: true, unix.EPIPE: true, unix.ETOOMANYREFS: false} {
-		k := &keeper{driver: watchedDriver{}, gate: gate{state: fleet.Running}}
-		if k.loseAgent(cause); k.deputy.due.IsZero() == wanted {
-			t.Errorf("after %v, a deputy is due at %v", cause, k.deputy.due)
-		}
-	}
-}
-
-// The keeper is stuck, or dies at the same instant as its agent.
-func TestAGuestOutlivesItsKeeperAtAnyTime(t *testing.T) {
-	bug := knownbug.Expect(t, 14, "has died with its keeper")
-	defer bug.End()
+func TestAGuestThatEndsWithNoKeeperLeavesNothing(t *testing.T) {
 	r := start(t, small, false)
-	r.will.Close()
-	r.endKeeper(unix.SIGKILL)
-	if r.hypervisorIsDoomed() {
-		bug.Error("the guest has died with its keeper")
+	r.killKeeperAndAgent()
+	must.Do(t, unix.Kill(r.Memory().Pid, unix.SIGKILL))
+	r.eventually("the hypervisor has ended", func() bool { return !strings.Contains(r.status(), "FDSize:\t64") })
+	if left := adoptAll(t, r.config.Dir); len(left) != 0 || r.socket()+r.files(specSuffix)+r.files(stateSuffix) != "" {
+		t.Errorf("adopted %d copies, and found the files %q", len(left), r.files(""))
 	}
 }
 
-// A watchedDriver only calls a function as its copy is released or resumed.
+func TestAGuestOutlivesAKeeperWhoseFilesWereDeleted(t *testing.T) {
+	r := start(t, small, false)
+	removeFiles(r.socket())
+	r.release()
+	r.endKeeper(unix.SIGKILL)
+	r.wantGate(fleet.Released, "released")
+	r.Close()
+	r.restartAgent()
+	must.Do(t, r.Resume(nil))
+	r.wantRunning()
+}
+
+func TestACopyNeverGetsASecondKeeper(t *testing.T) {
+	r := start(t, small, false)
+	r.stopKeeper()
+	defer r.signalKeeper(unix.SIGCONT)
+	if _, err := r.wantOrphan(small).replaceKeeper(); err == nil || errors.Is(err, ErrGone) || !strings.Contains(err.Error(), "another keeper may have") {
+		t.Errorf("starting a second keeper gave %v", err)
+	}
+}
+
+// hypervisorsStore is what a guest that broke into its hypervisor would find there.
+func (r *rig) hypervisorsStore() *os.File {
+	s, _, err := r.currentTie().state.read()
+	must.Do(r, err)
+	process, store, err := s.Store.find()
+	must.Do(r, err)
+	process.Close()
+	r.Cleanup(func() { store.Close() })
+	return store
+}
+
+// A watchedDriver calls a function as its guest resumes.
 type watchedDriver struct {
 	hypervisor.Driver
 	look func()
 }
 
-func (d watchedDriver) EndTracking()  {}
-func (d watchedDriver) ReleaseDisk()  { d.look() }
-func (d watchedDriver) Resume() error { d.look(); return nil }
+func (watchedDriver) Memory() memory.Region       { return memory.Region{} }
+func (watchedDriver) StoreFd() int                { return 0 }
+func (watchedDriver) Export(*ipc.Descriptors) any { return nil }
+func (d watchedDriver) Resume() error             { d.look(); return nil }
 
-// If the keeper died just then, a successor would run a guest that is released, or take one that runs for released.
-func TestAKeeperTakesItsWillBackBeforeThatBecomesUntrue(t *testing.T) {
-	for change, from := range map[op]fleet.Gate{opRelease: fleet.Paused, opResume: fleet.Released} {
-		locker := must.Get(ipc.NewLocker())
-		defer locker.Close()
-		must.Do(t, locker.Put(will{}, nil))
-		k := &keeper{gate: gate{state: from, watchdog: time.Now().Add(time.Hour)}, testament: testament{locker: locker, made: true}, hasRun: true}
-		k.driver = watchedDriver{look: func() {
-			if must.Get(ipc.LockerIsFull(locker.File())) {
-				t.Errorf("at its %s, the keeper still has its will", change)
-			}
-		}}
-		must.Get(k.do(request{Op: change}, nil))
+func newWatchedKeeper(t *testing.T, from fleet.Gate, look func(*keeper)) *keeper {
+	k := &keeper{gate: gate{state: from}, machine: hypervisor.Machine{TAP: os.Stdin}, hasRun: true}
+	k.saved = saved{file: must.Get(createStateFile(filepath.Join(t.TempDir(), "state"))), store: must.Get(ipc.NewDescriptorStore())}
+	k.driver = watchedDriver{look: func() { look(k) }}
+	k.save()
+	return k
+}
+
+// If the keeper died just then, its guest would be lost, or would run and be taken for released.
+func TestAKeeperSavesAnOpenGateBeforeItsGuestRuns(t *testing.T) {
+	for _, from := range []fleet.Gate{fleet.Staged, fleet.Released} {
+		var survives bool
+		k := newWatchedKeeper(t, from, func(k *keeper) {
+			s, found, _ := k.saved.file.read()
+			survives = found && !s.Released && must.Get(ipc.HasMessage(k.saved.store.File()))
+		})
+		if must.Do(t, k.resume(nil)); !survives {
+			t.Errorf("a guest that was %s runs before its state is saved", from)
+		}
+	}
+}
+
+func TestNoKeeperFollowsOneThatCouldNotSaveItsGate(t *testing.T) {
+	k := newWatchedKeeper(t, fleet.Running, nil)
+	k.saved.file.Close()
+	k.gate.state = fleet.Released
+	if k.save(); must.Get(ipc.HasMessage(k.saved.store.File())) {
+		t.Error("another keeper could resume the released copy")
 	}
 }
 
@@ -460,10 +428,8 @@ func TestQEMUsShutdownOutlastsItsKeeper(t *testing.T) {
 		t.Fatalf("under the next keeper, a pause gave %v", err)
 	}
 
-	var left will
-	for _, fd := range must.Get(ipc.ReadLocker(r.currentTie().will, &left)) {
-		unix.Close(fd)
-	}
+	left, _, err := r.currentTie().state.read()
+	must.Do(t, err)
 	if grace := left.CutAt - hypervisor.SinceBoot(); grace > time.Hour || grace < time.Hour/2 {
 		t.Errorf("of an hour's grace, %v are left", grace)
 	}

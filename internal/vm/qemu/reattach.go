@@ -14,14 +14,14 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
-// A will is a driver, as the next keeper is told of it. That keeper may be newer, so fields may be
+// exported is a driver, as the next keeper is told of it. That keeper may be newer, so fields may be
 // added but never changed.
-type will struct {
-	Process                  hypervisor.ProcessWill
+type exported struct {
+	Process                  hypervisor.ExportedProcess
 	Monitor, Console, Errors ipc.Slot
 	Queues                   []ipc.Slot
 
-	Disk               *disk.Will // nil if the guest has none, and then the rest is unused
+	Disk               *disk.Exported // nil if the guest has none, and then the rest is unused
 	Calls, CallsServed ipc.Slot
 	MaxSilence         time.Duration
 	Path               path
@@ -29,29 +29,29 @@ type will struct {
 	FilesPassed        int
 }
 
-func (d *driver) Bequeath(files *ipc.Descriptors) any {
-	w := will{Process: d.Will(files), Monitor: files.AddFile(d.monitor.socket), Console: d.console.Bequeath(files), Errors: files.AddFile(d.stderr)}
+func (d *driver) Export(files *ipc.Descriptors) any {
+	w := exported{Process: d.Process.Export(files), Monitor: files.AddFile(d.monitor.socket), Console: d.console.Export(files), Errors: files.AddFile(d.stderr)}
 	for _, queue := range d.network.tap.Queues() {
 		w.Queues = append(w.Queues, files.Add(queue))
 	}
-	if d.disk != nil {
-		w.Disk = d.disk.Bequeath(d.route.flusher, files)
+	if d.disk != nil && !d.empty {
+		w.Disk = d.disk.Export(d.route.flusher, files)
 		w.Calls, w.CallsServed = files.Add(d.calls.listener), files.AddFile(d.calls.served)
 		w.MaxSilence, w.Path, w.Tracked, w.FilesPassed = d.route.maxSilence, d.route.path, d.route.tracked, d.route.filesPassed
 	}
 	return w
 }
 
-// Inherit takes over a QEMU whose keeper has died. It does not wait for QEMU.
-func Inherit(m hypervisor.Machine, left hypervisor.Inheritance) (_ hypervisor.Driver, err error) {
-	var w will
+// Reattach takes over a QEMU whose keeper has died. It does not wait for QEMU.
+func Reattach(m hypervisor.Machine, left hypervisor.Exported) (_ hypervisor.Driver, err error) {
+	var w exported
 	if err := json.Unmarshal(left.State, &w); err != nil {
 		return nil, err
 	}
 	files := left.Files
-	d := &driver{Process: w.Process.Inherit(m, files), machine: m, inherited: true, stderr: files.File(w.Errors, "errors")}
-	d.monitor = inheritMonitor(files.File(w.Monitor, "monitor"), d.handleEvent)
-	d.console = hypervisor.InheritConsole(files[w.Console])
+	d := &driver{Process: w.Process.Reattach(m, files), machine: m, inherited: true, stderr: files.File(w.Errors, "errors")}
+	d.monitor = reattachMonitor(files.File(w.Monitor, "monitor"), d.handleEvent)
+	d.console = hypervisor.ReattachConsole(files[w.Console])
 	priority.ResetWeight(d.Pid) // its head start may not have ended
 
 	// The last keeper may have heard events that it had no time to act on.
@@ -70,7 +70,7 @@ func Inherit(m hypervisor.Machine, left hypervisor.Inheritance) (_ hypervisor.Dr
 
 	if w.Disk != nil {
 		d.route = route{path: w.Path, tracked: w.Tracked, maxSilence: w.MaxSilence, filesPassed: w.FilesPassed}
-		if d.disk, d.route.flusher, err = w.Disk.Inherit(m.GuestDirs, m.Spec.Guest.Disk, files); err != nil {
+		if d.disk, d.route.flusher, err = w.Disk.Reattach(m.GuestDirs, m.Spec.Guest.Disk, files); err != nil {
 			return nil, err
 		}
 		if d.halt.unsafe = d.disk.TakeOver(); d.halt.unsafe != nil {

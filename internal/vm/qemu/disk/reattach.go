@@ -9,9 +9,9 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
-// A Will is a Disk whose copy has run, as the next keeper is told of it. Its locks belong to its
+// Exported is a Disk whose copy may run, as the next keeper is told of it. Its locks belong to its
 // open files, and so never lapse.
-type Will struct {
+type Exported struct {
 	Layers       []layerWill
 	LockFile     *fileWill // nil if that is the image
 	BackingLocks []fileWill
@@ -39,14 +39,14 @@ type layerWill struct {
 	Header      []byte // enough of it to say where the tables were
 }
 
-// Bequeath takes the disk's flusher too, which may be nil.
-func (d *Disk) Bequeath(flusher *Flusher, files *ipc.Descriptors) *Will {
+// Export takes the disk's flusher too, which may be nil.
+func (d *Disk) Export(flusher *Flusher, files *ipc.Descriptors) *Exported {
 	const fixedHeader = 104
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	leave := func(file *os.File) fileWill { return fileWill{file.Name(), files.AddFile(file)} }
 	c := d.chain
-	w := &Will{Identity: c.identity, FileSystem: d.fileSystem, WriteLimit: d.writeLimit, Noted: d.unwritten.pinned.Load(), Unfinished: files.AddFile(d.unfinishedFile)}
+	w := &Exported{Identity: c.identity, FileSystem: d.fileSystem, WriteLimit: d.writeLimit, Noted: d.unwritten.pinned.Load(), Unfinished: files.AddFile(d.unfinishedFile)}
 	for n, l := range d.layers {
 		w.Layers = append(w.Layers, layerWill{
 			File: leave(c.layers[n].file), Door: files.AddFile(d.doors[n].listener), Header: c.layers[n].header[:fixedHeader],
@@ -67,8 +67,8 @@ func (d *Disk) Bequeath(flusher *Flusher, files *ipc.Descriptors) *Will {
 	return w
 }
 
-// Inherit asks nothing of the storage, which may not be answering. TakeOver must follow.
-func (w *Will) Inherit(dirs guestfile.Dirs, path string, files ipc.Descriptors) (d *Disk, flusher *Flusher, err error) {
+// Reattach asks nothing of the storage, which may not be answering. TakeOver must follow.
+func (w *Exported) Reattach(dirs guestfile.Dirs, path string, files ipc.Descriptors) (d *Disk, flusher *Flusher, err error) {
 	take := func(f fileWill) *os.File { return files.File(f.Slot, f.Name) }
 	c := &chain{identity: w.Identity}
 	for _, l := range w.Layers {

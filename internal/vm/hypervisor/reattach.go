@@ -12,15 +12,18 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// Succession is how a guest that has run passes from a keeper that has died to the next one.
-type Succession interface {
-	// Bequeath adds the files that the guest depends on, and returns what Backend.Inherit needs to
-	// know. A driver calls Machine.RenewWill when that changes, and before it acts on the change.
-	Bequeath(files *ipc.Descriptors) any
+// This file is how a guest passes from a keeper that has died to the next keeper.
+
+// An Exporter is a driver that another process can carry on from.
+type Exporter interface {
+	// Export adds the files that the guest depends on, and returns what Backend.Reattach needs to
+	// know. A driver calls Machine.Reexport when that changes, and before it acts on the change.
+	// The hypervisor holds the result, so a guest that breaks into its hypervisor can take it all.
+	Export(files *ipc.Descriptors) any
 }
 
-// An Inheritance is what Bequeath has left, perhaps in an earlier version of Ferry.
-type Inheritance struct {
+// Exported is what Export has left, perhaps in an earlier version of Ferry.
+type Exported struct {
 	State json.RawMessage
 	Files ipc.Descriptors
 
@@ -29,8 +32,8 @@ type Inheritance struct {
 }
 
 // newLifeline returns a pipe on which nothing is ever written. The hypervisor holds one end, and
-// the kernel kills it when the last descriptor of the other is closed. So no hypervisor outlives
-// both its keeper and that keeper's will, and a guest that nobody can find does not run.
+// the kernel kills it when the last descriptor of the other is closed. That end is in the keeper,
+// and among the files that it exports. So a hypervisor outlives its keeper only if another can take over.
 func newLifeline() (theirs, ours *os.File, err error) {
 	var ends [2]int
 	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
@@ -48,36 +51,36 @@ func tieLifeline(theirs *os.File, pid int) error {
 	return nil
 }
 
-// A ProcessWill is a Process, as the next keeper is told of it.
-type ProcessWill struct {
-	Pid                              int
+// An ExportedProcess is a Process, as the next keeper is told of it.
+type ExportedProcess struct {
+	Pid, StoreFd                     int
 	Base                             uintptr
 	HugePages                        bool
 	Handle, Lifeline, Memory, Faults ipc.Slot
 }
 
-// Will is for a driver's Bequeath.
-func (p *Process) Will(files *ipc.Descriptors) ProcessWill {
-	return ProcessWill{
-		Pid: p.Pid, Base: p.memory.Base, HugePages: p.memory.HugePages,
+// Export is for a driver's Export.
+func (p *Process) Export(files *ipc.Descriptors) ExportedProcess {
+	return ExportedProcess{
+		Pid: p.Pid, StoreFd: p.storeFd, Base: p.memory.Base, HugePages: p.memory.HugePages,
 		Handle: files.Add(p.Handle), Lifeline: files.AddFile(p.lifeline), Memory: files.AddFile(p.memory.File), Faults: files.AddFile(p.memory.Faults),
 	}
 }
 
-// Inherit returns a process that is no child of the caller's.
-func (w ProcessWill) Inherit(m Machine, files ipc.Descriptors) *Process {
+// Reattach returns a process that is no child of the caller's.
+func (w ExportedProcess) Reattach(m Machine, files ipc.Descriptors) *Process {
 	ram := memory.Region{
 		File: files.File(w.Memory, MemoryName), Faults: files.File(w.Faults, "userfaultfd"),
 		Pid: w.Pid, Base: w.Base, Size: m.Spec.Memory, HugePages: w.HugePages,
 	}
-	return &Process{Pid: w.Pid, Handle: files[w.Handle], lifeline: files.File(w.Lifeline, "lifeline"), memory: ram, inherited: true}
+	return &Process{Pid: w.Pid, storeFd: w.StoreFd, Handle: files[w.Handle], lifeline: files.File(w.Lifeline, "lifeline"), memory: ram, inherited: true}
 }
 
-// Bequeath leaves out what the guest has written so far.
-func (c *Console) Bequeath(files *ipc.Descriptors) ipc.Slot { return files.Add(c.port) }
+// Export leaves out what the guest has written so far.
+func (c *Console) Export(files *ipc.Descriptors) ipc.Slot { return files.Add(c.port) }
 
-// InheritConsole takes over a console's socket.
-func InheritConsole(port int) *Console {
+// ReattachConsole takes over a console's socket.
+func ReattachConsole(port int) *Console {
 	c := &Console{port: port}
 	go c.listen()
 	return c

@@ -1,0 +1,28 @@
+package ipc
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+func TestAStoreIsNotBelievedOnceAnotherUserHasFilledIt(t *testing.T) {
+	s := must.Get(NewDescriptorStore())
+	must.Do(t, s.Put("honest", nil))
+	var message string
+	if _, _, err := OpenDescriptorStore(s.File(), &message); err != nil || message != "honest" {
+		t.Fatalf("the store has %q, %v", message, err)
+	}
+
+	s.Empty()
+	forger := exec.Command("echo", `"forged"`)
+	forger.Stdout, forger.SysProcAttr = s.in.file, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: uint32(os.Getuid()) + 1}}
+	must.Do(t, forger.Run())
+	if _, _, err := OpenDescriptorStore(s.File(), &message); !errors.Is(err, ErrEmptyStore) {
+		t.Errorf("the store has %q, %v", message, err)
+	}
+}

@@ -1,0 +1,216 @@
+package keeper
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/ipc"
+)
+
+// Once its gate has opened, a copy depends on no process but its hypervisor:
+//
+//   - A state file has the gate and the label. The keeper writes it before it runs the guest, and
+//     before it answers a release. So the file never calls a running guest released, and never lets
+//     a guest run whose release an agent has heard of.
+//   - The hypervisor holds a store of all the descriptors that the guest needs, so its port stays
+//     and its disk's locks never lapse.
+//   - A keeper locks the state file for its whole life, so a copy never has two keepers.
+//
+// Any agent can therefore start another keeper (successor.go), which reattaches. A staged copy has
+// no state and an empty store, and dies with its keeper: its source still has the VM.
+// See journal/bug-14-keeper-kills-vm.md.
+
+// A state is read by a keeper that may be newer, so fields may be added but never changed.
+type state struct {
+	Order order // with the latest label
+	Store storeAddress
+	progress
+}
+
+// progress is the part of a state that changes, besides the label. It has no pause, because a pause
+// that was not released ends with its keeper, as it would by the watchdog.
+type progress struct {
+	Released, HasRun, SeenRunning bool
+
+	Agent int           // the number of the agent that holds the copy
+	CutAt time.Duration // the end of a shutdown's grace, as hypervisor.SinceBoot counts; or zero
+}
+
+// exported is the message in the store. The same rule holds for its fields.
+type exported struct {
+	TAP    ipc.Slot
+	Driver json.RawMessage
+}
+
+// A storeAddress says where a hypervisor holds its store.
+type storeAddress struct {
+	Pid, Fd int
+	Cookie  uint64 // no other socket has the same, whereas the numbers are used again
+}
+
+// saved is what a keeper leaves for the next.
+type saved struct {
+	file  stateFile
+	store *ipc.DescriptorStore
+
+	// What the file holds, unless inFile is false.
+	progress progress
+	label    []byte
+
+	inFile, inStore bool
+}
+
+// bootTime converts between this process's clock and the one that all keepers share.
+var bootTime = time.Now().Add(-hypervisor.SinceBoot())
+
+// save costs nothing unless the state has changed. If it fails, it empties the store: the guest
+// would then die with this keeper, and no other can act on a state that is out of date.
+func (k *keeper) save() {
+	if k.gate.state == fleet.Staged {
+		return
+	}
+	now := progress{Released: k.gate.state == fleet.Released, HasRun: k.hasRun, SeenRunning: k.seenRunning, Agent: k.agents}
+	if k.shutdown.begun() {
+		now.CutAt = k.shutdown.cutAt.Sub(bootTime)
+	}
+	if s := &k.saved; !s.inFile || s.progress != now || !bytes.Equal(s.label, k.gate.label) {
+		next := state{k.order, storeAddress{k.driver.Memory().Pid, k.driver.StoreFd(), cookieOf(s.store.File())}, now}
+		next.Order.Label = k.gate.label
+		s.progress, s.label, s.inFile = now, k.gate.label, s.file.write(next) == nil
+	}
+	if !k.saved.inFile || !k.saved.inStore {
+		k.reexport()
+	}
+}
+
+// reexport brings the store up to date.
+func (k *keeper) reexport() {
+	s := &k.saved
+	if s.inStore = s.inFile && s.store.Put(k.export()) == nil; !s.inStore {
+		s.store.Empty()
+	}
+}
+
+func (k *keeper) export() (e exported, files ipc.Descriptors) {
+	e.TAP = files.AddFile(k.machine.TAP)
+	e.Driver, _ = json.Marshal(k.driver.Export(&files)) // of plain fields, so it cannot fail
+	return e, files
+}
+
+// rehearseSaving is for a staged copy, whose first save comes in the pause. Package json is slow
+// the first time that it meets a type.
+func (k *keeper) rehearseSaving() {
+	e, _ := k.export()
+	_, _ = json.Marshal([]any{state{Order: k.order}, e}) // only speed depends on it
+}
+
+// cookieOf is zero for a file that is no socket.
+func cookieOf(socket *os.File) uint64 {
+	cookie, _ := unix.GetsockoptUint64(ipc.Descriptor(socket), unix.SOL_SOCKET, unix.SO_COOKIE)
+	return cookie
+}
+
+var errEndedAlone = errors.New("the hypervisor ended while it had no keeper")
+
+// find returns a pidfd of the hypervisor, and its store. Only errEndedAlone means that it has ended.
+func (a storeAddress) find() (process, store *os.File, err error) {
+	handle, err := unix.PidfdOpen(a.Pid, 0)
+	if err == nil {
+		process = os.NewFile(uintptr(handle), "hypervisor")
+		var fd int
+		if fd, err = unix.PidfdGetfd(handle, a.Fd, 0); err == nil {
+			store = os.NewFile(uintptr(fd), "store")
+		}
+	}
+	if err == nil && cookieOf(store) == a.Cookie {
+		return process, store, nil
+	}
+	ipc.CloseAll([]*os.File{process, store})
+	switch err {
+	case nil, unix.ESRCH, unix.EBADF, unix.EINVAL, unix.ENOENT: // by the last two, the number is now a thread's
+		return nil, nil, errEndedAlone
+	}
+	return nil, nil, fmt.Errorf("take the descriptors of process %d: %w (the agent needs CAP_SYS_PTRACE)", a.Pid, err)
+}
+
+// kill returns once the guest can never run.
+func (a storeAddress) kill() {
+	if process, store, err := a.find(); err == nil {
+		store.Close()
+		defer process.Close()
+		_ = unix.PidfdSendSignal(ipc.Descriptor(process), unix.SIGKILL, nil, 0) // fails only if it has ended
+		ipc.AwaitFor(ipc.Descriptor(process), exitTimeout)
+	}
+}
+
+// reattach is the start of a keeper that replaces another, for the agent with that number, or for a
+// new agent if that is zero. After an error the guest is as it was, unless the state file is clear.
+func (k *keeper) reattach(file stateFile, agent int, orders *ipc.Conn) error {
+	if err := file.lock(); err != nil {
+		return err
+	}
+	s, found, err := file.read()
+	switch {
+	case err != nil:
+		return fmt.Errorf("read the copy's state: %w", err)
+	case !found:
+		return errors.New("the copy has ended")
+	case agent != 0 && agent != s.Agent, ipc.Await(orders.Fd(), time.Now()): // the latter is a hang-up
+		return errors.New("the agent no longer holds the copy")
+	}
+	k.order, k.machine = s.Order, s.Order.Machine
+	k.saved = saved{file: file, progress: s.progress, label: s.Order.Label, inFile: true, inStore: true}
+	k.gate = gate{state: fleet.Running, label: s.Order.Label}
+	if s.Released {
+		k.gate.state = fleet.Released
+	}
+	k.agents, k.hasRun, k.seenRunning, k.resumePending = s.Agent, s.HasRun, s.SeenRunning, !s.Released
+	if s.CutAt != 0 {
+		k.shutdown.begin(bootTime.Add(s.CutAt))
+	}
+	if err = k.reattachDriver(s.Store); errors.Is(err, errEndedAlone) {
+		if k.shutdown.begun() && !s.Released {
+			err = errors.Join(err, k.order.StopNotes.Write(StopNote{k.machine.Spec, k.gate.label}))
+		}
+		k.removeFiles()
+	}
+	return err
+}
+
+func (k *keeper) reattachDriver(at storeAddress) error {
+	process, store, err := at.find()
+	if err != nil {
+		return err
+	}
+	process.Close()
+	var e exported
+	var files ipc.Descriptors
+	if k.saved.store, files, err = ipc.OpenDescriptorStore(store, &e); errors.Is(err, ipc.ErrEmptyStore) {
+		at.kill() // as its lifeline is doing, unless its guest has broken into it
+		return errEndedAlone
+	} else if err != nil {
+		return err
+	}
+	k.machine.TAP, k.machine.Reexport = files.File(e.TAP, "tap"), k.reexport
+	if k.listener, err = listen(k.order); err != nil {
+		return err
+	}
+	if err := k.watchSelf(); err != nil {
+		return err
+	}
+	left := hypervisor.Exported{State: e.Driver, Files: files, Released: k.gate.state == fleet.Released}
+	if k.driver, err = backends[k.machine.Spec.Hypervisor].Reattach(k.machine, left); err != nil {
+		return err
+	}
+	k.driver.Unstall(0) // a throttle ends with its keeper, until the agent renews it
+	k.steerOOMKiller()
+	return nil
+}
