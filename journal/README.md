@@ -202,7 +202,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 68: a busy VM falls behind during its move](bug-68-busy-vm-falls-behind.md) | Fixed in part. |
 | [Bug 69: root on a host can send frames into any tenant](bug-69-blind-injection.md) | Open. |
 | [Bug 70: a controller or a reflector that has lost the store says that it is healthy](bug-70-healthy-without-a-store.md) | Fixed. |
-| [Bug 71: after libvirtd restarts in a pause, a command can kill the guest](bug-71-a-command-after-libvirtd-restarts.md) | Fixed in part. |
+| [Bug 71: after libvirtd restarts in a pause, a command can kill the guest](bug-71-a-command-after-libvirtd-restarts.md) | Fixed. |
 | [Bug 72: the old key gets the new one during a rotation](bug-72-old-key-in-a-rotation.md) | Fixed. |
 | [Bug 73: a move is called `aborted` although its VM is in doubt](bug-73-aborted-but-in-doubt.md) | Fixed. |
 | [Bug 74: a VM whose paused copy has died is still shown as in doubt](bug-74-in-doubt-with-no-copy.md) | Fixed. |
@@ -231,7 +231,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 97: a move that is cancelled as it begins can crash libvirtd](bug-97-a-hang-up-crashes-libvirtd.md) | Fixed. |
 | [Bug 98: a VM that is deleted while it boots runs on](bug-98-deleted-while-it-boots.md) | Fixed. |
 | [Bug 99: an agent that restarts puts another domain's TAP on a tenant's network](bug-99-a-taps-name-is-reused.md) | Fixed. |
-| [Bug 100: a move undoes `virsh autostart --disable`](bug-100-autostart-in-a-move.md) | Fixed in part. |
+| [Bug 100: a move undoes `virsh autostart --disable`](bug-100-autostart-in-a-move.md) | Fixed. |
 | [Bug 101: a backup makes a running host pass for powered off](bug-101-a-restored-down.md) | Fixed. |
 | [Bug 102: a restore across a rotation voids the hosts' permits](bug-102-a-restore-across-a-rotation.md) | Fixed. |
 | [Bug 103: a host that comes back on the old release gets records that it cannot read](bug-103-an-old-host-comes-back.md) | Fixed. |
@@ -275,7 +275,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 141: two creates boot a lost VM on a host that is safe to power off](bug-141-two-creates-boot-on-a-closed-host.md) | Fixed. |
 | [Bug 142: a lost VM is listed as running after a refused command](bug-142-a-lost-vm-listed-as-running.md) | Fixed. |
 | [Bug 143: a drain or a stop of a deleted VM takes a running VM's address](bug-143-a-deleted-vms-route.md) | Fixed. |
-| [Bug 144: a move turns `virsh reboot` into a power-off](bug-144-a-reboot-lost-in-a-move.md) | Fixed in part. |
+| [Bug 144: a move turns `virsh reboot` into a power-off](bug-144-a-reboot-lost-in-a-move.md) | Fixed, up to a stated limit. |
 | [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
 | [Bug 146: a VM's reboot makes its old rack safe to power off while routes still lead there](bug-146-safe-after-a-reboot.md) | Fixed. |
 | [Bug 147: a deleted VM that a restore has brought back boots with another's virtual IP](bug-147-a-restored-vm-and-a-virtual-ip.md) | Fixed. |
@@ -288,7 +288,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 154: a VM is paused while another of its spread group is in doubt](bug-154-spread-beside-a-doubt.md) | Fixed. |
 | [Bug 155: rebuilt control machines forget revocations](bug-155-revocations-and-rebuilt-machines.md) | Fixed in part. |
 | [Bug 156: a backup from before the upgrade rolls back running VMs' settings](bug-156-a-backup-from-before-the-upgrade.md) | Open. |
-| [Bug 157: a device that a guest gives up in mid-copy comes back](bug-157-a-late-unplug.md) | Fixed in part. |
+| [Bug 157: a device that a guest gives up in mid-copy comes back](bug-157-a-late-unplug.md) | Fixed. |
 | [Bug 158: after two restores, one sequence is given to two hosts](bug-158-sequence-after-two-restores.md) | Fixed. |
 | [Bug 159: a move's deadline starts late after a wipe or a restore](bug-159-a-deadline-that-starts-late.md) | Fixed. |
 | [Bug 160: a VM comes to a rack that its maintenance has called safe, once a cordon is lifted](bug-160-a-cordon-passes-for-a-seal.md) | Fixed. |
@@ -296,6 +296,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 168: input is dropped or misread in silence](bug-168-one-strict-reader.md) | Fixed. |
 | [Bug 178: a move with a generous `max_silence` wastes passes, and misses its deadline](bug-178-passes-that-gain-nothing.md) | Fixed. |
 | [Bug 162: a destination's copy of a guest never finishes starting](bug-162-a-copy-that-never-starts.md) | Fixed. |
+| [Bug 164: a mistaken `libvirt` setting makes a host with domains safe to power off](bug-164-a-setting-hides-domains.md) | Fixed. |
+| [Bug 169: a dry run passes domains that cannot start, and one of them holds up the others](bug-169-what-a-domain-takes-from-its-host.md) | Fixed. |
 | [Bugs 163, 166, 167 and 177: guests on other QEMUs, and under KVM](other-qemus.md) | Fixed. |
 | [Bug 188: SIGCONT overwrites QEMU's errno](bug-188-sigcont-overwrites-errno.md) | Fixed. |
 | [Bug 173: a control plane that is short of CPU loses its leader for good](bug-173-a-slow-control-plane.md) | Fixed. |

@@ -11,16 +11,18 @@ If QEMU came to its own pause first, libvirt waited for a stop that had already 
 **Fix.** The keeper aborts the attempt as soon as QEMU says that the guest has powered off or panicked, and owes no suspend after that (`vm/domain/suspend.go`). libvirt restarts the guest, and the next attempt moves it.
 [Bug 144](bug-144-a-reboot-lost-in-a-move.md)'s fix keeps most guests that are obeying `virsh reboot` out of a copy.
 
-**What is left.** Both parts lie in how libvirt 9.0 runs a migration.
+**A guest that panicked was then called `crashed` for good,** and could not move. libvirt resumes it as the move fails, and only then sees to the panic, so it hears of no resume after its reset.
+We first thought that the keeper could not put that right without racing the reset, or running a guest that `on_crash` is to preserve. Neither holds. If libvirt says `crashed` while QEMU says `running`, the keeper stops the guest,
+which is what libvirt believes anyway. It resumes the guest through libvirt only if `on_crash` restarts it. The reset ends in a running guest whether it comes before, between or after the two.
+The keeper goes by the states and not by events, so its own death loses nothing.
 
-- If QEMU comes to its own pause before the abort, libvirt still kills it after 30 s, and the domain is `lost`. That takes a guest that powers off in the last moments of its copy, or a keeper that is stuck or dead just then. It was reproduced
-  with a frozen keeper. By reading libvirt, no command ends that wait: it ignores every stop until it has restarted the guest. The guest has shut down by then, so it loses no data.
-- libvirt resumes a guest that has panicked as the move fails, and only then resets it. The guest boots and runs, but libvirt has heard of no resume, and goes on calling it `crashed`. Ferry refuses to move it.
-  `virsh suspend` and `virsh resume` put that right. The keeper does not give them, since it would race with libvirt's reset, and would run a guest that `on_crash` is to preserve.
+**What is open.** If a guest powers off and QEMU comes to its own pause before the abort, libvirt still kills it after 30 s, and the domain is `lost`. That takes a guest that powers off in the last moments of its copy, or a keeper that is stuck or dead just then.
+By reading libvirt, no command ends that wait: it ignores every stop until it has restarted the guest. The guest has shut down by then, so it loses no data.
 
-**Cost.** None. A keeper from before this fix keeps the fault.
+The cure is that QEMU never comes to its pause without the keeper's word. Today QEMU chooses the moment, and pauses an idle guest at the lowest downtime that it can be given.
+**That needs a relay which parses QEMU's stream,** and can hold it short of its end. Having the keeper boot the domain after libvirt has killed it was considered. That is no reboot: it loses a transient domain, and any device that was plugged in only for this run.
 
-**Tests.** `TestAGuestThatPowersOffInMidCopyIsRestartedAndThenMoved`. `TestAGuestThatPowersOffUnheardInMidCopyIsRestarted` and `TestAGuestThatPanicsInMidCopyIsRestartedAndThenMoved` are expected to fail.
+**Tests.** `TestAGuestThatPowersOffInMidCopyIsRestartedAndThenMoved` and `TestAGuestThatPanicsInMidCopyIsRestartedAndThenMoved`. `TestAGuestThatPowersOffUnheardInMidCopyIsRestarted` is expected to fail.
 
 **Checked.** An independent tester let the frozen keeper go on once QEMU had come to its pause. The keeper aborted, libvirt killed QEMU all the same, and the move ended as `lost`. After `virsh start`, Ferry took the domain back and moved it.
 The tester saw no small way to end libvirt's wait either.

@@ -21,15 +21,23 @@ A keeper first notes that it owes a resume whenever it stops a guest itself, so 
 **A suspend was undone if QEMU had sent the rest** before the next keeper could ask, since QEMU then reports the same status whoever had stopped the guest. But the events that the last keeper has missed still wait in its job's connection,
 which libvirtd holds. The next keeper borrows that, and looks at them (`vm/libvirt/unread.go`). A switchover that follows a pass, with no stop between them, proves that the guest was stopped already. Anything less proves nothing, and the guest runs.
 
+**The keeper learned of a suspend only at the next pass,** which can be minutes away, and ignored one that met an abort. One pure function now reads the events (`vm/domain/stops.go`), and its rule is the reverse of the old:
+every stop is the operator's, unless the switchover follows it, the guest has announced it, or the keeper has asked for it. If no switchover follows within 10 ms, the keeper asks QEMU and aborts at once.
+A new keeper puts the events that the last has missed through the same function, so it also repeats a suspend that libvirt has undone meanwhile.
+
+One stop of QEMU's own has no switchover: that of a pause in which a disk cannot be flushed. Taking it for a suspend would leave a guest stopped after a single fault. So a stop that a failure follows counts only
+if a living keeper had already cut the stream, or if the keeper was dead, which cuts it too.
+
 **What is open.**
 
-- A suspend is still undone if nobody can ask in time: if the keeper dies together with libvirtd, or with the agent before QEMU has sent the rest, or if the suspend meets an abort that is under way. The events go with libvirtd.
-  In the other cases they show a stop and a failure, just as when QEMU cannot flush a disk in its own pause. Having libvirtd hold the stream too would keep the job open for the next keeper, but a keeper and an agent that died
-  in the pause would then leave the guest paused. Every move has a pause, and few have a suspend.
-- A `virsh resume` that follows the suspend waits for the job, and so comes in the moment in which libvirt runs the guest. It fails with "already running", and the keeper then suspends the guest.
-  The first fix brought this; it is kept because that command reports a failure, whereas the undone suspend had reported success.
+- If the keeper dies together with the agent just after a suspend, libvirt runs the guest until the agent is back. If it dies together with libvirtd before it has noted the suspend, that is undone, since the events go with libvirtd.
+  So is a suspend in the moment in which the keeper has libvirt cancel the job, since QEMU's own stop can be cancelled before its switchover too.
+- A `virsh resume` that follows the suspend before the abort has ended waits for the job, and so comes in the moment in which libvirt runs the guest. It fails with "already running", and the keeper then suspends the guest.
 
-Both come from libvirt's resume after a failure, so a way round that was tried on a lab's libvirt. Begin without change protection, and then a Perform that fails, make libvirt forget that the guest was running. A second Perform opens
+**Both need a relay that parses QEMU's stream.** libvirt resumes a guest only after a migration that has failed. A relay could let QEMU finish into nothing, at the speed of memory, and the job could then be closed with no resume.
+And once Ferry chooses the moment of the pause, libvirtd can hold the stream until then, so that it outlives the keeper and the agent. Today that would leave a guest paused if both died as QEMU paused it. Neither has been tried.
+
+A way round libvirt's resume was also tried on a lab's libvirt. Begin without change protection, and then a Perform that fails, make libvirt forget that the guest was running. A second Perform opens
 the job, and resumes nothing when it fails. The suspend then held with no keeper at all, and a resume worked. But libvirt has no job between Begin and that Perform, and a `virsh blockresize` got through there, after the
 definition had been taken for the destination. Nor would libvirt resume a guest that has been sent ahead of the commands that wait. That is [bug 18](bug-18-commands-in-a-move.md) again, which is worse, so it was not kept.
 It could still be made to work, by checking the domain again inside the job and making its disks active at QEMU's monitor.
@@ -41,7 +49,7 @@ Letting QEMU finish and then closing the job's connection was only considered. T
 
 An independent review read the new questions to QEMU for a stop of Ferry's own that could pass for an operator's, and found none.
 
-**The cost.** Each copy begins 150 ms later, since QEMU announces no last pass in its first 100 ms. libvirt marks a domain as tainted if the keeper has had to ask. Programs that read a VM's state can meet `suspended`. A QEMU that exits while libvirtd is away counts as crashed.
+**The cost.** Each copy begins 150 ms later, since QEMU announces no last pass in its first 100 ms. Programs that read a VM's state can meet `suspended`. A QEMU that exits while libvirtd is away counts as crashed.
 
 **An independent review found** that a dead QEMU was still listed as `stopped` if libvirt needed over two seconds to notice it. The keeper now waits for that: `TestADomainWhoseQEMUDiesIsLostAlthoughLibvirtIsLate`.
 
@@ -49,5 +57,6 @@ An independent review read the new questions to QEMU for a stop of Ferry's own t
 When both were killed it was undone, as is said above, and now without waiting for the next libvirtd.
 
 **Tests.** `TestADomainWhoseQEMUDiesIsLost`, `TestADomainThatDoesNotRunIsNotListedAsRunning`, `TestASuspendedDomainStaysSuspended`, `TestASuspendOutlastsTheDeathOfTheKeeperOrOfLibvirt`,
-`TestTheNextKeeperMayAskQEMUBeforeTheAgentCutsTheStream`, `TestASuspendOutlastsAKeeperThatMissesTheRestOfTheCopy` and `TestOnlyASwitchoverThatFollowsAPassProvesASuspend`.
+`TestTheNextKeeperMayAskQEMUBeforeTheAgentCutsTheStream`, `TestASuspendOutlastsAKeeperThatMissesTheRestOfTheCopy`, `TestASuspendEndsItsAttemptWithoutWaitingForThePass`,
+`TestEveryStopThatIsNotTheMovesOrTheGuestsIsTheOperators` and `TestTheNextKeeperFindsASuspendInTheEventsThatTheLastHasMissed`.
 `TestASuspendOutlastsTheDeathOfTheKeeperAndTheAgent` and `TestAResumeEndsASuspendThatCameDuringAMove` are marked as expected to fail.

@@ -1,6 +1,6 @@
 # Bug 27: a deaf domain holds much memory, and a domain's pause can be long or lose frames
 
-**State:** fixed in part.
+**State:** fixed in part. A libvirtd that fails in the pause can still prolong it. Storage that stalls is a limit, which [the promise of `max_silence`](../docs/promises.md#libvirts-domains) states.
 
 **Fixed.** The dry run missed a domain of the same name on the destination. It now names that, and one of the same UUID. `TestTheDryRunNamesAClashOfNames` shows it. It costs nothing.
 
@@ -30,8 +30,8 @@ now not counted against the path, and the first of those tests stalls for five s
 locks itself, and asks only once the storage has answered (`vm/libvirt/stall.go`). `TestAMoveThatIsPlannedWhileItsStorageIsStalledHoldsNoGuestUp` shows it. An attempt fails after 20 s of that wait, and is tried again.
 The controller still takes a wait in the first pass for a crawl, and may try another destination. That costs the copying, and no longer the guest.
 
-**Open: a stall that begins after the last test.** No fix is possible without a change to QEMU. It waits for the storage in a system call while it holds its main lock, so it obeys no command, and
-no vCPU can run. Ferry's own last look at the paths, for [bug 19](bug-19-a-domains-disks.md), waits for the storage too. Nothing can foresee a stall. Block devices and network disks are not tested at all. `TestStorageThatStallsInThePauseKeepsNoDomainPaused` expects the bug.
+**A limit: a stall that begins after the last test.** The destination may not run until the source's writes are on the storage and its locks are free, so a pause must use the storage. It cannot be called off meanwhile: QEMU waits for the storage in a system call while it holds its main lock, so it obeys no command, and
+no vCPU can run. Ferry's own last look at the paths, for [bug 19](bug-19-a-domains-disks.md), waits for the storage too. Nothing can foresee a stall. Block devices and network disks are not tested at all. `TestStorageThatStallsInThePauseKeepsADomainPausedOnlyUntilItAnswers` asserts the limit.
 
 **Fixed on hosts with no lock manager: a source's libvirtd that died in the pause** kept the guest paused. The keeper now cancels the migration at QEMU's monitor, and resumes a guest that has been sent (`vm/domain/monitor.go`).
 It does so only behind an open gate, once the attempt has failed and can no longer be released, which is where it already ran the guest for a moment for [bug 71](bug-71-a-command-after-libvirtd-restarts.md). It must be able to read `qemu.conf`,

@@ -1,6 +1,6 @@
 # Bug 71: after libvirtd restarts in a pause, a command can kill the guest
 
-**State:** fixed in part. No command kills the guest, but SIGCONT can run a released copy that has no cgroup of version 2.
+**State:** fixed.
 
 **How it showed.** The fix of [bug 18](bug-18-commands-in-a-move.md) left this. The source's libvirtd restarts after QEMU has sent the guest, and the move is then called off or recovered.
 A `virsh blockresize` that reaches QEMU before the keeper's resume aborts it, since its disks are inactive. The keeper needs about 50 ms after libvirtd is back. For a domain in doubt, the command can wait 30 s for the recovery.
@@ -25,8 +25,11 @@ Root can thaw that cgroup too, as it can command QEMU's monitor, and no fix is p
 An independent review found by reading that the cgroup was known by its name alone, so the keeper would have frozen a whole container named `emulator`, and itself. It must now be one of threads, as libvirt's is:
 `TestOnlyADomainsOwnCgroupIsFrozen`. It found no order of crashes that leaves a copy frozen which is to run. No test has met a cgroup that libvirt itself has made.
 
-**What is open.** A host whose libvirt uses no cgroups, or those of version 1, has only SIGSTOP. The freezer of version 1 has not been tried: what it has frozen cannot be killed until it has been thawed, so `virsh destroy` would fail.
-Nor has a cgroup of the keeper's own making. `TestSIGCONTRunsNoReleasedCopyThatHasNoCgroup` expects the bug.
+**A host whose libvirt makes no cgroup of version 2** had only SIGSTOP. The keeper now makes one for each attempt, inside the cgroup that QEMU is in, so every limit still applies. It moves QEMU there before the copy,
+because the kernel may wait for all CPUs to do that, and moves it back if the guest stays. A new keeper finds the cgroup by its name. `TestSIGCONTRunsNoReleasedCopyThatHasNoCgroup` shows it.
+
+The freezer of version 1 was only considered: what it has frozen cannot be killed until it has been thawed, so `virsh destroy` would fail. So was mounting `cgroup2` on a host that has none, but a mount's options hold for the whole machine.
+The dry run refuses such a host as a source, and says what to mount.
 
 **The cost.** The hook edits a file of libvirt's, whose form libvirt keeps for its own upgrades. A keeper that is frozen when libvirtd restarts keeps it from that one domain.
 

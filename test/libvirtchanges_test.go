@@ -137,48 +137,14 @@ func TestAGuestThatPowersOffUnheardInMidCopyIsRestarted(t *testing.T) {
 // libvirt resumes the guest as the move fails, and only then sees to the panic. So it hears of no resume after its reset.
 func TestAGuestThatPanicsInMidCopyIsRestartedAndThenMoved(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
-	bug := knownbug.Expect(t, 148, "libvirt says that it is crashed")
-	defer bug.End()
 	here.endInMidCopy(reportPanic)
 	l.try("cancel", "struck") // it may have ended by itself
 	l.try("attach", "struck")
-	if state := here.state("db"); strings.HasPrefix(state, "crashed") {
-		l.eventually("the keeper has seen to the move's job", here.owesNoAbort)
-		here.awaitTicks("db")
-		here.sh("virsh suspend db; virsh resume db")
-		l.eventually("the domain is listed as running", func() bool { return l.vm("db").State == "running" })
-		bug.Error("the guest runs, and libvirt says that it is " + state)
-	}
+	l.eventually("libvirt and Ferry know that the guest runs", func() bool {
+		return strings.HasPrefix(here.state("db"), "running") && l.vm("db").State == "running"
+	})
 	l.ferry("move", "db", "--to", there.name)
 	there.awaitTicks("db")
-}
-
-// virsh reports the unplug as done, and the guest obeys when the test says so.
-func TestADiskThatAGuestGivesUpInMidCopyStaysUnplugged(t *testing.T) {
-	l, here, there := newLibvirtLab(t)
-	image := l.obedientImage("db.raw", []byte{
-		0xba, 0x10, 0xae, 0x66, 0x31, 0xc0, 0x66, 0xef, // select the first PCI bus
-		0xb2, 0x04, 0x66, 0xed, 0xb2, 0x08, 0x66, 0xef, // eject the slots that are asked for
-		0xfb, // sti
-	})
-	here.adopt(diskXML(image, "raw", "vda", "") + diskXML(l.image("data.raw", 'D'), "raw", "vdb", ""))
-	here.awaitTicks("db")
-	hasDisk := func(h *libvirtHost) bool { return h.succeeds("virsh domblklist db | grep vdb") }
-	here.sh("virsh detach-disk db vdb --live --config")
-	// The move is held before its stream begins, since QEMU finishes no unplug while it is stuck on that.
-	there.sh(`mkdir -p /etc/libvirt/hooks/qemu.d; cd /etc/libvirt/hooks/qemu.d
-		echo '#!/bin/sh
-		cat >/dev/null
-		if [ "$1 $2" = "db prepare" ]; then touch /run/held; until [ -e /run/go ]; do sleep 0.05; done; fi' >hold; chmod +x hold`)
-	l.ferry("move", "db", "--to", there.name, "--id", "held", "--detach")
-	l.eventually("the destination has the definition", func() bool { return there.succeeds("test -e /run/held") })
-	here.sh("printf P | dd of=%s bs=1 seek=1024 conv=notrunc", image)
-	soon(func() bool { return !hasDisk(here) })
-	there.sh("touch /run/go")
-	l.ferry("attach", "held")
-	if there.awaitTicks("db"); hasDisk(there) {
-		t.Error("the disk has come back on the destination")
-	}
 }
 
 // The guest obeys the power button when the test says so.

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/move/trace"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -45,7 +44,10 @@ func TestATAPThatHasAnUnpluggedOnesNameJoinsNoTenant(t *testing.T) {
 	}
 }
 
-const hasAutostart = "virsh list --all --autostart --name | grep db"
+const (
+	hasAutostart  = "virsh list --all --autostart --name | grep db"
+	autostartLink = "/etc/libvirt/qemu/autostart/db.xml"
+)
 
 // awaitSettled returns once no move owes db anything here.
 func (h *libvirtHost) awaitSettled() {
@@ -57,7 +59,7 @@ func TestAutostartThatIsTurnedOffDuringAMoveStaysOff(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
 	here.sh("virsh autostart db")
-	const bootsWithItsHost = "test -e /etc/libvirt/qemu/autostart/db.xml"
+	const bootsWithItsHost = "unshare --mount sh -c 'mount -t tmpfs tmpfs /run; test -e " + autostartLink + "'" // as after a boot
 	moveAndCancel := func(job string, meanwhile func()) {
 		copying, cancelled := make(chan struct{}), make(chan struct{})
 		l.at(trace.Copying, func() {
@@ -95,14 +97,63 @@ func TestAutostartThatIsTurnedOffDuringAMoveStaysOff(t *testing.T) {
 
 func TestAutostartThatIsTurnedOffAsADomainArrivesStaysOff(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
-	bug := knownbug.Expect(t, 100, "has turned the flag on again")
-	defer bug.End()
 	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
 	here.sh("virsh autostart db")
 	l.at(trace.Resumed, func() { there.sh("virsh autostart --disable db") }) // the move has yet to settle
 	l.ferry("move", "db", "--to", there.name)
 	if there.awaitSettled(); there.succeeds(hasAutostart) {
-		bug.Error("the move has turned the flag on again")
+		t.Error("the move has turned the flag on again")
+	}
+}
+
+// The keeper and the agent are away, so the command surely comes before they have seen to the move.
+func TestAutostartThatIsTurnedOffAfterARestartInAMoveStaysOff(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*libvirtHost){
+		"libvirtd": func(h *libvirtHost) { h.kill(h.pids("libvirtd", "ferry-domain-keeper", h.bin)...) },
+		"host": func(h *libvirtHost) {
+			if h.cutPower(); h.succeeds("test -e " + autostartLink) {
+				h.t.Error("without the hook, the flag would boot the domain")
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, here, _ := newLibvirtLab(t)
+			here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+			here.sh("virsh autostart db")
+			struck := make(chan struct{})
+			l.at(trace.Copying, func() {
+				fault(here)
+				close(struck)
+			})
+			l.moveUntil(struck)
+			l.try("cancel", "struck")
+			here.startLibvirt()
+			here.sh("virsh autostart --disable db")
+			if starts := here.sh("grep -c 'starting up' /var/log/libvirt/qemu/db.log"); starts != "1" {
+				t.Errorf("the domain has been started %s times", starts)
+			}
+			here.startAgent()
+			if here.awaitSettled(); here.succeeds(hasAutostart) || here.succeeds("test -L "+autostartLink) {
+				t.Error("the move has turned the flag on again")
+			}
+		})
+	}
+}
+
+// libvirt has the second flag since 11.2.
+func TestEachAutostartFlagFollowsItsDomain(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	here.sh("virsh autostart db --once || virsh autostart db")
+	const links = "find /etc/libvirt/qemu/autostart -type l -exec readlink {} +"
+	const describe = "virsh dominfo db | grep Autostart; virsh dumpxml --inactive db; " + links
+	before := here.sh(describe)
+	l.ferry("move", "db", "--to", there.name)
+	here.awaitSettled()
+	there.awaitSettled()
+	if now, left := there.sh(describe), here.sh(links); now != before || left != "" {
+		t.Errorf("the domain had\n%s\nand has\n%s\nIts source has the links %q", before, now, left)
 	}
 }
 

@@ -6,12 +6,12 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/cgroup"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -87,13 +87,20 @@ func (h *libvirtHost) continueInDoubt(isSealed func() bool) (console string) {
 
 // A lab's libvirt makes no cgroups. The disk is read-only, so that no lock protects it.
 func TestSIGCONTRunsNoReleasedCopyThatHasNoCgroup(t *testing.T) {
-	l, here, _ := newLibvirtLab(t)
-	bug := knownbug.Expect(t, 71, "the released copy has run")
-	defer bug.End()
+	l, here, there := newLibvirtLab(t)
 	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>"))
-	before := here.continueInDoubt(func() bool { return here.succeeds(isSealed) })
-	if soon(func() bool { return here.console("db") != before }) {
-		bug.Error("the released copy has run")
+	qemu := here.pids(qemuProgram)[0]
+	home := must.Get(cgroup.DirOf(qemu))
+	var made sync.Map
+	here.checkSIGCONTRunsNoCopy(there, func() bool {
+		group, _ := cgroup.DirOf(qemu)
+		made.Store(group, nil)
+		return here.succeeds("grep -q 1 %s/cgroup.freeze", group)
+	})
+	for group := range made.Range {
+		if _, err := os.Stat(group.(string)); err == nil && group != home {
+			t.Errorf("the cgroup %s is left behind", group)
+		}
 	}
 }
 
@@ -108,29 +115,29 @@ func TestSIGCONTRunsNoReleasedCopy(t *testing.T) {
 		os.Remove(filepath.Dir(group))
 	})
 	l, here, there := newLibvirtLab(t)
-	// The options of a mount of cgroup2 hold for the whole machine, so they must be those that it has.
-	here.sh(`mount -t tmpfs tmpfs /sys/fs/cgroup; mkdir -p %s
-		mount -t cgroup2 -o "$(grep -m 1 ' cgroup2 ' /proc/mounts | cut -d ' ' -f 4)" none %[1]s`, root)
 	here.start("db", domainXML("db", diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>")))
 	qemu := here.pids(qemuProgram)[0]
 	must.Do(t, os.WriteFile(filepath.Join(filepath.Dir(group), "cgroup.procs"), []byte(strconv.Itoa(qemu)), 0))
 	must.Do(t, os.WriteFile(filepath.Join(group, "cgroup.threads"), []byte(strconv.Itoa(qemu)), 0))
 	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
-	isFrozen := func() bool { return here.succeeds("grep -q 1 %s/cgroup.freeze", group) }
-	before := here.continueInDoubt(isFrozen)
-	if here.ticks("db"); here.console("db") != before {
-		t.Fatal("the released copy has run")
+	here.checkSIGCONTRunsNoCopy(there, func() bool { return here.succeeds("grep -q 1 %s/cgroup.freeze", group) })
+}
+
+func (h *libvirtHost) checkSIGCONTRunsNoCopy(there *libvirtHost, isFrozen func() bool) {
+	before := h.continueInDoubt(isFrozen)
+	if h.ticks("db"); h.console("db") != before || !isFrozen() {
+		h.t.Fatal("the released copy has run, or could")
 	}
 
 	// A frozen copy can be recovered, and can be ended.
-	here.daemon("agent", here.agent...)
+	h.daemon("agent", h.agent...)
 	there.boot()
-	l.eventually("the domain is recovered", func() bool {
-		l.try("recover", "db", "--resume", "--fenced")
-		return l.vm("db").State == "running"
+	h.eventually("the domain is recovered", func() bool {
+		h.try("recover", "db", "--resume", "--fenced")
+		return h.vm("db").State == "running"
 	})
-	here.awaitTicks("db")
-	l.at(trace.Committed, func() { soon(isFrozen) })
-	l.ferry("move", "db", "--to", there.name)
-	l.eventually("the source has given the domain up", func() bool { return len(here.pids(qemuProgram, "ferry-domain-keeper")) == 0 && here.state("db") == "" })
+	h.awaitTicks("db")
+	h.at(trace.Committed, func() { soon(isFrozen) })
+	h.ferry("move", "db", "--to", there.name)
+	h.eventually("the source has given the domain up", func() bool { return len(h.pids(qemuProgram, "ferry-domain-keeper")) == 0 && h.state("db") == "" })
 }

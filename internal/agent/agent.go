@@ -122,7 +122,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 	domains := domain.Config{
 		Daemon: config.Libvirt, Dir: filepath.Join(config.Run, "domains"), StopNotes: stopNotes, MoveEmulated: config.MoveEmulated,
 		Departed: filepath.Join(node.Data, "departed"), Autostarts: domain.Autostarts(filepath.Join(node.Data, "autostart")), Markers: libvirt.MarkersIn(node.Data),
-		Arrivals: vet.Rules{GuestDirs: config.GuestDirs, Allowed: config.DomainsMayUse},
+		Arrivals: vet.Rules{GuestDirs: config.GuestDirs, Allowed: config.DomainsMayUse}, Addr: node.Addr,
 	}
 	moveBegins := make(chan struct{}, 1)
 	mover, err := startMover(ctx, node.Identity, platform.Dial, storeDialer.HeardFrom, localvm.Config{

@@ -270,13 +270,14 @@ func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileR
 
 func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {
 	obstacles := map[string]string{}
+	reception := a.domains.NewReception()
 	for _, name := range req.Msg.Vms {
 		record, err := a.records.Read(ctx, name)
 		if err != nil {
 			return reply[agentv1.AdmitResponse](nil, err)
 		}
 		if record.VM.Hypervisor == fleet.Libvirt {
-			err = a.admitDomain(ctx, record.VM.Spec, req.Msg.Needs[name])
+			err = a.admitDomain(ctx, reception, record.VM.Spec, req.Msg.Needs[name])
 		} else {
 			err = keeper.Admit(record.VM.Spec, a.guestDirs)
 		}

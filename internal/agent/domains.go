@@ -67,10 +67,10 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 }
 
 // admitDomain has no objection if the domain's host has not said what it needs. The move itself will find out.
-func (a *api) admitDomain(ctx context.Context, vm fleet.Spec, text []byte) error {
+func (a *api) admitDomain(ctx context.Context, reception *libvirt.Reception, vm fleet.Spec, text []byte) error {
 	var needs libvirt.Needs
 	if json.Unmarshal(text, &needs) != nil {
 		return nil
 	}
-	return a.domains.Admit(ctx, vm, needs)
+	return a.domains.Admit(ctx, reception, vm, needs)
 }

@@ -38,7 +38,7 @@ var counter = []byte{
 // libvirtScript takes the host's name, its own disk, a UUID and Ferry's hook.
 const libvirtScript = `
 hostname $1
-mount -t sysfs sysfs /sys
+` + libvirtd.OwnSysfs + `
 mkdir -p $2/etc $2/lib $2/log $2/cache $2/lab /run/ferry-lab/libvirt/$1
 mount --bind $2/etc /etc/libvirt
 for dir in lib log cache; do mount --bind $2/$dir /var/$dir; done

@@ -20,7 +20,10 @@ func TestADomainsDefinitionOutlastsAnEditAndPowerCutsInItsMoves(t *testing.T) {
 	m.awaitAutostart()
 	m.on(addressOf[m.here], "sync; mount -o remount,commit=600 /")
 	m.cutSourcesPowerAt(trace.Resumed)
-	m.on(addressOf[m.here], `running=$(virsh list --name); flagged=$(virsh list --all --autostart --name); [ -z "$running$flagged" ]`)
+	// Without the link that the hook has put into /run, no flag may lead to a definition.
+	m.on(addressOf[m.here], `running=$(virsh list --name)
+		flagged=$(unshare --mount sh -c 'mount -t tmpfs tmpfs /run && find -L /etc/libvirt/qemu/autostart -type f')
+		[ -z "$running$flagged" ]`)
 	m.here, m.there = m.there, m.here
 	m.awaitAutostart()
 	m.db.awaitOnlyOn(m.here, m.there)

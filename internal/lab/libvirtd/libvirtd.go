@@ -70,6 +70,10 @@ printf '%s\n' 'user = "root"' 'group = "root"' 'security_driver = "none"' 'dynam
 ip link show $5 >/dev/null 2>&1 || ip link add $5 up type bridge
 exec libvirtd`
 
+// OwnSysfs is a shell's commands for a mount namespace of a host's own. They make /sys show that
+// host's network devices, and keep the cgroups, which a domain's keeper needs.
+const OwnSysfs = "mount --rbind /sys/fs/cgroup /var/cache; mount -t sysfs sysfs /sys; mount --move /var/cache /sys/fs/cgroup"
+
 // TrackSmallGuests is a shell's commands for tests, in a mount namespace with a /run of its own. They give each
 // domain of 32 MiB 8 KiB more, which libvirt would round off. QEMU 7.2 misses an emulated guest's writes in a migration only if its
 // memory is a multiple of 256 KiB: for any other size it goes page by page, and resets the guest's TLB as it should.

@@ -218,7 +218,7 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 				l.Frames <- fleet.Frames{Dropped: min(m.Frames.Dropped, math.MaxUint32), LongestWait: min(m.Frames.LongestWait, time.Hour)}
 			}
 			continue
-		case !m.Ready && !m.Withdrawn && !m.PauseIsNear && !m.MissedWrite && m.Disk == nil && m.Word == "" && m.Reason == "":
+		case !m.Ready && !m.Withdrawn && !m.PauseIsNear && !m.MissedWrite && !m.LoadFailure && m.Disk == nil && m.Word == "" && m.Reason == "":
 			continue
 		case m.Word != "" && m.Word == latest.Word && m.Pause == latest.Pause && len(in) > 0:
 			// The same word is still waiting to be read. Repeats could fill the queue, and

@@ -21,7 +21,7 @@ func (c Config) NeedsOf(ctx context.Context, vm fleet.Spec) (needs libvirt.Needs
 	if err := c.checkSource(daemon, vm); err != nil {
 		return needs, err
 	}
-	return daemon.NeedsOf(libvirt.Handle(vm.Name, vm.Domain.UUID))
+	return daemon.NeedsOf(libvirt.Handle(vm.Name, vm.Domain.UUID), c.Addr)
 }
 
 func (c Config) checkSource(daemon *libvirt.Conn, vm fleet.Spec) error {
@@ -30,6 +30,13 @@ func (c Config) checkSource(daemon *libvirt.Conn, vm fleet.Spec) error {
 		return err
 	}
 	if err := c.checkNotEmulated(definition); err != nil {
+		return err
+	}
+	pid, err := c.Daemon.Pid(vm.Name)
+	if err != nil {
+		return err
+	}
+	if _, err := freezableCgroup(pid); err != nil {
 		return err
 	}
 	return daemon.CheckHook(c.Markers)
@@ -44,8 +51,13 @@ func (c Config) checkNotEmulated(d *libvirt.Definition) error {
 	return nil
 }
 
-// Admit says why this host could not take a domain.
-func (c Config) Admit(ctx context.Context, vm fleet.Spec, needs libvirt.Needs) error {
+// NewReception begins the checks of one dry run, or of one move.
+func (c Config) NewReception() *libvirt.Reception {
+	return &libvirt.Reception{Rules: c.Arrivals, Agent: c.Addr}
+}
+
+// Admit says why this host could not take a domain, beside those that the reception has admitted.
+func (c Config) Admit(ctx context.Context, reception *libvirt.Reception, vm fleet.Spec, needs libvirt.Needs) error {
 	ctx, hangUp := context.WithTimeout(ctx, libvirt.CallTimeout)
 	defer hangUp()
 	daemon, err := c.Daemon.Dial(ctx)
@@ -58,8 +70,5 @@ func (c Config) Admit(ctx context.Context, vm fleet.Spec, needs libvirt.Needs) e
 	if err := daemon.CheckHook(c.Markers); err != nil {
 		return err
 	}
-	if err := daemon.VetNeeds(c.Arrivals, needs); err != nil {
-		return err
-	}
-	return daemon.Admit(needs)
+	return reception.Admit(daemon, needs)
 }

@@ -5,51 +5,59 @@ import (
 	"path/filepath"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// Autostarts is a directory that names the domains whose autostart flag is off only because they are moving.
-// A keeper's note says the same, but does not outlast a power cut. After one, the domain may be running on
-// its other host, so it gets its flag back only when the ledger gives it to this one.
+// This file carries a domain's autostart flags. Both hosts of a move show them as the operator has
+// set them, for as long as they have the definition, and keep them parked until the move has settled.
+
+// carryAutostart comes before the destination's job, which would hold the change back.
+//
+// libvirt takes a flag only for a domain that is defined. The domain's own definition must wait until
+// its QEMU has started (see define), so a placeholder that cannot boot takes its place until then.
+func carryAutostart(job *libvirt.Conn, n note, offer libvirt.Offer) error {
+	flags := libvirt.Autostart{Always: offer.Autostart, Once: offer.Origin.AutostartOnce}
+	if flags != (libvirt.Autostart{}) && offer.Persistent != "" {
+		if err := job.DefinePlaceholder(n.handle()); err != nil {
+			return err
+		}
+	}
+	if err := job.SetAutostart(n.handle(), libvirt.Autostart{}); err != nil {
+		return err
+	}
+	n.Config.forgetAutostart(n.Spec) // a power cut may have left that of an earlier move
+	if err := job.SetAutostart(n.handle(), flags); err != nil {
+		return err
+	}
+	return libvirt.ParkAutostart(n.Spec.Name)
+}
+
+// Autostarts is a directory in which an earlier release named the domains whose flag it had turned
+// off for a move. Nothing is added to it any more.
 type Autostarts string
 
 func (dir Autostarts) path(vm fleet.Spec) string { return filepath.Join(string(dir), vm.Domain.UUID) }
-
-func (dir Autostarts) add(vm fleet.Spec) error {
-	if dir == "" {
-		return nil
-	}
-	if err := os.MkdirAll(string(dir), 0o700); err != nil {
-		return err
-	}
-	return durable.WriteFile(dir.path(vm), []byte(vm.Name+"\n"))
-}
 
 func (dir Autostarts) has(vm fleet.Spec) bool {
 	_, err := os.Stat(dir.path(vm))
 	return dir != "" && err == nil
 }
 
-func (dir Autostarts) remove(vm fleet.Spec) {
-	if dir != "" {
-		_ = os.Remove(dir.path(vm)) // most domains have no such file
-	}
-}
-
-// owesAutostart reports whether a move has turned the flag off, or has parked it.
+// owesAutostart reports whether a move has parked a flag, or has turned it off.
 func (n note) owesAutostart() bool { return n.Owed.Autostart || libvirt.IsAutostartParked(n.Spec.Name) }
 
-// holdAutostart keeps a flag that is on from booting the domain. It reports whether it has had to turn that off.
-func (k *domainKeeper) holdAutostart(job *libvirt.Conn, n note) (turnedOff bool, err error) {
-	if libvirt.ParkAutostart(n.Spec.Name) == nil {
-		return false, nil
+// restoreAutostart lets the flags boot a domain that no other host can run.
+func restoreAutostart(daemon *libvirt.Conn, vm fleet.Spec, turnedOff bool) error {
+	domain := libvirt.Handle(vm.Name, vm.Domain.UUID)
+	if turnedOff {
+		return daemon.SetAutostart(domain, libvirt.Autostart{Always: true})
 	}
-	if err := k.lockAndEdit(func(n *note) { n.Owed.Autostart = true }); err != nil {
-		return false, err
+	return daemon.UnparkAutostart(domain)
+}
+
+func (c Config) forgetAutostart(vm fleet.Spec) {
+	libvirt.ForgetParkedAutostart(vm.Name)
+	if c.Autostarts.has(vm) {
+		_ = os.Remove(c.Autostarts.path(vm)) // if that fails, the flag is turned on once more
 	}
-	if err := n.Config.Autostarts.add(n.Spec); err != nil {
-		return false, err
-	}
-	return true, job.DomainSetAutostart(n.handle(), 0)
 }

@@ -196,7 +196,7 @@ func (c *Copy) hold() (*ipc.Conn, reply, error) {
 			continue
 		}
 		r, _, err := c.exchange(conn, request{Op: opHold, Config: c.config})
-		if err == nil && !r.Marks && r.Gate == fleet.Running && killKeeper(conn) {
+		if err == nil && r.Version < keeperVersion && r.Gate == fleet.Running && killKeeper(conn) {
 			conn.Close()
 			continue // the next is of this release, and the guest does not notice
 		}
@@ -388,8 +388,8 @@ func (c *Copy) Commit(label []byte, sourceHasLetGo bool) error {
 // Settle is Relabel for a running copy with which the ledger agrees. From now on libvirt may boot the domain on this host.
 func (c *Copy) Settle(label []byte) error {
 	err := c.do(request{Op: opRelabel, Label: label, Settled: true})
-	if err == nil && !c.settled.Swap(true) && !c.first.Marks {
-		// A keeper of Ferry 0.1 was in mid-move at the upgrade, so hold has left it be. It must not make the next move.
+	if err == nil && !c.settled.Swap(true) && c.first.Version < keeperVersion {
+		// An older keeper was in mid-move at the upgrade, so hold has left it be. It must not make the next move.
 		if conn, err := c.dial(); err == nil {
 			killKeeper(conn)
 			conn.Close()

@@ -14,7 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
-// A keeper of this release, with a note that names no markers, stands for one of Ferry 0.1.
+// A keeper of this release, with a note that names no markers, stands for an older one.
 func TestAnOldKeeperThatWasInAMoveAtTheUpgradeMakesNoOther(t *testing.T) {
 	dir := must.Get(os.MkdirTemp("", "domain")) // a socket's path must be short
 	defer os.RemoveAll(dir)

@@ -35,9 +35,10 @@ func (k *domainKeeper) cutStream(s *sending, n note) {
 	defer k.update(func() { k.cutting = nil })
 	defer s.stream.Close()
 	defer shutDown(s.stream) // a QEMU that is stuck on it would not hear libvirt
-	k.askWhoStopped(s, n)
+	defer k.update(func() { s.stops.streamIsCut = !s.stops.halted && s.performing.Err() == nil })
+	k.askWhoStopped(s, n.handle())
 	k.update(func() {
-		if s.halted {
+		if s.stops.halted {
 			k.putFramesBack()
 		}
 	})

@@ -2,15 +2,27 @@ package domain
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/system/cgroup"
 )
 
-// A freezer is the file that stops QEMU's main thread, whatever signals it gets. SIGKILL still ends it. It is
-// empty unless libvirt has given that thread a cgroup of version 2, and then does nothing.
+// A freezer is the file of a cgroup that stops QEMU's main thread, whatever signals it gets. SIGKILL
+// still ends it. The empty freezer does nothing.
+//
+// Where libvirt has given that thread no cgroup of version 2, the keeper makes one for each move. That
+// lies within the cgroup that QEMU was in, so all limits and accounts still apply.
 type freezer string
+
+// ownCgroupPrefix begins the names of the cgroups that keepers make.
+const ownCgroupPrefix = "ferry-moving-"
 
 func freezerOf(qemu process) freezer {
 	dir, err := cgroup.DirOf(qemu.Pid)
@@ -20,14 +32,74 @@ func freezerOf(qemu process) freezer {
 	return freezerIn(dir)
 }
 
-// freezerIn takes only the cgroup that libvirt makes for some threads of one domain. Any other may hold libvirtd
-// and the keeper too, as that of a container with the same name would.
+// freezerIn takes only a keeper's cgroup, or the one that libvirt makes for some threads of a domain.
+// Any other may hold libvirtd and the keeper too, as that of a container with the same name would.
 func freezerIn(dir string) freezer {
+	f := freezer(filepath.Join(dir, "cgroup.freeze"))
 	kind, _ := os.ReadFile(filepath.Join(dir, "cgroup.type")) // the machine's own has none
-	if filepath.Base(dir) != "emulator" || string(kind) != "threaded\n" {
-		return ""
+	if f.isOwn() || filepath.Base(dir) == "emulator" && string(kind) == "threaded\n" {
+		return f
 	}
-	return freezer(filepath.Join(dir, "cgroup.freeze"))
+	return ""
+}
+
+func (f freezer) dir() string { return filepath.Dir(string(f)) }
+func (f freezer) isOwn() bool { return strings.HasPrefix(filepath.Base(f.dir()), ownCgroupPrefix) }
+
+// freezableCgroup returns the cgroup of a QEMU, if a keeper could freeze that or make another in it.
+func freezableCgroup(pid int) (dir string, err error) {
+	if dir, err = cgroup.DirOf(pid); err == nil {
+		err = os.NewSyscallError("write to "+dir, unix.Access(dir, unix.W_OK))
+	}
+	if err != nil {
+		return "", fmt.Errorf("no cgroup could keep the domain's old copy from running after a move: %w", err)
+	}
+	return dir, nil
+}
+
+// provideFreezer returns QEMU's freezer, and makes one if it has none. The kernel can take tens of
+// milliseconds for that, so it must not be done in a pause.
+func provideFreezer(qemu process) (freezer, error) {
+	parent, err := freezableCgroup(qemu.Pid)
+	if err != nil || freezerIn(parent) != "" {
+		return freezerIn(parent), err
+	}
+	removeAbandonedCgroups(parent)
+	dir, err := os.MkdirTemp(parent, ownCgroupPrefix)
+	if err != nil {
+		return "", fmt.Errorf("make a cgroup for the domain's QEMU: %w", err)
+	}
+	if err := moveToCgroup(qemu, dir); err != nil {
+		return "", errors.Join(fmt.Errorf("give the domain's QEMU a cgroup: %w", err), os.Remove(dir))
+	}
+	return freezerIn(dir), nil
+}
+
+func moveToCgroup(qemu process, dir string) error {
+	return os.WriteFile(filepath.Join(dir, "cgroup.procs"), []byte(strconv.Itoa(qemu.Pid)), 0)
+}
+
+// removeAbandonedCgroups is for those whose QEMU has ended while it had no keeper.
+func removeAbandonedCgroups(parent string) {
+	children, _ := os.ReadDir(parent) // the next move tries again
+	for _, child := range children {
+		if made, err := child.Info(); err == nil && strings.HasPrefix(child.Name(), ownCgroupPrefix) && time.Since(made.ModTime()) > time.Minute {
+			_ = os.Remove(filepath.Join(parent, child.Name())) // the kernel refuses if it has a process
+		}
+	}
+}
+
+// remove undoes provideFreezer. The process is zero if it has ended.
+func (f freezer) remove(qemu process) error {
+	if !f.isOwn() {
+		return f.set(false) // libvirt may leave its cgroup behind, and use it again
+	}
+	if qemu != (process{}) {
+		if err := moveToCgroup(qemu, filepath.Dir(f.dir())); err != nil {
+			return err
+		}
+	}
+	return os.Remove(f.dir())
 }
 
 func (f freezer) isFrozen() bool {
@@ -47,4 +119,18 @@ func (f freezer) set(frozen bool) error {
 		return err
 	}
 	return nil
+}
+
+// removeFreezer is for a guest that stays here, or whose QEMU has ended.
+func (k *domainKeeper) removeFreezer() {
+	k.mu.Lock()
+	f, qemu := k.freezer, k.note.QEMU
+	if k.qemuGone {
+		qemu = process{}
+	}
+	if f.isOwn() {
+		k.freezer = ""
+	}
+	k.mu.Unlock()
+	_ = f.remove(qemu) // a cgroup that stays does no harm, and the next move uses it
 }

@@ -15,6 +15,7 @@ func TestOnlyADomainsOwnCgroupIsFrozen(t *testing.T) {
 	}{
 		{"machine-qemu-1-db.scope/libvirt/emulator", "threaded", true},
 		{"system.slice/libvirtd.service", "domain", false},
+		{"system.slice/libvirtd.service/ferry-moving-1", "domain", true},
 		{"lxc/emulator", "domain", false},
 		{"pod/housekeeping", "threaded", false},
 	} {

@@ -63,8 +63,9 @@ type domainKeeper struct {
 
 	reboot rebootWait
 
-	unasked    bool      // the last keeper has died in a move, and may have missed a suspend; see suspend.go
-	abortBegan time.Time // when tend, whose own this is, first found libvirt still sending after a failure
+	stoppedGuest bool      // the keeper has done so itself, since the last attempt began
+	unasked      bool      // the last keeper has died in a move, and may have missed a suspend; see suspend.go
+	abortBegan   time.Time // when tend, whose own this is, first found libvirt still sending after a failure
 
 	ended   string         // why, once the copy has
 	holders sync.WaitGroup // the agents that are yet to be told of that
@@ -95,7 +96,7 @@ func keep(f files) error {
 	why := k.tend()
 	hangUp()
 	k.closeJob()
-	_ = k.freezer.set(false) // libvirt may leave the cgroup behind, and use it again
+	k.removeFreezer()
 	var last note
 	k.update(func() { last, k.listening = k.note, false })
 	if !last.leavesMarker() {
@@ -220,12 +221,12 @@ func (k *domainKeeper) hold(conn *ipc.Conn, q request) {
 		k.abortSending(errors.New("the agent has restarted"))
 		err = k.edit(func(n *note) {
 			n.Session++
-			if q.Config.Dir != "" { // an agent of Ferry 0.1 sends none
+			if q.Config.Dir != "" { // makeWriteNote sends none
 				n.Config = q.Config
 			}
 		})
-	} else if err = k.checkSession(q); err == nil && k.note.Config.Markers == "" && q.Config.Markers != "" {
-		err = k.edit(func(n *note) { n.Config = q.Config }) // the note is that of a keeper of Ferry 0.1
+	} else if err = k.checkSession(q); err == nil {
+		_ = k.edit(func(n *note) { n.Config = q.Config }) // an older keeper has noted only the settings that it knew
 	}
 	if err != nil {
 		_ = conn.Send(replyOf(err)) // the agent may have gone
@@ -250,7 +251,7 @@ func (k *domainKeeper) checkSession(q request) error {
 
 // state needs the lock.
 func (k *domainKeeper) state() reply {
-	r := reply{Session: k.note.Session, Gate: k.note.Gate, Label: k.note.Label, TAPs: k.note.TAPs, Marks: true}
+	r := reply{Session: k.note.Session, Gate: k.note.Gate, Label: k.note.Label, TAPs: k.note.TAPs, Marks: true, Version: keeperVersion}
 	r.Suspended = k.suspended && k.note.Gate == fleet.Running && k.sending == nil
 	if k.note.Ending {
 		r.Gate = ""

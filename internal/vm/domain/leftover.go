@@ -83,10 +83,8 @@ func (c Config) Resolve(ctx context.Context, l Leftover, owner Owner) (resolved 
 	case virt.IsNotFound(err): // the operator has undefined it
 		err = libvirt.SyncDefinitions()
 	case err != nil:
-	case owner == ThisHost && c.Autostarts.has(l.spec()):
-		err = daemon.SetAutostart(domain, true)
 	case owner == ThisHost:
-		err = daemon.UnparkAutostart(domain)
+		err = restoreAutostart(daemon, l.spec(), c.Autostarts.has(l.spec()))
 	case owner == AnotherHost && active == 0:
 		if err = c.keepDeparted(daemon, l.spec()); err == nil {
 			err = c.giveUpDefinition(daemon, l.spec())
@@ -103,7 +101,7 @@ func (c Config) Resolve(ctx context.Context, l Leftover, owner Owner) (resolved 
 // unmark is for a domain whose autostart flag is back, or belongs to the copy on another host.
 func (c Config) unmark(vm fleet.Spec) error {
 	libvirt.AllowEdits(vm.Name)
-	c.Autostarts.remove(vm)
+	c.forgetAutostart(vm)
 	return c.Markers.Remove(vm.Domain.UUID)
 }
 
@@ -118,11 +116,11 @@ func (c Config) markArrival(daemon *libvirt.Conn, vm fleet.Spec) error {
 	if virt.IsNotFound(err) {
 		return c.Markers.Write(marker)
 	}
-	autostart, autostartErr := daemon.DomainGetAutostart(marker.Domain())
+	autostart, autostartErr := daemon.Autostart(marker.Domain())
 	if err := errors.Join(err, autostartErr); err != nil {
 		return err
 	}
-	marker.Replaced, marker.ReplacedAutostart = text, autostart != 0
+	marker.Replaced, marker.ReplacedAutostart, marker.ReplacedAutostartOnce = text, autostart.Always, autostart.Once
 	return c.Markers.Write(marker)
 }
 
@@ -135,5 +133,8 @@ func (c Config) giveUpDefinition(daemon *libvirt.Conn, vm fleet.Spec) error {
 	if _, err := daemon.DomainDefineXML(marker.Replaced); err != nil {
 		return err
 	}
-	return daemon.SetAutostart(marker.Domain(), marker.ReplacedAutostart)
+	if err := daemon.SetAutostart(marker.Domain(), libvirt.Autostart{Always: marker.ReplacedAutostart, Once: marker.ReplacedAutostartOnce}); err != nil {
+		return err
+	}
+	return daemon.UnparkAutostart(marker.Domain())
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -32,6 +33,9 @@ type Config struct {
 
 	// Arrivals is what a domain that another host sends may have.
 	Arrivals vet.Rules `json:",omitzero"`
+
+	// Addr is the agent's own.
+	Addr netip.Addr `json:",omitzero"`
 
 	// MoveEmulated is for labs, which have no KVM.
 	MoveEmulated bool `json:",omitzero"`
@@ -78,7 +82,7 @@ type note struct {
 	Committed bool     `json:"committed,omitzero"`
 
 	// Unsettled means that the guest has come here, and the ledger does not show that yet. Its source may
-	// still be told to resume it, so the marker must stay, and autostart must stay off.
+	// still be told to resume it, so the marker must stay, and autostart must stay parked.
 	Unsettled bool `json:"unsettled,omitzero"`
 
 	// Ending means that the copy is given up. One whose gate is open is left running, and any other is ended.
@@ -100,7 +104,7 @@ type owed struct {
 	Abort     bool   `json:"abort,omitzero"`     // libvirt may have a job of Ferry's open, and may have paused the guest
 	Resume    bool   `json:"resume,omitzero"`    // the guest is paused for Ferry's sake, whatever reason libvirt gives
 	Suspend   bool   `json:"suspend,omitzero"`   // an operator has suspended the guest, and libvirt may have undone that
-	Autostart bool   `json:"autostart,omitzero"` // it is off during a move, or a host that rebooted would start a second copy
+	Autostart bool   `json:"autostart,omitzero"` // a keeper of the last release has turned the flag off
 	Marker    bool   `json:"marker,omitzero"`    // it keeps libvirt from starting the domain; see leftover.go
 	Downtime  uint64 `json:"downtime,omitzero"`  // the limit that the domain had, in milliseconds
 }

@@ -71,8 +71,18 @@ type reply struct {
 	News    News       `json:",omitzero"`
 
 	Suspended bool `json:",omitempty"` // the gate is open, but libvirt has the guest paused
-	Marks     bool `json:",omitempty"` // the keeper writes markers, as one of Ferry 0.1 does not
+	Marks     bool `json:",omitempty"` // always set in a state, or an agent of the last release would replace the keeper
+
+	Incompatible bool `json:",omitempty"` // the mark of Error; see [fleet.Incompatible]
+	Version      int  `json:",omitempty"` // the keeper's keeperVersion
 }
+
+// keeperVersion rises whenever running domains need a change to their keepers. An agent replaces a
+// keeper of a lower version once its gate is open, which the guest does not notice.
+//
+//	0: the last release
+//	1: offers have an Origin, autostart is never turned off, and every source has a freezer
+const keeperVersion = 1
 
 // News is how far QEMU has come with a stream. One field is set.
 type News struct {
@@ -83,7 +93,7 @@ type News struct {
 
 func replyOf(err error) reply {
 	if err != nil {
-		return reply{Error: err.Error()}
+		return reply{Error: err.Error(), Incompatible: fleet.IsIncompatible(err)}
 	}
 	return reply{}
 }
@@ -95,7 +105,7 @@ func (r reply) err() error {
 		}
 	}
 	if r.Error != "" {
-		return errors.New(r.Error)
+		return fleet.IncompatibleIf(r.Incompatible, errors.New(r.Error))
 	}
 	return nil
 }

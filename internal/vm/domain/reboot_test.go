@@ -3,8 +3,6 @@ package domain
 import (
 	"testing"
 	"time"
-
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 func TestMovesWaitForARebootButNotForEver(t *testing.T) {
@@ -32,14 +30,15 @@ func TestMovesWaitForARebootButNotForEver(t *testing.T) {
 	}
 }
 
-// Nothing tells such a guest from one that ignores its power button.
-func TestNoMoveLosesTheRebootOfAGuestThatShutsDownSlowly(t *testing.T) {
-	bug := knownbug.Expect(t, 144, "is moved without its reboot")
-	defer bug.End()
+// Nothing tells a slow guest from one that ignores its power button. docs/promises.md states that limit.
+func TestAGuestHasTwoMinutesToObeyAReboot(t *testing.T) {
 	var w rebootWait
 	ordered := time.Now()
 	w.left(true, ordered)
-	if w.left(true, ordered.Add(5*time.Minute)) == 0 {
-		bug.Error("a guest that takes five minutes to shut down is moved without its reboot")
+	if w.left(true, ordered.Add(2*time.Minute-time.Second)) == 0 {
+		t.Error("a guest is moved without its reboot before its two minutes are over")
+	}
+	if w.left(true, ordered.Add(2*time.Minute)) != 0 {
+		t.Error("a guest that ignores its power button holds its drain up for over two minutes")
 	}
 }

@@ -1,12 +1,12 @@
 package domain
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
 
@@ -48,32 +48,27 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	if err != nil {
 		return err
 	}
-	if offer, err = job.Vet(n.Config.Arrivals, offer); err != nil {
-		return err
+	offer, disks, err := n.Config.NewReception().Receive(job, offer)
+	if err == nil {
+		err = n.checkOffer(job, offer)
 	}
-	if err := n.checkOffer(job, offer); err != nil {
-		return err
-	}
-	disks, err := job.CheckFiles(offer.AllFiles())
 	if err != nil {
-		return err
+		return job.MarkIfLasting(n.handle(), err)
 	}
 	if err := k.mark(job, n, offer); err != nil {
 		return err
 	}
-	var cookie []byte
-	var socket string
-	err = n.Config.Markers.Admitting(n.Spec.Domain.UUID, func() error {
-		cookie, socket, err = job.Prepare(n.handle(), offer)
-		return err
-	})
+	cookie, socket, err := startQEMU(job, n, offer)
 	if err != nil {
-		return fmt.Errorf("libvirt cannot start %s: %w", n.Spec.Name, err)
+		return err
 	}
 	if err := k.takeQEMU(job, &n); err != nil {
 		return err
 	}
 	if err := errors.Join(disks.CheckOpen(n.QEMU.Pid), job.VetQEMU(n.Config.Arrivals, n.Spec.Name, n.QEMU.Pid)); err != nil {
+		return err
+	}
+	if err := job.CheckNeighbours(n.Config.Arrivals, offer); err != nil {
 		return err
 	}
 	if err := define(job, n, offer); err != nil {
@@ -89,8 +84,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	if err := k.connect(agent, n, socket, cookie); err != nil {
 		return err
 	}
-	if !k.awaitLoad(loaded) {
-		err := cmp.Or(k.whyNotLoaded(job, n), errors.New("its QEMU has failed"))
+	if err := k.awaitLoad(job, n, loaded); err != nil {
 		return fmt.Errorf("libvirt could not load %s: %w", n.Spec.Name, err)
 	}
 	for _, device := range n.TAPs {
@@ -101,36 +95,32 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	}
 	return k.lockAndEdit(func(n *note) {
 		n.Loaded, n.Unsettled, n.Disks = true, true, disks
-		n.Owed.Autostart, n.Owed.Marker = offer.Autostart, true
+		n.Owed.Marker = true
 		n.Job = jobOpen
 	})
 }
 
-func (k *domainKeeper) awaitLoad(loaded <-chan bool) bool {
+// awaitLoad returns nil once QEMU holds the whole guest. It ends the job only if QEMU can never run the guest.
+func (k *domainKeeper) awaitLoad(job *libvirt.Conn, n note, loaded <-chan libvirt.QEMUEvent) error {
 	for {
 		k.mu.Lock()
 		gone, changed := k.qemuGone, k.changed.Next()
 		k.mu.Unlock()
 		if gone {
-			return false
+			return job.LoadFailure(n.handle(), false)
 		}
 		select {
-		case whole := <-loaded:
-			return whole
+		case event := <-loaded:
+			switch event {
+			case libvirt.MigrationCompleted:
+				return nil
+			case libvirt.MigrationFailed:
+				return job.LoadFailure(n.handle(), true)
+			}
+			return libvirt.ErrNoAnswer
 		case <-changed:
 		}
 	}
-}
-
-// whyNotLoaded returns libvirt's account. It asks only when there is no QEMU left that the end of the job could let run.
-func (k *domainKeeper) whyNotLoaded(job *libvirt.Conn, n note) error {
-	k.mu.Lock()
-	gone := k.await(stopEventWait, func() bool { return k.qemuGone })
-	k.mu.Unlock()
-	if !gone {
-		return nil
-	}
-	return job.Finish(n.handle())
 }
 
 // commit returns once libvirt's job has ended, so that the guest no longer depends on it. An error means
@@ -235,13 +225,29 @@ func (k *domainKeeper) mark(job *libvirt.Conn, n note, offer libvirt.Offer) erro
 	if err := k.lockAndEdit(func(n *note) { n.SharesFiles, n.Defined = offer.SharesFiles, true }); err != nil {
 		return err
 	}
-	n.Config.Autostarts.remove(n.Spec) // a power cut may have left one here
-	if offer.Autostart {
-		if err := n.Config.Autostarts.add(n.Spec); err != nil {
+	return carryAutostart(job, n, offer)
+}
+
+// startQEMU returns the cookie for the source, and the socket at which QEMU waits for its stream.
+// libvirt does not say which of its failures can pass, so only one that repeats itself is taken to last.
+func startQEMU(job *libvirt.Conn, n note, offer libvirt.Offer) (cookie []byte, socket string, err error) {
+	for try := 1; ; try++ {
+		err = n.Config.Markers.Admitting(n.Spec.Domain.UUID, func() error {
+			cookie, socket, err = job.Prepare(n.handle(), offer)
 			return err
+		})
+		if err == nil {
+			return cookie, socket, nil
 		}
+		err = fmt.Errorf("libvirt cannot start %s: %w", n.Spec.Name, err)
+		switch {
+		case !errors.As(err, new(virt.Error)):
+			return nil, "", err
+		case try == startTries:
+			return nil, "", job.MarkIfLasting(n.handle(), err)
+		}
+		time.Sleep(startRetryInterval)
 	}
-	return job.SetAutostart(n.handle(), false)
 }
 
 // define gives this host the persistent definition now, when a failure costs nothing. Any sooner, and
@@ -251,7 +257,7 @@ func define(job *libvirt.Conn, n note, offer libvirt.Offer) error {
 		return nil
 	}
 	if _, err := job.DomainDefineXML(offer.Persistent); err != nil {
-		return fmt.Errorf("libvirt cannot define %s: %w", n.Spec.Name, err)
+		return fleet.IncompatibleIf(libvirt.IsUnsupported(err), fmt.Errorf("libvirt cannot define %s: %w", n.Spec.Name, err))
 	}
 	return libvirt.SyncDefinitions()
 }

@@ -56,7 +56,7 @@ func (k *domainKeeper) signal(signal unix.Signal) error {
 	return unix.PidfdSendSignal(k.qemu, signal, nil, 0)
 }
 
-// isSealed holds even after somebody else's SIGCONT, if there is a freezer.
+// isSealed holds even after somebody else's SIGCONT.
 func (now situation) isSealed() bool { return now.QEMU.isStopped() || now.freezer.isFrozen() }
 
 // callOff ends the job of a move that has failed. libvirt resumes the guest in that job, and so before it
@@ -115,7 +115,7 @@ func (k *domainKeeper) hastenAbort(now situation) error {
 	if err := k.lockAndEdit(func(n *note) { n.Owed.Resume = true }); err != nil {
 		return err
 	}
-	return errors.Join(now.daemon.DomainAbortJob(now.handle()), now.daemon.DomainSuspend(now.handle()))
+	return errors.Join(now.daemon.DomainAbortJob(now.handle()), k.suspendForMove(now))
 }
 
 // closeJob reports whether the job's connection was this keeper's.

@@ -1,12 +1,12 @@
 package domain
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
@@ -26,6 +26,7 @@ type sending struct {
 	limits Limits
 
 	edition libvirt.Edition // of the definition that was offered
+	devices []string        // that QEMU had then
 
 	ctx    context.Context // ends when the attempt fails
 	cancel context.CancelFunc
@@ -36,8 +37,8 @@ type sending struct {
 	deadline time.Time // zero until the guest is paused; then when the watchdog resumes it
 	sealed   bool
 
-	// These are from QEMU's own events; see suspend.go.
-	halted, switching, suspended, guestEnded bool
+	stops     stopWatcher
+	suspended bool // by an operator; see suspend.go
 
 	failure error
 }
@@ -97,7 +98,7 @@ func (k *domainKeeper) openSending(agent *ipc.Conn, q request) (*sending, note, 
 	}
 	s := &sending{agent: agent, daemon: k.daemon, limits: q.Limits}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	k.sending = s
+	k.sending, k.stoppedGuest = s, false
 	return s, k.note, nil
 }
 
@@ -142,18 +143,14 @@ func (k *domainKeeper) performAndSeal(s *sending, job *libvirt.Conn, n note, coo
 	if err := k.perform(s, job, n.handle(), cookie); err != nil {
 		return err
 	}
-	var eventIsLate bool
 	k.update(func() {
-		k.await(fleet.Forever, func() bool { return s.switching || s.failure != nil }) // for news of a suspend
-		eventIsLate = s.deadline.IsZero()
+		k.await(fleet.Forever, func() bool { return s.stops.switching || s.failure != nil }) // for news of a suspend
 		k.notePause(s)
 		k.tell(s, News{Sent: true})
 	})
-	if eventIsLate && len(n.TAPs) > 0 {
-		// QEMU must read a decoy before it is stopped. It has, once it has answered any question.
-		if _, err := job.DomainMigrateGetMaxDowntime(n.handle(), 0); err != nil {
-			return err
-		}
+	// QEMU must also read a decoy before it is stopped. It has, once it has answered this question.
+	if err := s.checkDevices(job, n.handle()); err != nil {
+		return err
 	}
 	if err := k.seal(s, job, n); err != nil {
 		return err
@@ -175,9 +172,8 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 		return nil, err
 	}
 	user, userErr := job.QEMUUser()
-	autostart, autostartErr := job.DomainGetAutostart(domain)
 	downtime, downtimeErr := job.DomainMigrateGetMaxDowntime(domain, 0)
-	if err := errors.Join(userErr, autostartErr, downtimeErr); err != nil {
+	if err := errors.Join(userErr, downtimeErr); err != nil {
 		return nil, err
 	}
 	if err := k.lockAndEdit(func(n *note) {
@@ -189,32 +185,29 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	if err := n.Config.Markers.Write(libvirt.Marker{Name: n.Spec.Name, UUID: n.Spec.Domain.UUID}); err != nil {
 		return nil, err
 	}
-	turnedOff := false
-	if autostart != 0 {
-		if turnedOff, err = k.holdAutostart(job, n); err != nil {
-			return nil, err
-		}
-	}
-	if err := libvirt.SyncDefinitions(); err != nil { // or a power cut could bring the flag back, and boot a second copy
+	provided, err := provideFreezer(n.QEMU)
+	if err != nil {
 		return nil, err
 	}
+	k.update(func() { k.freezer = provided })
 	if err := job.DomainMigrateSetMaxDowntime(domain, milliseconds(s.limits.Downtime), 0); err != nil {
 		return nil, err
 	}
 	s.edition = libvirt.EditionOf(domain.Name)
-	offer, err := job.Begin(domain)
+	offer, err := job.Begin(domain, n.Config.Addr)
 	if err != nil {
 		return nil, fmt.Errorf("libvirt will not move %s: %w", domain.Name, err)
 	}
-	// The operator may have ordered a reboot, or changed the flag, until the job began.
+	// The operator may have ordered a reboot until the job began.
 	if err := k.checkNotRebooting(n); err != nil {
 		return nil, err
 	}
-	parked := libvirt.IsAutostartParked(domain.Name)
-	if flag, err := job.DomainGetAutostart(domain); err != nil || (flag != 0) != parked {
-		return nil, cmp.Or(err, libvirt.ErrEdited)
+	if err := libvirt.ParkAutostart(domain.Name); err != nil {
+		return nil, err
 	}
-	offer.Autostart = parked || turnedOff
+	if s.devices, err = devicesToSend(job, domain); err != nil {
+		return nil, err
+	}
 	if err := k.lockAndEdit(func(n *note) {
 		n.SharesFiles = offer.SharesFiles
 		n.Disks = libvirt.Disks{Files: offer.Files, User: user, Elsewhere: offer.WritesElsewhere}
@@ -236,6 +229,30 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 		return nil, err
 	}
 	return cookie, unpack(passed, &cookie)
+}
+
+// devicesToSend returns QEMU's, and fails if the offer still has one that the guest has given up.
+func devicesToSend(job *libvirt.Conn, domain virt.Domain) ([]string, error) {
+	devices, listErr := job.QEMUDevices(domain)
+	offered, offeredErr := job.UnpluggableDevices(domain)
+	if err := errors.Join(listErr, offeredErr); err != nil {
+		return nil, err
+	}
+	for _, name := range offered {
+		if !slices.Contains(devices, name) {
+			return nil, fmt.Errorf("the guest has given up the device %s, and libvirt has yet to remove it", name)
+		}
+	}
+	return devices, nil
+}
+
+// checkDevices is for a guest that is paused, and so can give up no more.
+func (s *sending) checkDevices(job *libvirt.Conn, domain virt.Domain) error {
+	devices, err := job.QEMUDevices(domain)
+	if err == nil && !slices.Equal(devices, s.devices) {
+		return errUnplugged
+	}
+	return err
 }
 
 func checkReadyToSend(job *libvirt.Conn, domain virt.Domain) error {

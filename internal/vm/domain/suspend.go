@@ -9,15 +9,14 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// This file keeps an operator's `virsh suspend` during a move.
+// This file keeps a stop that Ferry has not asked for: an operator's `virsh suspend`, or a guest's panic.
 //
-// libvirt reports that as the move's own pause, so the keeper listens to QEMU. QEMU's own stop is followed at once
-// by the switchover. A stop that is followed by another pass is somebody else's. It ends the attempt. libvirt then
-// resumes the guest, as after any failure, and the keeper suspends it again.
+// libvirt reports any stop during a move as the move's own pause, and resumes the guest when the move
+// fails. So the keeper listens to QEMU (see stops.go), and asks it if the events do not tell at once.
+// Such a stop ends the attempt, and the keeper repeats it after libvirt's resume.
 //
-// A keeper that has missed the events asks QEMU, before libvirt can resume the guest. That is a new keeper, for
-// which the agent keeps the stream whole, or one whose libvirt has died: see monitor.go. Once QEMU has come to
-// its own pause it no longer says who stopped the guest, and a new keeper reads the events that the last has missed.
+// A new keeper asks QEMU too, while the agent keeps the stream whole, and reads the events that the
+// last keeper has missed. One whose libvirt has died asks at QEMU's monitor: see monitor.go.
 
 var (
 	errSuspended  = errors.New("the domain was suspended during its move")
@@ -30,53 +29,38 @@ func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Dom
 	return job.WatchQEMU(domain, func(event libvirt.QEMUEvent) {
 		k.mu.Lock()
 		defer k.mu.Unlock()
-		switch event {
-		case libvirt.GuestStopped:
-			s.halted = true
-			if s.performing == nil {
-				k.keepSuspended(s)
-			}
-		case libvirt.GuestResumed:
-			s.halted = false
-		case libvirt.GuestFellAsleep: // offer looks for one that was asleep before
-			if k.sending == s {
-				k.abortSending(libvirt.Asleep(domain))
-			}
-		case libvirt.GuestPoweredOff, libvirt.GuestPanicked:
-			// The stop that follows is no operator's. libvirt may have to restart the guest, and cannot while the job is open.
-			s.guestEnded = true
-			if k.sending == s {
-				k.abortSending(errGuestEnded)
-			}
-		case libvirt.DeviceUnplugged: // the destination's QEMU has it still
-			if k.sending == s {
-				k.abortSending(errUnplugged)
-			}
-		case libvirt.PassBegan:
-			if s.halted && !s.switching {
-				k.keepSuspended(s)
-			}
-		case libvirt.SwitchingOver, libvirt.MigrationCompleted:
-			s.switching = true
+		defer k.changed.Tell()
+		switch byCommand := s.stops.hear(event); {
+		case byCommand, event == libvirt.GuestStopped && s.performing == nil:
+			k.keepSuspended(s)
+		case k.sending != s:
+		case event == libvirt.GuestStopped:
+			go k.askWhoStopped(s, domain)
+		case event == libvirt.GuestFellAsleep: // offer looks for one that was asleep before
+			k.abortSending(libvirt.Asleep(domain))
+		case event == libvirt.DeviceUnplugged: // sooner than checkDevices would
+			k.abortSending(errUnplugged)
+		case s.stops.guestEnded: // libvirt may have to restart the guest, and cannot while the job is open
+			k.abortSending(errGuestEnded)
 		}
-		k.changed.Tell()
 	})
 }
 
-// askWhoStopped is for an attempt that has failed before the events have told. libvirt notes such a question
-// as a taint, so no other attempt asks it.
-func (k *domainKeeper) askWhoStopped(s *sending, n note) {
+// askWhoStopped returns once it is known who has stopped the guest, if it is stopped.
+func (k *domainKeeper) askWhoStopped(s *sending, domain virt.Domain) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	known := func() bool { return !s.halted && s.deadline.IsZero() || s.switching || s.suspended || s.guestEnded }
+	known := func() bool {
+		return !s.stops.halted && s.deadline.IsZero() || s.stops.switching || s.suspended || s.stops.guestEnded
+	}
 	if k.await(switchoverWait, known) {
 		return
 	}
 	answered := false
 	go func() {
-		suspended, _ := s.daemon.IsStoppedByCommand(n.handle()) // after an error, the guest runs again
+		state, _ := s.daemon.RunState(domain) // after an error, only the events can tell
 		k.update(func() {
-			if answered = true; suspended && !s.switching {
+			if answered = true; state == libvirt.StoppedByCommand && !s.stops.switching {
 				k.keepSuspended(s)
 			}
 		})
@@ -84,9 +68,9 @@ func (k *domainKeeper) askWhoStopped(s *sending, n note) {
 	k.await(libvirt.CallTimeout, func() bool { return answered || known() })
 }
 
-// keepSuspended needs the lock. It heeds no stop after the attempt's end, since hastenAbort makes one.
+// keepSuspended records that an operator has suspended the guest, and aborts the attempt. The caller holds the lock.
 func (k *domainKeeper) keepSuspended(s *sending) {
-	if s.suspended || s.guestEnded || k.note.Gate != fleet.Running || k.sending != s && k.cutting != s {
+	if s.suspended || s.stops.guestEnded || k.stoppedGuest || k.note.Gate != fleet.Running {
 		return
 	}
 	s.suspended = true
@@ -96,20 +80,23 @@ func (k *domainKeeper) keepSuspended(s *sending) {
 	}
 }
 
+// suspendForMove is how the keeper stops a guest that is to run again.
+func (k *domainKeeper) suspendForMove(now situation) error {
+	k.update(func() { k.stoppedGuest = true })
+	return now.daemon.DomainSuspend(now.handle())
+}
+
 // askForLastKeeper is for a QEMU that is not stopped.
 func (k *domainKeeper) askForLastKeeper(now situation, phase libvirt.Phase) {
 	if !k.unasked { // which only tend changes
 		return
 	}
 	defer k.update(func() { k.unasked = false })
-	if status, _ := now.daemon.Status(now.handle()); status != libvirt.PausedForMove {
-		return
+	var state libvirt.RunState
+	if status, _ := now.daemon.Status(now.handle()); status == libvirt.PausedForMove && phase != libvirt.Performed {
+		state, _ = now.daemon.RunState(now.handle()) // after an error, only the events can tell
 	}
-	stopped := false
-	if phase != libvirt.Performed {
-		stopped, _ = now.daemon.IsStoppedByCommand(now.handle()) // after an error, the guest runs again
-	}
-	if stopped || now.daemon.WasStoppedBeforeSwitchover(now.Anchor) {
+	if state == libvirt.StoppedByCommand || isSuspendedAfter(now.daemon.UnreadEvents(now.Anchor)) {
 		k.noteStoppedByCommand()
 	}
 }
@@ -117,4 +104,25 @@ func (k *domainKeeper) askForLastKeeper(now situation, phase libvirt.Phase) {
 // noteStoppedByCommand takes the command for an operator's, since a keeper that gives one first notes that it owes a resume.
 func (k *domainKeeper) noteStoppedByCommand() {
 	_ = k.lockAndEdit(func(n *note) { n.Owed.Suspend = n.Owed.Suspend || !n.Owed.Resume }) // if that fails, the guest runs again
+}
+
+// settlePanic is for a guest that has panicked in a move. libvirt resumes it as the move fails, and
+// only then sees to the panic, so it calls a running guest crashed for good. This stops the guest
+// again, and resumes it through libvirt if on_crash restarts it. It does no harm if libvirt's reset
+// comes before, between or after the two.
+func settlePanic(daemon *libvirt.Conn, domain virt.Domain) error {
+	if state, _, err := daemon.DomainGetState(domain, 0); err != nil || virt.DomainState(state) != virt.DomainCrashed {
+		return nil // the next round looks again
+	}
+	if state, err := daemon.RunState(domain); err != nil || state != libvirt.GuestRuns {
+		return err
+	}
+	definition, err := daemon.Definition(domain)
+	if err != nil {
+		return err
+	}
+	if err := daemon.DomainSuspend(domain); err != nil || !definition.RestartsOnCrash() {
+		return err
+	}
+	return daemon.DomainResume(domain)
 }

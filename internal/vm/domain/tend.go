@@ -25,7 +25,8 @@ func (k *domainKeeper) tend() (why string) {
 	backoff := wait.Backoff{First: retryInterval, Last: redialInterval}
 	for {
 		k.mu.Lock()
-		now := situation{note: k.note, daemon: k.daemon, freezer: k.freezer, qemuGone: k.qemuGone, busy: k.sending != nil || k.cutting != nil || k.staging}
+		now := situation{note: k.note, daemon: k.daemon, freezer: k.freezer, qemuGone: k.qemuGone, suspended: k.suspended}
+		now.busy = k.sending != nil || k.cutting != nil || k.staging
 		changed := k.changed.Next()
 		if now.Ending && k.inbound != nil {
 			shutDown(k.inbound)
@@ -52,10 +53,11 @@ func (k *domainKeeper) tend() (why string) {
 // A situation is what a keeper knew at one instant.
 type situation struct {
 	note
-	daemon   *libvirt.Conn
-	freezer  freezer
-	qemuGone bool
-	busy     bool // a request is sending or receiving the guest
+	daemon    *libvirt.Conn
+	freezer   freezer
+	qemuGone  bool
+	suspended bool
+	busy      bool // a request is sending or receiving the guest
 }
 
 // tendOnce says why the copy has ended, if it has. After an error it must soon be called again.
@@ -86,6 +88,9 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 	for _, device := range now.TAPs {
 		_ = device.Take() // the interface may have been unplugged
 	}
+	if now.suspended && now.Anchor != 0 && now.daemon != nil { // a move has been tried
+		return "", settlePanic(now.daemon, now.handle())
+	}
 	return "", nil
 }
 
@@ -102,7 +107,7 @@ func (k *domainKeeper) keepPaused(now situation) error {
 	if err != nil || status != libvirt.Running {
 		return err
 	}
-	if err := now.daemon.DomainSuspend(now.handle()); err != nil {
+	if err := k.suspendForMove(now); err != nil {
 		return err
 	}
 	return k.lockAndEdit(func(n *note) {
@@ -137,7 +142,8 @@ func (k *domainKeeper) pay(now situation) error {
 		k.closeBacklogs()
 		return k.lockAndEdit(func(n *note) {
 			n.Owed.Abort = false
-			n.Owed.Resume, n.Owed.Suspend = false, false
+			n.Owed.Resume = false
+			n.Owed.Suspend = n.Owed.Suspend && !now.Owed.Suspend // an operator's may have come meanwhile
 			n.Loaded, n.Committed = false, false
 		})
 	case now.Owed.Downtime != 0:
@@ -151,15 +157,14 @@ func (k *domainKeeper) pay(now situation) error {
 
 // allowBoot is for a domain that no other host can run.
 func (k *domainKeeper) allowBoot(now situation) error {
+	k.removeFreezer()
 	var err error
 	switch {
 	case !now.owesAutostart():
 	case now.daemon == nil:
 		err = libvirt.ErrNoAnswer
-	case now.Owed.Autostart:
-		err = now.daemon.SetAutostart(now.handle(), true)
 	default:
-		err = now.daemon.UnparkAutostart(now.handle())
+		err = restoreAutostart(now.daemon, now.Spec, now.Owed.Autostart)
 	}
 	if err != nil {
 		return err
@@ -279,8 +284,8 @@ func (k *domainKeeper) endCopy(now situation) error {
 	return now.daemon.Undefine(now.handle())
 }
 
-// endQEMU ends a paused QEMU whose guest runs on another host, or may. A released one is sealed, unless a
-// keeper of Ferry 0.1 sent it.
+// endQEMU ends a paused QEMU whose guest runs on another host, or may. A released one is sealed, unless
+// root has undone that.
 //
 // When a QEMU is destroyed, libvirt gives its files back to root, under the feet of the other copy. So
 // one that shares files is ended as the last phase of a migration. That opens a job for a moment, and a
@@ -327,7 +332,7 @@ func (k *domainKeeper) undefineIfBrought(now situation) error {
 // keepDeparted saves what libvirt is about to forget of a domain, in case its destination is lost.
 func (c Config) keepDeparted(daemon *libvirt.Conn, vm fleet.Spec) error {
 	text, err := daemon.DomainGetXMLDesc(libvirt.Handle(vm.Name, vm.Domain.UUID), virt.DomainXMLInactive|virt.DomainXMLSecure)
-	if virt.IsNotFound(err) || c.Departed == "" {
+	if virt.IsNotFound(err) || c.Departed == "" || libvirt.IsPlaceholder(text) {
 		return nil
 	}
 	if err != nil {

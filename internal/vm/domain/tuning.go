@@ -40,7 +40,7 @@ const (
 	diskCheckWait = 20 * time.Millisecond
 
 	// firstMeasure holds the stream back until QEMU has measured its rate, which takes it 100 ms. Before that
-	// it would end a small guest's copy without another pass, by which suspend.go knows an operator's stop.
+	// it would end a small guest's copy without another pass, by which stops.go knows an operator's stop.
 	firstMeasure = 150 * time.Millisecond
 
 	// switchoverWait is how long QEMU has to say that a pause is its own, before it is asked.
@@ -48,6 +48,11 @@ const (
 
 	// senderHold is how long QEMU has to answer while its sending thread is held. The guest may be waiting for that thread.
 	senderHold = 50 * time.Millisecond
+
+	// startTries is how often a destination's libvirt must fail to start a QEMU, startRetryInterval
+	// apart, before the host is taken to be unable to run that domain.
+	startTries         = 3
+	startRetryInterval = 500 * time.Millisecond
 
 	// endingTime is how long a copy may take to end before `ferry audit` names it.
 	endingTime = 10 * time.Second

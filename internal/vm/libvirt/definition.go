@@ -43,6 +43,11 @@ func (d *Definition) UUID() string { return d.xml.UUID }
 // IsEmulated reports whether the guest runs without KVM.
 func (d *Definition) IsEmulated() bool { return d.xml.Type != "kvm" }
 
+// RestartsOnCrash reports whether libvirt resets a guest that panics.
+func (d *Definition) RestartsOnCrash() bool {
+	return d.xml.OnCrash == "restart" || d.xml.OnCrash == "coredump-restart"
+}
+
 // Memory is the most that the guest can use. It is zero unless the XML counts in KiB, as a daemon's does.
 func (d *Definition) Memory() fleet.Bytes {
 	if m := d.xml.Memory; m != nil && m.Unit == "KiB" {

@@ -3,6 +3,7 @@ package libvirt
 import (
 	"encoding/binary"
 	"encoding/json"
+	"fmt"
 	"io"
 
 	virt "github.com/digitalocean/go-libvirt"
@@ -45,6 +46,7 @@ const (
 	SwitchingOver      QEMUEvent = "MIGRATION pre-switchover"
 	MigrationCompleted QEMUEvent = "MIGRATION completed"
 	MigrationFailed    QEMUEvent = "MIGRATION failed"
+	MigrationCancelled QEMUEvent = "MIGRATION cancelled"
 )
 
 // WatchQEMU calls hear for each event, in order, and at last with an empty one. It needs no job, and ends with the connection.
@@ -73,15 +75,33 @@ func (c *Conn) WatchQEMU(domain virt.Domain, hear func(QEMUEvent)) error {
 	return nil
 }
 
-// IsStoppedByCommand tells a guest that was suspended from one that a migration has paused. The daemon marks the domain as tainted.
-func (c *Conn) IsStoppedByCommand(domain virt.Domain) (bool, error) {
-	text, err := c.QEMUDomainMonitorCommand(domain, `{"execute": "query-status"}`, 0)
+// A RunState is QEMU's own word for what a guest is doing. Unlike the daemon's, it tells a suspend
+// from the pause of a migration.
+type RunState string
+
+const (
+	GuestRuns        RunState = "running"
+	StoppedByCommand RunState = "paused"
+)
+
+// RunState asks QEMU.
+func (c *Conn) RunState(domain virt.Domain) (RunState, error) {
+	var answer struct{ Status RunState }
+	err := c.askQEMU(domain, `{"execute": "query-status"}`, &answer)
+	return answer.Status, err
+}
+
+// askQEMU has the daemon pass a question on. The daemon then calls this run of the domain tainted.
+func (c *Conn) askQEMU(domain virt.Domain, question string, result any) error {
+	text, err := c.QEMUDomainMonitorCommand(domain, question, 0)
 	if err != nil {
-		return false, err
+		return err
 	}
-	var answer struct{ Return struct{ Status string } }
-	err = json.Unmarshal([]byte(text), &answer)
-	return answer.Return.Status == "paused", err
+	var answer struct{ Return json.RawMessage }
+	if json.Unmarshal([]byte(text), &answer) != nil || json.Unmarshal(answer.Return, result) != nil {
+		return fmt.Errorf("the QEMU of %s answers %s with %.200s", domain.Name, question, text)
+	}
+	return nil
 }
 
 // These are from libvirt's protocol too.

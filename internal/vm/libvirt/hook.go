@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"html"
 	"os"
 	"path/filepath"
 	"strings"
@@ -48,8 +49,9 @@ type Marker struct {
 	UUID string `json:"uuid"`
 
 	// Replaced is a definition of the same UUID that this host had before the move. It comes back if the domain does not stay.
-	Replaced          string `json:"replaced,omitzero"`
-	ReplacedAutostart bool   `json:"replaced_autostart,omitzero"`
+	Replaced              string `json:"replaced,omitzero"`
+	ReplacedAutostart     bool   `json:"replaced_autostart,omitzero"`
+	ReplacedAutostartOnce bool   `json:"replaced_autostart_once,omitzero"`
 }
 
 // Domain names the marker's in calls.
@@ -117,11 +119,22 @@ func (m Markers) Admitting(id string, start func() error) error {
 	return start()
 }
 
-// probe is a domain that could not start even without the hook, since it has no such disk.
-const probe = `<domain type='qemu'><name>ferry-probe-%s</name><uuid>%[1]s</uuid><memory unit='MiB'>16</memory><os><type>hvm</type></os>
+// unbootable is a domain that could not start even without the hook, since it has no such disk.
+const unbootable = `<domain type='qemu'><name>%s</name><uuid>%s</uuid><memory unit='MiB'>16</memory><os><type>hvm</type></os>
 <devices><disk type='file'><source file='/proc/ferry-probe'/><target dev='vda' bus='virtio'/></disk></devices></domain>`
 
-// hookIsWhole is what the hook says to that domain if the daemon has it under both names. An older hook does not.
+// DefinePlaceholder gives a domain a definition that cannot boot.
+func (c *Conn) DefinePlaceholder(domain virt.Domain) error {
+	_, err := c.DomainDefineXML(fmt.Sprintf(unbootable, html.EscapeString(domain.Name), uuid.UUID(domain.UUID)))
+	return err
+}
+
+// IsPlaceholder reports whether a definition is that of DefinePlaceholder.
+func IsPlaceholder(definition string) bool {
+	return strings.Contains(definition, "<source file='/proc/ferry-probe'/>")
+}
+
+// hookIsWhole is what the hook says to the probe if the daemon has it under both names. An older hook does not.
 const hookIsWhole = "This hook is also the daemon's."
 
 // CheckHook fails unless the daemon obeys these markers, and will call the hook when it starts. It asks the daemon to start a domain that has one.
@@ -141,7 +154,7 @@ func (c *Conn) probeHook(m Markers) error {
 		return err
 	}
 	defer os.Remove(m.path(id))
-	_, err := c.DomainCreateXML(fmt.Sprintf(probe, id), virt.DomainStartPaused|virt.DomainStartAutodestroy)
+	_, err := c.DomainCreateXML(fmt.Sprintf(unbootable, "ferry-probe-"+id, id), virt.DomainStartPaused|virt.DomainStartAutodestroy)
 	switch {
 	case err != nil && strings.Contains(err.Error(), m.path(id)):
 		if strings.Contains(err.Error(), hookIsWhole) {

@@ -43,6 +43,18 @@ fail_sent_moves() {
 	done
 }
 
+# The autostart link of a moving domain leads through /run, so it boots nothing after a power cut even without
+# this hook. Here the marker holds the domain back, so libvirt may see the flag again, and an operator can turn it off.
+show_parked_autostart() {
+	for link in /etc/libvirt/qemu/autostart/*.xml; do
+		detour=/run/libvirt/ferry-autostart/${link##*/} definition=/etc/libvirt/qemu/${link##*/}
+		if [ "$(readlink "$link")" = "$detour" ] && [ -f "$definition" ] && [ -f "$markers/$(uuid <"$definition")" ] &&
+			[ -x "${0%/*}/../qemu.d/ferry" ]; then
+			mkdir -p "${detour%/*}" && ln -sf "$definition" "$detour"
+		fi
+	done
+}
+
 # libvirt has put the domain's TAPs into their bridges, and has yet to start QEMU. Those that are on a tenant's
 # network leave again, and lose the frames that they have been sent. A macvlan keeps each from being put back.
 # The agent's firewall keeps the host's processes from sending into the group 4789.
@@ -68,5 +80,6 @@ if [ "$2/$3" = prepare/begin ]; then
 elif [ "$2/$3" = start/begin ]; then
 	leave_bridges
 elif [ "$1/$2" = -/start ]; then
+	show_parked_autostart
 	fail_sent_moves
 fi

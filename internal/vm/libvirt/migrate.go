@@ -3,6 +3,7 @@ package libvirt
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,6 +25,11 @@ type Offer struct {
 	Autostart  bool   `json:"autostart,omitzero"`
 	Cookie     []byte `json:"cookie"` // from one daemon to the other
 
+	Origin Origin `json:"origin,omitzero"`
+
+	// CPU is as in Needs, for a guest that has its host's own. libvirt checks any other by itself.
+	CPU string `json:"cpu,omitzero"`
+
 	// SharesFiles means that the domain has WritableFiles. Files are all the disks that it writes at a path.
 	SharesFiles bool   `json:"shares_files,omitzero"`
 	Files       []File `json:"files,omitzero"`
@@ -31,7 +37,7 @@ type Offer struct {
 	// WritesElsewhere is for the source alone. See Disks.
 	WritesElsewhere bool `json:"-"`
 
-	// ReadOnlyFiles are apart, since Ferry 0.1 would refuse a host's own copy of one.
+	// ReadOnlyFiles are the other disks. Each host may have its own copy of those.
 	ReadOnlyFiles []File `json:"read_only_files,omitzero"`
 }
 
@@ -50,7 +56,8 @@ func divide(files []File) (written, readOnly []File) {
 }
 
 // Begin opens the source's job. It fails if libvirt or QEMU knows a reason why the domain cannot move.
-func (c *Conn) Begin(domain virt.Domain) (offer Offer, err error) {
+// It takes the address of this host's agent.
+func (c *Conn) Begin(domain virt.Domain, agent netip.Addr) (offer Offer, err error) {
 	offer.Cookie, offer.Running, err = c.begin(domain, migration)
 	if err != nil {
 		return offer, err
@@ -77,6 +84,19 @@ func (c *Conn) Begin(domain virt.Domain) (offer Offer, err error) {
 	live, err := c.Definition(domain) // which names the backing files
 	if err != nil {
 		return offer, err
+	}
+	if offer.Autostart, err = always.get(c, domain); err != nil {
+		return offer, err
+	}
+	if offer.Origin, err = c.originOf(domain, agent, offer.Running, offer.Persistent); err != nil {
+		return offer, err
+	}
+	if live.hasHostsCPU() {
+		needs, err := c.needsOf(live)
+		if err != nil {
+			return offer, err
+		}
+		offer.CPU = needs.CPU
 	}
 	offer.WritesElsewhere = c.writesElsewhere(live)
 	files, err := c.identifyFiles(live)
@@ -145,14 +165,15 @@ func (c *Conn) Perform(domain virt.Domain, cookie []byte, socket string) error {
 	return err
 }
 
-// WatchLoad returns a channel that takes one value: whether the destination's QEMU has loaded the whole
-// stream. Unlike Finish, it leaves the job open. It says nothing of a QEMU that dies.
-func (c *Conn) WatchLoad(domain virt.Domain) (<-chan bool, error) {
-	loaded := make(chan bool, 1)
+// WatchLoad returns a channel that takes one value: MigrationCompleted once the destination's QEMU has
+// loaded the whole stream, MigrationFailed, or nothing if the connection ends.
+// Unlike Finish, it leaves the job open. It says nothing of a QEMU that dies.
+func (c *Conn) WatchLoad(domain virt.Domain) (<-chan QEMUEvent, error) {
+	loaded := make(chan QEMUEvent, 1)
 	var once sync.Once
 	return loaded, c.WatchQEMU(domain, func(event QEMUEvent) {
 		if event == MigrationCompleted || event == MigrationFailed || event == "" {
-			once.Do(func() { loaded <- event == MigrationCompleted })
+			once.Do(func() { loaded <- event })
 		}
 	})
 }

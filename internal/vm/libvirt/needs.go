@@ -3,8 +3,7 @@ package libvirt
 import (
 	"fmt"
 	"net"
-	"os"
-	"path/filepath"
+	"net/netip"
 	"slices"
 
 	virt "github.com/digitalocean/go-libvirt"
@@ -22,7 +21,7 @@ type Needs struct {
 	Machine string `json:"machine"`
 	CPU     string `json:"cpu,omitzero"` // as XML
 
-	HugePages fleet.Bytes `json:"huge_pages,omitzero"`
+	HugePages fleet.Bytes `json:"huge_pages,omitzero"` // for destinations of the last release
 
 	Bridges  []string `json:"bridges,omitzero"`
 	Networks []string `json:"networks,omitzero"` // libvirt's own
@@ -32,10 +31,30 @@ type Needs struct {
 	ReadOnlyFiles []File `json:"read_only_files,omitzero"`
 	Running       []byte `json:"running,omitzero"`
 	Persistent    []byte `json:"persistent,omitzero"`
+	Origin        Origin `json:"origin,omitzero"`
 }
 
-// NeedsOf fails if the domain can move nowhere.
-func (c *Conn) NeedsOf(domain virt.Domain) (needs Needs, err error) {
+// An Origin is what a domain's present host knows of it, and its definitions do not say.
+type Origin struct {
+	Surroundings  Surroundings `json:"surroundings,omitzero"`
+	Listeners     Listeners    `json:"listeners,omitzero"`
+	AutostartOnce bool         `json:"autostart_once,omitzero"`
+}
+
+// originOf takes the address of this host's agent.
+func (c *Conn) originOf(domain virt.Domain, agent netip.Addr, running, persistent string) (o Origin, err error) {
+	if o.Surroundings, err = c.surroundingsOf(running, persistent); err != nil {
+		return o, err
+	}
+	if o.Listeners, err = listenersOf(agent, running, persistent); err != nil {
+		return o, err
+	}
+	o.AutostartOnce, err = once.get(c, domain)
+	return o, err
+}
+
+// NeedsOf fails if the domain can move nowhere. It takes the address of this host's agent.
+func (c *Conn) NeedsOf(domain virt.Domain, agent netip.Addr) (needs Needs, err error) {
 	// The check would wait for the end of a job, which may well be a move of Ferry's.
 	if busy, err := c.HasJob(domain); err != nil {
 		return needs, err
@@ -54,17 +73,26 @@ func (c *Conn) NeedsOf(domain virt.Domain) (needs Needs, err error) {
 	if needs.Running, needs.Persistent, err = c.definitionsForDryRun(domain); err != nil {
 		return needs, err
 	}
+	if needs.Origin, err = c.originOf(domain, agent, string(needs.Running), string(needs.Persistent)); err != nil {
+		return needs, err
+	}
 	files, err := c.identifyFiles(definition)
 	needs.Files, needs.ReadOnlyFiles = divide(files)
 	return needs, err
 }
 
-func (c *Conn) needsOf(d *Definition) (needs Needs, err error) {
+// platform is the part of a definition's Needs that selects a host's capabilities.
+func (d *Definition) platform() (needs Needs) {
 	needs.Type = d.xml.Type
 	if d.xml.OS != nil && d.xml.OS.Type != nil {
 		needs.Arch = d.xml.OS.Type.Arch
 		needs.Machine = d.xml.OS.Type.Machine
 	}
+	return needs
+}
+
+func (c *Conn) needsOf(d *Definition) (needs Needs, err error) {
+	needs = d.platform()
 	if backing := d.xml.MemoryBacking; backing != nil && backing.MemoryHugePages != nil {
 		forOneNode := func(page libvirtxml.DomainMemoryHugepage) bool { return page.Nodeset != "" }
 		if !slices.ContainsFunc(backing.MemoryHugePages.Hugepages, forOneNode) {
@@ -81,7 +109,7 @@ func (c *Conn) needsOf(d *Definition) (needs Needs, err error) {
 		}
 	}
 	cpu := d.xml.CPU
-	if cpu != nil && (cpu.Mode == "host-passthrough" || cpu.Mode == "maximum") {
+	if d.hasHostsCPU() {
 		if cpu, err = c.hostCPU(needs); err != nil {
 			return needs, err
 		}
@@ -90,6 +118,10 @@ func (c *Conn) needsOf(d *Definition) (needs Needs, err error) {
 		needs.CPU, err = (&libvirtxml.DomainCPU{Mode: "custom", Match: "exact", Model: cpu.Model, Vendor: cpu.Vendor, Features: cpu.Features}).Marshal()
 	}
 	return needs, err
+}
+
+func (d *Definition) hasHostsCPU() bool {
+	return d.xml.CPU != nil && (d.xml.CPU.Mode == "host-passthrough" || d.xml.CPU.Mode == "maximum")
 }
 
 func (c *Conn) capabilities(needs Needs) (string, error) {
@@ -129,20 +161,19 @@ func (c *Conn) CheckName(domain virt.Domain) error {
 	return nil
 }
 
-// Admit says why this host could not run a domain.
-func (c *Conn) Admit(needs Needs) error {
-	if _, err := c.capabilities(needs); err != nil {
-		return fmt.Errorf("its libvirt cannot run a %s domain on the machine type %s: %w", needs.Type, needs.Machine, err)
+func (c *Conn) checkCPU(needs Needs) error {
+	if needs.CPU == "" {
+		return nil
 	}
-	if needs.CPU != "" {
-		_, err := c.ConnectCompareHypervisorCPU(nil, virt.OptString{needs.Arch}, virt.OptString{needs.Machine}, virt.OptString{needs.Type}, needs.CPU, uint32(virt.ConnectCompareCPUFailIncompatible))
-		if err != nil {
-			return fmt.Errorf("its CPU lacks features that the guest has been given: %w", err)
-		}
+	_, err := c.ConnectCompareHypervisorCPU(nil, virt.OptString{needs.Arch}, virt.OptString{needs.Machine}, virt.OptString{needs.Type}, needs.CPU, uint32(virt.ConnectCompareCPUFailIncompatible))
+	if err != nil {
+		return fmt.Errorf("its CPU lacks features that the guest has been given: %w", err)
 	}
-	if pool := hugePages(); pool < needs.HugePages {
-		return fmt.Errorf("it has %v of huge pages, and the domain needs %v", pool, needs.HugePages)
-	}
+	return nil
+}
+
+// checkLinks is all that a dry run can check of bridges and networks if the source has sent no Origin.
+func (c *Conn) checkLinks(needs Needs) error {
 	for _, bridge := range needs.Bridges {
 		if _, err := net.InterfaceByName(bridge); err != nil {
 			return fmt.Errorf("it has no bridge %s, which the domain's definition names", bridge)
@@ -154,18 +185,5 @@ func (c *Conn) Admit(needs Needs) error {
 			return fmt.Errorf("its libvirt has no active network %s, which the domain's definition names", name)
 		}
 	}
-	_, err := c.CheckFiles(slices.Concat(needs.Files, needs.ReadOnlyFiles))
-	return err
-}
-
-// hugePages is the most that this host's pools can hold. How much of that is free is only known when the move begins.
-func hugePages() (total fleet.Bytes) {
-	pools, _ := filepath.Glob("/sys/kernel/mm/hugepages/hugepages-*kB/nr_*hugepages") // the pattern is well formed
-	for _, path := range pools {
-		var kib, pages fleet.Bytes
-		count, _ := os.ReadFile(path) // a pool that cannot be read counts for nothing
-		_, _ = fmt.Sscanf(filepath.Base(filepath.Dir(path))+" "+string(count), "hugepages-%dkB %d", &kib, &pages)
-		total += pages * kib * fleet.KiB
-	}
-	return total
+	return nil
 }

@@ -26,3 +26,18 @@ const subscribeWait = 2 * time.Second
 
 // maxUnread is more than a connection holds with the kernel's default buffers.
 const maxUnread = 1 << 20
+
+const (
+	// threadsOfACore is the largest set of CPUs that is taken for a vCPU's own. A larger set is a
+	// pool, which domains may share.
+	threadsOfACore = 2
+
+	// maxCPU is the highest number that libvirt takes for a CPU.
+	maxCPU = 16383
+
+	// lookupTimeout bounds the lookup of the names that a domain listens on. A dry run waits 3 s for a host.
+	lookupTimeout = time.Second
+
+	// maxLinkListings bounds the tries to list the host's interfaces while they change. It is a guess.
+	maxLinkListings = 100
+)

@@ -26,25 +26,26 @@ func (c *Conn) SocketID() SocketID {
 	return SocketID(stat.Ino)
 }
 
-// WasStoppedBeforeSwitchover reports whether the events that wait in an anchored connection prove that QEMU has
-// found the guest stopped when it came to its own pause. The connection must have had WatchQEMU.
-func (c *Conn) WasStoppedBeforeSwitchover(anchor SocketID) bool {
-	return switchesWithoutStop(c.peek(anchor))
-}
+// UnreadEvents returns the stops, resumes and steps of a migration that wait in an anchored
+// connection. The connection must have had WatchQEMU.
+func (c *Conn) UnreadEvents(anchor SocketID) []QEMUEvent { return eventsIn(c.peek(anchor)) }
 
-// stopsAndPasses finds events by their text, since the last reader may have died in the midst of a packet.
-var stopsAndPasses = regexp.MustCompile(`\x00\x04STOP|\x00\x0eMIGRATION_PASS|"pre-switchover"`)
+// eventText finds events by their text, since the last reader may have died in the midst of a packet.
+// A name follows its length, and a migration's status is in quotes.
+var eventText = regexp.MustCompile(`\x00(?:\x04STOP|\x06RESUME|\x08SHUTDOWN|\x0eGUEST_PANICKED|\x0eMIGRATION_PASS)|"(?:pre-switchover|completed|failed|cancelled)"`)
 
-// switchesWithoutStop goes by the order: QEMU's own stop comes between a pass and the switchover.
-func switchesWithoutStop(unread []byte) bool {
-	last := ""
-	for _, event := range stopsAndPasses.FindAllString(string(unread), -1) {
-		if event == `"pre-switchover"` {
-			return last == "\x00\x0e"+string(PassBegan)
+func eventsIn(unread []byte) (events []QEMUEvent) {
+	for _, text := range eventText.FindAllString(string(unread), -1) {
+		switch {
+		case text[0] == '"':
+			events = append(events, QEMUEvent("MIGRATION "+strings.Trim(text, `"`)))
+		case text[2:] == "SHUTDOWN":
+			events = append(events, GuestPoweredOff)
+		default:
+			events = append(events, QEMUEvent(text[2:]))
 		}
-		last = event
 	}
-	return false
+	return events
 }
 
 // peek leaves what it returns to be read again. That is nothing if the daemon does not hold the socket.

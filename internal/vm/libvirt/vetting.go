@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
@@ -91,8 +92,8 @@ func (c *Conn) VetQEMU(rules vet.Rules, domain string, pid int) error {
 		isStored := kind == unix.S_IFBLK || kind == unix.S_IFREG && filepath.IsAbs(target)
 		if err != nil || isStored && !isMapped(string(maps), file.Ino, target) {
 			open := vet.OpenFile{Path: target, Reads: link.Mode&unix.S_IRUSR != 0, Writes: link.Mode&unix.S_IWUSR != 0}
-			if err := rules.Opened(host, domain, open); err != nil {
-				return err
+			if refusal := rules.Opened(host, domain, open); refusal != nil {
+				return fleet.IncompatibleIf(err == nil, refusal)
 			}
 		}
 	}

@@ -123,6 +123,7 @@ func hasLargeMTU(vm fleet.Spec) bool {
 // offers asks each task's destination. A VM that several hosts have refused is offered to many
 // more at once, or planning the job again for each of thousands would take half an hour.
 func (a *Admission) offers(unchecked []*Task, v *View) (offers []Offer) {
+	offers = a.earlierOffers(unchecked)
 	var unwelcome []*Task
 	for _, t := range unchecked {
 		offers = append(offers, Offer{t, t.To})

@@ -47,3 +47,19 @@ func (t *Task) whyNoHostIsLeft(v *View) string {
 	}
 	return t.lastObstacle
 }
+
+// earlierOffers repeats the offers of the domains that are planned for the same hosts as the
+// unchecked ones. A host checks the domains of one request against each other, in order, since two
+// may need the same CPU or port.
+func (a *Admission) earlierOffers(unchecked []*Task) (offers []Offer) {
+	asked := map[string]bool{}
+	for _, t := range unchecked {
+		asked[t.To] = asked[t.To] || !t.VM.Hypervisor.Abilities().Boots
+	}
+	for _, t := range a.draft.Tasks {
+		if obstacle, answered := t.Incompatible[t.To]; answered && obstacle == "" && asked[t.To] && t.Needs != nil {
+			offers = append(offers, Offer{t, t.To})
+		}
+	}
+	return offers
+}

@@ -161,9 +161,12 @@ func (c *checker) loader(loader *element) error {
 	return nil
 }
 
+// IsNamedByLibvirt reports whether libvirt gives a TAP of this name another on each host.
+func IsNamedByLibvirt(tap string) bool { return madeByLibvirt.MatchString(tap) }
+
 // tap keeps a guest from getting a queue of another's device. libvirt replaces the names that it has made itself.
 func (c *checker) tap(name string) error {
-	if strings.Contains(name, "/") || c.running && !madeByLibvirt.MatchString(name) && c.host.HasInterface(name) {
+	if strings.Contains(name, "/") || c.running && !IsNamedByLibvirt(name) && c.host.HasInterface(name) {
 		return fmt.Errorf("names %.100q, which is in use here", name)
 	}
 	return nil

@@ -1,0 +1,61 @@
+package domain
+
+import "github.com/tallowmere/ferry/internal/vm/libvirt"
+
+// A stopWatcher tells from QEMU's events who has stopped a guest during one attempt to send it. It
+// does no I/O and reads no clock.
+//
+// The migration's own stop is followed at once by the switchover. A guest that powers off or panics
+// says so before its stop. Any other stop is the operator's, unless the keeper has asked for it.
+type stopWatcher struct {
+	halted     bool // the guest is stopped
+	switching  bool // QEMU has come to its own pause
+	ended      bool // the migration has, and so stops nothing any more
+	guestEnded bool // the guest has powered off or panicked
+
+	// The caller sets streamIsCut if it cuts the stream of a running guest. Without that, a stop that
+	// the migration's failure follows may be QEMU's own, as when a disk cannot be flushed.
+	streamIsCut bool
+
+	last libvirt.QEMUEvent
+}
+
+// hear reports whether the event shows that a command has stopped the guest.
+func (w *stopWatcher) hear(event libvirt.QEMUEvent) (byCommand bool) {
+	switch event {
+	case libvirt.GuestPoweredOff, libvirt.GuestPanicked:
+		w.guestEnded = true
+	case libvirt.GuestStopped:
+		w.halted, byCommand = true, w.ended
+	case libvirt.GuestResumed:
+		w.halted = false
+	case libvirt.PassBegan:
+		byCommand = w.halted && !w.switching
+	case libvirt.SwitchingOver:
+		w.switching, byCommand = true, w.last == libvirt.PassBegan // QEMU had no need to stop the guest
+	case libvirt.MigrationCompleted:
+		w.switching, w.ended = true, true
+	case libvirt.MigrationFailed:
+		w.ended, byCommand = true, w.halted && !w.switching && w.streamIsCut
+	case libvirt.MigrationCancelled: // which can come between QEMU's own stop and its switchover
+		w.ended = true
+	default:
+		return false
+	}
+	w.last = event
+	return byCommand && !w.guestEnded
+}
+
+// isSuspendedAfter reports whether an operator wants a guest suspended, by the events that a dead
+// keeper has missed. libvirt resumes a guest once as its migration fails, and any later resume is
+// the operator's.
+func isSuspendedAfter(missed []libvirt.QEMUEvent) (suspended bool) {
+	w := stopWatcher{streamIsCut: true}
+	for _, event := range missed {
+		if event == libvirt.GuestStopped && w.ended {
+			return false // libvirt's own state shows that suspend, or the resume that has followed it
+		}
+		suspended = w.hear(event) || suspended
+	}
+	return suspended
+}

@@ -1,0 +1,105 @@
+package libvirt
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"slices"
+
+	virt "github.com/digitalocean/go-libvirt"
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
+)
+
+// A Reception decides whether this host takes domains. A dry run and a move make the same checks.
+type Reception struct {
+	Rules vet.Rules
+	Agent netip.Addr // the address of this host's agent
+
+	planned []claims // of the domains that have passed so far
+}
+
+// Admit is the dry run. It says why this host could not run a domain beside those that it has admitted.
+func (r *Reception) Admit(c *Conn, needs Needs) error {
+	if _, err := c.capabilities(needs); err != nil {
+		return fmt.Errorf("its libvirt cannot run a %s domain on the machine type %s: %w", needs.Type, needs.Machine, err)
+	}
+	if err := c.VetNeeds(r.Rules, needs); err != nil {
+		return err
+	}
+	if err := c.checkLinks(needs); err != nil {
+		return err
+	}
+	_, _, err := r.check(c, Offer{
+		Running: string(needs.Running), Persistent: string(needs.Persistent), Origin: needs.Origin,
+		Files: needs.Files, ReadOnlyFiles: needs.ReadOnlyFiles,
+	}, needs)
+	return err
+}
+
+// Receive checks a move's offer. It returns that with the definitions that this host is to use.
+func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
+	offer, err := c.Vet(r.Rules, offer)
+	if err != nil {
+		return offer, Disks{}, err
+	}
+	running, err := Parse(offer.Running)
+	if err != nil {
+		return offer, Disks{}, err
+	}
+	platform := running.platform()
+	platform.CPU = offer.CPU
+	return r.check(c, offer, platform)
+}
+
+// check is for an offer that has been vetted.
+func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks Disks, err error) {
+	var runningErr, persistentErr error
+	offer.Running, runningErr = offer.Origin.Listeners.rewrite(r.Agent, offer.Running)
+	offer.Persistent, persistentErr = offer.Origin.Listeners.rewrite(r.Agent, offer.Persistent)
+	if err := cmp.Or(runningErr, persistentErr, c.checkCPU(platform), c.checkAutostartOnce(offer.Origin)); err != nil {
+		return offer, disks, err
+	}
+	if disks, err = c.CheckFiles(offer.AllFiles()); err != nil {
+		return offer, disks, err
+	}
+	if err := c.checkSurroundings(offer.Running, offer.Persistent, offer.Origin.Surroundings); err != nil {
+		return offer, disks, err
+	}
+	claimed := claimsOf(offer.Running, offer.Persistent)
+	if err := c.checkClaims(r.Rules, claimed, r.planned); err != nil {
+		return offer, disks, err
+	}
+	r.planned = append(r.planned, claimed)
+	return offer, disks, nil
+}
+
+// MarkIfLasting marks this host's refusal of a domain as [fleet.Incompatible], unless it may pass by
+// itself: if the daemon has gone, the storage has failed, or an earlier copy is still ending.
+func (c *Conn) MarkIfLasting(domain virt.Domain, refusal error) error {
+	errno, isErrno := errors.AsType[unix.Errno](refusal)
+	if refusal == nil || isErrno && !errno.Is(os.ErrNotExist) && !errno.Is(os.ErrPermission) {
+		return refusal
+	}
+	if hasCode(refusal, virt.ErrOperationTimeout, virt.ErrOperationInvalid, virt.ErrOperationAborted) {
+		return refusal
+	}
+	if status, err := c.Status(domain); err != nil || status != Absent {
+		return refusal
+	}
+	return fleet.Incompatible(refusal)
+}
+
+// IsUnsupported reports whether the daemon has refused a definition for what that says.
+func IsUnsupported(err error) bool {
+	return hasCode(err, virt.ErrConfigUnsupported, virt.ErrXMLError, virt.ErrXMLDetail)
+}
+
+func hasCode(err error, codes ...virt.ErrorNumber) bool {
+	said, is := errors.AsType[virt.Error](err)
+	return is && slices.Contains(codes, virt.ErrorNumber(said.Code))
+}

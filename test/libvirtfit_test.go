@@ -1,0 +1,110 @@
+package test
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// In these tests a domain depends on its host, and the destination differs.
+
+// adoptNamed starts and adopts a domain with a disk and a MAC of its own. The edits are pairs of
+// texts to replace in its definition.
+func (h *libvirtHost) adoptNamed(name, devices string, edits ...string) {
+	h.t.Helper()
+	devices += diskXML(h.image(name+".raw", 'A'), "raw", "vda", "")
+	h.start(name, strings.NewReplacer(append(edits, "<mac address='"+domainMAC+"'/>", "")...).Replace(domainXML(name, devices)))
+	h.ferry("vm", "adopt", name, "--at", h.name, "--max-silence", "10s")
+}
+
+func TestTheDryRunChecksWhatBothDefinitionsTakeFromTheHost(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	for _, h := range l.hosts {
+		h.sh(`head -c 1M /dev/zero | tee /var/lib/install.iso >/var/lib/scratch.raw; mkdir /var/log/instance
+			ip link add uplink mtu 9000 master tenant type vxlan id 1 dstport 4790; ip link set tenant mtu 9000`)
+	}
+	here.adoptNamed("db", `<disk type='file' device='cdrom'><source file='/var/lib/install.iso'/><target dev='hdc'/><readonly/></disk>
+		<parallel type='pty'><log file='/var/log/instance/console.log'/></parallel><graphics type='vnc' port='5905' autoport='no'/>`,
+		"</interface>", "<mtu size='9000'/><target dev='dbtap'/></interface>")
+	here.sh("virsh change-media db hdc --eject --live --force")
+	for _, obstacle := range []struct{ make, remove, want string }{
+		{"ip link set tenant mtu 1500", "ip link set tenant mtu 9000", "bridge tenant has an MTU of 1500"},
+		{"ip link set tenant down", "ip link set tenant up", "bridge tenant is down"},
+		{"ip link set uplink nomaster", "ip link set uplink master tenant", "no port that leads off the host"},
+		{"mv /var/lib/install.iso /var/lib/away", "mv /var/lib/away /var/lib/install.iso", "next boot, it has no read-only disk /var/lib/install.iso"},
+		{"rmdir /var/log/instance", "mkdir /var/log/instance", "no directory /var/log/instance"},
+		{"ip tuntap add dbtap mode tap", "ip link delete dbtap", "interface named dbtap"},
+		{"qemu-nbd --fork --pid-file /run/nbd -f raw -b 127.0.0.1 -p 5905 /var/lib/scratch.raw >/dev/null 2>&1", "kill $(cat /run/nbd)", "127.0.0.1:5905 is in use"},
+	} {
+		there.sh("%s", obstacle.make)
+		there.awaitRefusal(obstacle.want)
+		there.sh("%s", obstacle.remove)
+	}
+	here.sh("virsh attach-disk db /var/lib/scratch.raw vdb --config")
+	there.awaitRefusal("next boot, its disk /var/lib/scratch.raw is not the one")
+
+	// What the source lacks too is no obstacle.
+	here.sh("rm /var/lib/scratch.raw")
+	l.ferry("move", "db", "--to", there.name)
+	there.awaitTicks("db")
+}
+
+func TestAConsoleOnTheSourcesOwnAddressGetsTheDestinations(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.sh("ip link add admin up type bridge; ip address add 198.51.100.1/24 dev admin")
+	here.adoptNamed("db", `<graphics type='vnc' autoport='yes' listen='198.51.100.1' passwd='example'/>
+		<parallel type='tcp'><source mode='bind' host='198.51.100.1' service='10000'/></parallel>`)
+	const describe = "virsh dumpxml --security-info --inactive db"
+	before := here.sh(describe)
+	there.awaitRefusal("listens on 198.51.100.1", "198.51.100.0/24")
+
+	there.sh("ip link add other up type bridge; ip address add 198.51.100.2/24 dev other")
+	l.ferry("move", "db", "--to", there.name)
+	there.sh("ss -ltn | grep 198.51.100.2:5900; ss -ltn | grep 198.51.100.2:10000")
+	if now := there.sh(describe); now != strings.ReplaceAll(before, "198.51.100.1", "198.51.100.2") {
+		t.Errorf("the definition was\n%s\nand has become\n%s", before, now)
+	}
+	l.ferry("move", "db", "--to", here.name)
+	if now := here.sh(describe); now != before {
+		t.Errorf("the definition was\n%s\nand has come home as\n%s", before, now)
+	}
+}
+
+func TestNoDomainIsPinnedToAnothersCPU(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	cpu := regexp.MustCompile(`\d+`).FindString(here.sh("grep Cpus_allowed_list /proc/self/status"))
+	for _, name := range []string{"db", "web"} {
+		here.adoptNamed(name, "", "<os>", "<cputune><vcpupin vcpu='0' cpuset='"+cpu+"'/></cputune><os>")
+	}
+	collision := "would be pinned to its CPU " + cpu
+	l.eventuallySays("drain r0h0 --dry-run", collision) // although neither is there yet
+	l.ferry("move", "web", "--to", there.name)
+	there.awaitRefusal("both db and web "+collision, "shared-cpus")
+
+	there.confine("shared-cpus")
+	l.ferry("move", "db", "--to", there.name)
+}
+
+// No dry run can know of either obstacle.
+func TestADomainThatCannotStartOrLoadIsTriedOnceAndHoldsNoOtherUp(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	there.sh(`rom=$(realpath /usr/share/qemu/efi-virtio.rom /usr/lib/ipxe/qemu/efi-virtio.rom -eq | head -1)
+		cp $rom /run/rom; truncate -s 3M /run/rom; mount --bind /run/rom $rom; mount --bind /run/rom /run$rom
+		printf '#!/bin/sh\n[ "$1 $2" != "vetoed prepare" ] || { echo no licence >&2; exit 1; }' | install /dev/stdin /etc/libvirt/hooks/qemu.d/veto`)
+	here.adoptNamed("rom", "", "<rom enabled='no'/>", "")
+	here.adoptNamed("vetoed", "")
+	here.adoptNamed("sound", "")
+	drained := l.try("drain", "r0h0", "--id", "d", "--deadline", "3m")
+	for name, reason := range map[string]string{"rom": "mismatch", "vetoed": "no licence"} {
+		if !strings.Contains(drained.String(), reason) {
+			t.Errorf("the drain does not say %q of %s: %v", reason, name, drained)
+		}
+		here.awaitTicks(name)
+	}
+	for _, name := range []string{"rom", "sound"} {
+		if starts := there.sh("grep -c 'starting up' /var/log/libvirt/qemu/%s.log", name); starts != "1" {
+			t.Errorf("%s was tried %s times: %v", name, starts, l.try("explain", "d", name))
+		}
+	}
+	there.awaitTicks("sound")
+}
