@@ -106,6 +106,8 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 		return err
 	}
 	defer listener.Close()
+	thisRun := beginRun(filepath.Join(node.Data, "stopped-on-purpose"))
+	defer thisRun.end(ctx, node.Log)
 
 	kernel, routes, err := platform.OpenKernel(endpoint.Config{Addr: node.Addr, Reflectors: config.Reflectors, Identity: node.Identity, Log: node.Log})
 	if err != nil {
@@ -167,6 +169,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 	mux := http.NewServeMux()
 	mux.Handle(handlerOf(&api{
 		self: self.Name, vms: mover.vms, sender: mover.sender, receiver: mover.receiver, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, domains: domains,
+		run: thisRun, identity: node.Identity,
 		ledgerTime:   newTimeKeeper(filepath.Join(config.Run, "ledger-time")),
 		registration: registration, hostList: openHostList(filepath.Join(node.Data, "host-list"), node.Log), kernel: kernel, routes: routes, metrics: metrics, log: node.Log,
 	}))

@@ -21,6 +21,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
@@ -30,6 +31,8 @@ import (
 // api answers the controller. agent.proto says what each call means.
 type api struct {
 	self         string
+	run          agentRun
+	identity     *pki.Identity
 	clock        agentv1.Clock
 	ledgerTime   *timeKeeper
 	vms          *localvm.Host
@@ -152,6 +155,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 	}
 	status.LacksRoutes = a.routes.Overdue()
 	status.ReadsSignedSettings = true
+	status.Run, status.AfterStop = a.run.id, a.run.afterStop
 	status.RefusedRack = a.registration.refusedRack()
 	status.LinkMtu = a.kernel.LinkMTU()
 	status.CutOff = a.routes.CutOff()

@@ -30,6 +30,8 @@ stage is one of:
 A schedule is AT RISK if its dry run would be refused now, if one of its sources does
 not answer, or if it is paused.
 
+It also names the hosts that are on probation, because they have failed lately or are slow.
+
 --json prints only the maintenances. "ferry host list --json" has each host's cordons.`,
 		Args: cobra.NoArgs,
 	}

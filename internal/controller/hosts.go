@@ -33,7 +33,7 @@ func (c *Controller) ListHosts(ctx context.Context, req *ferryv1.ListHostsReques
 		return nil, err
 	}
 	hosts, err := c.fleet.HostsOf(req.At)
-	return &ferryv1.ListHostsResponse{Hosts: describeHosts(hosts, t.jobs.Reserved())}, err
+	return &ferryv1.ListHostsResponse{Hosts: t.jobs.AddHealth(describeHosts(hosts, t.jobs.Reserved()))}, err
 }
 
 // AddHost registers a third party.

@@ -42,6 +42,8 @@ func (s *site) placeAgain(vm fleet.Spec, at, home string) (string, error) {
 			return a.Name == home
 		case a.TooOld != b.TooOld:
 			return b.TooOld // a new VM is signed once it has been placed
+		case a.Health != b.Health:
+			return a.Health < b.Health
 		case a.CutOff != b.CutOff:
 			return b.CutOff
 		case a.DrainPrepared != b.DrainPrepared:

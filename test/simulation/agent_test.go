@@ -50,7 +50,7 @@ var (
 )
 
 func (a *agent) Status(ctx context.Context, req *connect.Request[agentv1.StatusRequest]) (*connect.Response[agentv1.StatusResponse], error) {
-	status := &agentv1.StatusResponse{ReadsSignedSettings: true, Incarnation: a.h.registeredUnder, DiscardedMoves: a.h.discarded}
+	status := &agentv1.StatusResponse{ReadsSignedSettings: true, Incarnation: a.h.registeredUnder, DiscardedMoves: a.h.discarded, Run: a.h.runs}
 	if told := req.Msg.LedgerTimeNs; told != 0 && ctx.Err() == nil {
 		a.h.ledgerTime = told
 		a.h.toldTime = time.Now()
@@ -236,7 +236,7 @@ func (a *agent) outlivesDelay() bool {
 func (a *agent) progress(m *move) *agentv1.Progress {
 	p := &agentv1.Progress{Stage: agentv1.StageOf(m.stage), Sent: int64(m.sent), Left: int64(m.left), SentAhead: int64(m.sentAhead)}
 	if m.stage.Sending() {
-		p.Rate = float64(m.grant.Rate)
+		p.Rate = float64(m.rate())
 	}
 	if m.report != nil {
 		report := *m.report

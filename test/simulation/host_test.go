@@ -19,7 +19,10 @@ type host struct {
 	ledger     *ledger.Client
 
 	agent *process
+	runs  uint64 // of its agent
 	off   bool
+
+	slowLink fleet.Rate // unless zero, all that its link carries
 
 	// How many faults make each of these so.
 	cutFromControllers, cutFromStore, cutFromHosts, cutFromReflectors, refusesVMs, delaysOrders int
@@ -57,6 +60,7 @@ func (h *host) startAgent() {
 		return
 	}
 	h.agent = h.w.newProcess(0)
+	h.runs++
 	a := &agent{h: h, clock: agentv1.NewClock()}
 	_, h.agent.handler = agentv1.NewAgentServiceHandler(a, a.clock.StampAnswers())
 	h.registeredUnder = ""

@@ -55,7 +55,8 @@ func TestSimulation(t *testing.T) {
 		*firstSeed = 1e6 + rand.IntN(1e9)
 	}
 	var failures []string
-	results := playAll(t, binary, seedsFrom(*firstSeed, *steps/stepsPerRun), func(r result) bool { return r.Failure != "" && !*keepGoing })
+	runs := *steps / stepsPerRun
+	results := playAll(t, binary, slices.Concat(seedsFrom(*firstSeed, runs), seedsFrom(sickSeeds+*firstSeed, runs)), func(r result) bool { return r.Failure != "" && !*keepGoing })
 	total := tally{}
 	for _, r := range results {
 		total.add(r.Tally)

@@ -126,7 +126,7 @@ func (m *move) stageCopy() {
 
 func (m *move) copyPages(elapsed time.Duration) {
 	if m.stage.Sending() {
-		sent := min(m.left, fleet.Bytes(float64(m.grant.Rate)*elapsed.Seconds()))
+		sent := min(m.left, fleet.Bytes(float64(m.rate())*elapsed.Seconds()))
 		m.sent += sent
 		m.left -= sent
 	}

@@ -150,7 +150,7 @@ func (w *world) still() bool {
 
 func (w *world) noteChange(record *ledgerv1.Record) {
 	w.noteOpenWindows()
-	ignored := []string{"leader/", ledgerv1.DocumentPrefix + "events/", ledgerv1.DocumentPrefix + "reach/", ledgerv1.DocumentPrefix + "vouched"}
+	ignored := []string{"leader/", ledgerv1.DocumentPrefix + "events/", ledgerv1.DocumentPrefix + "reach/", ledgerv1.DocumentPrefix + "health/", ledgerv1.DocumentPrefix + "vouched"}
 	if !slices.ContainsFunc(ignored, func(prefix string) bool { return strings.HasPrefix(record.Key, prefix) }) {
 		w.lastChange = time.Now()
 		w.changes = append(w.changes, record)

@@ -52,8 +52,10 @@ type Host struct {
 	// What is set aside for VMs that are moving to it, or are being copied ahead.
 	MemoryReserved int64 `protobuf:"varint,21,opt,name=memory_reserved,json=memoryReserved,proto3" json:"memory_reserved,omitempty"`
 	// The vCPUs that its guests may have in all, and those that they have. Zero: no limit.
-	Vcpus         int32 `protobuf:"varint,22,opt,name=vcpus,proto3" json:"vcpus,omitempty"`
-	VcpusUsed     int32 `protobuf:"varint,23,opt,name=vcpus_used,json=vcpusUsed,proto3" json:"vcpus_used,omitempty"`
+	Vcpus     int32 `protobuf:"varint,22,opt,name=vcpus,proto3" json:"vcpus,omitempty"`
+	VcpusUsed int32 `protobuf:"varint,23,opt,name=vcpus_used,json=vcpusUsed,proto3" json:"vcpus_used,omitempty"`
+	// Absent unless it has failed in the last two hours, or is slow.
+	Health        *HostHealth `protobuf:"bytes,30,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,151 @@ func (x *Host) GetVcpusUsed() int32 {
 	return 0
 }
 
+func (x *Host) GetHealth() *HostHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// HostHealth is what counts against a host. A host on probation gets a VM only if no sound host
+// can take that in time, or if an order names the host.
+type HostHealth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why it is on probation, such as `has crashed`. Empty: it is not.
+	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// When its failures stop keeping it on probation. Absent while it is away, and afterwards.
+	ProbationEnds *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=probation_ends,json=probationEnds,proto3" json:"probation_ends,omitempty"`
+	// The last eight at most, oldest first.
+	Failures []*HostFailure `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
+	// The rate at which it receives, if that is far below its link's. Otherwise zero.
+	MeasuredRate  float64 `protobuf:"fixed64,4,opt,name=measured_rate,json=measuredRate,proto3" json:"measured_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostHealth) Reset() {
+	*x = HostHealth{}
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostHealth) ProtoMessage() {}
+
+func (x *HostHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostHealth.ProtoReflect.Descriptor instead.
+func (*HostHealth) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HostHealth) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *HostHealth) GetProbationEnds() *timestamppb.Timestamp {
+	if x != nil {
+		return x.ProbationEnds
+	}
+	return nil
+}
+
+func (x *HostHealth) GetFailures() []*HostFailure {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+func (x *HostHealth) GetMeasuredRate() float64 {
+	if x != nil {
+		return x.MeasuredRate
+	}
+	return 0
+}
+
+// A HostFailure is one incident.
+type HostFailure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// `stall` (it answered late), `absence`, `crash` (its agent restarted without having been
+	// stopped) or `failed-moves` (to it, from more than one source).
+	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Began *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=began,proto3" json:"began,omitempty"`
+	// Absent while the host is away.
+	Ended         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostFailure) Reset() {
+	*x = HostFailure{}
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostFailure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostFailure) ProtoMessage() {}
+
+func (x *HostFailure) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostFailure.ProtoReflect.Descriptor instead.
+func (*HostFailure) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HostFailure) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *HostFailure) GetBegan() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
+func (x *HostFailure) GetEnded() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
 // A Hold is one reason for which a host is closed.
 type Hold struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -216,7 +363,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[1]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +375,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[1]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +388,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{1}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Hold) GetMaintenance() string {
@@ -302,7 +449,7 @@ type VM struct {
 
 func (x *VM) Reset() {
 	*x = VM{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +461,7 @@ func (x *VM) String() string {
 func (*VM) ProtoMessage() {}
 
 func (x *VM) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[2]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +474,7 @@ func (x *VM) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VM.ProtoReflect.Descriptor instead.
 func (*VM) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{2}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VM) GetSpec() *Spec {
@@ -401,7 +548,7 @@ type Spec struct {
 
 func (x *Spec) Reset() {
 	*x = Spec{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +560,7 @@ func (x *Spec) String() string {
 func (*Spec) ProtoMessage() {}
 
 func (x *Spec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[3]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +573,7 @@ func (x *Spec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spec.ProtoReflect.Descriptor instead.
 func (*Spec) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{3}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Spec) GetName() string {
@@ -593,7 +740,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +752,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[4]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +765,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{4}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Policy) GetMaxSilence() *durationpb.Duration {
@@ -676,7 +823,7 @@ type Standin struct {
 
 func (x *Standin) Reset() {
 	*x = Standin{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +835,7 @@ func (x *Standin) String() string {
 func (*Standin) ProtoMessage() {}
 
 func (x *Standin) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[5]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +848,7 @@ func (x *Standin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standin.ProtoReflect.Descriptor instead.
 func (*Standin) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{5}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Standin) GetSeed() uint64 {
@@ -804,7 +951,7 @@ type Qemu struct {
 
 func (x *Qemu) Reset() {
 	*x = Qemu{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +963,7 @@ func (x *Qemu) String() string {
 func (*Qemu) ProtoMessage() {}
 
 func (x *Qemu) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[6]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +976,7 @@ func (x *Qemu) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Qemu.ProtoReflect.Descriptor instead.
 func (*Qemu) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{6}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Qemu) GetCpus() int32 {
@@ -907,7 +1054,7 @@ type External struct {
 
 func (x *External) Reset() {
 	*x = External{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1066,7 @@ func (x *External) String() string {
 func (*External) ProtoMessage() {}
 
 func (x *External) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[7]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1079,7 @@ func (x *External) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use External.ProtoReflect.Descriptor instead.
 func (*External) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{7}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *External) GetInterface() string {
@@ -959,7 +1106,7 @@ type Libvirt struct {
 
 func (x *Libvirt) Reset() {
 	*x = Libvirt{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1118,7 @@ func (x *Libvirt) String() string {
 func (*Libvirt) ProtoMessage() {}
 
 func (x *Libvirt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[8]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1131,7 @@ func (x *Libvirt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Libvirt.ProtoReflect.Descriptor instead.
 func (*Libvirt) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{8}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Libvirt) GetUuid() string {
@@ -1029,7 +1176,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1188,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_fleet_proto_msgTypes[9]
+	mi := &file_api_ferry_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1201,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_api_ferry_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Attachment) GetTenant() string {
@@ -1096,7 +1243,7 @@ var File_api_ferry_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb0\x03\n" +
+	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xde\x03\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -1117,7 +1264,18 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\x0fmemory_reserved\x18\x15 \x01(\x03R\x0ememoryReserved\x12\x14\n" +
 	"\x05vcpus\x18\x16 \x01(\x05R\x05vcpus\x12\x1d\n" +
 	"\n" +
-	"vcpus_used\x18\x17 \x01(\x05R\tvcpusUsed\"\x9e\x01\n" +
+	"vcpus_used\x18\x17 \x01(\x05R\tvcpusUsed\x12,\n" +
+	"\x06health\x18\x1e \x01(\v2\x14.ferry.v1.HostHealthR\x06health\"\xbf\x01\n" +
+	"\n" +
+	"HostHealth\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12A\n" +
+	"\x0eprobation_ends\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\rprobationEnds\x121\n" +
+	"\bfailures\x18\x03 \x03(\v2\x15.ferry.v1.HostFailureR\bfailures\x12#\n" +
+	"\rmeasured_rate\x18\x04 \x01(\x01R\fmeasuredRate\"\x85\x01\n" +
+	"\vHostFailure\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x120\n" +
+	"\x05began\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\x120\n" +
+	"\x05ended\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\"\x9e\x01\n" +
 	"\x04Hold\x12 \n" +
 	"\vmaintenance\x18\x01 \x01(\tR\vmaintenance\x12\x14\n" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
@@ -1213,40 +1371,47 @@ func file_api_ferry_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_fleet_proto_rawDescData
 }
 
-var file_api_ferry_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_ferry_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_ferry_v1_fleet_proto_goTypes = []any{
 	(*Host)(nil),                  // 0: ferry.v1.Host
-	(*Hold)(nil),                  // 1: ferry.v1.Hold
-	(*VM)(nil),                    // 2: ferry.v1.VM
-	(*Spec)(nil),                  // 3: ferry.v1.Spec
-	(*Policy)(nil),                // 4: ferry.v1.Policy
-	(*Standin)(nil),               // 5: ferry.v1.Standin
-	(*Qemu)(nil),                  // 6: ferry.v1.Qemu
-	(*External)(nil),              // 7: ferry.v1.External
-	(*Libvirt)(nil),               // 8: ferry.v1.Libvirt
-	(*Attachment)(nil),            // 9: ferry.v1.Attachment
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 11: google.protobuf.Duration
+	(*HostHealth)(nil),            // 1: ferry.v1.HostHealth
+	(*HostFailure)(nil),           // 2: ferry.v1.HostFailure
+	(*Hold)(nil),                  // 3: ferry.v1.Hold
+	(*VM)(nil),                    // 4: ferry.v1.VM
+	(*Spec)(nil),                  // 5: ferry.v1.Spec
+	(*Policy)(nil),                // 6: ferry.v1.Policy
+	(*Standin)(nil),               // 7: ferry.v1.Standin
+	(*Qemu)(nil),                  // 8: ferry.v1.Qemu
+	(*External)(nil),              // 9: ferry.v1.External
+	(*Libvirt)(nil),               // 10: ferry.v1.Libvirt
+	(*Attachment)(nil),            // 11: ferry.v1.Attachment
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
 }
 var file_api_ferry_v1_fleet_proto_depIdxs = []int32{
-	1,  // 0: ferry.v1.Host.holds:type_name -> ferry.v1.Hold
-	10, // 1: ferry.v1.Hold.since:type_name -> google.protobuf.Timestamp
-	3,  // 2: ferry.v1.VM.spec:type_name -> ferry.v1.Spec
-	4,  // 3: ferry.v1.Spec.policy:type_name -> ferry.v1.Policy
-	5,  // 4: ferry.v1.Spec.standin:type_name -> ferry.v1.Standin
-	6,  // 5: ferry.v1.Spec.qemu:type_name -> ferry.v1.Qemu
-	7,  // 6: ferry.v1.Spec.external:type_name -> ferry.v1.External
-	8,  // 7: ferry.v1.Spec.libvirt:type_name -> ferry.v1.Libvirt
-	11, // 8: ferry.v1.Policy.max_silence:type_name -> google.protobuf.Duration
-	11, // 9: ferry.v1.Standin.drift:type_name -> google.protobuf.Duration
-	11, // 10: ferry.v1.Standin.burst_every:type_name -> google.protobuf.Duration
-	11, // 11: ferry.v1.Standin.burst_for:type_name -> google.protobuf.Duration
-	9,  // 12: ferry.v1.Libvirt.more:type_name -> ferry.v1.Attachment
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 0: ferry.v1.Host.holds:type_name -> ferry.v1.Hold
+	1,  // 1: ferry.v1.Host.health:type_name -> ferry.v1.HostHealth
+	12, // 2: ferry.v1.HostHealth.probation_ends:type_name -> google.protobuf.Timestamp
+	2,  // 3: ferry.v1.HostHealth.failures:type_name -> ferry.v1.HostFailure
+	12, // 4: ferry.v1.HostFailure.began:type_name -> google.protobuf.Timestamp
+	12, // 5: ferry.v1.HostFailure.ended:type_name -> google.protobuf.Timestamp
+	12, // 6: ferry.v1.Hold.since:type_name -> google.protobuf.Timestamp
+	5,  // 7: ferry.v1.VM.spec:type_name -> ferry.v1.Spec
+	6,  // 8: ferry.v1.Spec.policy:type_name -> ferry.v1.Policy
+	7,  // 9: ferry.v1.Spec.standin:type_name -> ferry.v1.Standin
+	8,  // 10: ferry.v1.Spec.qemu:type_name -> ferry.v1.Qemu
+	9,  // 11: ferry.v1.Spec.external:type_name -> ferry.v1.External
+	10, // 12: ferry.v1.Spec.libvirt:type_name -> ferry.v1.Libvirt
+	13, // 13: ferry.v1.Policy.max_silence:type_name -> google.protobuf.Duration
+	13, // 14: ferry.v1.Standin.drift:type_name -> google.protobuf.Duration
+	13, // 15: ferry.v1.Standin.burst_every:type_name -> google.protobuf.Duration
+	13, // 16: ferry.v1.Standin.burst_for:type_name -> google.protobuf.Duration
+	11, // 17: ferry.v1.Libvirt.more:type_name -> ferry.v1.Attachment
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_fleet_proto_init() }
@@ -1254,20 +1419,20 @@ func file_api_ferry_v1_fleet_proto_init() {
 	if File_api_ferry_v1_fleet_proto != nil {
 		return
 	}
-	file_api_ferry_v1_fleet_proto_msgTypes[3].OneofWrappers = []any{
+	file_api_ferry_v1_fleet_proto_msgTypes[5].OneofWrappers = []any{
 		(*Spec_Standin)(nil),
 		(*Spec_Qemu)(nil),
 		(*Spec_External)(nil),
 		(*Spec_Libvirt)(nil),
 	}
-	file_api_ferry_v1_fleet_proto_msgTypes[4].OneofWrappers = []any{}
+	file_api_ferry_v1_fleet_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_fleet_proto_rawDesc), len(file_api_ferry_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

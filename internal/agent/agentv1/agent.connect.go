@@ -78,6 +78,9 @@ const (
 	AgentServiceNeedsProcedure = "/ferry.agent.v1.AgentService/Needs"
 	// AgentServiceAdmitProcedure is the fully-qualified name of the AgentService's Admit RPC.
 	AgentServiceAdmitProcedure = "/ferry.agent.v1.AgentService/Admit"
+	// AgentServiceMeasurePathProcedure is the fully-qualified name of the AgentService's MeasurePath
+	// RPC.
+	AgentServiceMeasurePathProcedure = "/ferry.agent.v1.AgentService/MeasurePath"
 	// AgentServiceSendProcedure is the fully-qualified name of the AgentService's Send RPC.
 	AgentServiceSendProcedure = "/ferry.agent.v1.AgentService/Send"
 	// AgentServiceGrantProcedure is the fully-qualified name of the AgentService's Grant RPC.
@@ -127,6 +130,8 @@ type AgentServiceClient interface {
 	Needs(context.Context, *connect.Request[NeedsRequest]) (*connect.Response[NeedsResponse], error)
 	// Admit says why this host could not run a VM, before anything is copied.
 	Admit(context.Context, *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error)
+	// MeasurePath sends to another host, until that reaches the wanted rate or 400 ms have passed.
+	MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error)
 	// Send starts a move, or attaches to the one with that id, and follows it to
 	// its end. The move goes on if the caller leaves.
 	Send(context.Context, *connect.Request[SendRequest]) (*connect.ServerStreamForClient[Progress], error)
@@ -253,6 +258,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("Admit")),
 			connect.WithClientOptions(opts...),
 		),
+		measurePath: connect.NewClient[MeasurePathRequest, MeasurePathResponse](
+			httpClient,
+			baseURL+AgentServiceMeasurePathProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("MeasurePath")),
+			connect.WithClientOptions(opts...),
+		),
 		send: connect.NewClient[SendRequest, Progress](
 			httpClient,
 			baseURL+AgentServiceSendProcedure,
@@ -305,6 +316,7 @@ type agentServiceClient struct {
 	profile         *connect.Client[ProfileRequest, ProfileResponse]
 	needs           *connect.Client[NeedsRequest, NeedsResponse]
 	admit           *connect.Client[AdmitRequest, AdmitResponse]
+	measurePath     *connect.Client[MeasurePathRequest, MeasurePathResponse]
 	send            *connect.Client[SendRequest, Progress]
 	grant           *connect.Client[GrantRequest, GrantResponse]
 	cancel          *connect.Client[CancelRequest, CancelResponse]
@@ -397,6 +409,11 @@ func (c *agentServiceClient) Admit(ctx context.Context, req *connect.Request[Adm
 	return c.admit.CallUnary(ctx, req)
 }
 
+// MeasurePath calls ferry.agent.v1.AgentService.MeasurePath.
+func (c *agentServiceClient) MeasurePath(ctx context.Context, req *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error) {
+	return c.measurePath.CallUnary(ctx, req)
+}
+
 // Send calls ferry.agent.v1.AgentService.Send.
 func (c *agentServiceClient) Send(ctx context.Context, req *connect.Request[SendRequest]) (*connect.ServerStreamForClient[Progress], error) {
 	return c.send.CallServerStream(ctx, req)
@@ -459,6 +476,8 @@ type AgentServiceHandler interface {
 	Needs(context.Context, *connect.Request[NeedsRequest]) (*connect.Response[NeedsResponse], error)
 	// Admit says why this host could not run a VM, before anything is copied.
 	Admit(context.Context, *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error)
+	// MeasurePath sends to another host, until that reaches the wanted rate or 400 ms have passed.
+	MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error)
 	// Send starts a move, or attaches to the one with that id, and follows it to
 	// its end. The move goes on if the caller leaves.
 	Send(context.Context, *connect.Request[SendRequest], *connect.ServerStream[Progress]) error
@@ -581,6 +600,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("Admit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceMeasurePathHandler := connect.NewUnaryHandler(
+		AgentServiceMeasurePathProcedure,
+		svc.MeasurePath,
+		connect.WithSchema(agentServiceMethods.ByName("MeasurePath")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceSendHandler := connect.NewServerStreamHandler(
 		AgentServiceSendProcedure,
 		svc.Send,
@@ -647,6 +672,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceNeedsHandler.ServeHTTP(w, r)
 		case AgentServiceAdmitProcedure:
 			agentServiceAdmitHandler.ServeHTTP(w, r)
+		case AgentServiceMeasurePathProcedure:
+			agentServiceMeasurePathHandler.ServeHTTP(w, r)
 		case AgentServiceSendProcedure:
 			agentServiceSendHandler.ServeHTTP(w, r)
 		case AgentServiceGrantProcedure:
@@ -732,6 +759,10 @@ func (UnimplementedAgentServiceHandler) Needs(context.Context, *connect.Request[
 
 func (UnimplementedAgentServiceHandler) Admit(context.Context, *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Admit is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.MeasurePath is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Send(context.Context, *connect.Request[SendRequest], *connect.ServerStream[Progress]) error {

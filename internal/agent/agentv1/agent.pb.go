@@ -1472,6 +1472,10 @@ type StatusResponse struct {
 	DiscardedMoves []string `protobuf:"bytes,40,rep,name=discarded_moves,json=discardedMoves,proto3" json:"discarded_moves,omitempty"`
 	// Of the list of hosts that it keeps. Absent if the agent is too old to keep one.
 	HostList *Edition `protobuf:"bytes,64,opt,name=host_list,json=hostList,proto3" json:"host_list,omitempty"`
+	// Differs for each run of the agent.
+	Run uint64 `protobuf:"varint,100,opt,name=run,proto3" json:"run,omitempty"`
+	// The run before this one was stopped on purpose.
+	AfterStop bool `protobuf:"varint,101,opt,name=after_stop,json=afterStop,proto3" json:"after_stop,omitempty"`
 	// The rack that the agent is set to, if the store refuses its settings.
 	RefusedRack string `protobuf:"bytes,70,opt,name=refused_rack,json=refusedRack,proto3" json:"refused_rack,omitempty"`
 	// The VMs that it has been told to start, and may be launching.
@@ -1636,6 +1640,20 @@ func (x *StatusResponse) GetHostList() *Edition {
 		return x.HostList
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetAfterStop() bool {
+	if x != nil {
+		return x.AfterStop
+	}
+	return false
 }
 
 func (x *StatusResponse) GetRefusedRack() string {
@@ -3198,6 +3216,112 @@ func (x *AdmitResponse) GetObstacles() map[string]string {
 	return nil
 }
 
+type MeasurePathRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
+	Addr  string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
+	// In bytes a second.
+	WantedRate    float64 `protobuf:"fixed64,3,opt,name=wanted_rate,json=wantedRate,proto3" json:"wanted_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeasurePathRequest) Reset() {
+	*x = MeasurePathRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeasurePathRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeasurePathRequest) ProtoMessage() {}
+
+func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeasurePathRequest.ProtoReflect.Descriptor instead.
+func (*MeasurePathRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *MeasurePathRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *MeasurePathRequest) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *MeasurePathRequest) GetWantedRate() float64 {
+	if x != nil {
+		return x.WantedRate
+	}
+	return 0
+}
+
+type MeasurePathResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In bytes a second: at least the wanted rate, or else the mean.
+	Rate          float64 `protobuf:"fixed64,1,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MeasurePathResponse) Reset() {
+	*x = MeasurePathResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MeasurePathResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MeasurePathResponse) ProtoMessage() {}
+
+func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MeasurePathResponse.ProtoReflect.Descriptor instead.
+func (*MeasurePathResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *MeasurePathResponse) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
 type SendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -3214,7 +3338,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3350,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3363,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -3295,7 +3419,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3431,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3444,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -3411,7 +3535,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3547,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3560,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -3505,7 +3629,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3641,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3654,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -3558,7 +3682,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3694,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3707,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -3622,7 +3746,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3758,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3771,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -3717,7 +3841,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3853,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3866,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -3774,7 +3898,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3786,7 +3910,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3799,7 +3923,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
 }
 
 type CancelRequest struct {
@@ -3815,7 +3939,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3827,7 +3951,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3840,7 +3964,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -3879,7 +4003,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4015,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4028,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
 }
 
 type RecoverRequest struct {
@@ -3918,7 +4042,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3930,7 +4054,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3943,7 +4067,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -3969,7 +4093,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3981,7 +4105,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3994,7 +4118,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -4013,7 +4137,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4149,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4162,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -4057,7 +4181,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4069,7 +4193,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4082,7 +4206,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -4178,8 +4302,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd2\n" +
-	"\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8c\v\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -4203,7 +4326,10 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0eledger_time_ns\x183 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\xb0\xf6\x8c\xf4\x9e\xeb?(\x00R\fledgerTimeNs\x12A\n" +
 	"\tleftovers\x18\x15 \x03(\v2\x18.ferry.agent.v1.LeftoverB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tleftovers\x128\n" +
 	"\x0fdiscarded_moves\x18( \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x04r\x02(@R\x0ediscardedMoves\x124\n" +
-	"\thost_list\x18@ \x01(\v2\x17.ferry.agent.v1.EditionR\bhostList\x12*\n" +
+	"\thost_list\x18@ \x01(\v2\x17.ferry.agent.v1.EditionR\bhostList\x12\x19\n" +
+	"\x03run\x18d \x01(\x04B\a\xbaH\x042\x02(\x00R\x03run\x12\x1d\n" +
+	"\n" +
+	"after_stop\x18e \x01(\bR\tafterStop\x12*\n" +
 	"\frefused_rack\x18F \x01(\tB\a\xbaH\x04r\x02(@R\vrefusedRack\x12L\n" +
 	"\bstarting\x18G \x03(\tB0\xbaH-\x92\x01*\x10\x80 \"%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\bstarting\x12&\n" +
 	"\blink_mtu\x18P \x01(\rB\v\xbaH\b*\x06\x18\xff\xff\xff\xff\aR\alinkMtu\x1a:\n" +
@@ -4355,7 +4481,14 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\tobstacles\x18\x01 \x03(\v2,.ferry.agent.v1.AdmitResponse.ObstaclesEntryB\x16\xbaH\x13\x9a\x01\x10\x10\x80 \"\x04r\x02(@*\x05r\x03\x18\x80 R\tobstacles\x1a<\n" +
 	"\x0eObstaclesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa4\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +
+	"\x12MeasurePathRequest\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x12\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x1f\n" +
+	"\vwanted_rate\x18\x03 \x01(\x01R\n" +
+	"wantedRate\"B\n" +
+	"\x13MeasurePathResponse\x12+\n" +
+	"\x04rate\x18\x01 \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00@\xe5\x9c0\xa2B)\x00\x00\x00\x00\x00\x00\x00\x00R\x04rate\"\xa4\x01\n" +
 	"\vSendRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12\x0e\n" +
@@ -4438,7 +4571,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fSTAGE_PAUSED\x10\n" +
 	"\x12\x11\n" +
 	"\rSTAGE_RESUMED\x10\v\x12\x0f\n" +
-	"\vSTAGE_ENDED\x10\f2\xd0\r\n" +
+	"\vSTAGE_ENDED\x10\f2\xa8\x0e\n" +
 	"\fAgentService\x12D\n" +
 	"\x05Start\x12\x1c.ferry.agent.v1.StartRequest\x1a\x1d.ferry.agent.v1.StartResponse\x12A\n" +
 	"\x04Stop\x12\x1b.ferry.agent.v1.StopRequest\x1a\x1c.ferry.agent.v1.StopResponse\x12M\n" +
@@ -4456,7 +4589,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\tSequences\x12 .ferry.agent.v1.SequencesRequest\x1a!.ferry.agent.v1.SequencesResponse\x12J\n" +
 	"\aProfile\x12\x1e.ferry.agent.v1.ProfileRequest\x1a\x1f.ferry.agent.v1.ProfileResponse\x12D\n" +
 	"\x05Needs\x12\x1c.ferry.agent.v1.NeedsRequest\x1a\x1d.ferry.agent.v1.NeedsResponse\x12D\n" +
-	"\x05Admit\x12\x1c.ferry.agent.v1.AdmitRequest\x1a\x1d.ferry.agent.v1.AdmitResponse\x12?\n" +
+	"\x05Admit\x12\x1c.ferry.agent.v1.AdmitRequest\x1a\x1d.ferry.agent.v1.AdmitResponse\x12V\n" +
+	"\vMeasurePath\x12\".ferry.agent.v1.MeasurePathRequest\x1a#.ferry.agent.v1.MeasurePathResponse\x12?\n" +
 	"\x04Send\x12\x1b.ferry.agent.v1.SendRequest\x1a\x18.ferry.agent.v1.Progress0\x01\x12D\n" +
 	"\x05Grant\x12\x1c.ferry.agent.v1.GrantRequest\x1a\x1d.ferry.agent.v1.GrantResponse\x12G\n" +
 	"\x06Cancel\x12\x1d.ferry.agent.v1.CancelRequest\x1a\x1e.ferry.agent.v1.CancelResponse\x12J\n" +
@@ -4476,7 +4610,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                       // 0: ferry.agent.v1.Mode
 	(Stage)(0),                      // 1: ferry.agent.v1.Stage
@@ -4531,28 +4665,30 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*NeedsResponse)(nil),           // 50: ferry.agent.v1.NeedsResponse
 	(*AdmitRequest)(nil),            // 51: ferry.agent.v1.AdmitRequest
 	(*AdmitResponse)(nil),           // 52: ferry.agent.v1.AdmitResponse
-	(*SendRequest)(nil),             // 53: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                  // 54: ferry.agent.v1.Permit
-	(*Grant)(nil),                   // 55: ferry.agent.v1.Grant
-	(*Window)(nil),                  // 56: ferry.agent.v1.Window
-	(*Policy)(nil),                  // 57: ferry.agent.v1.Policy
-	(*Progress)(nil),                // 58: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),            // 59: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),           // 60: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),           // 61: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),          // 62: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),          // 63: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 64: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),         // 65: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),        // 66: ferry.agent.v1.ReassertResponse
-	nil,                             // 67: ferry.agent.v1.StoppedVMs.DigestsEntry
-	nil,                             // 68: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                             // 69: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                             // 70: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                             // 71: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                             // 72: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                             // 73: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                             // 74: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*MeasurePathRequest)(nil),      // 53: ferry.agent.v1.MeasurePathRequest
+	(*MeasurePathResponse)(nil),     // 54: ferry.agent.v1.MeasurePathResponse
+	(*SendRequest)(nil),             // 55: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                  // 56: ferry.agent.v1.Permit
+	(*Grant)(nil),                   // 57: ferry.agent.v1.Grant
+	(*Window)(nil),                  // 58: ferry.agent.v1.Window
+	(*Policy)(nil),                  // 59: ferry.agent.v1.Policy
+	(*Progress)(nil),                // 60: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),            // 61: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),           // 62: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),           // 63: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),          // 64: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),          // 65: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 66: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),         // 67: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),        // 68: ferry.agent.v1.ReassertResponse
+	nil,                             // 69: ferry.agent.v1.StoppedVMs.DigestsEntry
+	nil,                             // 70: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                             // 71: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                             // 72: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                             // 73: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                             // 74: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                             // 75: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                             // 76: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	3,  // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
@@ -4563,10 +4699,10 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	21, // 5: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
 	25, // 6: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
 	3,  // 7: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
-	67, // 8: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	69, // 8: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
 	28, // 9: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	68, // 10: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	69, // 11: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	70, // 10: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	71, // 11: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
 	22, // 12: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
 	23, // 13: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
 	29, // 14: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
@@ -4577,22 +4713,22 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	41, // 19: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
 	39, // 20: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
 	37, // 21: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
-	70, // 22: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	72, // 22: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
 	48, // 23: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
 	47, // 24: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
 	48, // 25: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	71, // 26: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	72, // 27: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	73, // 28: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	74, // 29: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	54, // 30: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	55, // 31: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	73, // 26: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	74, // 27: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	75, // 28: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	76, // 29: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	56, // 30: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	57, // 31: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
 	0,  // 32: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	56, // 33: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	57, // 34: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	58, // 33: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	59, // 34: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
 	46, // 35: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
 	1,  // 36: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	55, // 37: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	57, // 37: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
 	27, // 38: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
 	46, // 39: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
 	2,  // 40: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
@@ -4612,35 +4748,37 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	44, // 54: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
 	49, // 55: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
 	51, // 56: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	53, // 57: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	59, // 58: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	61, // 59: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	63, // 60: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	65, // 61: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	4,  // 62: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	6,  // 63: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	8,  // 64: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	10, // 65: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	12, // 66: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	14, // 67: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	17, // 68: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	19, // 69: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	26, // 70: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	32, // 71: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
-	34, // 72: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
-	36, // 73: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	40, // 74: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	43, // 75: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
-	45, // 76: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	50, // 77: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	52, // 78: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	58, // 79: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	60, // 80: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	62, // 81: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	64, // 82: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	66, // 83: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	62, // [62:84] is the sub-list for method output_type
-	40, // [40:62] is the sub-list for method input_type
+	53, // 57: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
+	55, // 58: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	61, // 59: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	63, // 60: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	65, // 61: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	67, // 62: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	4,  // 63: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	6,  // 64: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	8,  // 65: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	10, // 66: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	12, // 67: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	14, // 68: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	17, // 69: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	19, // 70: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	26, // 71: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	32, // 72: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
+	34, // 73: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
+	36, // 74: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	40, // 75: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	43, // 76: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
+	45, // 77: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	50, // 78: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	52, // 79: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	54, // 80: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
+	60, // 81: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	62, // 82: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	64, // 83: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	66, // 84: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	68, // 85: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	63, // [63:86] is the sub-list for method output_type
+	40, // [40:63] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -4657,7 +4795,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   73,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

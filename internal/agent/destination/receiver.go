@@ -107,6 +107,10 @@ func (r *Receiver) serveConn(socket net.Conn) {
 		return
 	}
 	defer giveSlotBack()
+	if hello.Purpose == stream.Probe {
+		conn.AnswerProbe()
+		return
+	}
 
 	link := stream.NewLink(r.ctx, func(context.Context) (*stream.Conn, error) { return conn, nil })
 	defer link.Close()

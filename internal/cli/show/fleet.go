@@ -100,11 +100,15 @@ func Hosts(w io.Writer, hosts []*ferryv1.Host) {
 		t.row(h.Name, cmp.Or(h.Rack, "-"), hostState(h), h.Vms, sizeOrDash(h.MemoryUsed), sizeOrDash(h.MemoryReserved), sizeOrDash(h.Memory), fleet.Rate(h.Link).Bits(), h.Addr)
 	}
 	t.Flush()
+	sickHosts(w, hosts)
 }
 
 func hostState(h *ferryv1.Host) string {
 	if h.Cordoned && (h.Down || h.Unreachable) {
 		return h.State() + ",cordoned"
+	}
+	if isOnProbation(h) {
+		return h.State() + ",probation"
 	}
 	return h.State()
 }

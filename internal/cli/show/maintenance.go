@@ -15,6 +15,7 @@ import (
 
 // Status lists maintenances and cordons, and then what needs an operator.
 func Status(w io.Writer, maintenances []*ferryv1.Maintenance, hosts []*ferryv1.Host) {
+	defer sickHosts(w, hosts)
 	cordons := slices.DeleteFunc(holdsOf(hosts), func(h heldHosts) bool { return !h.IsCordon() })
 	if len(maintenances)+len(cordons) == 0 {
 		fmt.Fprintln(w, "nothing is scheduled, and no host is held")

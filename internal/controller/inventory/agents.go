@@ -189,6 +189,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	if before.Asked.After(asked) {
 		return
 	}
+	inv.reportPoll(h, asked, response)
 	h.report.Asked = asked
 	h.report.Err = err
 	if err == nil {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -59,9 +60,10 @@ type Inventory struct {
 
 	sawSignedSettings bool // in any record, ever
 
-	term      atomic.Pointer[agentv1.Term]
-	requests  atomic.Int64
-	clockTerm context.Context // the last term whose clock has been set
+	term        atomic.Pointer[agentv1.Term]
+	requests    atomic.Int64
+	pollWatcher atomic.Pointer[func(health.Poll)] // see ReportPolls
+	clockTerm   context.Context                   // the last term whose clock has been set
 }
 
 // A spreadCount is how many VMs of a group ask for each kind of spread.

@@ -274,7 +274,7 @@ func (r *Runner) WithRoom(use func(plan.Fleet) error) error {
 	r.room.Lock()
 	defer r.room.Unlock()
 	var hosts plan.Fleet
-	r.with(func(s *job.State, _ time.Time) { hosts = s.Room(r.fleet.View(s.Scope())) })
+	r.with(func(s *job.State, now time.Time) { hosts = s.Room(r.fleet.View(s.Scope()), now) })
 	return use(hosts)
 }
 

@@ -51,6 +51,8 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 			r.wakeLoop()
 			wait.For(r.term, tick) // a host that has been removed is never asked
 		})
+	case job.ProbePath:
+		r.work.Go(func() { r.probe(a.Probe) })
 	case job.FetchProfiles:
 		r.startOnce("profile "+a.Host, func() {
 			if all := r.refreshProfiles(a.Tasks); !all {
@@ -83,7 +85,7 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 	case job.CheckReported:
 		r.events.NoteCheck(a.Task.VM.Name, a.Task.Parent.ID(), a.Attempt)
 	case job.WarnOfSlowHost:
-		slog.Warn("a host receives slowly, and moves will avoid it for a while", "host", a.Host, "rate", a.Rate.String())
+		slog.Warn("a host receives slowly, and moves will avoid it until it is faster", "host", a.Host, "rate", a.Rate.String())
 	default:
 		panic(fmt.Sprintf("the job runner cannot execute %T", action))
 	}

@@ -205,6 +205,7 @@ func (f *follower) sendInstructions(ctx context.Context) {
 			grant        control.Grant
 			notice       events.Announcement
 			cancelReason string
+			postponed    bool
 			ended        bool
 			goesOn       bool
 		)
@@ -212,6 +213,7 @@ func (f *follower) sendInstructions(ctx context.Context) {
 			grant = f.task.Grant()
 			notice = f.notice()
 			cancelReason = f.attempt.CancelReason()
+			postponed = f.attempt.Postponed
 			ended = f.task.Attempt != f.attempt || f.attempt.HasReport()
 			goesOn = f.attempt.IsReporting()
 		})
@@ -222,7 +224,7 @@ func (f *follower) sendInstructions(ctx context.Context) {
 			if f.runner.events.Announce(ctx, notice) == nil {
 				wait.Wake(f.instruct) // the grant may have changed meanwhile
 			}
-		case f.send(ctx, grant, cancelReason) != nil && wait.For(ctx, tick):
+		case f.send(ctx, grant, cancelReason, postponed) != nil && wait.For(ctx, tick):
 			wait.Wake(f.instruct)
 		}
 	}
@@ -245,7 +247,7 @@ func (f *follower) feedDestination(ctx context.Context) {
 	}
 }
 
-func (f *follower) send(ctx context.Context, grant control.Grant, cancelReason string) error {
+func (f *follower) send(ctx context.Context, grant control.Grant, cancelReason string, postponed bool) error {
 	agent, err := f.runner.fleet.Agent(f.attempt.From)
 	if err != nil {
 		return err
@@ -253,7 +255,7 @@ func (f *follower) send(ctx context.Context, grant control.Grant, cancelReason s
 	ctx, cancel := context.WithTimeout(ctx, sourceTimeout)
 	defer cancel()
 	if cancelReason != "" {
-		_, err = agent.Cancel(ctx, connect.NewRequest(&agentv1.CancelRequest{Vm: f.vm, Move: f.attempt.ID, Reason: cancelReason, Postpone: time.Now().After(grant.Deadline)}))
+		_, err = agent.Cancel(ctx, connect.NewRequest(&agentv1.CancelRequest{Vm: f.vm, Move: f.attempt.ID, Reason: cancelReason, Postpone: postponed || time.Now().After(grant.Deadline)}))
 	} else {
 		grant.Turn = f.runner.pacer.turnOf(f.ticket)
 		_, err = agent.Grant(ctx, connect.NewRequest(&agentv1.GrantRequest{Vm: f.vm, Move: f.attempt.ID, Grant: agentv1.GrantOf(grant, time.Now())}))

@@ -6,7 +6,7 @@
 //	job          may a new job start, and what should be done next for those that run?
 //	maintenance  which hosts are held, and where is each VM's home?
 //	attempt      is this one move slow, stuck or over?
-//	health       which paths have failed, and which hosts are slow?
+//	health       which hosts and paths have failed, or are slow?
 //	turns        which VMs may be paused now?
 //
 // A job is in the ledger before anything is done for it, so the next leader can carry it on.
@@ -54,6 +54,7 @@ type Runner struct {
 	records     *records
 	profiler    *profiler
 	pacer       *pacer
+	polls       pollQueue
 
 	clockPatience time.Duration // zero if no job waits for learnTime
 
@@ -92,10 +93,11 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 		records: newRecords(term, store, hosts.Incarnation, eventLog.NoteStage), profiler: newProfiler(hosts), pacer: newPacer(fabric),
 		changed: make(chan struct{}, 1), health: health.NewTracker(), known: catalog{}, followers: map[*attempt.Attempt]*follower{},
 	}
+	hosts.ReportPolls(term, r.polls.add)
 	saved, errJobs := r.records.load(term)
 	maintenances, errMaintenances := r.records.loadMaintenances(term)
 	fromBackup, errMark := r.records.areFromBackup(term)
-	if err := cmp.Or(errJobs, errMaintenances, errMark, hosts.Sync(term)); err != nil {
+	if err := cmp.Or(errJobs, errMaintenances, errMark, r.loadHealth(), hosts.Sync(term)); err != nil {
 		return nil, err
 	}
 	book := maintenance.Restore(maintenances, hosts.Incarnation())
@@ -186,6 +188,7 @@ func (r *Runner) with(use func(s *job.State, now time.Time)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
+	r.polls.handTo(r.health)
 	use(r.state, now)
 	if changed := r.state.TakeChanged(); len(changed) > 0 {
 		r.records.save(nil, changed, now)
@@ -216,6 +219,7 @@ func (r *Runner) Run() {
 	r.work.Go(func() { r.every(watchInterval, r.watchSchedules) })
 	r.work.Go(func() { r.every(preparedProfileInterval, r.profilePrepared) })
 	r.work.Go(func() { r.every(damageInterval, r.collectChecks) })
+	r.work.Go(func() { r.every(saveHealthInterval, r.saveHealth) })
 	r.work.Go(func() { r.every(pruneInterval, r.prune) })
 
 	for ticks := time.Tick(tick); r.term.Err() == nil; {
@@ -304,6 +308,10 @@ func (r *Runner) prune() {
 		expired = job.Expired(r.known.newestFirst())
 		ended = s.PruneMaintenances()
 		r.health.Prune(now)
+		r.health.KeepOnly(func(name string) bool {
+			_, exists := r.fleet.Host(name)
+			return exists
+		})
 		r.profiler.prune(now)
 	})
 	for _, name := range ended {

@@ -19,6 +19,9 @@ const (
 	// a second, and a call that asks whether a host can run a guest.
 	agentCallTimeout = 3 * time.Second
 
+	// probeTimeout bounds a probe of a path, for which an agent connects and then sends for up to 400 ms.
+	probeTimeout = time.Second
+
 	// paceTimeout bounds a call for the reflectors' pace, which they measure within 300 ms.
 	paceTimeout = 500 * time.Millisecond
 
@@ -66,6 +69,7 @@ const (
 	reopenInterval             = 500 * time.Millisecond // of a schedule that is refused inside its window
 	forecastInterval           = time.Second            // of each job's end
 	damageInterval             = time.Second            // of the search for VMs that lack a write
+	saveHealthInterval         = 500 * time.Millisecond // of the hosts' records that have changed
 	pruneInterval              = 10 * time.Second       // of the history
 )
 

@@ -42,6 +42,7 @@ func (m *Transfer) Requeue() {
 	m.LagRate = 0
 	m.prepared = false
 	m.Evicted = false
+	m.Displaced = false
 	m.Bursting = false
 }
 

@@ -16,6 +16,8 @@ type link struct {
 	owner, kind string
 	wire        fleet.Rate // as configured; zero if there is no limit
 	rate        fleet.Rate // what is left for pages, after tenants' traffic and framing
+	measured    fleet.Rate // the part of that rate which the link has lately carried
+	overdue     bool       // it cannot carry all its moves by their deadlines
 
 	backlog fleet.Bytes // what moves have yet to send over it
 	given   fleet.Rate  // the sum of the shares in the schedule that is being made
@@ -26,7 +28,9 @@ type link struct {
 func (l *link) String() string { return l.owner + "'s " + l.kind }
 
 // busyFor is how many seconds the link needs for its backlog and that many more bytes.
-func (l *link) busyFor(more fleet.Bytes) float64 { return float64(l.backlog+more) / float64(l.rate) }
+func (l *link) busyFor(more fleet.Bytes) float64 {
+	return float64(l.backlog+more) / float64(l.measured)
+}
 
 // A path is the links that a move crosses. In place of a link that the move does not
 // cross, it has an unlimited one.
@@ -42,6 +46,17 @@ const (
 
 // rate is what the path carries with no other move on it.
 func (p *path) rate() fleet.Rate { return p.narrowest().rate }
+
+// measured is the part of that rate which the path has lately carried.
+func (p *path) measured() fleet.Rate {
+	least := unlimited
+	for _, l := range p {
+		if l.measured < least {
+			least = l.measured
+		}
+	}
+	return least
+}
 
 func (p *path) narrowest() *link {
 	least := p[0]
@@ -150,10 +165,11 @@ func (n *node) addSender(from *node) {
 func (n *node) hasOtherSender(from *node) bool { return n.sender != nil && n.sender != from }
 
 type rack struct {
-	in, out *link
-	tenants traffic
-	hosts   Fleet
-	groups  map[string]int // for the groups that count has been asked about
+	in, out           *link
+	tenants           traffic
+	shortIn, shortOut float64 // see Shortfall
+	hosts             Fleet
+	groups            map[string]int // for the groups that count has been asked about
 }
 
 // count is how many VMs of the group are in the rack, or are booked to be.
@@ -206,7 +222,7 @@ type network struct {
 
 func newNetwork(f Fleet) *network {
 	n := &network{fleet: f, nodes: map[string]*node{}, racks: map[string]*rack{}, limits: map[*Job]*link{}}
-	n.none = n.link("", "", 0, 0)
+	n.none = n.link("", "", 0, 0, 0)
 	for _, h := range fleet.InOrder(f) {
 		r := n.racks[h.Rack]
 		if r == nil {
@@ -214,17 +230,19 @@ func newNetwork(f Fleet) *network {
 			n.racks[h.Rack] = r
 		}
 		r.hosts[h.Name] = h
+		r.shortIn, r.shortOut = max(r.shortIn, h.ShortIn.Uplink), max(r.shortOut, h.ShortOut.Uplink)
 		r.tenants = traffic{r.tenants.in + h.In, r.tenants.out + h.Out}
 		n.tenants = traffic{n.tenants.in + h.In, n.tenants.out + h.Out}
 	}
 	return n
 }
 
-func (n *network) link(owner, kind string, wire, tenants fleet.Rate) *link {
+func (n *network) link(owner, kind string, wire, tenants fleet.Rate, shortfall float64) *link {
 	l := &link{owner: owner, kind: kind, wire: wire, rate: unlimited}
 	if wire > 0 {
 		l.rate = max(wire-tenants, minLinkFraction*wire) * precopy.Goodput
 	}
+	l.measured = l.rate * fleet.Rate(1-shortfall)
 	n.links = append(n.links, l)
 	return l
 }
@@ -240,12 +258,12 @@ func (n *network) node(name string) *node {
 		// uplink than the rest of the fleet sends or receives. Perhaps none does, so the
 		// guess is also capped.
 		uplink := r.uplink()
-		r.in = n.link(h.Rack, "uplink", uplink, min(r.tenants.in, n.tenants.out-r.tenants.out, maxTenantFraction*uplink))
-		r.out = n.link(h.Rack, "uplink", uplink, min(r.tenants.out, n.tenants.in-r.tenants.in, maxTenantFraction*uplink))
+		r.in = n.link(h.Rack, "uplink", uplink, min(r.tenants.in, n.tenants.out-r.tenants.out, maxTenantFraction*uplink), r.shortIn)
+		r.out = n.link(h.Rack, "uplink", uplink, min(r.tenants.out, n.tenants.in-r.tenants.in, maxTenantFraction*uplink), r.shortOut)
 	}
 	n.nodes[name] = &node{
 		Host: h, rack: r, free: h.Memory - h.Used, freeVCPUs: h.FreeVCPUs(),
-		in: n.link(name, "link", h.Link, h.In), out: n.link(name, "link", h.Link, h.Out),
+		in: n.link(name, "link", h.Link, h.In, h.ShortIn.Link), out: n.link(name, "link", h.Link, h.Out, h.ShortOut.Link),
 	}
 	return n.nodes[name]
 }
@@ -257,7 +275,7 @@ func (n *network) limit(job *Job) *link {
 		if job.Ahead && job.AheadLimit > 0 && (rate == 0 || job.AheadLimit < rate) {
 			rate = job.AheadLimit
 		}
-		n.limits[job] = n.link("the job", "bandwidth cap", rate, 0)
+		n.limits[job] = n.link("the job", "bandwidth cap", rate, 0, 0)
 	}
 	return n.limits[job]
 }

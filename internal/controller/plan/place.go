@@ -19,6 +19,7 @@ func Place(f Fleet, moves []*Transfer) []Blocker {
 func place(f Fleet, moves []*Transfer) []Blocker {
 	p := newPlacer(f)
 	open := p.keepPlaced(moves, true)
+	p.leaveSickHosts(moves)
 	var left []*Transfer
 	for _, job := range byJob(open) {
 		left = append(left, p.placeInWaves(job)...)
@@ -97,12 +98,16 @@ type placer struct {
 	within  map[string][]*node // the hosts of a place
 	leaving []*Transfer        // booked, and still counted at their sources
 	wave    int
+
+	someAreSick bool // of the hosts that take VMs
+	onlySound   bool // no other host is allowed for now
 }
 
 func newPlacer(f Fleet) *placer {
 	p := &placer{network: newNetwork(f), within: map[string][]*node{}}
 	for _, name := range slices.Sorted(maps.Keys(f)) {
 		p.hosts = append(p.hosts, p.node(name))
+		p.someAreSick = p.someAreSick || f[name].Health != Sound && f[name].Open()
 	}
 	return p
 }
@@ -118,7 +123,7 @@ func (p *placer) keepPlaced(moves []*Transfer, alsoQueued bool) (open []*Transfe
 	for _, m := range moves {
 		switch to := p.nodes[m.To]; {
 		case m.Stage != Queued:
-		case alsoQueued && p.nodes[m.SpareAt] != nil && p.stillGood(m, p.nodes[m.SpareAt]):
+		case alsoQueued && p.mayUseSpare(m, p.nodes[m.SpareAt]) && p.stillGood(m, p.nodes[m.SpareAt]):
 			p.book(m, p.nodes[m.SpareAt])
 		case alsoQueued && to != nil && p.stillGood(m, to):
 			p.book(m, to)
@@ -141,7 +146,7 @@ func (p *placer) allows(m *Transfer, to *node) bool {
 	if to.Name == m.From || !In(to.Host.Host, m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" || to.IsTooOldFor(&m.VM) {
 		return false
 	}
-	return p.mayGoTo(m, to)
+	return p.mayGoTo(m, to) && (!p.onlySound || to.Health == Sound)
 }
 
 // mayGoTo is Fleet.MayGoTo, but also wants the host to answer, unless the order names it.
@@ -241,12 +246,12 @@ func trueFirst(a, b bool) int {
 // pack places the moves so that the links are evenly used or, if memory is too
 // tight for that, so that they fit. It returns those that are left.
 func (p *placer) pack(moves []*Transfer) []*Transfer {
-	if p.tryBalance(moves) {
+	if p.someAreSick && p.packOnSoundHosts(moves) || p.tryBalance(moves) {
 		return nil
 	}
 	var possible, unplaceable []*Transfer
 	for _, m := range moves {
-		if slices.ContainsFunc(p.candidates(m), func(to *node) bool { return p.stillGood(m, to) }) {
+		if p.fitsSomewhere(m) {
 			possible = append(possible, m)
 		} else {
 			unplaceable = append(unplaceable, m)
@@ -258,17 +263,26 @@ func (p *placer) pack(moves []*Transfer) []*Transfer {
 	return append(p.balance(possible), unplaceable...)
 }
 
+func (p *placer) fitsSomewhere(m *Transfer) bool {
+	return slices.ContainsFunc(p.candidates(m), func(to *node) bool { return p.stillGood(m, to) })
+}
+
 // tryBalance books all of the moves, or none.
 func (p *placer) tryBalance(moves []*Transfer) bool {
 	booked := len(p.leaving)
 	if len(p.balance(moves)) == 0 {
 		return true
 	}
+	p.unbookSince(booked)
+	return false
+}
+
+// unbookSince takes back all bookings but the first so many.
+func (p *placer) unbookSince(booked int) {
 	for _, m := range p.leaving[booked:] {
 		p.unbook(m)
 	}
 	p.leaving = p.leaving[:booked]
-	return false
 }
 
 // balance books each move on the host that suits it best, and returns those
@@ -293,13 +307,14 @@ func (p *placer) balance(moves []*Transfer) (left []*Transfer) {
 	return left
 }
 
-// bestHost is the host at which the move adds least to the time of the whole plan.
+// bestHost is, of the healthiest hosts, the one at which the move adds least to the time of the whole plan.
 func (p *placer) bestHost(m *Transfer, sources int) (best *node) {
 	var (
 		from, limit = p.node(m.From), p.finishingLimit(m.Job)
 		bytes       = max(m.profile.NonZero, 1)
 		hosts       = p.candidates(m)
 		least       float64
+		healthiest  Health
 	)
 	for _, to := range hosts {
 		if !to.canBook(m) || !p.allows(m, to) {
@@ -307,14 +322,16 @@ func (p *placer) bestHost(m *Transfer, sources int) (best *node) {
 		}
 		path := p.path(from, to, limit)
 		busy := path.busyFor(bytes)
-		alone := float64(bytes) / float64(path.rate())
-		if best != nil && busy+alone >= least {
+		alone := float64(bytes) / float64(path.measured())
+		reluctance := p.reluctance(m, to, &path, bytes, busy)
+		if best != nil && (reluctance > healthiest || reluctance == healthiest && busy+alone >= least) {
 			continue
 		}
 		score := busy + alone*(1+p.penalty(from, to, busy, len(hosts) < scarceHostsPerSource*sources))
-		if (best == nil || score < least) && m.fitsAt(path.rate()) {
+		if (best == nil || reluctance < healthiest || score < least) && m.fitsAt(path.rate()) {
 			best = to
 			least = score
+			healthiest = reluctance
 		}
 	}
 	return best

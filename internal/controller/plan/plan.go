@@ -40,7 +40,14 @@ type Host struct {
 	// DrainPrepared means that a drain of the host is being prepared. Nothing is copied ahead
 	// to it, and other moves go there only for want of a better host.
 	DrainPrepared bool
+
+	Health            Health
+	ShortIn, ShortOut Shortfall
 }
+
+// A Shortfall is the part of its configured rate, below 1, that a host's link has lately not
+// carried in one direction, and the same for its rack's uplink. A slow CPU shows here too.
+type Shortfall struct{ Link, Uplink float64 }
 
 // FreeVCPUs is how many more vCPUs the host's guests may have. It is negative if the limit was lowered.
 func (h *Host) FreeVCPUs() int {
@@ -131,6 +138,8 @@ type Transfer struct {
 
 	// WholePath gives the move all of its path, whatever its profile says.
 	WholePath bool
+	// Setbacks is how many attempts have failed to converge.
+	Setbacks int
 	// Held keeps the move queued, with memory booked at its destination.
 	Held bool
 
@@ -144,12 +153,20 @@ type Transfer struct {
 	Left    fleet.Bytes // unsent or dirty, once it has begun to copy
 	LagRate fleet.Rate  // the rate achieved, if that stays well below the share; otherwise zero
 
+	// Converged means that the move could pause its VM, and only waits for its turn to.
+	Converged bool
+
 	// Bursting means that the VM is in a burst of writes, and the move cannot finish meanwhile.
 	Bursting bool
 
 	// Evicted is set by Place on a move that copies ahead, when another job needs its room.
 	// The move must be aborted.
 	Evicted bool
+
+	// Schedule sets these. Displaced means that the move does not converge, and that others have been
+	// given its path. The move should be aborted, and tried again after them.
+	Expected  Expectation
+	Displaced bool
 
 	profile precopy.Profile
 	costs   costs
@@ -182,6 +199,13 @@ type Share struct {
 	Rate   fleet.Rate // a cap; at zero the move waits
 	Finish bool       // Rate is enough for its hot passes and its pause
 	Sweep  bool       // the move copies ahead, and its window is near
+}
+
+// An Expectation is the rate that a move should achieve with its share, and the racks between which
+// it runs. The rate is zero if the move's own says nothing about its links.
+type Expectation struct {
+	Rate             fleet.Rate
+	FromRack, ToRack string
 }
 
 // A Blocker is one reason to refuse.

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -20,6 +19,7 @@ type Grant struct {
 func Schedule(hosts Fleet, moves []*Transfer) (grants []Grant) {
 	s := newSchedule(hosts, moves)
 	s.decide()
+	s.setExpectations()
 	for _, f := range s.flows {
 		if f.starts || f.Stage != Queued && f.Stage != Paused && f.next.differs(f.Share) {
 			grants = append(grants, Grant{f.Transfer, f.next, f.rate})
@@ -40,6 +40,10 @@ type flow struct {
 	path     path
 	rate     fleet.Rate // of the path
 	cost     Cost
+
+	standing standing
+	givesWay bool // its hot passes are to be given up, if flows of a better standing want its path
+	hurried  bool // one of its links is overdue
 
 	// What the schedule decides.
 	starts   bool
@@ -68,9 +72,7 @@ func (f *flow) demanding() bool { return f.need() > f.rate*demandingFraction }
 // begun reports whether the flow has sent pages, or has been told to.
 func (f *flow) begun() bool { return f.Stage >= Copying || f.Share.Rate > 0 }
 
-// A sourceQueue is the flows of one job from one source, in the order in which they should
-// begin. Demanding flows go first, while there are others to fill the gaps around them. Then
-// come the largest, so that small ones are left to even out the end.
+// A sourceQueue is the flows of one job from one source, in the order in which they should begin.
 type sourceQueue struct {
 	from  *node
 	job   *Job
@@ -98,9 +100,8 @@ func newSchedule(hosts Fleet, moves []*Transfer) *schedule {
 		}
 		s.flows = append(s.flows, f)
 	}
-	slices.SortStableFunc(s.flows, func(a, b *flow) int {
-		return cmp.Or(cmp.Compare(a.Job.Rank, b.Job.Rank), trueFirst(a.demanding(), b.demanding()), cmp.Compare(b.cost.Bytes(), a.cost.Bytes()))
-	})
+	s.triage()
+	slices.SortStableFunc(s.flows, byStart)
 	s.queues = queuesOf(s.flows)
 	return s
 }

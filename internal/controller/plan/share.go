@@ -24,15 +24,17 @@ func (s *schedule) share() {
 		case f.Bursting:
 			bursting = append(bursting, f)
 		case f.begun():
-			f.countCopy()
+			if f.standing == inTurn { // the others must not keep such a flow from beginning
+				f.countCopy()
+			}
 			flows = append(flows, f)
 		case f.starts || f.Stage != Queued && !f.Job.Paused:
 			flows = append(flows, f)
 		}
 	}
 	// Converging passes are not interrupted for any job: they are nearly done, and
-	// waiting would undo them.
-	converging := filter(flows, func(f *flow) bool { return f.Stage == Converging })
+	// waiting would undo them. Those that have shown that they are not nearly done take their turn.
+	converging := filter(flows, func(f *flow) bool { return f.Stage == Converging && !f.givesWay })
 	slices.SortStableFunc(converging, byClaim)
 	for _, f := range converging {
 		if !f.demanding() || f.path.free() >= f.need() {
@@ -55,7 +57,12 @@ func (s *schedule) share() {
 
 // byTurn orders flows into groups, each of which gets what the earlier ones leave of the links.
 func byTurn(a, b *flow) int {
-	return cmp.Or(cmp.Compare(a.Job.Rank, b.Job.Rank), trueFirst(!a.goesLast(), !b.goesLast()))
+	return cmp.Or(
+		trueFirst(a.standing != hopeless, b.standing != hopeless),
+		cmp.Compare(a.Job.Rank, b.Job.Rank),
+		cmp.Compare(a.standing, b.standing),
+		trueFirst(!a.goesLast(), !b.goesLast()),
+	)
 }
 
 // byClaim orders flows by their claim to what they need. A demanding flow comes
@@ -73,6 +80,9 @@ func byClaim(a, b *flow) int {
 // shareAmong gives what is left of the links to the flows of one turn.
 func (s *schedule) shareAmong(flows []*flow) {
 	for _, f := range flows {
+		if f.standing != inTurn && f.begun() {
+			f.countCopy()
+		}
 		// A demanding flow stops others, so it has to be ready to use what they leave.
 		claims := f.begun() && !f.demanding() || f.demanding() && f.Stage >= Staged
 		if claims && !f.next.Finish && f.path.free() >= f.need() {

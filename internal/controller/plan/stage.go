@@ -28,19 +28,22 @@ func (s *schedule) pickStarts() {
 
 // nextOf is the flow that the queue should stage now, or nil.
 func (s *schedule) nextOf(q *sourceQueue) *flow {
-	if q.hasEnoughStaged() {
+	if q.hasEnoughStaged(inTurn) {
 		return nil
 	}
 	for _, f := range q.flows {
 		if f.Stage == Queued && !f.starts && s.mayStart(f) {
+			if f.standing != inTurn && q.hasEnoughStaged(f.standing) {
+				return nil
+			}
 			return f
 		}
 	}
 	return nil
 }
 
-// hasEnoughStaged reports whether the source has enough moves set up and waiting.
-func (q *sourceQueue) hasEnoughStaged() bool {
+// hasEnoughStaged reports whether the source has enough moves set up and waiting, of that standing or better.
+func (q *sourceQueue) hasEnoughStaged(worst standing) bool {
 	var (
 		usable   int
 		bursting int // staged, but of no use for now
@@ -49,6 +52,7 @@ func (q *sourceQueue) hasEnoughStaged() bool {
 	for _, f := range q.flows {
 		staged := f.starts || f.Stage != Queued && !f.begun() && !f.prepared
 		switch {
+		case f.standing > worst:
 		case staged && f.Bursting:
 			bursting++
 		case staged:

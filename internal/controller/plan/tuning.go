@@ -32,6 +32,11 @@ const (
 	overrunFactor = 1.25
 	overrunSlack  = fleet.MiB
 
+	// On a sound path, a move gives way to others once it has sent runawayFactor times its forecast,
+	// and has held the path for runawayTime more.
+	runawayFactor = 2.5
+	runawayTime   = time.Second
+
 	// A forecast is reused while its path's rate stays within this fraction.
 	forecastTolerance = 0.03
 )
@@ -53,6 +58,13 @@ const (
 
 	// A move that achieves less than this part of its share has stalled.
 	stalledFraction = 0.05
+
+	// A move that needs no more than this part of its path never waits for being strained, or a single
+	// move that stalls would put all the others on its uplink in the same standing as itself.
+	modestFraction = 1.0 / 4
+
+	// After so many failures to converge, a move waits for other jobs too. One may be due to a burst.
+	hopelessSetbacks = 2
 
 	// maxCopiesPerHost bounds the copies in flight at a host, and so the memory that is held
 	// twice, when waiting or slow moves leave the host's link looking empty.

@@ -293,7 +293,9 @@ type excuseKey struct {
 func (c *checker) excuse(promise Check, v *vm, recovered int64, excuses ...excuse) {
 	c.report.lower(promise, Excused)
 	for _, e := range excuses {
-		c.listExcuse(promise, v, recovered, e)
+		if !c.rejectIfAvoidable(promise, v, e) {
+			c.listExcuse(promise, v, recovered, e)
+		}
 	}
 }
 

@@ -29,6 +29,8 @@ type move struct {
 
 	silence, unexcusedSilence, controlSilence time.Duration
 
+	unexcused []Check // that have failed because Ferry chose its destination
+
 	convergence time.Duration
 	converged   bool
 	lost        int // requests, with no excuse

@@ -16,6 +16,12 @@ const (
 	// A gate can still open meanwhile, and the copy behind it dies with the rest.
 	shutdownTime = second / 4
 
+	// A host's failures count against Ferry's choice of it for failureMemory. A controller notices one
+	// that lasts for noticeTime, unless the lead has changed within takeoverTime before it.
+	failureMemory = 60 * second
+	noticeTime    = 2 * second
+	takeoverTime  = 5 * second
+
 	// ledgerLagTime is how long after a fault the ledger may still be behind.
 	ledgerLagTime = 3 * second
 

@@ -36,3 +36,13 @@ func TestAShortSoakHasEveryKindOfMaintenanceAndOfGuest(t *testing.T) {
 		}
 	}
 }
+
+func TestASickFleetIsAScenarioWhoseDrainMustFinish(t *testing.T) {
+	for seed := range uint64(300) {
+		text, sick := SickFleet(seed)
+		s, err := scenario.Parse([]byte(text))
+		if err != nil || len(sick) < 2 || s.Steps[0].Expects(scenario.Partial) {
+			t.Fatalf("seed %d: %v\n%s", seed, err, text)
+		}
+	}
+}

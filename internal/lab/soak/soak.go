@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -59,7 +60,7 @@ func Run(ctx context.Context, c Config) (Tally, error) {
 	for range c.Labs {
 		labs.Go(func() error {
 			for seed, more := take(); more; seed, more = take() {
-				r, err := play(ctx, filepath.Join(c.Dir, fmt.Sprint("soak-", seed)), seed)
+				r, err := playRound(ctx, filepath.Join(c.Dir, fmt.Sprint("soak-", seed)), seed)
 				if err != nil {
 					return err
 				}
@@ -98,8 +99,22 @@ func (t *Tally) add(r result, progress io.Writer) {
 	fmt.Fprintf(progress, "  its scenario, logs and record are in %s\n  try: ferry lab soak --replay %d\n", r.dir, r.seed)
 }
 
-func play(ctx context.Context, dir string, seed uint64) (result, error) {
-	r, text := result{seed: seed, dir: dir}, []byte(Round(seed))
+func playRound(ctx context.Context, dir string, seed uint64) (result, error) {
+	r, err := play(ctx, dir, seed, []byte(Round(seed)))
+	if err != nil || len(r.failures) > 0 || seed%roundsPerSickFleet != 1 {
+		return r, err
+	}
+	text, sickHosts := SickFleet(seed)
+	sick, err := play(ctx, dir, seed, []byte(text), sickHosts...)
+	sick.moves += r.moves
+	sick.committed += r.committed
+	sick.faults += r.faults
+	return sick, err
+}
+
+// play also fails a scenario in which a VM moves to one of the sick hosts.
+func play(ctx context.Context, dir string, seed uint64, text []byte, sick ...string) (result, error) {
+	r := result{seed: seed, dir: dir}
 	s, err := scenario.Parse(text)
 	if err != nil {
 		panic(fmt.Sprintf("soak: seed %d makes a bad scenario: %v", seed, err))
@@ -115,7 +130,7 @@ func play(ctx context.Context, dir string, seed uint64) (result, error) {
 	case err != nil:
 		r.failures = []string{err.Error()}
 	default:
-		r.judge(run)
+		r.judge(run, sick)
 	}
 	if len(r.failures) > 0 {
 		return r, os.WriteFile(filepath.Join(dir, "scenario.yaml"), text, 0o644)
@@ -124,12 +139,15 @@ func play(ctx context.Context, dir string, seed uint64) (result, error) {
 	return r, err
 }
 
-func (r *result) judge(run *record.Run) {
+func (r *result) judge(run *record.Run, sick []string) {
 	report := judge.Judge(run, judge.Options{SafetyOnly: true})
 	r.moves, r.faults = len(report.Moves), len(run.Faults)
 	for _, move := range report.Moves {
 		if move.Outcome == string(scenario.Committed) {
 			r.committed++
+			if slices.Contains(sick, move.To) {
+				r.failures = append(r.failures, fmt.Sprintf("%s has moved to %s, which is sick, although sound hosts had room", move.VM, move.To))
+			}
 		}
 	}
 	for _, failure := range report.Failures {

@@ -76,6 +76,7 @@ const (
 	Offer   Purpose = "offer"
 	Channel Purpose = "channel"
 	Ask     Purpose = "ask"
+	Probe   Purpose = "probe"
 )
 
 // A Conn is one connection between two hosts. What is written stays in its

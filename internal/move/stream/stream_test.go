@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -174,6 +175,45 @@ func FuzzFrame(f *testing.F) {
 		readFrame(bytes.NewReader(data), new(Hello), func() bool { return false })
 		if raw, err := readFrame(bytes.NewReader(data), new(frame), func() bool { return true }); err == nil && len(raw) > len(data) {
 			t.Errorf("%d bytes came out of %d", len(raw), len(data))
+		}
+	})
+}
+
+// A slowSocket takes its time over what it reads.
+type slowSocket struct {
+	net.Conn
+	rate fleet.Rate
+}
+
+func (s slowSocket) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	time.Sleep(s.rate.Time(fleet.Bytes(n)))
+	return n, err
+}
+
+func TestAProbeMeasuresItsPath(t *testing.T) {
+	for _, rate := range []fleet.Rate{10 * fleet.Mbit, 200 * fleet.Mbit, 2 * fleet.Gbit} {
+		onOwnClock(t, func(t *testing.T) {
+			near, far, _ := call(t, pki.Host, "r1h0")
+			far.conn.socket.in.Reset(slowSocket{far.conn.socket.Conn, rate})
+			go far.conn.AnswerProbe()
+			began := time.Now()
+			got, err := near.Probe(t.Context(), 500*fleet.Mbit)
+			if took := time.Since(began); err != nil || got < 0.9*rate || got > rate || (took < probeTime) != (rate > 500*fleet.Mbit) {
+				t.Errorf("a path of %v was measured at %v in %v, with the error %v", rate, got, took, err)
+			}
+			time.Sleep(time.Second)
+		})
+	}
+}
+
+// Such an agent takes the connection for a link.
+func TestAnAgentThatKnowsNoProbesIsNotTakenForSlow(t *testing.T) {
+	onOwnClock(t, func(t *testing.T) {
+		near, far, _ := call(t, pki.Host, "r1h0")
+		defer NewLink(t.Context(), func(context.Context) (*Conn, error) { return far.conn, nil }).Close()
+		if rate, err := near.Probe(t.Context(), fleet.Gbit); err == nil {
+			t.Errorf("the path was measured at %v", rate)
 		}
 	})
 }

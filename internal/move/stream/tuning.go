@@ -63,3 +63,18 @@ const (
 	// readBufferSize saves a system call for seven of every eight TLS records.
 	readBufferSize = 128 << 10
 )
+
+// Probes. See journal/sick-hosts.md.
+const (
+	// A probe sends for probeTime at most, which should outlast a host's wait for a CPU.
+	probeTime = 400 * time.Millisecond
+
+	// A burst takes probeBurstTime at the wanted rate, within these bounds. The least is more than a
+	// shaper lets through at once.
+	probeBurstTime               = 4 * time.Millisecond
+	minProbeBurst, maxProbeBurst = 256 * fleet.KiB, fleet.MiB
+	probeBlockSize               = 32 * fleet.KiB
+
+	// On a busy path, a probe's window allows probeHeadroom times the wanted rate.
+	probeHeadroom = 4
+)

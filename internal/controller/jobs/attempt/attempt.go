@@ -46,10 +46,14 @@ type Attempt struct {
 	// Inherited is what was sent before the attempt's present job took it over from a preparation.
 	Inherited fleet.Bytes
 
+	// Postponed means that the move is cancelled only for now, so its destination should keep what was sent.
+	Postponed bool
+
 	prepared      bool      // the first pass was completed while the move copied ahead
 	heardAt       time.Time // zero until the source has reported, and so knows the move
 	lastSentAt    time.Time // when the source last sent any pages
 	shareRaisedAt time.Time
+	busyFor       time.Duration
 	cancelReason  string
 	undelivered   bool // a share or a cancellation waits for the source's next report
 
@@ -92,6 +96,7 @@ func (a *Attempt) RecordProgress(p Progress, now time.Time) (sentPages, instruct
 		a.shareRaisedAt = now
 	}
 	a.prepared = a.prepared || p.Stage == control.Prepared || p.Stage == control.CatchingUp
+	a.busyFor = a.timeBusy(p, now)
 	a.Progress = p
 	a.heardAt = now
 	a.undelivered = false

@@ -38,6 +38,20 @@ func (a *Attempt) Measure(share fleet.Rate, now time.Time) (lagRate fleet.Rate) 
 	return 0
 }
 
+// BusyFor is the time since the report before the latest, if the move had pages to send throughout
+// and its share had taken effect. Otherwise it is zero, and the move's rate says nothing about its path.
+func (a *Attempt) BusyFor() time.Duration { return a.busyFor }
+
+// timeBusy is BusyFor, for a report that is yet to be recorded.
+func (a *Attempt) timeBusy(p Progress, now time.Time) time.Duration {
+	samePass := p.Stage == a.Progress.Stage && p.Round == a.Progress.Round
+	hasPages := p.Stage == control.Converging || p.Stage == control.Copying && p.Left > 0
+	if !samePass || !hasPages || a.prepared || now.Sub(a.shareRaisedAt) <= rampUpTime {
+		return 0
+	}
+	return min(now.Sub(a.heardAt), rampUpTime) // a report that is late covers no more than any other
+}
+
 // Crawling reports whether the move achieves only a small part of its share.
 func (a *Attempt) Crawling() bool { return !a.crawlingSince.IsZero() }
 
@@ -58,6 +72,9 @@ func (a *Attempt) CrawlRate(now time.Time) fleet.Rate {
 func (a *Attempt) WorthRestarting(pathRate fleet.Rate, now time.Time) bool {
 	if !a.Crawling() || a.cancelReason != "" {
 		return false
+	}
+	if a.Progress.Stage == control.Staging { // which says nothing about the path
+		return now.Sub(a.crawlingSince) >= slowStartTime
 	}
 	nearlyDone := a.Progress.Left < a.Progress.Sent/nearlyDoneRatio && !a.prepared // which it always is
 	return !nearlyDone && now.Sub(a.crawlingSince) >= max(minCrawlTime, pathRate.Time(a.Progress.Sent))

@@ -30,6 +30,10 @@ const (
 	// once it has sent nearlyDoneRatio times what it has left.
 	minCrawlTime    = time.Second
 	nearlyDoneRatio = 4
+
+	// A move that has not been set up after slowStartTime is tried elsewhere. At one second, hosts that
+	// were short of CPU had half of their moves cancelled (journal/sick-hosts.md).
+	slowStartTime = 5 * time.Second
 )
 
 const (

@@ -1,10 +1,13 @@
-// Package health remembers which paths have failed and which hosts are slow, so
-// that later moves go elsewhere.
+// Package health remembers which hosts and paths have failed or are slow, so that moves go elsewhere.
 //
-// All that it knows is inferred from moves, may be wrong, and soon expires. So its
-// callers use it only to choose among destinations, and never to refuse a job or
-// give up a move. The package does no I/O and reads no clock. Whether a host's agent
-// answers at all is for package inventory to say.
+//	probation.go  a host's failures, and for how long they count against it
+//	probes.go     slow hosts, found before a VM is sent to them
+//	health.go     paths on which moves have failed or crawled
+//	rates.go      what links and CPUs really carry
+//
+// All that it knows is inferred, and may be wrong. So its callers use it to choose destinations and
+// to order moves, and never to refuse a job or give up a move. The package does no I/O and reads no
+// clock. Whether a host's agent answers now is for package inventory to say.
 package health
 
 import (
@@ -12,7 +15,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -20,12 +22,30 @@ import (
 // still be unreachable from one source, so failures count against the path.
 type Path struct{ From, To string }
 
-// A Tracker holds what recent moves have shown. It is not safe for concurrent use.
+// A Tracker holds what polls, probes and moves have shown. It is not safe for concurrent use. Its
+// work in a turn of the runner's loop grows with the hosts that are sick or busy, and not with the fleet.
 type Tracker struct {
+	records map[string]*record // by host, as are the other maps with names for keys
+	changed map[string]bool    // since TakeChanged
+	saved   map[string]bool    // the ledger has a record
+	version int
+
+	sightings map[string]sighting
+	answering int     // how many of the sightings are not silent
+	onsets    []onset // of the latest failures, in the order in which they were noticed
+	accusers  map[string]accuser
+
+	inquiries map[string]*inquiry
+	provenAt  map[string]time.Time // when the host was last seen to receive fast enough
+	slowRacks map[string]slowLink  // those whose own probes were slow, by rack
+	crawls    map[string]crawlFinding
+	witnesses int // how many have been picked
+
 	backoffs map[Path]backoff
 	suspects map[string][]slowLink // by the source whose moves crawled to them, oldest first
 	blamed   map[string]slowLink   // the sources that have crawled wherever they tried
-	slow     map[string]slowLink   // by host
+
+	gauges map[linkID]gauge
 }
 
 // A backoff keeps moves off a path for a while.
@@ -44,7 +64,13 @@ type slowLink struct {
 
 // NewTracker returns a tracker to which all hosts and paths are healthy.
 func NewTracker() *Tracker {
-	return &Tracker{backoffs: map[Path]backoff{}, suspects: map[string][]slowLink{}, blamed: map[string]slowLink{}, slow: map[string]slowLink{}}
+	return &Tracker{
+		records: map[string]*record{}, changed: map[string]bool{}, saved: map[string]bool{},
+		sightings: map[string]sighting{}, accusers: map[string]accuser{},
+		inquiries: map[string]*inquiry{}, provenAt: map[string]time.Time{}, slowRacks: map[string]slowLink{},
+		backoffs: map[Path]backoff{}, suspects: map[string][]slowLink{}, blamed: map[string]slowLink{},
+		crawls: map[string]crawlFinding{}, gauges: map[linkID]gauge{},
+	}
 }
 
 // BackOffPath keeps moves off a path on which one has failed, for twice as long each time.
@@ -87,8 +113,8 @@ func (t *Tracker) Insist(path Path) (notBefore time.Time) {
 	return t.backoffs[path].until
 }
 
-// A move that crawls does not show which of its two hosts is slow. So the destination
-// is suspected first, and the source tries another, and another. If one of those moves
+// A move that crawls does not show which of its two hosts is slow. If no probe shows it either, the
+// destination is suspected first, and the source tries another, and another. If one of those moves
 // is fast, the suspects are marked slow. If none is, the source is to blame.
 //
 // A move that has sent nothing at all is more likely waiting for the store, or for its
@@ -142,6 +168,7 @@ func (t *Tracker) ConfirmSuspects(path Path, rate fleet.Rate, now time.Time) map
 	if rate > confirmingSpeedup*t.blamed[path.From].rate {
 		delete(t.blamed, path.From)
 	}
+	t.provenAt[path.To] = now
 	confirmed := map[string]fleet.Rate{}
 	left := slices.DeleteFunc(t.suspects[path.From], func(suspect slowLink) bool {
 		if suspect.host == path.To || rate <= confirmingSpeedup*suspect.rate {
@@ -160,61 +187,19 @@ func (t *Tracker) ConfirmSuspects(path Path, rate fleet.Rate, now time.Time) map
 	return confirmed
 }
 
-// MarkSlow makes Derate show the host with a link of that rate, for a while.
-func (t *Tracker) MarkSlow(host string, rate fleet.Rate, now time.Time) {
-	t.slow[host] = slowLink{host, max(rate, minLinkRate), now}
-}
+// HasBackoffs reports whether any path has lately been backed off.
+func (t *Tracker) HasBackoffs() bool { return len(t.backoffs) > 0 }
 
-// ClearSlow undoes MarkSlow, and reports whether the host was marked.
-func (t *Tracker) ClearSlow(host string) bool {
-	_, marked := t.slow[host]
-	delete(t.slow, host)
-	return marked
-}
+// AllHealthy reports whether no path has lately been backed off, and no host has a record.
+func (t *Tracker) AllHealthy() bool { return len(t.backoffs)+len(t.records) == 0 }
 
-// ExpireSlow clears the hosts that were marked slow long enough ago, and names them.
-func (t *Tracker) ExpireSlow(now time.Time) (cleared []string) {
-	for host, link := range fleet.InOrder(t.slow) {
-		if now.Sub(link.since) > slowHostExpiry {
-			delete(t.slow, host)
-			cleared = append(cleared, host)
-		}
-	}
-	return cleared
-}
-
-// SlowSince says whether the host is marked slow, and since when.
-func (t *Tracker) SlowSince(host string) (since time.Time, slow bool) {
-	link, slow := t.slow[host]
-	return link.since, slow
-}
-
-// SlowHosts names the hosts that are marked slow.
-func (t *Tracker) SlowHosts() []string { return slices.Sorted(maps.Keys(t.slow)) }
-
-// Derate returns the fleet with the link rates that its slow hosts seem to have.
-func (t *Tracker) Derate(f plan.Fleet) plan.Fleet {
-	if len(t.slow) == 0 {
-		return f
-	}
-	derated := maps.Clone(f)
-	for name, link := range t.slow { // any order
-		if f[name] != nil {
-			h := *f[name]
-			h.Link = min(h.Link, link.rate)
-			h.In = 0
-			h.Out = 0
-			derated[name] = &h
-		}
-	}
-	return derated
-}
-
-// AllHealthy reports whether no path has lately been backed off and no host is marked slow.
-func (t *Tracker) AllHealthy() bool { return len(t.backoffs)+len(t.slow) == 0 }
-
-// Prune forgets backoffs and suspects that are too old to be of use.
+// Prune forgets what is too old to be of use.
 func (t *Tracker) Prune(now time.Time) {
+	t.forgetFailures(now)
+	maps.DeleteFunc(t.provenAt, func(_ string, at time.Time) bool { return now.Sub(at) > probeLifetime })
+	maps.DeleteFunc(t.crawls, func(_ string, c crawlFinding) bool { return now.Sub(c.at) > 2*crawlPatience })
+	maps.DeleteFunc(t.slowRacks, func(_ string, s slowLink) bool { return now.Sub(s.since) > probeLifetime })
+	maps.DeleteFunc(t.gauges, func(_ linkID, g gauge) bool { return now.Sub(g.at) > gaugeLifetime })
 	maps.DeleteFunc(t.backoffs, func(_ Path, b backoff) bool { return now.Sub(b.until) > maxPathBackoff })
 	maps.DeleteFunc(t.suspects, func(_ string, s []slowLink) bool { return now.Sub(s[len(s)-1].since) > maxPathBackoff })
 	maps.DeleteFunc(t.blamed, func(_ string, s slowLink) bool { return now.Sub(s.since) > maxPathBackoff })

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -59,32 +58,10 @@ func TestWhoIsBlamedForACrawl(t *testing.T) {
 				tracker.Suspect(path, rates[speed], "slow", start)
 			}
 		}
-		slow, avoided := strings.Join(tracker.SlowHosts(), " "), strings.Join(slices.Sorted(maps.Keys(tracker.Avoided("src", start))), " ")
+		slow, avoided := strings.Join(slices.Sorted(maps.Keys(tracker.records)), " "), strings.Join(slices.Sorted(maps.Keys(tracker.Avoided("src", start))), " ")
 		if slow != test.slow || avoided != test.avoided {
 			t.Errorf("%s: %q is slow and %q avoided, want %q and %q", test.name, slow, avoided, test.slow, test.avoided)
 		}
-	}
-}
-
-func TestASlowHostIsDeratedForAWhile(t *testing.T) {
-	tracker, hosts := NewTracker(), plan.Fleet{"a": {Host: fleet.Host{Link: 10 * fleet.Gbit}}}
-	tracker.MarkSlow("a", fleet.Gbit, start)
-	for _, test := range []struct {
-		after time.Duration
-		want  fleet.Rate
-	}{{slowHostExpiry, fleet.Gbit}, {slowHostExpiry + 1, 10 * fleet.Gbit}} {
-		tracker.ExpireSlow(start.Add(test.after))
-		if got := tracker.Derate(hosts)["a"].Link; got != test.want || hosts["a"].Link != 10*fleet.Gbit {
-			t.Errorf("after %v the link seems to be %v, and is configured as %v", test.after, got, hosts["a"].Link)
-		}
-	}
-}
-
-func TestAHostThatReceivedNothingDoesNotSeemUnlimited(t *testing.T) {
-	tracker := NewTracker()
-	tracker.MarkSlow("a", 0, start)
-	if got := tracker.Derate(plan.Fleet{"a": {Host: fleet.Host{Link: fleet.Gbit}}})["a"].Link; got != minLinkRate {
-		t.Errorf("the link seems to be %v", got)
 	}
 }
 

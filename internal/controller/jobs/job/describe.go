@@ -170,6 +170,11 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 		t.Within = m.Within
 		t.forecast = m.Forecast
 		t.restoreAttempts(m)
+		for _, a := range m.Attempts {
+			if len(a.Rounds) > 1 { // it came to its hot passes, and the task needs another attempt or is over
+				t.Setbacks++
+			}
+		}
 		if m.Policy != nil {
 			t.VM.Policy, _ = m.Policy.Apply(fleet.Policy{}) // only for the report; a move obeys the policy in the ledger
 		}

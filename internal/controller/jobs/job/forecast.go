@@ -15,8 +15,6 @@ type Forecast struct {
 	jobs  []*Job // of each move
 	asOf  time.Time
 
-	derated plan.Fleet // with the link rates that slow hosts seem to have now
-
 	left   map[*Job]time.Duration // without the jobs of which no move can end
 	drains map[*Job]plan.Drain    // what each preparation's drain would take if it began now
 }
@@ -29,7 +27,7 @@ func (s *State) Forecast(v *View, pace float64, now time.Time) Forecast {
 	}
 	s.showHolds(v)
 	booked := s.Bookings(v).Tasks
-	f := Forecast{hosts: v.Fleet, derated: s.health.Derate(v.Fleet), moves: plan.Clone(Moves(booked)), asOf: now}
+	f := Forecast{hosts: v.Fleet, moves: plan.Clone(Moves(booked)), asOf: now}
 	for _, t := range booked {
 		f.jobs = append(f.jobs, t.Parent)
 	}
@@ -40,7 +38,7 @@ func (s *State) Forecast(v *View, pace float64, now time.Time) Forecast {
 func (f *Forecast) Simulate() {
 	f.left = map[*Job]time.Duration{}
 	ahead := map[*Job][]*plan.Transfer{}
-	for i, end := range plan.Simulate(f.derated, f.moves) {
+	for i, end := range plan.Simulate(f.hosts, f.moves) {
 		j := f.jobs[i]
 		if end < fleet.Forever {
 			f.left[j] = max(f.left[j], end)
@@ -95,7 +93,8 @@ func (s *State) Reserved(v *View) map[string]fleet.Bytes {
 
 // Room returns the view's fleet as it will be once every booked move has arrived and none
 // has left. The view must be of Scope, and is changed.
-func (s *State) Room(v *View) plan.Fleet {
+func (s *State) Room(v *View, now time.Time) plan.Fleet {
+	s.health.ShowHealth(v.Fleet, now)
 	s.showHolds(v)
 	for _, t := range s.Bookings(v).Tasks {
 		if h := v.Fleet[t.To]; h != nil {

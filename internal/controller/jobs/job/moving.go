@@ -2,7 +2,6 @@ package job
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -20,6 +19,9 @@ import (
 // jobPaused is why a move that was set up ahead of its turn is cancelled. A pause may last
 // for days, and a VM with an open move can be neither deleted nor given another policy.
 const jobPaused = "the job was paused before the move began"
+
+// displaced is why a move is cancelled that would keep its path from others.
+const displaced = "the VM writes about as fast as its path really carries, so the other VMs go first"
 
 func (s *State) startAttempt(t *Task, grant plan.Grant, now time.Time) {
 	t.Share = grant.Share
@@ -69,6 +71,7 @@ func (s *State) addAttempt(t *Task, move fleet.Move, now time.Time) {
 	t.From = move.From
 	t.To = move.To
 	t.Stage = plan.Staging
+	t.toHealth = plan.Sound
 	t.Origin = cmp.Or(t.Origin, move.From)
 	s.moving[t.VM.Name] = t
 }
@@ -91,6 +94,7 @@ func (s *State) RecordProgress(t *Task, a *attempt.Attempt, p attempt.Progress, 
 	t.Advance(p, sentPages)
 	newStage = t.Stage != stage || t.Prepared() != prepared || t.Bursting != p.Bursting
 	t.Bursting = p.Bursting
+	t.Converged = p.Stage >= control.Ready
 	share := t.Share.Rate
 	if t.Prepared() && !t.Share.Finish {
 		share = 0 // a share for refreshing is only a cap, and is seldom used up
@@ -98,10 +102,12 @@ func (s *State) RecordProgress(t *Task, a *attempt.Attempt, p attempt.Progress, 
 	t.LagRate = a.Measure(share, now)
 	t.ClearBlocked()
 
+	if a.BusyFor() > 0 && t.Expected.Rate > 0 {
+		s.health.NoteRate(pathOf(t), t.Expected, p.Rate, a.BusyFor(), now)
+	}
 	if a.AboveCrawl(t.Cost().Path) {
 		for host, rate := range fleet.InOrder(s.health.ConfirmSuspects(pathOf(t), p.Rate, now)) {
 			s.out.add(WarnOfSlowHost{host, rate})
-			s.unplaceMovesTo(host)
 		}
 	}
 	return newStage
@@ -151,6 +157,11 @@ func (s *State) reviewAttempts(t turn) {
 			s.out.cancel(a, reason)
 		} else if !a.SourceIsDone() && a.WorthRestarting(task.Cost().Path, t.now) {
 			s.restartElsewhere(task, t)
+		} else if task.Displaced && !task.Converged {
+			a.Postponed = true
+			s.out.cancel(a, displaced)
+		} else {
+			s.leaveIfSick(task, t)
 		}
 
 		if task.Over() {
@@ -177,7 +188,6 @@ func (s *State) cancelReason(task, next *Task, t turn) string {
 	a := task.Attempt
 	to := t.view.Fleet[a.To]
 	notBegun := task.Share.Rate == 0 && task.Sent == 0 && !task.Prepared()
-	slowSince, _ := s.health.SlowSince(a.To)
 	switch {
 	case task.Over():
 		return cmp.Or(task.Reason, "the job has ended")
@@ -208,36 +218,10 @@ func (s *State) cancelReason(task, next *Task, t turn) string {
 	case to.Silent && task.Sent == 0:
 		// Once pages flow, the source is the better judge of whether the destination is alive.
 		return a.To + " " + to.Trouble()
-	case slowSince.After(a.Started) && float64(task.Sent) <= maxSentToLeaveSlowHost*float64(task.Cost().Bytes()):
-		return a.To + " receives slowly, so another destination is tried"
 	case notBegun:
 		return s.health.BackoffReason(pathOf(task), t.now)
 	}
 	return ""
-}
-
-// restartElsewhere cancels a move that crawls, if another destination might be faster.
-func (s *State) restartElsewhere(task *Task, t turn) {
-	if s.health.BlameSource(pathOf(task), t.now) {
-		return
-	}
-	if !s.placer.hasAlternative(task, s.Bookings(t.view).Tasks, t) {
-		s.health.NoteNoAlternative(pathOf(task), t.now)
-		task.Attempt.RestartCrawl(t.now)
-		return
-	}
-	var intake fleet.Rate // of the destination, from all the moves that crawl to it
-	for _, other := range fleet.InOrder(s.moving) {
-		if a := other.Attempt; a.Crawling() && a.To == task.To {
-			intake += a.CrawlRate(t.now)
-		}
-	}
-	reason := fmt.Sprintf("the path to %s carries only %v", task.To, intake)
-	if task.Stage == plan.Staging {
-		reason = fmt.Sprintf("the move to %s was slow to begin; check that both hosts reach the store and each other", task.To)
-	}
-	s.health.Suspect(pathOf(task), intake, reason, t.now)
-	s.out.cancel(task.Attempt, reason)
 }
 
 // closeAttempt ends the task's attempt, which frees the memory that was booked for it.
@@ -334,6 +318,11 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 	t.SpareAt = ""
 	t.ClearBlocked()
 	s.PlaceAgain()
+	if a.Postponed {
+		t.Setbacks++
+		t.SpareAt = a.To
+		t.LastFailure = displaced
+	}
 	if a.CancelReason() != "" {
 		return
 	}
@@ -342,6 +331,13 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 		return
 	}
 	t.Failures++
+	path := health.Path{From: a.From, To: a.To}
+	didNotConverge := !report.DestinationFailed && a.HasReport() && report.Sent > 0
+	if didNotConverge {
+		t.Setbacks++
+	} else if report.DestinationFailed && report.Outcome == trace.Aborted {
+		s.health.NoteFailedMove(path, now)
+	}
 	if t.Failures >= maxFailures && t.Parent.byHand() {
 		t.SetState(TaskAborted, report.Reason)
 		return
@@ -355,9 +351,9 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 	case report.DestinationFailed && t.SpareAt != "":
 		delay = secondChanceDelay
 	case report.DestinationFailed && a.To != t.Within:
-		s.health.BackOffPath(health.Path{From: a.From, To: a.To}, "the last move to "+a.To+" failed: "+report.Reason, now)
+		s.health.BackOffPath(path, "the last move to "+a.To+" failed: "+report.Reason, now)
 		delay = 0 // there are other destinations to try
-	case !report.DestinationFailed && a.HasReport() && report.Sent > 0 && t.Failures > 1:
+	case didNotConverge && t.Failures > 1:
 		// One abort may be due to a burst. After two, either the profile is wrong or
 		// the move cannot share its path.
 		t.Profiled = false

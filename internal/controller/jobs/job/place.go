@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,13 +14,14 @@ import (
 type placer struct {
 	health        *health.Tracker
 	dueAt         time.Time // of the next routine placement
+	healthVersion int       // at the last placement
 	usesUnhealthy bool      // the last placement could not do without unhealthy hosts
 }
 
 // place finds destinations for the tasks that lack a good one. Now and then it checks the
 // others too, since free memory and link rates change. It reports whether it did either.
 func (p *placer) place(booked []*Task, t turn) bool {
-	urgent := false
+	urgent := p.healthVersion != p.health.Version()
 	for _, task := range booked {
 		if task.Attempt != nil {
 			continue
@@ -42,6 +44,7 @@ func (p *placer) place(booked []*Task, t turn) bool {
 			task.NotBefore = t.now.Add(reprofileDelay) // the VM may be in a burst
 		}
 	}
+	p.healthVersion = p.health.Version()
 	p.dueAt = t.now.Add(placementInterval)
 	return true
 }
@@ -56,45 +59,49 @@ func (p *placer) barred(task *Task, now time.Time) map[string]string {
 	return barred
 }
 
-// placePreferringHealthy avoids silent hosts, slow hosts and failed paths, unless that
-// leaves a VM with nowhere to go. Such trouble often passes, while a plan made around it
+// placePreferringHealthy avoids silent hosts and failed paths, unless that leaves a VM with no
+// host but a failing one. Such trouble often passes, while a plan made around it
 // could fill the other hosts in such a way that the last VMs never fit.
 func (p *placer) placePreferringHealthy(booked []*Task, t turn) []plan.Blocker {
 	moves := Moves(booked)
 	fallback := CloneWithoutBackoffs(booked)
 	p.usesUnhealthy = false
-	blockers := plan.Place(t.derated, moves)
-	if len(blockers) == 0 {
+	blockers := plan.Place(t.view.Fleet, moves)
+	endangered := countEndangered(t.view.Fleet, moves)
+	if len(blockers)+endangered == 0 {
 		return nil
 	}
 	recovered, anySilent := t.view.AssumeAnswering(func(host string) bool {
 		since, silent := t.view.SilentSince[host]
 		return !silent || t.now.Sub(since) < silentHostGrace
 	})
-	if !anySilent && p.health.AllHealthy() {
+	if !anySilent && !p.health.HasBackoffs() {
 		return blockers
 	}
 	fewer := plan.Place(recovered, fallback)
-	if len(fewer) >= len(blockers) {
+	if cmp.Or(len(fewer)-len(blockers), countEndangered(recovered, fallback)-endangered) >= 0 {
 		return blockers
 	}
-	p.useUnhealthy(booked, fallback, t)
+	p.useUnhealthy(booked, fallback)
 	for i, b := range fewer {
 		fewer[i].Transfer = moves[slices.Index(fallback, b.Transfer)]
 	}
 	return fewer
 }
 
-// useUnhealthy gives the tasks the destinations of their clones, and lifts the marks and
-// backoffs that stand in the way.
-func (p *placer) useUnhealthy(booked []*Task, clones []*plan.Transfer, t turn) {
-	p.usesUnhealthy = true
-	for _, m := range clones {
-		if m.Stage == plan.Queued && p.health.ClearSlow(m.To) {
-			unplace(booked, m.To)
-			t.derated[m.To] = t.view.Fleet[m.To]
+// countEndangered counts the queued moves to hosts that keep failing.
+func countEndangered(hosts plan.Fleet, moves []*plan.Transfer) (n int) {
+	for _, m := range moves {
+		if m.Stage == plan.Queued && m.To != "" && hosts[m.To].Health == plan.Failing {
+			n++
 		}
 	}
+	return n
+}
+
+// useUnhealthy gives the tasks the destinations of their clones, and lifts the backoffs that stand in the way.
+func (p *placer) useUnhealthy(booked []*Task, clones []*plan.Transfer) {
+	p.usesUnhealthy = true
 	for i, task := range booked {
 		task.TakePlanOf(clones[i])
 		if task.Attempt != nil {
@@ -107,23 +114,23 @@ func (p *placer) useUnhealthy(booked []*Task, clones []*plan.Transfer, t turn) {
 	}
 }
 
-// hasAlternative reports whether another host would take the task's VM, without some other
-// VM having to go to its present destination in exchange.
-func (p *placer) hasAlternative(task *Task, booked []*Task, t turn) bool {
+// alternative returns another host that would take the task's VM, without some other VM having to
+// go to its present destination in exchange. It returns nil if there is none.
+func (p *placer) alternative(task *Task, booked []*Task, t turn) *plan.Host {
 	i := slices.Index(booked, task)
 	if i < 0 {
-		return false
+		return nil
 	}
 	moves := plan.Clone(Moves(booked))
 	moves[i].Stage = plan.Queued
 	moves[i].Sent = 0
 	moves[i].Barred = p.barred(task, t.now)
 	moves[i].Barred[task.To] = "the host is slow"
-	plan.Place(t.derated, moves)
+	plan.Place(t.view.Fleet, moves)
 	for k, m := range moves {
 		if m.To == task.To && booked[k].To != task.To {
-			return false
+			return nil
 		}
 	}
-	return moves[i].To != ""
+	return t.view.Fleet[moves[i].To]
 }

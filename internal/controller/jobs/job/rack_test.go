@@ -6,11 +6,13 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
+	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
@@ -103,13 +105,22 @@ func (r *rack) drain(trouble func(*rack)) {
 		for _, vm := range slices.Sorted(maps.Keys(r.moves)) {
 			r.advance(r.moves[vm], now)
 		}
-		r.Reconcile(r.view(now), now)
-		for _, action := range r.TakeActions() {
+		for _, action := range r.reconcileWithProbes(func() *View { return r.view(now) }, now, r.probe) {
 			if start, ok := action.(StartMove); ok {
 				r.moves[start.Task.VM.Name] = &modelMove{task: start.Task, attempt: start.Attempt}
 			}
 		}
 	}
+}
+
+func (r *rack) probe(p health.Probe) fleet.Rate {
+	rate := p.Wanted
+	for link, limit := range r.linkRate {
+		if link == p.From || link == p.To || link == "uplink" && strings.Contains(p.From+p.To, "r0") {
+			rate = min(rate, max(limit, 1))
+		}
+	}
+	return rate
 }
 
 func (r *rack) view(now time.Time) *View {

@@ -23,10 +23,10 @@ import (
 func (s *State) Reconcile(v *View, now time.Time) (placed bool) {
 	s.reviewMaintenances(now)
 	s.showHolds(v)
-	s.clearSlowHosts(now)
-	t := turn{view: v, derated: s.health.Derate(v.Fleet), now: now}
+	t := turn{v, now}
 
 	// Learn what has happened.
+	s.reviewHealth(t)
 	s.NoteLeftPaused(v)
 	s.takeOverCopies(t)
 	s.reviewAttempts(t)
@@ -40,6 +40,7 @@ func (s *State) Reconcile(v *View, now time.Time) (placed bool) {
 	s.fetchMissingProfiles(booked, t)
 	placed = s.placer.place(booked, t)
 	s.shareLinks(booked, t)
+	s.examineHosts(t)
 	s.recordHolds(v)
 
 	s.running = slices.DeleteFunc(s.running, func(j *Job) bool { return s.endIfDone(j, booked, t) })
@@ -51,27 +52,7 @@ func (s *State) Reconcile(v *View, now time.Time) (placed bool) {
 // A turn is what all the steps of one call of Reconcile go by.
 type turn struct {
 	view *View
-	// derated is the view's fleet with the link rates that slow hosts seem to have. It
-	// serves to choose destinations and to share links, never to give anything up.
-	derated plan.Fleet
-	now     time.Time
-}
-
-// clearSlowHosts clears the marks that have expired, and those on hosts that some move
-// cannot avoid. A mark serves only to choose among hosts.
-func (s *State) clearSlowHosts(now time.Time) {
-	if len(s.health.SlowHosts()) == 0 {
-		return
-	}
-	cleared := s.health.ExpireSlow(now)
-	for _, t := range fleet.InOrder(s.nextTasks()) {
-		for _, host := range []string{t.From, t.Within} {
-			if s.health.ClearSlow(host) {
-				cleared = append(cleared, host)
-			}
-		}
-	}
-	s.unplaceMovesTo(cleared...)
+	now  time.Time
 }
 
 // updateJobs brings the jobs' deadlines up to date, and finds the VMs that drains have to move.
@@ -115,11 +96,13 @@ func (s *State) fetchMissingProfiles(booked []*Task, t turn) {
 // shareLinks starts moves and changes their shares of the links, as the schedule says.
 func (s *State) shareLinks(booked []*Task, t turn) {
 	byMove := ByMove(booked)
-	for _, grant := range plan.Schedule(t.derated, Moves(booked)) {
+	for _, grant := range plan.Schedule(t.view.Fleet, Moves(booked)) {
 		task := byMove[grant.Transfer]
 		if task.Attempt == nil {
-			if !s.mightPauseWithItsGroup(task) { // another of them may have started in this very loop
+			// Another of the task's group may have started in this very loop.
+			if !s.mightPauseWithItsGroup(task) && !s.awaitsProbe(task, grant.Path, t) {
 				s.startAttempt(task, grant, t.now)
+				task.toHealth = t.view.Fleet[task.To].Health
 			}
 			continue
 		}

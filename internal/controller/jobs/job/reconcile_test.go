@@ -29,6 +29,8 @@ type story struct {
 	vm    VM
 	job   *Job
 	task  *Task
+
+	probed map[string]fleet.Rate // what probes find, by destination; without it they cannot be made
 }
 
 func newState() *State {
@@ -86,9 +88,8 @@ func (s *story) view() *View {
 // turn lets time pass, reconciles, and sums up the actions that an agent or a watcher would notice.
 func (s *story) turn(after time.Duration) string {
 	s.now = s.now.Add(after)
-	s.Reconcile(s.view(), s.now)
 	var did []string
-	for _, action := range s.TakeActions() {
+	for _, action := range s.reconcileWithProbes(s.view, s.now, func(p health.Probe) fleet.Rate { return s.probed[p.To] }) {
 		switch a := action.(type) {
 		case StartMove:
 			s.vm.Move = a.Attempt.Move
@@ -115,6 +116,23 @@ func (s *story) turn(after time.Duration) string {
 		}
 	}
 	return strings.Join(slices.Compact(did), ", ")
+}
+
+// reconcileWithProbes answers each probe at once, and returns the other actions.
+func (s *State) reconcileWithProbes(view func() *View, now time.Time, measure func(health.Probe) fleet.Rate) (actions []Action) {
+	for probed := true; probed; {
+		probed = false
+		s.Reconcile(view(), now)
+		for _, action := range s.TakeActions() {
+			if p, ok := action.(ProbePath); ok {
+				s.RecordProbe(p.Probe, measure(p.Probe), now)
+				probed = true
+			} else {
+				actions = append(actions, action)
+			}
+		}
+	}
+	return actions
 }
 
 // sends has the source report that its first pass runs at that rate, for that long.
@@ -170,6 +188,19 @@ func TestStories(t *testing.T) {
 			s.hosts["r0h0"].Silent = true
 			vanishes(s)
 		}
+		probesFind = func(rate fleet.Rate) func(*story) {
+			return func(s *story) {
+				s.probed = map[string]fleet.Rate{"r0h0": 10 * fleet.Gbit, "r1h0": rate, "r2h0": 10 * fleet.Gbit}
+			}
+		}
+		crashes = func(host string, times int) func(*story) {
+			return func(s *story) {
+				for run := range times + 1 {
+					at := s.now.Add(time.Duration(run-times) * 10 * time.Second)
+					s.health.NotePoll(health.Poll{Host: host, Asked: at, Ended: at, Answered: true, Run: uint64(1 + run)})
+				}
+			}
+		}
 		bootedOn = func(host string) func(*story) { return func(s *story) { s.vm.Host = host } }
 	)
 	tests := []struct {
@@ -214,6 +245,16 @@ func TestStories(t *testing.T) {
 			}},
 			{change: crawls, want: "cancel"}, {change: aborts, want: "start to r3h0"},
 		}},
+		{"a probe finds a slow host before a VM does", drain(), []step{{change: probesFind(fleet.Gbit), want: "r1h0 is slow, start to r2h0"}}},
+		{"or confirms a crawl", drain(), []step{starts, {change: probesFind(fleet.Gbit)}, {change: crawls, want: "r1h0 is slow, cancel"}}},
+		{"a crawl to a host that probes find fast is given longer", drain(), []step{
+			starts, {change: probesFind(10 * fleet.Gbit)}, {change: crawls}, {change: crawls}, {change: crawls}, {change: crawls, want: "cancel"},
+		}},
+		{"a host that has crashed is avoided", drain(), []step{{change: crashes("r1h0", 1), want: "start to r2h0"}}},
+		{"unless the order names it", named(), []step{{change: crashes("r1h0", 3), want: "start to r1h0"}, {}}},
+		{"or the other is worse", drain(), []step{{change: func(s *story) { crashes("r2h0", 3)(s); s.now = s.now.Add(15 * time.Second); crashes("r1h0", 1)(s) }, want: "start to r1h0"}, {}}},
+		{"a copy outlasts one failure of its destination", drain(), []step{starts, {change: runsFast}, {change: crashes("r1h0", 1)}}},
+		{"but not two", drain(), []step{starts, {change: runsFast}, {change: crashes("r1h0", 2), want: "cancel"}, {change: aborts, want: "start to r2h0"}}},
 		{"a crawl to a named destination goes on", named(), []step{starts, {change: crawls}}},
 		{"another leader's move is taken over", named(), []step{{change: openMove("r1h0"), want: "attach to old"}, {}}},
 		{"a move that no job wants is cancelled", named(), []step{{change: openMove("r2h0"), want: "attach to old"}, {want: "cancel"}}},
@@ -286,10 +327,7 @@ func TestNoMoveIsGivenUpForWhatItsDestinationOnlySeemsToCarry(t *testing.T) {
 	s := newStory(&ferryv1.Order{Drain: "r0"})
 	delete(s.hosts, "r2h0")
 	s.health.MarkSlow("r1h0", fleet.Mbit, s.now)
-	v := s.view()
-	derated := s.health.Derate(v.Fleet)
-	plan.Place(derated, []*plan.Transfer{&s.task.Transfer})
-	if s.reviewWaitingTasks(turn{v, derated, s.now}); s.task.Over() || s.task.Cost().Time < time.Minute {
+	if did := s.turn(0); did != "start to r1h0" {
 		t.Errorf("the move is %s (%s), and forecast to take %v", s.task.State, s.task.Reason, s.task.Cost().Time)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
-	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
@@ -100,7 +99,9 @@ func (s *State) Start(j *Job, now time.Time) {
 	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(other *Job) bool { return other == j })
 	s.running = append(s.running, j)
-	s.unplaceMovesTo(s.health.SlowHosts()...) // admission has placed moves as if no host were slow
+	if !s.health.AllHealthy() {
+		s.PlaceAgain() // a host may have fallen sick since the job was planned
+	}
 }
 
 // Live returns the jobs that have not ended, with those that wait.
@@ -204,23 +205,4 @@ func (s *State) PlaceAgain() { s.placer.dueAt = time.Time{} }
 // Searching a full fleet can be slow, and must leave the loop time to share the links.
 func (s *State) PacePlacement(took time.Duration) {
 	s.placer.dueAt = s.placer.dueAt.Add(placementRestFactor * took)
-}
-
-// unplaceMovesTo takes away the destination of the moves that are queued for those hosts,
-// and with it the forecasts that were made for their links.
-func (s *State) unplaceMovesTo(hosts ...string) {
-	for _, host := range hosts {
-		s.PlaceAgain()
-		for _, j := range s.running {
-			unplace(j.Tasks, host)
-		}
-	}
-}
-
-func unplace(tasks []*Task, host string) {
-	for _, t := range tasks {
-		if t.To == host && t.Stage == plan.Queued && !t.Over() {
-			t.To = ""
-		}
-	}
 }

@@ -42,6 +42,8 @@ type Task struct {
 	lastObstacle string // why the latest attempt that met an incompatible host failed
 	wastedCopies int    // how many such attempts had sent memory
 
+	toHealth plan.Health // the worst at which its attempt's destination has been accepted
+
 	hasHome  bool // see State.recordHomes
 	hadMoved bool // its VM, by the record that an earlier leader left
 	forecast *ferryv1.Forecast

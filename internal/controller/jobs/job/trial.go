@@ -19,7 +19,7 @@ const busy plan.Kind = "busy"
 const shortWindow plan.Kind = "window"
 
 // A Trial is a new job planned beside those that are running. It goes by the link rates
-// that are configured, and ignores package health, whose findings expire sooner than a job ends.
+// that are configured, since measured ones change sooner than a job ends. It avoids sick hosts where it can.
 type Trial struct {
 	plan.Verdict // set by Plan
 
@@ -48,6 +48,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 	a.draft.Pace = pace
 	s.showHolds(v)
 	s.showDraft(v, a.draft)
+	s.health.ShowHealth(v.Fleet, now)
 	a.draft.excludeNewHosts(v)
 	running := s.Bookings(v)
 	t := &Trial{draft: a.draft, view: v, at: now, unmovable: s.conflicts(a.draft, v)}
@@ -252,8 +253,27 @@ func requeueIfClosed(hosts plan.Fleet, moves []*plan.Transfer) {
 }
 
 func (t *Trial) admit() {
+	clones, wanted := plan.Clone(t.clones), plan.Clone(t.wanted)
 	t.Verdict = plan.Admit(t.view.Fleet, t.clones, t.wanted)
+	if len(t.Blockers) > 0 {
+		t.admitDespiteHealth(clones, wanted)
+	}
 	t.blockedBySilentHost = t.awaitsReports || t.silentHostsWouldHelp()
+}
+
+// admitDespiteHealth plans again as if every host were sound, if that lifts a blocker: no job is refused
+// for the sake of avoiding a host. It takes copies of the trial's moves from before they were planned.
+func (t *Trial) admitDespiteHealth(clones, wanted []*plan.Transfer) {
+	sound, differs := t.view.assume(func(h *plan.Host) bool { return h.Health != plan.Sound && h.Open() }, func(h *plan.Host) { h.Health = plan.Sound })
+	if !differs || len(plan.Admit(sound, plan.Clone(clones), plan.Clone(wanted)).Blockers) >= len(t.Blockers) {
+		return
+	}
+	unplanned := slices.Concat(clones, wanted)
+	for i, m := range slices.Concat(t.clones, t.wanted) {
+		unplanned[i].Job = m.Job
+		*m = *unplanned[i]
+	}
+	t.Verdict = plan.Admit(sound, t.clones, t.wanted)
 }
 
 func (t *Trial) forecastDrain() {

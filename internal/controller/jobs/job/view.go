@@ -88,12 +88,17 @@ func (vm VM) unprovenCure() string {
 // AssumeAnswering returns the fleet as it would be if the silent hosts that are
 // expected back had answered. It reports whether there are any such hosts.
 func (v *View) AssumeAnswering(expectedBack func(host string) bool) (assumed plan.Fleet, differs bool) {
+	return v.assume(func(h *plan.Host) bool { return h.Silent && expectedBack(h.Name) }, func(h *plan.Host) { h.Silent = false })
+}
+
+// assume returns a fleet with edited copies of the hosts that match, and reports whether any do.
+func (v *View) assume(matches func(*plan.Host) bool, edit func(*plan.Host)) (assumed plan.Fleet, differs bool) {
 	assumed = maps.Clone(v.Fleet)
 	for name, h := range v.Fleet { // any order
-		if h.Silent && expectedBack(name) {
+		if matches(h) {
 			differs = true
 			assumed[name] = new(*h)
-			assumed[name].Silent = false
+			edit(assumed[name])
 		}
 	}
 	return assumed, differs

@@ -123,7 +123,8 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 		s.failIfStuck(task, TaskAborted, reason, t)
 		return
 	}
-	task.Held = !task.Profiled || task.Parent.windowInDoubt || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) || s.mightPauseWithItsGroup(task)
+	task.Held = !task.Profiled || task.Parent.windowInDoubt || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) ||
+		s.mightPauseWithItsGroup(task) || task.To != task.Within && s.health.IsInQuestion(task.To, t.now)
 	switch {
 	case !task.Blocked():
 	case task.To != "":
@@ -173,7 +174,7 @@ func (s *State) failIfStuck(task *Task, state TaskState, reason string, t turn) 
 // failIfTooLate gives up a task whose move could no longer end before its job's deadline.
 func (s *State) failIfTooLate(task *Task, now time.Time) {
 	needs := task.Cost().Time
-	if _, slow := s.health.SlowSince(task.To); task.Held || task.To == "" || slow {
+	if task.Held || task.To == "" {
 		needs = 0 // its forecast may still change
 	}
 	if task.Over() || task.Parent.Ahead || !now.Add(needs).After(task.Parent.Cutoff()) {

@@ -1,0 +1,28 @@
+package inventory
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/health"
+)
+
+// ReportPolls has the outcome of each poll passed to note, until ctx ends. Note may not block, nor call the inventory.
+func (inv *Inventory) ReportPolls(ctx context.Context, note func(health.Poll)) {
+	inv.pollWatcher.Store(&note)
+	context.AfterFunc(ctx, func() { inv.pollWatcher.CompareAndSwap(&note, nil) })
+}
+
+// reportPoll takes a nil response if the host has not answered. It needs the lock.
+func (inv *Inventory) reportPoll(h *host, asked time.Time, response *connect.Response[agentv1.StatusResponse]) {
+	p := health.Poll{Host: h.Name, Asked: asked, Ended: time.Now(), Held: h.Down || h.Cordoned && h.used == 0}
+	if response != nil {
+		p.Answered, p.Run, p.AfterStop = true, response.Msg.Run, response.Msg.AfterStop
+	}
+	if note := inv.pollWatcher.Load(); note != nil && h.Name != "" {
+		(*note)(p)
+	}
+}

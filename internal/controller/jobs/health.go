@@ -1,0 +1,91 @@
+package jobs
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/health"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+)
+
+// This file feeds package health with polls and probes, and keeps its records in the ledger.
+
+// healthPrefix begins the key of a host's record. A host that has not failed has none.
+const healthPrefix = "health/"
+
+// A pollQueue holds polls until the runner's lock is next taken.
+type pollQueue struct {
+	mu    sync.Mutex
+	polls []health.Poll
+}
+
+func (q *pollQueue) add(p health.Poll) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.polls = append(q.polls, p)
+}
+
+func (q *pollQueue) handTo(tracker *health.Tracker) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, p := range q.polls {
+		tracker.NotePoll(p)
+	}
+	q.polls = q.polls[:0]
+}
+
+// loadHealth skips a damaged record, which the host's next failure replaces.
+func (r *Runner) loadHealth() error {
+	documents, err := r.ledger.Documents(r.term, healthPrefix)
+	for _, d := range documents {
+		if record := (&ferryv1.HostHealth{}); proto.Unmarshal(d.Value, record) == nil {
+			r.health.Restore(strings.TrimPrefix(d.Key, healthPrefix), shifted(record, -ledger.Ahead(r.term)), time.Now())
+		}
+	}
+	return err
+}
+
+func (r *Runner) saveHealth() {
+	messages := map[string]proto.Message{}
+	r.with(func(_ *job.State, now time.Time) {
+		for host, record := range r.health.TakeChanged(now) {
+			messages[healthPrefix+host] = shifted(record, ledger.Ahead(r.term))
+		}
+	})
+	if len(messages) > 0 {
+		_ = await(r.term, r.term, r.records.put(messages)) // so that writes do not pile up while the store is down
+	}
+}
+
+// AddHealth gives each host its record of health, if it has one.
+func (r *Runner) AddHealth(hosts []*ferryv1.Host) []*ferryv1.Host {
+	r.with(func(_ *job.State, now time.Time) {
+		for _, h := range hosts {
+			h.Health = r.health.Describe(h.Name, now)
+		}
+	})
+	return hosts
+}
+
+func (r *Runner) probe(p health.Probe) {
+	ctx, cancel := context.WithTimeout(r.term, probeTimeout)
+	defer cancel()
+	var rate fleet.Rate
+	to, _ := r.fleet.Host(p.To)
+	if agent, err := r.fleet.Agent(p.From); err == nil {
+		request := &agentv1.MeasurePathRequest{To: p.To, Addr: to.Addr.String(), WantedRate: float64(p.Wanted)}
+		if answer, err := agent.MeasurePath(ctx, connect.NewRequest(request)); err == nil {
+			rate = fleet.Rate(answer.Msg.Rate)
+		}
+	}
+	r.update(func(s *job.State, now time.Time) { s.RecordProbe(p, rate, now) })
+}

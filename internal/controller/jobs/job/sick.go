@@ -1,0 +1,108 @@
+package job
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/controller/jobs/health"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file keeps moves away from hosts that are slow, or have failed lately.
+
+// ProbePath asks a host to probe its path to another: see State.RecordProbe.
+type ProbePath struct{ health.Probe }
+
+func (ProbePath) action() {}
+
+// reviewHealth shows the hosts' health and rates in the turn's view.
+func (s *State) reviewHealth(t turn) {
+	s.health.PardonSharedFailures(t.now)
+	s.health.ShowHealth(t.view.Fleet, t.now)
+	s.health.ShowRates(t.view.Fleet, t.now)
+}
+
+// examineHosts asks for the polls and probes that hosts in question are due for.
+func (s *State) examineHosts(t turn) {
+	for _, host := range s.health.WatchList(t.now) {
+		s.out.add(PollHost{host})
+	}
+	for _, probe := range s.health.WitnessProbes(t.view.Fleet, t.now) {
+		s.out.add(ProbePath{probe})
+	}
+}
+
+// awaitsProbe reports whether the task's destination has to be probed before its move begins, and
+// sees to that. A host that the order names is used whatever it carries.
+func (s *State) awaitsProbe(task *Task, path fleet.Rate, t turn) bool {
+	if task.To == task.Within {
+		return false
+	}
+	mayBegin, probe := s.health.MayBegin(t.view.Fleet[task.From], task.To, path, t.now)
+	if probe != nil {
+		s.out.add(ProbePath{*probe})
+	}
+	return !mayBegin
+}
+
+// RecordProbe takes in the answer to ProbePath. The rate is zero if there was none.
+func (s *State) RecordProbe(p health.Probe, rate fleet.Rate, now time.Time) {
+	wasSlow := s.health.IsSlow(p.Subject)
+	if s.health.NoteProbe(p, rate, now); !wasSlow && s.health.IsSlow(p.Subject) {
+		s.out.add(WarnOfSlowHost{p.Subject, fleet.Rate(s.health.Describe(p.Subject, now).MeasuredRate)})
+	}
+}
+
+// leaveIfSick cancels a move whose destination's health has become worse, if a healthier host would
+// take the VM. A single failure is not worth a copy that has begun, and slowness not one that is half done.
+func (s *State) leaveIfSick(task *Task, t turn) {
+	to := t.view.Fleet[task.To]
+	if to == nil || to.Health <= task.toHealth || task.To == task.Within || task.Stage == plan.Paused {
+		return
+	}
+	task.toHealth = to.Health
+	cost := task.Cost()
+	nothingToLose := task.Sent == 0 && !task.Prepared()
+	earlyAndSlow := s.health.IsSlow(task.To) && !task.Prepared() && float64(task.Sent) <= maxSentToLeaveSlowHost*float64(cost.Bytes())
+	hasTime := task.Parent.Ahead || cost.Path == 0 || cost.Path.Time(task.Profile().NonZero) < task.Parent.Cutoff().Sub(t.now)/2
+	if !nothingToLose && !earlyAndSlow && (to.Health != plan.Failing || !hasTime) {
+		return
+	}
+	if other := s.placer.alternative(task, s.Bookings(t.view).Tasks, t); other != nil && other.Health < to.Health {
+		s.out.cancel(task.Attempt, fmt.Sprintf("%s %s, so another destination is tried", task.To, s.health.Reason(task.To, t.now)))
+	}
+}
+
+// restartElsewhere cancels a move that crawls or does not begin, if another destination might do better.
+func (s *State) restartElsewhere(task *Task, t turn) {
+	if from := t.view.Fleet[task.From]; task.Stage != plan.Staging && from != nil && !s.health.ExamineCrawl(from, task.To, task.Cost().Path, t.now) {
+		return
+	}
+	if s.health.BlameSource(pathOf(task), t.now) {
+		return
+	}
+	if other := s.placer.alternative(task, s.Bookings(t.view).Tasks, t); other == nil || other.Health == plan.Failing && !task.crawlsPastDeadline(t.now) {
+		s.health.NoteNoAlternative(pathOf(task), t.now)
+		task.Attempt.RestartCrawl(t.now)
+		return
+	}
+	var intake fleet.Rate // of the destination, from all the moves that crawl to it
+	reason := fmt.Sprintf("%s and %s had not set the move up after %v; either may be overloaded, or waiting for the store",
+		task.From, task.To, t.now.Sub(task.Attempt.Started).Round(time.Second))
+	if task.Stage != plan.Staging {
+		for _, other := range fleet.InOrder(s.moving) {
+			if a := other.Attempt; a.Crawling() && a.To == task.To {
+				intake += a.CrawlRate(t.now)
+			}
+		}
+		reason = fmt.Sprintf("moves to %s ran at only %v; a link may be slow, or a host short of CPU", task.To, intake)
+	}
+	s.health.Suspect(pathOf(task), intake, reason, t.now)
+	s.out.cancel(task.Attempt, reason)
+}
+
+// crawlsPastDeadline reports whether the task's attempt would end too late at its present rate.
+func (t *Task) crawlsPastDeadline(now time.Time) bool {
+	return t.Attempt.CrawlRate(now).Time(t.Cost().Bytes()-t.Sent) > t.Parent.Cutoff().Sub(now)
+}

@@ -1,0 +1,68 @@
+# Sick hosts, and drains that degrade gracefully
+
+**Decision.** Each host has a record of its failures, and one on probation is chosen only when no sound host can take the VM in time. Measured
+rates decide the order of moves, and never their shares or whether a job is refused. This fixes bugs 165 and 172.
+
+**The problem.** An independent review found that Ferry survived a fault, but could not live with one that stays.
+
+- **Bug 165.** The controller knew only whether a host had answered its last poll. A flapping host is empty, so it looked like the best
+  destination. At 85a756e2, [sick-fleet](../scenarios/sick-fleet.yaml) made 45 attempts for 20 VMs, ended partial, lost 12,684 requests and
+  lost a VM with its new host. The judge excused those losses.
+- **Bug 172.** A VM that needs most of its path went first, reserved the configured rate, and did so again after each failure. With the uplink at
+  half its rate, four such VMs kept all 24 quiet ones of [hot-blocks-quiet](../scenarios/hot-blocks-quiet.yaml) from moving.
+- A move that took over a second to set up was cancelled as a crawl, and the network was blamed: 26 of 54 attempts on destinations that were short of CPU.
+
+## Probation
+
+| Question | Choice | Why not otherwise |
+| --- | --- | --- |
+| Where is the record? | One small document in the ledger for each host that has failed. | In the host's own record, every flap would wake all that watch hosts. The record can be recomputed, so a wiped store may forget it. |
+| Is a sick host barred? | No, it is ranked: sound, failed once or slow, failed again. A tight packing onto sound hosts is tried before any other host is used. | A bar would refuse drains after every rack-wide hiccup. Admission plans again without health if that lifts a blocker. |
+| What is "room"? | Memory, and links that can carry the VM within 90% of the deadline. | One sound host among 39 on probation would otherwise take a whole rack over one link. |
+| Crash or upgrade? | An agent that is told to stop leaves a note, and the next one reports it with a random number for its run. | A restart of 200 ms falls between two polls. A note for "running" would let a wiped host pass. |
+| Whose fault is silence? | Not the host's, if over half of the fleet or over 50 hosts fail within 1.5 s of it. | We considered requiring an answer from another host during the failed poll. A controller that is short of CPU passes that test. |
+| Does a failed move count? | Only once a second source has failed there, and both are sound. | A source that is cut off, or lies, would put every host that it tries on probation. |
+
+At 4,000 hosts each is polled only every 8 s. So a host that has failed or answered late once is polled ten times a second for a minute, up to 16 hosts at a time.
+
+A copy that has begun survives a first failure of its destination, and a spare there is still used, since one restart should not cost a large VM's copy. A second failure cancels it.
+
+## Slow paths
+
+**A small VM as a scout** was only considered. A destination may have been given only one large VM, and a small one can land on a slow host before any crawl is noticed.
+
+**A probe** sends 256 KiB to 1 MiB before the first move to a destination, and ends at the first burst that reaches a quarter of the path's rate. Only a slow path is
+probed for the whole 400 ms. In sick-fleet, the host at 50 Mbit was marked 0.86 to 0.89 s after the plan, in four runs, with no VM sent there.
+
+**What failed.** At first, a move that crawled had a third host probe its destination, and one slow result marked it. On a machine with a load of 250, every
+probe was slow: three sound hosts were marked in turn, 15 moves were cancelled, and the drain ended partial. A mark now takes two slow probes and a
+fast control, in which the witness probes the source. If the control is slow too, the move stays where it is.
+
+A host that is short of CPU can pass a probe. So a move that goes on crawling for 5 s still tries another destination, as it does at once if the agents are too old for probes.
+A move that is not set up gets 5 s, and its reason no longer names the network.
+
+## The order of moves
+
+Each report of a move is compared with what the schedule expected of it, and added to a gauge for each of its links. That costs four updates of a map.
+
+**Limiting shares to the measured rates** was considered and dropped. One slow move makes all four of its links look slow, and a schedule that believed it would
+never send enough to learn otherwise. A wrong order, by contrast, leaves no link idle.
+
+So a move has a standing, and gets what the better standings leave: in turn; needs more than its path carries; has failed to converge, or would; does not fit
+before the deadline; has failed twice. Only the last waits for other jobs too, since one failure may be a burst, and a move by hand should not then wait for a whole drain.
+
+**What failed.** The first version let hot passes run until they had sent 1.25 times their forecast, and trusted each profile about what would converge. Only 16 of the 24 quiet VMs moved:
+a first pass of 32 MiB is over before a rate is known, and three busy VMs held the link for 36 s. Now any move that needs more than its path carries waits, and
+hot passes give way once they have clearly cost more than they should, whatever the profile said. The destination keeps what was sent.
+
+## Results
+
+No VM was sent to a sick host in sick-fleet, and no request was lost. All 24 quiet VMs of hot-blocks-quiet moved.
+
+## Left open
+
+- A cut or a freeze of under a second is noticed only if a poll happens to meet it. The judge counts only failures of 2 s or more, and restarts.
+- A host that is cut off only from other hosts, or from tenants, has no record until moves to it fail.
+- A fast link that still carries 2 Gbit/s passes its probe, and is found by the first move, whatever its size.
+- Admission still goes by configured rates, so a drain can be accepted that the real links cannot finish.
+- The rates of links that are not marked slow are not handed to the next leader, which measures them again within a second of sending.
