@@ -111,6 +111,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Real hosts](real-hosts.md) | Tests run on emulated Debian hosts with systemd, KVM and NFS, and two commands check an operator's own. |
 | [A release that can be upgraded](releases.md) | Ferry ships as a package, and a record of the last release guards what running guests and older daemons rely on. |
 | [The stand-in](stand-in.md) | The lab's VM is a process whose threads avoid Go's scheduler. |
+| [Modelled hosts](modelled-hosts.md) | A large fleet is played by real agents whose VMs have no memory. |
 | [The lab's sandbox](lab-sandbox.md) | The whole lab runs inside namespaces, so that it cannot leak. |
 | [One interface to every machine](lab-machines.md) | The lab does the same things to this computer and to any other. |
 | [The lab's switches](lab-switches.md) | Switches route, and shape each link with `htb`. |
@@ -303,6 +304,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 188: SIGCONT overwrites QEMU's errno](bug-188-sigcont-overwrites-errno.md) | Fixed. |
 | [Bug 173: a control plane that is short of CPU loses its leader for good](bug-173-a-slow-control-plane.md) | Fixed. |
 | [Bug 176: after a plain restart of the store, one dead host blocks every start](recovery.md#bug-176) | Fixed. |
+| [Bug 179: ten racks stall the controller](bug-179-ten-racks-stall.md) | Open. |
+| [Bug 180: route 524,289 cannot be installed](bug-180-half-a-million-routes.md) | Open. |
 
 ## Writing an entry
 

@@ -37,12 +37,17 @@ type labFlags struct {
 	seed  uint64
 	scale float64
 	json  bool
+
+	modelled bool
 }
 
 func addLabFlags(cmd *cobra.Command) *labFlags {
 	f := &labFlags{cmd: cmd}
 	cmd.Flags().Uint64Var(&f.seed, "seed", 0, "for all that is drawn at random (default: the file's, or a new one)")
 	cmd.Flags().Float64Var(&f.scale, "scale", 1, "multiply link rates and dirty rates by `F`, and divide deadlines and step and fault times by it")
+	// --modelled plays a file that is too large for this machine, or shows the model's error on one that is not. It is
+	// off because four promises then go unchecked. See journal/modelled-hosts.md.
+	cmd.Flags().BoolVar(&f.modelled, "modelled", false, "model the hosts, whatever the file says: their VMs have no memory and no traffic")
 	// For why --json is off, and when to use it, see the same flag in operator.go.
 	cmd.Flags().BoolVar(&f.json, "json", false, "print the result as JSON, and no progress")
 	return f
@@ -51,6 +56,9 @@ func addLabFlags(cmd *cobra.Command) *labFlags {
 // config reads a scenario, and settles what the flags leave open.
 func (f *labFlags) config(path string) (lab.Config, error) {
 	s, err := scenario.Load(path)
+	if err == nil && f.modelled {
+		err = s.ModelHosts()
+	}
 	if err != nil {
 		return lab.Config{}, badInput(err)
 	}

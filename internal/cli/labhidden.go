@@ -3,11 +3,13 @@ package cli
 import (
 	"encoding/json"
 	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/internal/lab"
 	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/lab/modelled"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/simhosts"
 	"github.com/tallowmere/ferry/internal/lab/topology"
@@ -32,6 +34,8 @@ func init() {
 	hidden(simhosts.Verb, 0, func(cmd *cobra.Command, _ []string) error {
 		return simhosts.Serve(cmd.InOrStdin(), cmd.OutOrStdout())
 	})
+	// The argument names the rack, for whoever lists the processes.
+	hidden(modelled.Verb, 1, func(*cobra.Command, []string) error { return modelled.Serve(os.Stdin, os.Stdout) })
 	// The first process of a Linux guest.
 	hidden(linux.Verb, 1, func(_ *cobra.Command, args []string) error { return linux.Init(args[0]) })
 }

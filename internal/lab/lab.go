@@ -114,6 +114,9 @@ func Down(dir string) (wasUp bool, err error) {
 
 // prepare refuses what cannot work, and clears what an earlier lab has left.
 func prepare(c Config) (claim io.Closer, err error) {
+	if c.Scenario.Fleet.Modelled && len(c.Peers) > 1 {
+		return nil, UnfitError{errors.New("modelled hosts run on one machine; leave out --peers")}
+	}
 	if err := cmp.Or(doctor.Fit(), checkGuests(c.Scenario), c.layout().Needs().AwaitRoom()); err != nil {
 		return nil, UnfitError{err}
 	}
@@ -168,6 +171,9 @@ func Inside(ctx context.Context, dir string) error {
 		}
 	}
 	plan, printer := c.layout(), progress.New(c.Quiet)
+	if c.Scenario.Fleet.Modelled {
+		printer.Label = "(modelled) "
+	}
 	local, err := machine.NewLocal(plan, outside, fail)
 	if err != nil {
 		return err

@@ -32,16 +32,18 @@ func play(ctx context.Context, bed *testbed.Testbed, pagePath string) error {
 	if err := injector.Prepare(ctx); err != nil {
 		return err
 	}
-	fit.Warm(ctx, bed.Scenario)
-	clients, err := bed.StartClients(ctx, traffic.Plan(setup, bed.ProbeHosts))
-	if err != nil {
-		return err
+	var clients []*testbed.Port
+	if !bed.Scenario.Fleet.Modelled {
+		fit.Warm(ctx, bed.Scenario)
+		if clients, err = bed.StartClients(ctx, traffic.Plan(setup, bed.ProbeHosts)); err != nil {
+			return err
+		}
+		// Until the lab has told the probers that a move began, they probe its VM only
+		// every 10ms, and those gaps would count as the move's silence.
+		priority.SetLowLatency()
+		bed.Progress.Printf("every VM answers its clients")
 	}
 
-	// Until the lab has told the probers that a move began, they probe its VM only
-	// every 10ms, and those gaps would count as the move's silence.
-	priority.SetLowLatency()
-	bed.Progress.Printf("every VM answers its clients")
 	span := record.Span{Start: time.Now()}
 	stepping, stepsEnded := context.WithCancel(ctx)
 	injector.Start(ctx, stepping, span.Start)

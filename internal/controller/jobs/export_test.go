@@ -16,3 +16,6 @@ func (r *Runner) TakeForSlow(from, to string) {
 		r.health.ConfirmSuspects(health.Path{From: from, To: "another"}, fleet.Gbit, now)
 	})
 }
+
+// Listen is one call of Send, as a follower makes it.
+var Listen = listen

@@ -31,6 +31,10 @@ func Needs(s *scenario.Scenario, played bool) Resources {
 	need.Memory = fleet.Bytes(services+f.Racks*f.HostsPerRack)*perDaemon +
 		fleet.Bytes(services)*routes*perRouteRecord +
 		fleet.Bytes(f.Endpoints)*perTable(f)
+	if hosts := fleet.Bytes(f.Racks * f.HostsPerRack); f.Modelled {
+		need.Memory += hosts*(perModelledHost-perDaemon-perTable(f)) + fleet.Bytes(f.Racks)*(perModelledRack+perTable(f)) + fleet.Bytes(len(s.VMs()))*perModelledVM
+		return need
+	}
 	for _, vm := range s.VMs() {
 		need.add(vm.Group)
 	}

@@ -10,13 +10,16 @@ import (
 // These estimate what each thing in a lab takes, so that a scenario that cannot fit is
 // refused before it starts. They are round figures, and not exact measurements.
 const (
-	perDaemon      = 64 * fleet.MiB
-	perVM          = 16 * fleet.MiB  // its keeper and its hypervisor
-	perQEMU        = 128 * fleet.MiB // mostly translated code
-	perEndpoint    = 256 * fleet.KiB
-	perRouteCopy   = 30                // in each endpoint's table
-	perRouteRecord = 2 * fleet.KiB     // in each service that follows the ledger
-	writesPerCore  = 4000 * fleet.MBps // at the very most, while they are tracked
+	perDaemon       = 64 * fleet.MiB
+	perVM           = 16 * fleet.MiB  // its keeper and its hypervisor
+	perQEMU         = 128 * fleet.MiB // mostly translated code
+	perEndpoint     = 256 * fleet.KiB
+	perRouteCopy    = 30            // in each endpoint's table
+	perRouteRecord  = 2 * fleet.KiB // in each service that follows the ledger
+	perModelledRack = 16 * fleet.MiB
+	perModelledHost = fleet.MiB
+	perModelledVM   = 24 * fleet.KiB
+	writesPerCore   = 4000 * fleet.MBps // at the very most, while they are tracked
 )
 
 // AwaitRoom waits for as long as leastFreedPerPoll comes free in each

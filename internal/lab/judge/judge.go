@@ -9,6 +9,7 @@ package judge
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/lab/record"
@@ -31,26 +32,36 @@ type Options struct {
 
 // Judge gives the verdict on a run.
 func Judge(run *record.Run, options Options) *Report {
-	c := newChecker(run, options)
+	c, modelled := newChecker(run, options), run.Scenario.Fleet.Modelled
 
 	c.checkOneCopy()
-	c.checkDigests()
-	c.checkComparisons()
-	c.checkEveryCopyWasMoved()
-	c.checkCounters()
+	if !modelled {
+		c.checkDigests()
+		c.checkComparisons()
+		c.checkEveryCopyWasMoved()
+		c.checkCounters()
+	}
 	c.checkNeverLost()
 	c.checkSequences()
 	c.checkConvergence()
 	c.checkFinalTables()
-	c.checkSilence()
-	c.checkAnswersAtEnd()
-	c.checkLoss()
-	c.checkSlowdown()
+	if modelled {
+		for _, promise := range needRealVMs {
+			c.report.lower(promise, Unchecked)
+		}
+	} else {
+		c.checkSilence()
+		c.checkAnswersAtEnd()
+		c.checkLoss()
+		c.checkSlowdown()
+	}
 
 	c.checkSteps()
 	c.checkFaultsFired()
 	c.checkPlacement()
-	c.checkLinks()
+	if !modelled { // whose links are arithmetic
+		c.checkLinks()
+	}
 	for _, leak := range c.Leaks {
 		c.fail(Leaks, "%s", leak)
 	}
@@ -70,6 +81,9 @@ type checker struct {
 	// The control is measured and never judged: it is no tenant's.
 	control *vm
 
+	hostNames map[netip.Addr]string
+	visitors  map[string][]*vm // by host
+
 	moves   []*move // in order of their start
 	faults  []*fault
 	periods []period
@@ -81,14 +95,16 @@ type checker struct {
 
 func newChecker(run *record.Run, options Options) *checker {
 	c := &checker{
-		Run:     run,
-		options: options,
-		judged:  between(run.Span.Start, run.Span.End),
-		report:  newReport(run),
-		excused: map[excuseKey]*Excuse{},
+		Run:       run,
+		options:   options,
+		judged:    between(run.Span.Start, run.Span.End),
+		report:    newReport(run),
+		hostNames: namesByAddr(run),
+		excused:   map[excuseKey]*Excuse{},
 	}
 	c.gatherVMs()
 	c.gatherMoves()
+	c.visitors = c.visitorsByHost()
 	c.gatherFaults()
 	c.gatherTables()
 	c.gatherStalls()
@@ -125,7 +141,7 @@ func (c *checker) summarize() {
 	var silences, controls, convergences, unexcused []Millis
 	for _, m := range c.moves {
 		r.Moves = append(r.Moves, m.summary(c.judged.from))
-		if m.copied() {
+		if m.copied() && !r.Modelled {
 			silences = append(silences, millis(m.silence))
 			controls = append(controls, millis(m.controlSilence))
 			unexcused = append(unexcused, millis(m.unexcusedSilence))

@@ -55,9 +55,27 @@ func (c *checker) checkPausedAlone(m *move) {
 	}
 }
 
+// visitorsByHost lists the VMs that each host has run, or has been sent.
+func (c *checker) visitorsByHost() map[string][]*vm {
+	visitors := map[string][]*vm{}
+	for _, v := range c.vms {
+		hosts := map[string]bool{v.Host: true}
+		for _, m := range v.moves {
+			hosts[m.To] = true
+		}
+		for _, r := range v.runs {
+			hosts[r.copy.Host] = true
+		}
+		for host := range hosts {
+			visitors[host] = append(visitors[host], v)
+		}
+	}
+	return visitors
+}
+
 // memoryTaken counts the VMs on a host at an instant, and those on their way there.
 func (c *checker) memoryTaken(host string, at int64) (taken fleet.Bytes) {
-	for _, v := range c.vms {
+	for _, v := range c.visitors[host] {
 		arriving := slices.ContainsFunc(v.moves, func(m *move) bool { return m.To == host && m.copied() && m.staged().holds(at) })
 		if arriving || v.hostAt(at) == host && v.runningAt(at) {
 			taken += v.Memory

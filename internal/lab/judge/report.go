@@ -60,6 +60,11 @@ type Report struct {
 	Excuses   []*Excuse          `json:"excuses"`
 	Steps     []Step             `json:"steps"`
 
+	// Modelled means that the hosts were, and so is every figure. If they were too many to record,
+	// WatchedTables is of how many the judge has seen every route.
+	Modelled      bool `json:"modelled,omitzero"`
+	WatchedTables int  `json:"watched_tables,omitzero"`
+
 	// The spreads are of what was seen, whether or not a fault excuses it.
 	Silence        Spread  `json:"silence_ms"`
 	ControlSilence Spread  `json:"control_silence_ms"`
@@ -163,6 +168,7 @@ func newReport(run *record.Run) *Report {
 		Scenario:   run.Scenario.Name,
 		Seed:       run.Scenario.Seed,
 		Routes:     run.Routes,
+		Modelled:   run.Scenario.Fleet.Modelled,
 		ClockError: millis(run.ClockError),
 		Promises:   map[Check]Standing{},
 		Failures:   []Failure{},
@@ -172,7 +178,10 @@ func newReport(run *record.Run) *Report {
 		Moves:      []MoveReport{},
 		failed:     map[Check]int{},
 	}
-	for _, h := range run.Hosts {
+	if len(run.Unwatched) > 0 {
+		r.WatchedTables = len(run.Hosts)
+	}
+	for _, h := range run.AllHosts() {
 		if h.Rack != record.OwnRack {
 			r.Endpoints++
 		}

@@ -26,10 +26,11 @@ func (c *checker) gatherTables() {
 		endpoints[h.Addr] = i
 	}
 	for _, in := range c.Installs {
-		if i, ok := endpoints[in.Endpoint]; ok {
-			if v := vms[key{in.VNI, in.MAC}]; v != nil {
-				v.tables[i] = append(v.tables[i], in)
-			}
+		v := vms[key{in.VNI, in.MAC}]
+		if i, watched := endpoints[in.Endpoint]; v != nil && watched {
+			v.tables[i] = append(v.tables[i], in)
+		} else if v != nil && c.hostNames[in.Endpoint] != "" {
+			v.slowest = append(v.slowest, in)
 		}
 	}
 }
@@ -37,10 +38,6 @@ func (c *checker) gatherTables() {
 // checkSequences asks that each sequence of a VM name one host, and that no table
 // go back to an older one or hold one that was never issued.
 func (c *checker) checkSequences() {
-	names := map[netip.Addr]string{}
-	for _, h := range c.Hosts {
-		names[h.Addr] = h.Name
-	}
 	for _, v := range c.vms {
 		grants := c.grants(v)
 		for i, table := range v.tables {
@@ -48,7 +45,7 @@ func (c *checker) checkSequences() {
 				c.cannotCheck(SequenceOrder, "%s was never seen to have a route for %s", c.Hosts[i].Name, v.Name)
 				c.report.lower(Convergence, Unchecked)
 			}
-			c.checkTable(v, c.Hosts[i].Name, table, grants, names)
+			c.checkTable(v, c.Hosts[i].Name, table, grants, c.hostNames)
 		}
 	}
 }
@@ -151,11 +148,8 @@ func (c *checker) checkConvergenceOf(m *move, tables [][]record.Install) {
 	var slowestWait span
 	var missed []string
 	var overLimit []lateRoute
-	for i, table := range tables {
-		endpoint, installed := c.Hosts[i].Name, never
-		if len(table) > 0 {
-			installed = table[0].At
-		}
+	for _, arrival := range c.arrivals(m, tables) {
+		endpoint, installed := arrival.endpoint, arrival.at
 		// Any doubt about the clocks counts against the move.
 		wait := span{m.resumed, min(installed+int64(c.ClockError), c.judged.to)}
 		away := c.endpointExcuses(endpoint, wait)
@@ -168,9 +162,9 @@ func (c *checker) checkConvergenceOf(m *move, tables [][]record.Install) {
 			m.convergence, m.converged = max(m.convergence, span{m.resumed, installed + int64(c.ClockError)}.length()), true
 		}
 		switch {
-		case late > convergenceLimit && installed == never && len(m.vm.tables[i]) > 0:
+		case late > convergenceLimit && installed == never && arrival.hadRoute:
 			missed = append(missed, endpoint)
-		case late > worst && len(m.vm.tables[i]) > 0:
+		case late > worst && arrival.hadRoute:
 			worst, slowest, slowestWait = late, endpoint, wait
 		}
 		used = withoutPlanned(used)
@@ -196,7 +190,7 @@ func (c *checker) checkConvergenceOf(m *move, tables [][]record.Install) {
 // and a VM that the operator has recovered.
 func (c *checker) checkFinalTables() {
 	addrs := map[string]netip.Addr{}
-	for _, h := range c.Hosts {
+	for _, h := range c.AllHosts() {
 		addrs[h.Name] = h.Addr
 	}
 	emptied := make([]int64, len(c.Hosts))

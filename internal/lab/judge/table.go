@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -15,15 +16,21 @@ func (r *Report) Table() string {
 	var b strings.Builder
 	columns := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
 	for _, s := range r.Steps {
-		fmt.Fprintf(columns, "%s\t%s\t%s\n", s.Step, s.Outcome, s.figures())
+		fmt.Fprintf(columns, "%s\t%s\t%s\n", s.Step, s.Outcome, r.labelled(s.figures()))
 	}
 	columns.Flush()
 	b.WriteByte('\n')
 	for _, promise := range promises {
-		fmt.Fprintf(columns, "%s\t%s\t%s\n", strings.ReplaceAll(string(promise), "_", " "), r.Promises[promise], r.figures(promise))
+		fmt.Fprintf(columns, "%s\t%s\t%s\n", strings.ReplaceAll(string(promise), "_", " "), r.Promises[promise], r.labelled(r.figures(promise)))
 	}
 	columns.Flush()
 	b.WriteByte('\n')
+	if r.Modelled {
+		b.WriteString("the hosts were modelled: their VMs had no memory and no traffic\n")
+	}
+	if r.WatchedTables > 0 {
+		fmt.Fprintf(&b, "the tables of %d endpoints were checked; of the others, only the last in each rack to get a route was timed\n", r.WatchedTables)
+	}
 	if r.ClockError > 0 {
 		fmt.Fprintf(&b, "times from different machines agree to within %s\n", r.ClockError)
 	}
@@ -33,13 +40,21 @@ func (r *Report) Table() string {
 	r.writeExcuses(&b)
 	r.writeFailures(&b)
 	fmt.Fprintf(&b, "%s %s: %s, %s, %s; seed %d\n",
-		strings.ToUpper(r.Verdict), r.Scenario, show.Count(len(r.Moves), "move"), show.Count(r.Endpoints, "endpoint"), show.Count(r.Routes, "route"), r.Seed)
+		strings.ToUpper(r.Verdict), r.Scenario, r.labelled(show.Count(len(r.Moves), "move")), show.Count(r.Endpoints, "endpoint"), show.Count(r.Routes, "route"), r.Seed)
 
 	lines := strings.Split(b.String(), "\n")
 	for i := range lines {
 		lines[i] = strings.TrimRight(lines[i], " ")
 	}
 	return strings.Join(lines, "\n")
+}
+
+// labelled marks the figures of modelled hosts, so that no line passes for a measurement.
+func (r *Report) labelled(figures string) string {
+	if r.Modelled && figures != "" {
+		return figures + " (modelled)"
+	}
+	return figures
 }
 
 func (s Step) figures() string {
@@ -54,6 +69,9 @@ func (s Step) figures() string {
 }
 
 func (r *Report) figures(promise Check) string {
+	if r.Modelled && slices.Contains(needRealVMs, promise) {
+		return ""
+	}
 	switch p := r.Packets; promise {
 	case Convergence:
 		return r.Convergence.String()

@@ -18,6 +18,7 @@ type vm struct {
 	ledger        []record.Change // its record's history
 	conversations []conversation
 	tables        [][]record.Install // for each of the Hosts, in order
+	slowest       []record.Install   // of the Unwatched
 
 	// mayBeSilent is set by checkNeverLost for a VM that died with its host or is
 	// in doubt. No other VM may be silent at the end of the run.

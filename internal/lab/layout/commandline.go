@@ -80,7 +80,7 @@ func (l *Layout) ComparesMemory() bool {
 		}
 		total += g.Memory * fleet.Bytes(g.Count)
 	}
-	return total <= mostComparedMemory && len(l.Peers) <= 1
+	return total <= mostComparedMemory && len(l.Peers) <= 1 && !l.Scenario.Fleet.Modelled
 }
 
 // OperatorConfig is how a client reaches the lab's controllers.

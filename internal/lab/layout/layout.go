@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/modelled"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/simhosts"
@@ -58,6 +59,9 @@ type Node struct {
 	topology.Node
 	Role   pki.Role
 	memory fleet.Bytes // of a host
+
+	// A Modelled host runs in the node of its rack. The record lacks the table of an Unwatched one.
+	Modelled, Unwatched bool
 }
 
 // A Layout names every node and gives it an address.
@@ -68,9 +72,10 @@ type Layout struct {
 	Stores, Reflectors, Controllers []Node
 	Hosts                           []Node // the racks', then the lab's own
 	SimNodes                        []Node // each runs a share of the simulated hosts
+	ModelledRacks                   []Node // each runs the hosts of one rack, if those are modelled
 
 	ProbeHosts []string
-	ControlAt  string // the control VM's host; empty for a lab that only stays up
+	ControlAt  string // the control VM's host; empty for a lab that only stays up, or is modelled
 }
 
 // New plans a lab.
@@ -86,7 +91,7 @@ func New(c Config) *Layout {
 		SimNodes:    simNodes(f, len(machines.extras)),
 	}
 	l.Operator.Here = true
-	if c.Record != "" {
+	if c.Record != "" && !f.Modelled {
 		l.ControlAt, l.ProbeHosts = placeControl(s), probeHosts(s, len(machines.extras))
 	}
 	for r := range f.Racks {
@@ -99,6 +104,9 @@ func New(c Config) *Layout {
 	}
 	if l.ControlAt == ControlHost {
 		l.addHost(ControlHost, "", addr(0, 6, 0), f.HostLink, 0)
+	}
+	if f.Modelled {
+		l.modelHosts()
 	}
 	l.assignMachines(machines)
 	return l
@@ -116,7 +124,7 @@ func (l *Layout) addHost(name, rack string, addr netip.Addr, link fleet.Rate, me
 	if name == l.ControlAt {
 		memory += ControlMemory // so that the scenario's VMs have all that it gave them
 	}
-	l.Hosts = append(l.Hosts, Node{topology.Node{Name: name, Rack: rack, Addr: addr, Link: link}, pki.Host, memory})
+	l.Hosts = append(l.Hosts, Node{Node: topology.Node{Name: name, Rack: rack, Addr: addr, Link: link}, Role: pki.Host, memory: memory})
 }
 
 func addr(rack, subnet, i int) netip.Addr {
@@ -161,6 +169,9 @@ func (l *Layout) HostRecord(n Node) fleet.Host {
 	h := fleet.Host{Name: n.Name, Rack: cmp.Or(n.Rack, record.OwnRack), Addr: n.Addr, Memory: n.memory, Link: n.Link}
 	if n.Rack != "" {
 		h.Uplink = l.Scenario.Fleet.RackUplink
+	}
+	if n.Modelled {
+		h.VCPUs = modelled.VCPUs
 	}
 	return h
 }

@@ -18,6 +18,12 @@ const (
 	// ObserverSocket is where agents report their moves' phases.
 	ObserverSocket = sandbox.RunDir + "/observer"
 
+	// ModelledLinks is the file of modelled.Links.
+	ModelledLinks = sandbox.RunDir + "/links"
+
+	// ModelledRoutes is the file of modelled.FirstRoutes.
+	ModelledRoutes = sandbox.RunDir + "/routes"
+
 	// PeerKeys lets another EVPN speaker be tried in the lab's own namespace.
 	PeerKeys = sandbox.RunDir + "/peer-keys.yaml"
 )
@@ -25,11 +31,19 @@ const (
 // AuthorityDir holds the lab's certificate authority.
 func (l *Layout) AuthorityDir() string { return filepath.Join(l.Dir, NodesDir, "authority") }
 
+// nodeDir is in memory for a modelled host, since one real disk could not sync for thousands.
+func (l *Layout) nodeDir(n Node) string {
+	if n.Modelled {
+		return filepath.Join(sandbox.RunDir, NodesDir, n.Name)
+	}
+	return filepath.Join(l.Dir, NodesDir, n.Name)
+}
+
 // CertsDir is apart from a node's disk, so that its certificates survive a wipe.
-func (l *Layout) CertsDir(n Node) string { return filepath.Join(l.Dir, NodesDir, n.Name, "certs") }
+func (l *Layout) CertsDir(n Node) string { return filepath.Join(l.nodeDir(n), "certs") }
 
 // DiskDir is a node's disk.
-func (l *Layout) DiskDir(n Node) string { return filepath.Join(l.Dir, NodesDir, n.Name, "disk") }
+func (l *Layout) DiskDir(n Node) string { return filepath.Join(l.nodeDir(n), "disk") }
 
 // LogFile has the output of a node's daemon, or of the lab itself.
 func (l *Layout) LogFile(name string) string { return filepath.Join(l.Dir, LogsDir, name+".log") }

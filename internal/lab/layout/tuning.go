@@ -14,3 +14,7 @@ const (
 // mostComparedMemory bounds the VMs of a run whose memories the lab compares. That takes
 // about half a second of a core for each GiB that is moved.
 const mostComparedMemory = 512 * fleet.MiB
+
+// mostWatchedRoutes bounds the modelled hosts whose tables are recorded, times the VMs. The judge
+// needs about 250 bytes for each.
+const mostWatchedRoutes = 2_000_000

@@ -31,19 +31,23 @@ type port struct {
 }
 
 func (n *node) Status(ctx context.Context) (*agentv1.StatusResponse, error) {
+	n.mu.Lock()
+	ns, serving := n.ns, n.serving()
+	n.mu.Unlock()
+	return n.askStatus(ctx, serving, ns.DialContext)
+}
+
+func (n *node) askStatus(ctx context.Context, serving bool, dial daemon.Dial) (*agentv1.StatusResponse, error) {
 	asker, err := n.machine.authority.Identity(pki.Controller, "lab") // agents answer only controllers
 	if err != nil {
 		return nil, err
 	}
-	n.mu.Lock()
-	ns, serving := n.ns, n.serving()
-	n.mu.Unlock()
 	if !serving {
 		return nil, fmt.Errorf("the agent of %s is not running", n.Name)
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	web := daemon.ClientVia(ns.DialContext, asker, pki.Host, n.Name)
+	web := daemon.ClientVia(dial, asker, pki.Host, n.Name)
 	defer web.CloseIdleConnections()
 	agent := agentv1.NewAgentServiceClient(web, daemon.URL(n.Addr, fleet.AgentPort))
 	answer, err := agent.Status(ctx, connect.NewRequest(&agentv1.StatusRequest{}))

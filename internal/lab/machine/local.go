@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/lab/modelled"
 	"github.com/tallowmere/ferry/internal/lab/pathprobe"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
@@ -46,6 +47,11 @@ type Local struct {
 	nodes     map[string]*node
 	image     linux.Image
 
+	// These are empty unless the hosts are modelled.
+	racks    []*modelledRack
+	modelled map[string]*modelledHost
+	links    *modelled.Links
+
 	simHosts *simhosts.Group // nil if the machine has none
 	fillers  int             // VMs of all the simulated hosts
 	clients  traffic.Group
@@ -58,7 +64,7 @@ type Local struct {
 // NewLocal starts the machine's record, if the lab is to have one. It calls fail if
 // the lab cannot go on, as when a daemon ends by itself.
 func NewLocal(l *layout.Layout, outside *topology.Namespace, fail func(error)) (m *Local, err error) {
-	m = &Local{layout: l, outside: outside, fail: fail, nodes: map[string]*node{}}
+	m = &Local{layout: l, outside: outside, fail: fail, nodes: map[string]*node{}, modelled: map[string]*modelledHost{}}
 	if err := os.MkdirAll(filepath.Join(l.Dir, layout.LogsDir), 0o755); err != nil || l.Record == "" {
 		return m, err
 	}
@@ -78,6 +84,7 @@ func (m *Local) Build(authority *pki.Authority) error {
 	for _, n := range m.layout.Here(m.layout.Daemons()) {
 		m.nodes[n.Name] = &node{Node: n, machine: m, faults: map[scenario.FaultKind]int{}, ports: map[string]*port{}}
 	}
+	m.addModelledHosts()
 	return cmp.Or(m.buildNetwork(), m.buildGuest(), m.issueCertificates())
 }
 
@@ -89,9 +96,11 @@ func (m *Local) buildNetwork() (err error) {
 		Switch:   func(name string) *exec.Cmd { return sandbox.Self(topology.SwitchVerb, name) },
 	}
 	for _, rack := range l.Scenario.Fleet.RackNames() {
-		plan.Racks = append(plan.Racks, topology.Rack{Name: rack, Uplink: l.Scenario.Fleet.RackUplink})
+		if !l.Scenario.Fleet.Modelled {
+			plan.Racks = append(plan.Racks, topology.Rack{Name: rack, Uplink: l.Scenario.Fleet.RackUplink})
+		}
 	}
-	for _, n := range slices.Concat([]layout.Node{l.Operator}, l.SimNodes, l.Daemons()) {
+	for _, n := range slices.Concat([]layout.Node{l.Operator}, l.SimNodes, l.ModelledRacks, realOnes(l.Daemons())) {
 		plan.Nodes = append(plan.Nodes, n.Node)
 	}
 	if m.net, err = topology.Build(plan); err != nil {
@@ -120,7 +129,7 @@ func (m *Local) issueCertificates() error {
 	if err := os.WriteFile(layout.PeerKeys, fmt.Appendf(nil, "%s: lab\n", l.Operator.Addr), 0o600); err != nil {
 		return err
 	}
-	return wait.Each(l.Here(append(l.Daemons(), l.Operator)), func(n layout.Node) error {
+	return wait.Each(l.Here(append(realOnes(l.Daemons()), l.Operator)), func(n layout.Node) error {
 		if n.Role == pki.Controller { // it signs permits
 			if err := m.authority.Save(l.CertsDir(n)); err != nil {
 				return err
@@ -152,15 +161,23 @@ func (m *Local) GuestImage() linux.Image { return m.image }
 
 // Node returns nil if the node is not on this machine.
 func (m *Local) Node(name string) Node {
+	if h := m.modelled[name]; h != nil {
+		return h
+	}
 	if n := m.nodes[name]; n != nil {
 		return n
 	}
 	return nil
 }
 
-// hosts lists the machine's nodes that run an agent.
+// realOnes leaves out the modelled hosts.
+func realOnes(nodes []layout.Node) []layout.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n layout.Node) bool { return n.Modelled })
+}
+
+// hosts lists the machine's nodes that run an agent on a real kernel.
 func (m *Local) hosts() (hosts []*node) {
-	for _, n := range m.layout.Here(m.layout.Hosts) {
+	for _, n := range m.layout.Here(realOnes(m.layout.Hosts)) {
 		hosts = append(hosts, m.nodes[n.Name])
 	}
 	return hosts
@@ -172,9 +189,27 @@ func (m *Local) SplitUplinks() []topology.Split { return m.net.Splits() }
 // The methods below are those of a Network.
 
 func (m *Local) Cut(from, to []string) (func() error, error) { return m.net.Cut(from, to) }
-func (m *Local) Slow(link string, rate fleet.Rate) error     { return m.net.Slow(link, rate) }
-func (m *Local) PowerOffSwitch(rack string) error            { return m.net.PowerOff(rack) }
-func (m *Local) ReadLinks() ([]topology.Reading, error)      { return m.net.Read() }
+
+func (m *Local) Slow(link string, rate fleet.Rate) error {
+	if m.links != nil && m.links.Slow(link, rate) {
+		return nil
+	}
+	return m.net.Slow(link, rate)
+}
+
+func (m *Local) PowerOffSwitch(rack string) error {
+	if m.links != nil {
+		return nil // a modelled rack has no switch, and each of its hosts is silent by now
+	}
+	return m.net.PowerOff(rack)
+}
+
+func (m *Local) ReadLinks() ([]topology.Reading, error) {
+	if m.links != nil {
+		return m.links.Read(), nil
+	}
+	return m.net.Read()
+}
 
 func (m *Local) ReadUplink(d topology.Direction) (topology.Usage, error) { return m.net.Used(d) }
 

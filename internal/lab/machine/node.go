@@ -68,8 +68,16 @@ func (n *node) BeginFault(kind scenario.FaultKind) error {
 	n.faults[kind]++
 	err := n.reconcile()
 	n.noteInLog(string(kind))
-	if err != nil || kind != scenario.Wipe && kind != scenario.Rewind {
+	if err != nil {
 		return err
+	}
+	return n.spoilDisk(kind)
+}
+
+// spoilDisk does to the disk what a fault does, if anything.
+func (n *node) spoilDisk(kind scenario.FaultKind) error {
+	if kind != scenario.Wipe && kind != scenario.Rewind {
+		return nil
 	}
 	if err := os.RemoveAll(n.disk()); err != nil || kind == scenario.Wipe {
 		return err

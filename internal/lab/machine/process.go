@@ -111,8 +111,10 @@ func (n *node) noteInLog(what string) {
 	}
 }
 
-func (n *node) LogTail() string {
-	path := n.machine.layout.LogFile(n.Name)
+func (n *node) LogTail() string { return n.machine.logTail(n.Name) }
+
+func (m *Local) logTail(name string) string {
+	path := m.layout.LogFile(name)
 	text, _ := os.ReadFile(path)
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
 	return fmt.Sprintf("\n  %s ends:\n    %s", path, strings.Join(lines[max(0, len(lines)-logTailLines):], "\n    "))

@@ -67,6 +67,9 @@ func (m *Local) probePaths(ctx context.Context) error {
 // watchTables records the routes of vms in every host's kernel, and in the new
 // kernel of a host that reboots.
 func (m *Local) watchTables(ctx context.Context, vms []fleet.VM) (err error) {
+	if len(m.hosts()) == 0 {
+		vms = nil // there is no table to look them up in
+	}
 	if m.tables, err = tables.Watch(m.layout.Record, vms); err != nil {
 		return err
 	}
@@ -144,6 +147,11 @@ func (m *Local) EndRecording() error {
 	}
 	for _, host := range m.hosts() {
 		err = cmp.Or(err, copyTree(record.WitnessDir(m.layout.Record, host.Name), host.WitnessDir()))
+	}
+	for _, rack := range m.racks {
+		gates, incomplete := rack.EndRecording()
+		m.log.Add(record.Entry{Gates: &gates})
+		err = cmp.Or(err, incomplete)
 	}
 	return cmp.Or(err, m.log.Close())
 }

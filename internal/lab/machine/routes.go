@@ -53,6 +53,11 @@ func (m *Local) AwaitRoutes(ctx context.Context, vms []fleet.VM) error {
 			return err
 		}
 	}
+	for _, rack := range m.racks {
+		if err := wait.Until(ctx, func() error { return rack.CheckRoutes(len(vms) + m.fillers) }); err != nil {
+			return err
+		}
+	}
 	return m.AwaitKernelRoutes(ctx, vms)
 }
 

@@ -11,6 +11,9 @@ const (
 	// statusTimeout bounds an agent's answer to Status.
 	statusTimeout = 3 * time.Second
 
+	// modelledHostsAskedAtOnce keeps thousands of such requests from timing each other out.
+	modelledHostsAskedAtOnce = 16
+
 	// vmAnswerTimeout bounds one request of AskVM, whose callers ask again.
 	vmAnswerTimeout = 250 * time.Millisecond
 

@@ -17,6 +17,9 @@ import (
 // A Printer writes to standard error. Steps and faults overlap, so it is safe for
 // concurrent use.
 type Printer struct {
+	// Label follows the time of each message. Set it before the first.
+	Label string
+
 	began time.Time
 
 	mu    sync.Mutex
@@ -39,7 +42,7 @@ func (p *Printer) Printf(format string, args ...any) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.switchTo(nil)
-	fmt.Fprintf(p.out, "%6.1fs  %s\n", time.Since(p.began).Seconds(), text)
+	fmt.Fprintf(p.out, "%6.1fs  %s%s\n", time.Since(p.began).Seconds(), p.Label, text)
 }
 
 // Meter returns a function that shows one job as it goes.

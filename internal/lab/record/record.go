@@ -13,11 +13,13 @@ package record
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
 // An Entry is one line of the log. Exactly one of its fields is set.
@@ -34,6 +36,7 @@ type Entry struct {
 	Status *Status      `json:"status,omitzero"`
 
 	Blackout   *Blackout   `json:"blackout,omitzero"`
+	Gates      *Gates      `json:"gates,omitzero"`
 	Comparison *Comparison `json:"comparison,omitzero"`
 	Stall      *Stall      `json:"stall,omitzero"`
 	Delay      *Delay      `json:"delay,omitzero"`
@@ -50,11 +53,14 @@ const OwnRack = "lab"
 type Setup struct {
 	Scenario *scenario.Scenario `json:"scenario"` // as played: scaled, and with this run's Seed
 
-	// Hosts are all the tunnel endpoints, those that run no VMs too.
-	Hosts      []fleet.Host `json:"hosts"`
-	Reflectors []string     `json:"reflectors"`
-	Stores     []string     `json:"stores"`
-	Routes     int          `json:"routes"` // in the fabric, as counted
+	// Hosts are the tunnel endpoints, those that run no VMs too. In a large modelled fleet most are
+	// Unwatched instead: of those, the record has only the last in each rack to install a route.
+	Hosts     []fleet.Host `json:"hosts"`
+	Unwatched []fleet.Host `json:"unwatched,omitzero"`
+
+	Reflectors []string `json:"reflectors"`
+	Stores     []string `json:"stores"`
+	Routes     int      `json:"routes"` // in the fabric, as counted
 
 	// Followers is how many other machines played the run. They are parts 1 and up.
 	Followers int `json:"followers,omitzero"`
@@ -70,6 +76,15 @@ type Setup struct {
 	// VMs are the scenario's, and the control.
 	VMs     []fleet.VM `json:"vms"`
 	Control string     `json:"control"` // the VM that never moves
+}
+
+// AllHosts lists every tunnel endpoint.
+func (s *Setup) AllHosts() []fleet.Host { return slices.Concat(s.Hosts, s.Unwatched) }
+
+// Gates is what the keepers of some modelled hosts have witnessed.
+type Gates struct {
+	Witnesses []Witness         `json:"witnesses"`
+	Releases  []witness.Release `json:"releases"`
 }
 
 // A Clock relates this machine's clock to that of the machine that logs the

@@ -52,6 +52,14 @@ func (l *Log) Add(e Entry) {
 	l.out.write(append(line, '\n'))
 }
 
+// AwaitRoom returns once what has been added is on its way to the disk. Call it after an entry that
+// may be larger than all that the log lets collect.
+func (l *Log) AwaitRoom() {
+	for l.out.hasPending() {
+		time.Sleep(spoolInterval)
+	}
+}
+
 // Close ends the log.
 func (l *Log) Close() error { return l.out.close() }
 
@@ -94,6 +102,12 @@ func (s *spool) write(b []byte) {
 		}
 		s.pending = append(s.pending, b...)
 	}
+}
+
+func (s *spool) hasPending() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.pending) > 0
 }
 
 func (s *spool) drain() {

@@ -18,13 +18,16 @@ func (r *Recorder) watchLedger(ctx context.Context) (routes int, err error) {
 	r.mirror = r.bed.Ledger.Mirror(func(u ledger.Update) {
 		r.logChanges(u)
 		select {
-		case counted <- len(u.VMs) - 1:
+		case counted <- len(u.VMs):
 		default:
 		}
 	})
 	go r.mirror.Run(ctx)
 	select {
 	case routes = <-counted:
+		if r.bed.ControlAt != "" {
+			routes--
+		}
 		return routes, nil
 	case <-ctx.Done():
 		return 0, ctx.Err()
@@ -34,19 +37,20 @@ func (r *Recorder) watchLedger(ctx context.Context) (routes int, err error) {
 func (r *Recorder) logChanges(u ledger.Update) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now, gone := time.Now(), u.DeletedVMs
+	now, gone, listed := time.Now(), u.DeletedVMs, map[string]bool{}
 	if u.Reset {
 		gone = slices.Collect(maps.Keys(r.vms))
 	}
 	for _, vm := range u.VMs {
-		if _, ours := r.vms[vm.Name]; ours {
+		listed[vm.Name] = true
+		if old, ours := r.vms[vm.Name]; ours && (vm != old || r.followsLedger) {
 			r.vms[vm.Name] = vm
 			r.Add(record.Entry{Ledger: &record.Change{At: now, VM: vm}})
-			gone = slices.DeleteFunc(gone, func(name string) bool { return name == vm.Name })
 		}
 	}
+	r.followsLedger = true
 	for _, name := range gone {
-		if vm, ours := r.vms[name]; ours {
+		if vm, ours := r.vms[name]; ours && !listed[name] {
 			r.Add(record.Entry{Ledger: &record.Change{At: now, VM: vm, Deleted: true}})
 		}
 	}

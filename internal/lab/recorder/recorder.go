@@ -35,6 +35,8 @@ type Recorder struct {
 	events    map[string]trace.Event // by VM: the latest
 	checked   map[string]bool        // by move: its source has made the whole-memory check
 	lastEvent time.Time
+
+	followsLedger bool // its first update has come, which mostly repeats the Setup
 }
 
 // New returns a Recorder for a testbed that has booted.
@@ -56,7 +58,11 @@ func (r *Recorder) Begin(ctx context.Context, atPhase func(trace.Event)) (setup 
 		ComparesMemory: bed.ComparesMemory(),
 	}
 	for _, n := range bed.Hosts {
-		setup.Hosts = append(setup.Hosts, bed.HostRecord(n))
+		if n.Unwatched {
+			setup.Unwatched = append(setup.Unwatched, bed.HostRecord(n))
+		} else {
+			setup.Hosts = append(setup.Hosts, bed.HostRecord(n))
+		}
 	}
 	if setup.Followers > 0 {
 		setup.Parts = bed.PartsOfNodes()
@@ -66,6 +72,7 @@ func (r *Recorder) Begin(ctx context.Context, atPhase func(trace.Event)) (setup 
 		return setup, err
 	}
 	r.Add(record.Entry{Setup: &setup})
+	r.AwaitRoom()
 	go func() {
 		for wait.For(ctx, linkInterval) {
 			r.logLinks(false)

@@ -53,6 +53,12 @@ func (s *Scenario) complete(fleetLine int) error {
 	return nil
 }
 
+// ModelHosts is as if the file had said `modelled: true`.
+func (s *Scenario) ModelHosts() error {
+	s.Fleet.Modelled = true
+	return s.complete(0) // the fleet's own line has passed already
+}
+
 func (f *Fleet) complete(vms int) error {
 	hosts := f.Racks * f.HostsPerRack
 	f.RackUplink = cmp.Or(f.RackUplink, f.HostLink*fleet.Rate(f.HostsPerRack))

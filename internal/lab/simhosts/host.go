@@ -94,7 +94,7 @@ func (h *simHost) inject(fault Fault) {
 
 // Install records r, if it is of a VM that can move.
 func (h *simHost) Install(r location.Route) error {
-	if h.installs == nil || isFiller(r.MAC) {
+	if h.installs == nil || IsFiller(r.MAC) {
 		return nil
 	}
 	h.stuck.Lock()

@@ -64,7 +64,8 @@ func Fillers(hosts []fleet.Host, n int, incarnation string) []fleet.VM {
 	return vms
 }
 
-func isFiller(mac fleet.MAC) bool { return string(mac[:len(fillerPrefix)]) == fillerPrefix }
+// IsFiller reports whether a MAC is that of one of the Fillers.
+func IsFiller(mac fleet.MAC) bool { return string(mac[:len(fillerPrefix)]) == fillerPrefix }
 
 func nth(block netip.Prefix, n int) netip.Addr {
 	first := block.Addr().As4()

@@ -189,7 +189,7 @@ func (b *Testbed) restorePort(ctx context.Context, p *Port) {
 		records := []fleet.VM{p.record}
 		records[0].Sequence += tombstone.Sequence
 		records[0].Incarnation = entry.Incarnation
-		if err := b.permitToRun(records); err != nil {
+		if err := b.sign(records); err != nil {
 			return err
 		}
 		return b.Ledger.Create(ctx, records...)

@@ -67,6 +67,9 @@ func (b *Testbed) Boot(ctx context.Context) error {
 	if err := b.registerSimHosts(ctx); err != nil {
 		return err
 	}
+	if f.Modelled {
+		return b.bootModelled(ctx)
+	}
 	if err := b.StartDaemons(ctx, slices.Concat(b.Reflectors, b.Controllers, b.Hosts)); err != nil {
 		return err
 	}
@@ -172,7 +175,7 @@ func (b *Testbed) registerSimHosts(ctx context.Context) error {
 	}
 	var fillers []fleet.VM
 	b.SimHosts, fillers = b.SimHostRecords(incarnation)
-	if err := b.permitToRun(fillers); err != nil {
+	if err := b.sign(fillers); err != nil {
 		return err
 	}
 	if err := b.Ledger.RegisterHost(registering, b.SimHosts...); err != nil {
@@ -185,14 +188,17 @@ func (b *Testbed) registerSimHosts(ctx context.Context) error {
 	return nil
 }
 
-// permitToRun signs a permit for each VM, so that its record is as large as a real one.
-func (b *Testbed) permitToRun(vms []fleet.VM) error {
+// sign signs each VM's permit and any policy, as a controller does for a VM that it creates.
+func (b *Testbed) sign(vms []fleet.VM) error {
 	authority, err := pki.LoadAuthority(b.AuthorityDir())
 	if err != nil {
 		return err
 	}
 	wait.Do(slices.Collect(slices.Chunk(vms, permitsPerGoroutine)), func(some []fleet.VM) {
 		for i := range some {
+			if some[i].Policy != (fleet.Policy{}) {
+				some[i].Spec = authority.SignSettings(some[i].Spec)
+			}
 			some[i].Permit = authority.PermitToRun(some[i])
 		}
 	})

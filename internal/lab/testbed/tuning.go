@@ -18,6 +18,12 @@ const (
 	// guestCheckInterval is how often the lab asks whether a booting guest has died.
 	guestCheckInterval = time.Second
 
+	// modelledHostsStartedAtOnce is few enough that their handshakes do not time out on a small machine.
+	modelledHostsStartedAtOnce = 200
+
+	// reportsPollInterval is how often the lab asks whether the controller has heard from them all.
+	reportsPollInterval = time.Second
+
 	// permitsPerGoroutine take about a quarter of a second to sign.
 	permitsPerGoroutine = 8192
 

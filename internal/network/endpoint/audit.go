@@ -89,8 +89,8 @@ func (e *Endpoint) readBack() (map[location.Key]location.Route, error) {
 	return held, err
 }
 
-// Routes lists the table's routes, with tombstones.
-func (e *Endpoint) Routes() iter.Seq[location.Route] { return e.copyTable().All() }
+// Table returns a copy of the table.
+func (e *Endpoint) Table() *location.Table { return e.copyTable() }
 
 func (e *Endpoint) copyTable() *location.Table {
 	e.mu.Lock()

@@ -65,6 +65,9 @@ type Config struct {
 	// Rights, unless it is nil, is told who may claim which virtual IP, and which hosts are third parties.
 	Rights ClaimFilter
 
+	// Table, unless it is nil, has routes that are in effect already. The endpoint takes it over.
+	Table *location.Table
+
 	Log *slog.Logger
 }
 

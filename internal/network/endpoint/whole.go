@@ -20,7 +20,10 @@ func (e *Endpoint) inherit() error {
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return fmt.Errorf("read back the installed routes: %w", err)
 	}
-	e.startedEmpty = len(routes) == 0
+	if e.config.Table != nil {
+		e.table = *e.config.Table
+	}
+	e.startedEmpty = len(routes)+e.table.Len() == 0
 	if lasting, ok := e.installer.(LastingInstaller); ok {
 		tombstones, noTombstones := lasting.Tombstones()
 		incarnation, filled, noMark := lasting.Filled()

@@ -20,6 +20,8 @@ type Table struct {
 	// its key's hash. The tag saves fetching the entries of other keys.
 	index []uint32
 
+	base *Table // whose chunks and index this one may share; see Fork
+
 	ip6s   ip6s
 	digest Digest
 	sink   uint32 // keeps the compiler from dropping prefetch's reads
@@ -118,6 +120,7 @@ func (t *Table) apply(r *Route, hash uint64, install func(Route) error) error {
 		e = t.add(slot, hash)
 		e.setKey(key)
 	} else {
+		e = t.ownEntry(t.number(slot))
 		t.digest.toggle(hash, e.place(), oldIP6)
 	}
 	p := r.place()
@@ -141,7 +144,8 @@ func (t *Table) Forget(r Route) bool {
 	_, lastSlot := t.find(last.Key.pack(), last.Key.hash())
 
 	// The last entry fills the gap.
-	*e = *t.entry(t.count - 1)
+	t.ownIndex()
+	*t.ownEntry(n) = *t.entry(t.count - 1)
 	t.index[lastSlot] = (n+1)<<tagBits | t.index[lastSlot]&tagMask
 	if t.ip6s.usual != nil {
 		t.ip6s.set(n, last.Key, last.IP6)
@@ -193,7 +197,7 @@ func (t *Table) All() iter.Seq[Route] {
 func (t *Table) Clone() *Table {
 	clone := *t
 	clone.index, clone.chunks = slices.Clone(t.index), slices.Clone(t.chunks)
-	clone.ip6s = t.ip6s.clone()
+	clone.base, clone.ip6s = nil, t.ip6s.clone()
 	for i, chunk := range t.chunks {
 		clone.chunks[i] = new(*chunk)
 	}
@@ -242,9 +246,10 @@ func (t *Table) add(slot int, hash uint64) *entry {
 	if t.count%chunkSize == 0 {
 		t.chunks = append(t.chunks, new([chunkSize]entry))
 	}
+	t.ownIndex()
 	t.count++
 	t.index[slot] = t.count<<tagBits | uint32(hash)&tagMask
-	return t.entry(t.count - 1)
+	return t.ownEntry(t.count - 1)
 }
 
 // grow takes long strides while the index is small, since each one reads every key.

@@ -1,0 +1,56 @@
+package modelled
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// What a modelled host is like. journal/modelled-hosts.md compares it with a real one.
+const (
+	// VCPUs is what a host of 64 cores offers.
+	VCPUs   = 1024
+	linkMTU = 9000
+
+	// launchTime is how long a keeper and its stand-in take to start.
+	launchTime = 20 * time.Millisecond
+
+	// A move has so many threads, which together find dirty pages at scanRate and check the whole
+	// memory at rereadRate. Both are one thread's measured rate (move/precopy/tuning.go), times four.
+	channels   = 4
+	scanRate   = 6_000_000 * fleet.MBps
+	rereadRate = 25_000 * fleet.MBps
+
+	// A profile has a point at firstProfilePoint, and then at twice as long until profileTime.
+	firstProfilePoint, profileTime = 16 * time.Millisecond, 256 * time.Millisecond
+)
+
+// How finely a move is modelled. Finer costs more timers. All are guesses.
+const (
+	stripes = 16
+
+	// A pass puts so much of its rate on its path at a time, and at least a batch.
+	bulkChunkTime = 20 * time.Millisecond
+	hotChunkTime  = 2 * time.Millisecond
+	batch         = 256 * fleet.KiB
+
+	// A pass that this machine wakes late makes up for at most catchUpTime, as a socket's buffer would.
+	catchUpTime = 10 * time.Millisecond
+
+	// A wait of under shortestSleep is left out, since Go's timers would stretch it to a millisecond.
+	shortestSleep = 300 * time.Microsecond
+
+	// probeEvery is the longest that a move counts pages without hearing from its destination.
+	probeEvery = 200 * time.Millisecond
+)
+
+// A rack's process. All are guesses.
+const (
+	threadsPerRack = 2
+
+	// gcPercent is low because a hundred heaps could each grow by that much.
+	gcPercent = 50
+
+	// portsTimeout bounds the wait for a dead agent's ports.
+	portsTimeout = time.Minute
+)
