@@ -67,7 +67,10 @@ func (h *libvirtHost) garbleFromLibvirt(word string) {
 			if err != nil || n == 0 {
 				return
 			}
-			_, _, _ = to.WriteMsgUnix(bytes.ReplaceAll(text[:n], []byte(word), bytes.ToLower([]byte(word))), files[:filesLength], nil) // the other direction notices
+			// A file belongs to the last byte that was read. The other direction notices a failure.
+			garbled := bytes.ReplaceAll(text[:n], []byte(word), bytes.ToLower([]byte(word)))
+			_, _ = to.Write(garbled[:n-1])
+			_, _, _ = to.WriteMsgUnix(garbled[n-1:], files[:filesLength], nil)
 			for _, message := range must.Get(syscall.ParseSocketControlMessage(files[:filesLength])) {
 				must.Work(syscall.Close(must.Get(syscall.ParseUnixRights(&message))[0]))
 			}
