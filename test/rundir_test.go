@@ -108,7 +108,9 @@ func borrowTAP(t *testing.T, pid int) *os.File {
 
 func (h *libvirtHost) restartAgentWith(flags ...string) {
 	h.kill(h.pids(h.bin)...)
-	h.agent = slices.Concat(h.agent, flags)
+	for flag := range slices.Chunk(flags, 2) {
+		h.agent[slices.Index(h.agent, flag[0])+1] = flag[1]
+	}
 	h.daemon("agent", h.agent...)
 }
 

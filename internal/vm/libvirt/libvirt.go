@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	virt "github.com/digitalocean/go-libvirt"
 	"github.com/digitalocean/go-libvirt/socket/dialers"
@@ -70,6 +71,8 @@ type Conn struct {
 	*virt.Libvirt
 	daemon Daemon
 	socket *socket
+
+	knownCapabilities sync.Map // by platform
 }
 
 // Dial connects to the daemon. When ctx ends the connection is cut, and every call on it fails.

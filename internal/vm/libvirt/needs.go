@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 
 	virt "github.com/digitalocean/go-libvirt"
 	"libvirt.org/go/libvirtxml"
@@ -124,8 +125,12 @@ func (d *Definition) hasHostsCPU() bool {
 	return d.xml.CPU != nil && (d.xml.CPU.Mode == "host-passthrough" || d.xml.CPU.Mode == "maximum")
 }
 
+// capabilities asks once for each platform and connection, since a dry run has little time for each domain.
 func (c *Conn) capabilities(needs Needs) (string, error) {
-	return c.ConnectGetDomainCapabilities(nil, virt.OptString{needs.Arch}, virt.OptString{needs.Machine}, virt.OptString{needs.Type}, 0)
+	ask, _ := c.knownCapabilities.LoadOrStore([...]string{needs.Arch, needs.Machine, needs.Type}, sync.OnceValues(func() (string, error) {
+		return c.ConnectGetDomainCapabilities(nil, virt.OptString{needs.Arch}, virt.OptString{needs.Machine}, virt.OptString{needs.Type}, 0)
+	}))
+	return ask.(func() (string, error))()
 }
 
 // hostCPU spells out what a guest gets that has its host's own CPU. libvirt itself would move such a guest anywhere.
