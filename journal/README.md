@@ -15,6 +15,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [A copy outlives its attempt](spares.md) | A destination keeps the memory of an aborted move, and the next attempt sends only the pages whose hashes differ. |
 | [Every pause ends](every-pause-ends.md) | A destination keeps its copy until the ledger knows of its abort, and the exploration proves that a pause can end by the link or by the store. |
 | [Starved VMs](starved-vms.md) | Catching up and checking give way to the VMs on the host; first and hot passes do not. |
+| [Busy VMs](busy-vms.md) | A move measures its VM's port and keeps off busy guests' cores, and the lab's shapers do too. |
 | [The slowest moves](slowest-moves.md) | Four causes of long pauses were removed, but the longest silences lie outside the pause. |
 | [The gate](gate.md) | A separate process for each copy of a VM decides whether that copy may run. |
 | [How VMs outlive their agent](outliving-the-agent.md) | Each keeper has a systemd scope, and one that is stuck holds up only its own VM. |
@@ -201,7 +202,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 65: earlier fixes can be taken out unnoticed](bug-65-unguarded-fixes.md) | Fixed. |
 | [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Fixed. |
 | [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Fixed. |
-| [Bug 68: a busy VM falls behind during its move](bug-68-busy-vm-falls-behind.md) | Fixed in part. |
+| [Bug 68: a busy VM falls behind during its move](bug-68-busy-vm-falls-behind.md) | Fixed. |
 | [Bug 69: root on a host can send frames into any tenant](bug-69-blind-injection.md) | Open. |
 | [Bug 70: a controller or a reflector that has lost the store says that it is healthy](bug-70-healthy-without-a-store.md) | Fixed. |
 | [Bug 71: after libvirtd restarts in a pause, a command can kill the guest](bug-71-a-command-after-libvirtd-restarts.md) | Fixed. |

@@ -1,6 +1,6 @@
 # Bug 68: a busy VM falls behind during its move
 
-**State:** fixed in part. The case that first showed it still loses requests, partly because of the lab's own links. A move does not watch whether its VM keeps up.
+**State:** fixed. A move reports its port's drops and longest wait, agents keep off busy guests' cores, and the lab runs its shapers elsewhere. [Busy VMs](busy-vms.md) has the design and the numbers. The rest of this entry is the earlier work.
 
 **How it showed.** A stand-in of 4 GiB took 45,000 requests a second on 32 quiet cores, and lost 66,000 to 91,000 of them in two moves, because its port was full. There was no fault, and the VM was not
 throttled. The report gave a silence of 25 ms, since it measured only the gaps between replies.
@@ -9,7 +9,7 @@ throttled. The report gave a silence of 25 ms, since it measured only the gaps b
 On a shared machine a request took it 22 to 29 µs, so 45,000 a second filled its core, and it lost requests before any move had begun. On a quiet one it has little to spare.
 What a copy adds is traced below. The throttle was a second cause: it stalled a VM whatever its traffic.
 
-**What is fixed.** A keeper puts off the next stall once frames have been waiting for 10 ms, until the guest has taken them all. The judge holds each request of each client to `max_silence`, and reports the longest wait.
+**The first fixes.** A keeper puts off the next stall once frames have been waiting for 10 ms, until the guest has taken them all. The judge holds each request of each client to `max_silence`, and reports the longest wait.
 
 **An attempt that failed.** The source's agent watched the VM's port. Once frames had been waiting for 50 ms, the copy dropped to a fiftieth of its path until the port was empty, for up to 1 s. On 32 quiet cores, in three runs each:
 
@@ -52,11 +52,11 @@ An independent review read that change, and found the new lab less strict than t
 
 Cuts and power cuts did stop the lanes, and a scenario with a `slow` fault had none. A lab that is as strict would run its shapers on another CPU, and change nothing else.
 
-**Open.** A real host also spends time on a copy's packets, and may do so on a VM's core. A VM with nothing to spare can then fall behind, and the move does not notice. The fix left to try is to count the port's drops in the move's
+**What was left then.** A real host also spends time on a copy's packets, and may do so on a VM's core. A VM with nothing to spare can then fall behind, and the move does not notice. The fix left to try is to count the port's drops in the move's
 outcome, and to slow the copy by a bounded share while they rise. Refusing to pause a VM whose port is full was not tried, since a hung guest with traffic would then hold up every drain.
 To play the case, give one stand-in of 4 GiB `dirty: {rate: 300MB/s, pattern: zipf, working_set: 0.1}` and that traffic, and move it there and back.
 
 **What it cost.** A VM that can converge only by falling behind its traffic is no longer moved. Nor is a guest throttled that has stopped taking its frames. Keepers of 0.1.0 throttle as before.
 
-**Tests.** `backlog_test.go` in `internal/vm/keeper`, and `TestAVMThatFallsBehindInItsMoveBreaksItsMaxSilence` in `internal/lab/judge`. In the former, `TestAMoveWaitsForAVMThatIsLosingFrames` is expected to fail.
-It shows that a move goes on with a full port. What fills the port shows only on a quiet machine.
+**Tests.** `backlog_test.go` in `internal/vm/keeper`, and `TestAVMThatFallsBehindInItsMoveBreaksItsMaxSilence` in `internal/lab/judge`. In the former, `TestAMoveWaitsForAVMThatIsLosingFrames` failed before the fix.
+`test/busy_test.go` follows the drops into the outcome, and `steer_test.go` in `internal/lab/topology` checks the lab's part.
