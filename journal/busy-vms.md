@@ -39,8 +39,8 @@ For the second row the source also had a guest pinned to that core, since a lab'
 
 Fourteen VMs, of which two wrote 900 MB/s, drained on eight cores in 3.5 and 4.6 s at 85a756e2, in 3.7, 4.9 and 4.2 s without the placement, and in 3.7 and 4.7 s with it.
 
-On two cores an agent is never confined. A drain of eight VMs there, with a wire bound of 1.9 s, took 20, 19 and 13 s at 85a756e2. It took 16, 26, 28 and 20 s just before
-these changes (bcb76938), and 20, 24, 25, 28 and 37 s after them. A larger drain took 36 and 31 s at 85a756e2, and 51 and 56 s after them. Other work crowded those cores, so
+On two cores an agent is never confined. A drain of eight VMs there, with a wire bound of 1.9 s, took 20, 19 and 13 s at 85a756e2. It took 16 to 33 s (median 20, eight runs) just before
+these changes (bcb76938), and 19 to 37 s (median 25, nine runs) after them. With the ports read a twentieth as often, it took 19 to 25 s in four runs. A larger drain took 36 and 31 s at 85a756e2, and 51 and 56 s after them. Other work crowded those cores, so
 **a slowdown on two cores is likely, and its cause is not known.** Nothing was timed on 32 cores.
 
 ## The lab's lanes
