@@ -112,6 +112,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Real hosts](real-hosts.md) | Tests run on emulated Debian hosts with systemd, KVM and NFS, and two commands check an operator's own. |
 | [A release that can be upgraded](releases.md) | Ferry ships as a package, and a record of the last release guards what running guests and older daemons rely on. |
 | [The stand-in](stand-in.md) | The lab's VM is a process whose threads avoid Go's scheduler. |
+| [Domains in the lab](lab-domains.md) | The judge learns when a domain ran from QEMU's own trace. |
 | [Modelled hosts](modelled-hosts.md) | A large fleet is played by real agents whose VMs have no memory. |
 | [The lab's sandbox](lab-sandbox.md) | The whole lab runs inside namespaces, so that it cannot leak. |
 | [One interface to every machine](lab-machines.md) | The lab does the same things to this computer and to any other. |

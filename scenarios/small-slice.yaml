@@ -1,12 +1,11 @@
-# The mix of VMs in rack-slice, with an eighth of its memory and a sixth of its uplink, so that it fits three cores.
-# Play it with and without --modelled to see the error of modelled hosts. Wire bound 22.5 s.
+# The kinds of VM in rack-slice, but only nine of them behind a thin uplink, so that it fits three cores.
+# Play it with and without --modelled to see the error of modelled hosts. Wire bound 24.7 s.
 name: small-slice
-fleet: {racks: 3, hosts_per_rack: 2, host_memory: 4GiB, host_link: 3Gbit, rack_uplink: 2Gbit}
+fleet: {racks: 3, hosts_per_rack: 2, host_memory: 4GiB, host_link: 1Gbit, rack_uplink: 500Mbit}
 vms:
-  - {group: web, count: 20, at: [r0], memory: 128MiB, tenant: shop, dirty: {rate: 1MB/s, pattern: zipf, working_set: 0.3, bytes_per_page: 256}}
-  - {group: app, count: 5, at: [r0], memory: 256MiB, tenant: shop, dirty: {rate: 5MB/s, pattern: zipf, working_set: 0.4, bytes_per_page: 1024}}
+  - {group: web, count: 4, at: [r0], memory: 128MiB, tenant: shop, dirty: {rate: 1MB/s, pattern: zipf, working_set: 0.3, bytes_per_page: 256}}
+  - {group: app, count: 1, at: [r0], memory: 256MiB, tenant: shop, dirty: {rate: 5MB/s, pattern: zipf, working_set: 0.4, bytes_per_page: 1024}}
   - group: gateway
-    count: 3
     at: [r0]
     memory: 128MiB
     tenant: exchange
@@ -15,15 +14,15 @@ vms:
   - group: db
     count: 2
     at: [r0]
-    memory: 512MiB
+    memory: 256MiB
     tenant: exchange
-    dirty: {rate: 50MB/s, pattern: zipf, working_set: 0.5}
+    dirty: {rate: 12MB/s, pattern: zipf, working_set: 0.5}
     policy: {max_slowdown: 0.2, spread: true}
   - group: cache
     at: [r0]
-    memory: 128MiB
+    memory: 64MiB
     tenant: shop
-    dirty: {rate: 150MB/s, pattern: uniform, working_set: 0.8}
+    dirty: {rate: 45MB/s, pattern: uniform, working_set: 0.8}
     policy: {max_slowdown: 0.3}
 steps:
   - {drain: r0, deadline: 80s}

@@ -167,7 +167,7 @@ func newLab(t *testing.T, text string) *lab {
 	need := fit.Needs(s, true)
 	cores := 3 + 8*need.Cores + float64(s.Fleet.Endpoints)/500
 	for _, vm := range s.VMs() {
-		if vm.Group.Hypervisor == fleet.QEMU {
+		if vm.Group.Hypervisor.Abilities().Machine {
 			cores += 1.0 / 3 // an emulated guest that falls far behind drops requests
 		}
 	}

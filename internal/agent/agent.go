@@ -122,7 +122,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 	stopNotes := keeper.StopNotes(filepath.Join(node.Data, "stopped"))
 	// Nobody is answered before every copy is accounted for: "I hold no such copy" must be true.
 	domains := domain.Config{
-		Daemon: config.Libvirt, Dir: filepath.Join(config.Run, "domains"), StopNotes: stopNotes, MoveEmulated: config.MoveEmulated,
+		Daemon: config.Libvirt, Dir: filepath.Join(config.Run, "domains"), StopNotes: stopNotes, MoveEmulated: config.MoveEmulated, Witness: hooks.WitnessDir(),
 		Departed: filepath.Join(node.Data, "departed"), Autostarts: domain.Autostarts(filepath.Join(node.Data, "autostart")), Markers: libvirt.MarkersIn(node.Data),
 		Arrivals: vet.Rules{GuestDirs: config.GuestDirs, Allowed: config.DomainsMayUse}, Addr: node.Addr,
 	}

@@ -22,9 +22,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/install/doctor"
 	"github.com/tallowmere/ferry/internal/lab/layout"
+	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/lab/machine"
 	"github.com/tallowmere/ferry/internal/lab/multimachine"
@@ -114,8 +114,8 @@ func Down(dir string) (wasUp bool, err error) {
 
 // prepare refuses what cannot work, and clears what an earlier lab has left.
 func prepare(c Config) (claim io.Closer, err error) {
-	if c.Scenario.Fleet.Modelled && len(c.Peers) > 1 {
-		return nil, UnfitError{errors.New("modelled hosts run on one machine; leave out --peers")}
+	if (c.Scenario.Fleet.Modelled || c.Scenario.HasDomains()) && len(c.Peers) > 1 {
+		return nil, UnfitError{errors.New("a scenario with modelled hosts or libvirt's domains runs on one machine; leave out --peers")}
 	}
 	if err := cmp.Or(doctor.Fit(), checkGuests(c.Scenario), c.layout().Needs().AwaitRoom()); err != nil {
 		return nil, UnfitError{err}
@@ -136,9 +136,12 @@ func checkGuests(s *scenario.Scenario) error {
 		return nil
 	}
 	for _, g := range s.Groups {
-		if g.Hypervisor == fleet.QEMU && g.Memory < linux.MinMemory {
+		if g.Hypervisor.Abilities().Machine && g.Memory < linux.MinMemory {
 			return fmt.Errorf("group %s has %v of memory, and Linux under QEMU needs %v", g.Name, g.Memory, linux.MinMemory)
 		}
+	}
+	if s.HasDomains() {
+		return cmp.Or(linux.Check(), libvirtd.Check())
 	}
 	return linux.Check()
 }

@@ -4,7 +4,8 @@
 // It does no I/O, reads no clock, and shares no logic with what it judges.
 // Wherever it can, it takes its evidence from outside the agents: when each VM
 // process really ran, what clients heard, what endpoints' tables held, what
-// links carried. It subtracts no noise, and what it cannot check fails.
+// links carried. It subtracts no noise, and what it cannot check fails,
+// except for what a modelled host or a domain can give no evidence of.
 package judge
 
 import (

@@ -27,6 +27,9 @@ func (c *checker) checkDigests() {
 			report = *m.report
 		}
 		switch {
+		case m.landed == 0 && m.vm.Hypervisor == fleet.Libvirt:
+			c.report.UnverifiedMoves++ // as Ferry says of a domain
+			c.report.lower(IdenticalMemory, Unchecked)
 		case m.landed == 0:
 			c.cannotCheck(IdenticalMemory, "the destination gave no digest in the move of %s", m)
 		case report.Digest != 0 && report.Digest != m.landed:
@@ -43,7 +46,7 @@ func (c *checker) checkDigests() {
 // small enough.
 func (c *checker) checkComparisons() {
 	for _, m := range c.moves {
-		if !c.ComparesMemory || m.resumed == never || m.vm.Hypervisor == fleet.QEMU {
+		if !c.ComparesMemory || m.resumed == never || m.vm.Hypervisor.Abilities().Machine {
 			continue
 		}
 		compared := false

@@ -45,7 +45,7 @@ func (c *checker) gatherVMs() {
 	for _, initial := range c.VMs {
 		v := &vm{VM: initial}
 		for _, g := range c.Scenario.Groups {
-			if g.Name == v.Group && v.Hypervisor == fleet.QEMU {
+			if g.Name == v.Group && v.Hypervisor.Abilities().Machine {
 				v.Workload.Fill, v.Workload.Dirty = g.Fill, g.Dirty // which only the guest was told
 			}
 		}

@@ -36,7 +36,7 @@ func (l *Layout) CommandLine(n Node) []string {
 			"--link", megabits(cmp.Or(n.Link, l.Scenario.Fleet.HostLink)), "--reflectors", list(l.Reflectors), "--run", n.RunDir(),
 			"--guest-dirs", strings.Join(guestfile.Anywhere, ","), "--libvirt", libvirtd.Daemon(n.Name).Socket()) // and never this machine's own
 		args = append(args, l.AgentFlags...)
-		if l.hasDomains() {
+		if n.HasLibvirt {
 			args = append(args, "--move-emulated-domains")
 		}
 		if n.Rack != "" {
@@ -86,8 +86,4 @@ func (l *Layout) ComparesMemory() bool {
 // OperatorConfig is how a client reaches the lab's controllers.
 func (l *Layout) OperatorConfig() client.Config {
 	return client.Config{Controllers: Addrs(l.Controllers), Certs: l.CertsDir(l.Operator)}
-}
-
-func (l *Layout) hasDomains() bool {
-	return slices.ContainsFunc(l.Scenario.Groups, func(g scenario.Group) bool { return g.Hypervisor == fleet.Libvirt })
 }

@@ -60,6 +60,8 @@ type Node struct {
 	Role   pki.Role
 	memory fleet.Bytes // of a host
 
+	HasLibvirt bool
+
 	// A Modelled host runs in the node of its rack. The record lacks the table of an Unwatched one.
 	Modelled, Unwatched bool
 }
@@ -124,7 +126,8 @@ func (l *Layout) addHost(name, rack string, addr netip.Addr, link fleet.Rate, me
 	if name == l.ControlAt {
 		memory += ControlMemory // so that the scenario's VMs have all that it gave them
 	}
-	l.Hosts = append(l.Hosts, Node{Node: topology.Node{Name: name, Rack: rack, Addr: addr, Link: link}, Role: pki.Host, memory: memory})
+	l.Hosts = append(l.Hosts, Node{Node: topology.Node{Name: name, Rack: rack, Addr: addr, Link: link}, Role: pki.Host, memory: memory,
+		HasLibvirt: rack != "" && l.Scenario.HasDomains()})
 }
 
 func addr(rack, subnet, i int) netip.Addr {

@@ -19,7 +19,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/system/wait"
-	"github.com/tallowmere/ferry/internal/vm/libvirt"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 )
 
@@ -47,76 +46,57 @@ func (d Daemon) Socket() string { return filepath.Join(d.dir(), "libvirt-sock") 
 // URI names the daemon to virsh.
 func (d Daemon) URI() string { return "qemu+unix:///system?socket=" + d.Socket() }
 
-// script takes the host's name, the daemon's directory, the sandbox's, a UUID, the bridge and the hook. QEMU runs as
-// root, but Debian's libvirt does not start unless its usual user exists. Each migration looks the host's name up.
-const script = `
-hostname $1
-mount -t sysfs sysfs /sys
-for dir in /var/lib /var/log /var/cache /etc/libvirt; do mount -t tmpfs tmpfs $dir; done
-mkdir /var/lib/lab; mount --bind $3 /var/lib/lab
-mount -t tmpfs tmpfs /run
-mkdir -p $3 /run/libvirt; mount --bind /var/lib/lab $3; mount --bind $2 /run/libvirt
+// A Host is what a daemon needs of its host.
+type Host struct {
+	Disk    string // a directory that outlasts a power cut
+	Hook    string // the text of Ferry's hook, if it is to have one
+	Witness string // the directory of a Witness, if there is one
 
-{ cat /etc/passwd; echo libvirt-qemu:x:64055:64055::/:/bin/false; } >/run/passwd
-{ cat /etc/group; echo libvirt-qemu:x:64055:; } >/run/group
-echo "127.0.0.1 localhost
-192.0.2.1 $1" >/run/hosts
-for file in passwd group hosts; do mount --bind /run/$file /etc/$file; done
-printf 'auth_unix_rw = "none"\nhost_uuid = "%s"\n' $4 >/etc/libvirt/libvirtd.conf
-printf '%s\n' 'user = "root"' 'group = "root"' 'security_driver = "none"' 'dynamic_ownership = 0' 'remember_owner = 0' \
-	'cgroup_controllers = []' 'namespaces = []' 'stdio_handler = "file"' >/etc/libvirt/qemu.conf
-[ -z "$6" ] || printf %s "$6" | ` + libvirt.InstallHook + `
+	// PadMemory keeps QEMU 7.2 from damaging an emulated guest in a move. See padMemory.
+	PadMemory bool
+}
 
-ip link show $5 >/dev/null 2>&1 || ip link add $5 up type bridge
-exec libvirtd`
-
-// OwnSysfs is a shell's commands for a mount namespace of a host's own. They make /sys show that
-// host's network devices, and keep the cgroups, which a domain's keeper needs.
-const OwnSysfs = "mount --rbind /sys/fs/cgroup /var/cache; mount -t sysfs sysfs /sys; mount --move /var/cache /sys/fs/cgroup"
-
-// TrackSmallGuests is a shell's commands for tests, in a mount namespace with a /run of its own. They give each
-// domain of 32 MiB 8 KiB more, which libvirt would round off. QEMU 7.2 misses an emulated guest's writes in a migration only if its
-// memory is a multiple of 256 KiB: for any other size it goes page by page, and resets the guest's TLB as it should.
-const TrackSmallGuests = `
-mkdir /run/usr; mount --bind /usr /run/usr
-install /dev/stdin /run/qemu <<'END'
-#!/bin/bash
-for arg; do
-	[ "$last $arg" = "-m 32" ] && arg=32776k
-	last=${arg/#size=32768k/size=32776k}
-	args+=("${last/\"size\":33554432/\"size\":33562624}")
-done
-exec -a "$0" /run/usr/bin/qemu-system-x86_64 "${args[@]}"
-END
-mount --bind /run/qemu /usr/bin/qemu-system-x86_64
-`
-
-// Start returns once the daemon can run guests. The hook may be empty. start must start a command in the host's network namespace.
-func (d Daemon) Start(ctx context.Context, hook string, start func(*exec.Cmd) error) error {
-	if err := os.MkdirAll(d.dir(), 0o755); err != nil {
-		return err
-	}
-	log, err := os.Create(filepath.Join(d.dir(), "log"))
+// Start is Launch, and returns once the daemon can run guests.
+func (d Daemon) Start(ctx context.Context, host Host, start func(*exec.Cmd) error) error {
+	await, err := d.Launch(host, start)
 	if err != nil {
 		return err
 	}
-	defer log.Close()
-	cmd := exec.Command("unshare", "--mount", "--uts", "sh", "-euc", script, "sh", string(d), d.dir(), sandbox.RunDir, uuid.NewString(), Bridge, hook)
-	cmd.Stdout = log
-	cmd.Stderr = log
-	if err := start(cmd); err != nil {
-		return fmt.Errorf("start the libvirt of %s: %w", d, err)
+	return await(ctx)
+}
+
+// Launch starts the daemon of a host that has just booted, and await returns once it can run guests.
+// start must start a command in the host's network namespace.
+func (d Daemon) Launch(host Host, start func(*exec.Cmd) error) (await func(context.Context) error, err error) {
+	if err := cmp.Or(os.RemoveAll(d.dir()), os.MkdirAll(d.dir(), 0o755)); err != nil {
+		return nil, err
 	}
-	ctx, exited := context.WithCancel(ctx)
+	log, err := os.Create(filepath.Join(d.dir(), "log"))
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	id := uuid.NewSHA1(uuid.NameSpaceDNS, []byte(d)).String()
+	cmd := exec.Command("unshare", "--mount", "--uts", "sh", "-euc", daemonScript, "sh", string(d), host.Disk, sandbox.RunDir, id, AsRoot, host.Hook, host.Witness, fmt.Sprint(host.PadMemory))
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := start(cmd); err != nil {
+		return nil, fmt.Errorf("start the libvirt of %s: %w", d, err)
+	}
+	running, exited := context.WithCancel(context.Background())
 	go func() {
 		_ = cmd.Wait() // its log says why
 		exited()
 	}()
-	if err := wait.Until(ctx, func() error { return d.Virsh(ctx, "domcapabilities") }); err != nil {
-		said, _ := os.ReadFile(log.Name())
-		return fmt.Errorf("start the libvirt of %s: %w\n%s", d, err, said)
-	}
-	return nil
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(running, cancel)()
+		if err := wait.Until(ctx, func() error { return d.Virsh(ctx, "domcapabilities") }); err != nil {
+			said, _ := os.ReadFile(log.Name())
+			return fmt.Errorf("start the libvirt of %s: %w\n%s", d, err, said)
+		}
+		return nil
+	}, nil
 }
 
 // Virsh runs one command of virsh's.

@@ -20,6 +20,9 @@ func copyTree(to, from string) error {
 		if entry.IsDir() {
 			return os.MkdirAll(target, 0o700)
 		}
+		if entry.Type() == fs.ModeSocket {
+			return nil // of a QEMU that libvirt runs
+		}
 		return copyFile(target, path)
 	})
 }

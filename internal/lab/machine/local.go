@@ -2,7 +2,6 @@ package machine
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"net"
 	"os"
@@ -27,7 +26,6 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/traffic"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
-	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // Local is this machine. It must be made inside the lab's sandbox, which also ends
@@ -82,7 +80,7 @@ func NewLocal(l *layout.Layout, outside *topology.Namespace, fail func(error)) (
 func (m *Local) Build(authority *pki.Authority) error {
 	m.authority = authority
 	for _, n := range m.layout.Here(m.layout.Daemons()) {
-		m.nodes[n.Name] = &node{Node: n, machine: m, faults: map[scenario.FaultKind]int{}, ports: map[string]*port{}}
+		m.nodes[n.Name] = &node{Node: n, machine: m, faults: map[scenario.FaultKind]int{}, ports: map[string]*port{}, domains: libvirtd.Witness{Dir: n.WitnessDir()}}
 	}
 	m.addModelledHosts()
 	return cmp.Or(m.buildNetwork(), m.buildGuest(), m.issueCertificates())
@@ -146,15 +144,6 @@ func (m *Local) Parts() topology.Parts {
 
 // Log is the log of the machine's record.
 func (m *Local) Log() *record.Log { return m.log }
-
-// StartLibvirt gives a host a libvirt daemon.
-func (m *Local) StartLibvirt(ctx context.Context, host string, markers libvirt.Markers) error {
-	ns, err := m.net.Namespace(host)
-	if err != nil {
-		return err
-	}
-	return libvirtd.Daemon(host).Start(ctx, markers.Hook(), ns.Start)
-}
 
 // GuestImage is what QEMU guests boot. Its paths are the same on every machine.
 func (m *Local) GuestImage() linux.Image { return m.image }

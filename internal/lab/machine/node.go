@@ -2,6 +2,7 @@ package machine
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/lab/layout"
+	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/lab/topology"
@@ -26,6 +28,7 @@ type node struct {
 	layout.Node
 	machine *Local
 	nsID    atomic.Uint64 // of its latest namespace, for those who cannot wait for mu
+	domains libvirtd.Witness
 
 	mu     sync.Mutex
 	on     bool
@@ -35,6 +38,8 @@ type node struct {
 	onBoot func()              // if not nil; must not block
 	lags   []io.Closer         // of a reflector
 	ports  map[string]*port    // of a host, by name
+
+	awaitLibvirt func(context.Context) error // nil unless the host has it
 }
 
 func (n *node) disk() string      { return n.machine.layout.DiskDir(n.Node) }
@@ -181,7 +186,7 @@ func (n *node) powerOff() error {
 	if n.daemon != nil {
 		n.daemon.mayEnd.Store(true)
 	}
-	alive := mappedBy(pids, n.WitnessDir()) // first, because a staged hypervisor dies with its keeper
+	alive := append(mappedBy(pids, n.WitnessDir()), n.domains.Look()...) // first, because a staged hypervisor dies with its keeper
 	for pid := range pids {
 		signal(pid, unix.SIGKILL)
 	}
@@ -202,6 +207,7 @@ func (n *node) powerOn() (err error) {
 		return err
 	}
 	n.nsID.Store(n.ns.ID())
+	err = n.startLibvirt()
 	for _, p := range n.ports {
 		err = errors.Join(err, topology.Replug(p.ns, n.ns, p.spec.Interface, p.spec.NIC))
 	}

@@ -25,6 +25,7 @@ func (m *Local) BeginRecording(ctx context.Context, vms []fleet.VM, listener Lis
 		return err
 	}
 	go m.acceptAgents(listener)
+	go m.watchDomains(ctx)
 	if m.layout.WatchDelays {
 		m.watchDelays(ctx)
 	}
@@ -146,7 +147,7 @@ func (m *Local) EndRecording() error {
 		err = cmp.Or(err, m.simHosts.Stop())
 	}
 	for _, host := range m.hosts() {
-		err = cmp.Or(err, copyTree(record.WitnessDir(m.layout.Record, host.Name), host.WitnessDir()))
+		err = cmp.Or(err, host.recordDomains(), copyTree(record.WitnessDir(m.layout.Record, host.Name), host.WitnessDir()))
 	}
 	for _, rack := range m.racks {
 		gates, incomplete := rack.EndRecording()

@@ -17,6 +17,9 @@ const (
 	// vmAnswerTimeout bounds one request of AskVM, whose callers ask again.
 	vmAnswerTimeout = 250 * time.Millisecond
 
+	// domainLookInterval is how often the lab checks that each QEMU of libvirt's is still alive.
+	domainLookInterval = 50 * time.Millisecond
+
 	// logTailLines is how much of a daemon's log follows an error.
 	logTailLines = 5
 )

@@ -163,7 +163,7 @@ func (t Trial) Run(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if t.Rival == nil && !t.Libvirt { // the judge's witnesses are in Ferry's own keepers
+	if t.Rival == nil && !t.Libvirt { // QEMU's own copy may damage an emulated guest
 		if report := judge.Judge(run, judge.Options{SafetyOnly: true}); !report.Passed() {
 			return Result{}, fmt.Errorf("a promise was broken:\n%s", report.Table())
 		}

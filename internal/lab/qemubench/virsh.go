@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -18,7 +20,9 @@ type domain struct {
 }
 
 func (h *hosts) startLibvirt(ctx context.Context) error {
-	return wait.Each([]*host{h.source, h.destination}, func(host *host) error { return libvirtd.Daemon(host.Name).Start(ctx, "", host.ns.Start) })
+	return wait.Each([]*host{h.source, h.destination}, func(host *host) error {
+		return libvirtd.Daemon(host.Name).Start(ctx, libvirtd.Host{Disk: filepath.Join(sandbox.RunDir, "disks", host.Name)}, host.ns.Start)
+	})
 }
 
 func bootDomain(ctx context.Context, h *hosts, spec fleet.Spec, tuning Tuning) (mover, error) {

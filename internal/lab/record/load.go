@@ -172,7 +172,7 @@ func (r *Run) add(e Entry, clock timeline) {
 	case e.Delay != nil:
 		clock.correct(&e.Delay.Start, &e.Delay.End)
 		r.Delays = append(r.Delays, *e.Delay)
-	case e.Gates != nil: // of a run on one machine, so on its clock
+	case e.Gates != nil: // only a run on one machine has these, so they need no correction
 		r.Witnesses = append(r.Witnesses, e.Gates.Witnesses...)
 		r.Releases = append(r.Releases, e.Gates.Releases...)
 	case e.Blackout != nil:

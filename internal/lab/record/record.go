@@ -81,7 +81,7 @@ type Setup struct {
 // AllHosts lists every tunnel endpoint.
 func (s *Setup) AllHosts() []fleet.Host { return slices.Concat(s.Hosts, s.Unwatched) }
 
-// Gates is what the keepers of some modelled hosts have witnessed.
+// Gates is what has been witnessed of copies that leave no witness file: modelled ones, and domains.
 type Gates struct {
 	Witnesses []Witness         `json:"witnesses"`
 	Releases  []witness.Release `json:"releases"`

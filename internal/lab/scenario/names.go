@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -91,6 +92,11 @@ func (s *Scenario) TenantOf(vm VM) string {
 // HasLinuxGuests reports whether any of the VMs runs under QEMU.
 func (s *Scenario) HasLinuxGuests() bool {
 	return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Hypervisor.Abilities().Machine })
+}
+
+// HasDomains reports whether libvirt runs any of the VMs.
+func (s *Scenario) HasDomains() bool {
+	return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Hypervisor == fleet.Libvirt })
 }
 
 // VMs places each group's VMs on its hosts in turn.

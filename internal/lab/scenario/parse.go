@@ -106,7 +106,7 @@ func readGroup(g *Group) strict.Reader {
 			"memory":     size(&g.Memory),
 			"tenant":     strict.Text(&g.Tenant),
 			"tenants":    strict.Number(&g.Tenants, 1, maxVMs),
-			"hypervisor": strict.OneOf(&g.Hypervisor, fleet.Standin, fleet.QEMU),
+			"hypervisor": strict.OneOf(&g.Hypervisor, fleet.Standin, fleet.QEMU, fleet.Libvirt),
 			"disk":       strict.Bool(&g.Disk),
 			"fill":       strict.Mapping(strict.Keys{"zero": share(&g.Fill.Zero), "text": share(&g.Fill.Text)}),
 			"dirty":      readDirty(&g.Dirty),

@@ -21,6 +21,9 @@ const (
 	// makes such a round several times as dear.
 	roundsPerLinux = 4
 	linuxBounces   = 8
+
+	// One other round in roundsPerDomains has the same guests as libvirt's domains.
+	roundsPerDomains = 8
 )
 
 // Round is the text of the scenario that a seed stands for. VMs bounce between
@@ -34,7 +37,8 @@ func Round(seed uint64) string {
 	ahead := dice{rand.New(rand.NewPCG(seed, 1))} // dice of its own, so that old seeds keep their faults
 	windows := dice{rand.New(rand.NewPCG(seed, 2))}
 	guests := dice{rand.New(rand.NewPCG(seed, 3))}
-	withLinux := seed%roundsPerLinux == roundsPerLinux-1
+	withDomains := seed%roundsPerDomains == roundsPerDomains-2
+	withLinux := seed%roundsPerLinux == roundsPerLinux-1 || withDomains
 	var b strings.Builder
 	line := func(format string, args ...any) { fmt.Fprintf(&b, format+"\n", args...) }
 	line("name: soak-%d\nseed: %[1]d", seed)
@@ -56,7 +60,11 @@ func Round(seed uint64) string {
 	line("  - {group: db, count: 2, at: r2, memory: 16MiB, dirty: {rate: 20MB/s}, policy: {spread: %s}}", pick(windows, "true", "rack"))
 	linuxRoute := guests.route()
 	if withLinux { // one guest bounces, and the other is prepared, drained and brought home
-		const guest = "memory: 192MiB, hypervisor: qemu, disk: true, fill: {zero: 0.9}, dirty: {rate: 2MB/s, working_set: 0.1}, policy: {max_silence: 500ms}"
+		kind := "hypervisor: qemu, disk: true"
+		if withDomains {
+			kind = "hypervisor: libvirt"
+		}
+		guest := "memory: 192MiB, " + kind + ", fill: {zero: 0.9}, dirty: {rate: 2MB/s, working_set: 0.1}, policy: {max_silence: 500ms}"
 		line("  - {group: nomad, at: %s, %s}", linuxRoute[len(linuxRoute)-1], guest)
 		line("  - {group: linux, at: r2, %s}", guest)
 	}

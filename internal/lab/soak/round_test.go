@@ -30,7 +30,7 @@ func TestAShortSoakHasEveryKindOfMaintenanceAndOfGuest(t *testing.T) {
 	for seed := range uint64(2 * roundsPerLinux) {
 		all.WriteString(Round(seed))
 	}
-	for _, wanted := range []string{`prepare: r2`, `drain: r2.* in: [1-9]`, `return: true`, `power_off`, `hypervisor: qemu, disk: true`, `vm: linux, phase`} {
+	for _, wanted := range []string{`prepare: r2`, `drain: r2.* in: [1-9]`, `return: true`, `power_off`, `hypervisor: qemu, disk: true`, `hypervisor: libvirt`, `vm: linux, phase`} {
 		if !regexp.MustCompile(wanted).MatchString(all.String()) {
 			t.Errorf("no round has %q", wanted)
 		}

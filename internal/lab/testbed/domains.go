@@ -8,27 +8,17 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
-	"github.com/tallowmere/ferry/internal/system/wait"
-	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// adoptDomains has libvirt boot those of the scenario's VMs that are its domains, and Ferry adopt them. Only
-// a benchmark on one machine has any: no scenario's file can ask for one, and the judge could not witness it.
+// adoptDomains has libvirt boot those of the scenario's VMs that are its domains, and Ferry adopt them.
 func (b *Testbed) adoptDomains(ctx context.Context) error {
 	vms := slices.DeleteFunc(b.Scenario.VMs(), func(vm scenario.VM) bool { return vm.Group.Hypervisor != fleet.Libvirt })
 	if len(vms) == 0 {
 		return nil
 	}
-	err := wait.Each(b.Hosts, func(host layout.Node) error {
-		if host.Rack == "" {
-			return nil
-		}
-		return b.Local.StartLibvirt(ctx, host.Name, libvirt.MarkersIn(b.DiskDir(host)))
-	})
-	if err != nil {
+	if err := b.Local.AwaitLibvirt(ctx); err != nil {
 		return err
 	}
 	for i, vm := range vms {

@@ -20,13 +20,12 @@ func (b *Testbed) createVMs(ctx context.Context) error {
 	request := ferryv1.CreateVMsRequest{WithoutBroadcast: true} // a lab's own clients send none
 	var memory fleet.Bytes
 	for _, vm := range b.Scenario.VMs() {
-		if vm.Group.Hypervisor == fleet.Libvirt {
-			continue
-		}
-		request.Vms = append(request.Vms, &ferryv1.NewVM{Spec: ferryv1.SpecOf(b.specOf(vm)), At: vm.Host})
 		memory += vm.Group.Memory
+		if vm.Group.Hypervisor != fleet.Libvirt {
+			request.Vms = append(request.Vms, &ferryv1.NewVM{Spec: ferryv1.SpecOf(b.specOf(vm)), At: vm.Host})
+		}
 	}
-	b.Progress.Printf("booting %s with %v of memory", show.Count(len(request.Vms), "VM"), memory)
+	b.Progress.Printf("booting %s with %v of memory", show.Count(len(b.Scenario.VMs()), "VM"), memory)
 	if b.ControlAt != "" {
 		control := fleet.Spec{Name: layout.ControlVM, Tenant: "lab", Memory: layout.ControlMemory, Policy: fleet.DefaultPolicy}
 		request.Vms = append(request.Vms, &ferryv1.NewVM{Spec: ferryv1.SpecOf(control), At: b.ControlAt})
@@ -73,7 +72,7 @@ func (b *Testbed) specOf(vm scenario.VM) fleet.Spec {
 func (b *Testbed) AwaitGuests(ctx context.Context) error {
 	byTenant := map[string][]fleet.VM{}
 	for _, vm := range b.VMs {
-		if vm.Hypervisor == fleet.QEMU {
+		if vm.Hypervisor.Abilities().Machine {
 			byTenant[vm.Tenant] = append(byTenant[vm.Tenant], vm)
 		}
 	}

@@ -39,6 +39,9 @@ type Config struct {
 
 	// MoveEmulated is for labs, which have no KVM.
 	MoveEmulated bool `json:",omitzero"`
+
+	// Witness is a directory in which keepers record their releases, for a lab's judge.
+	Witness string `json:",omitzero"`
 }
 
 // A note is all that a keeper knows which libvirt cannot tell it. It is written before the keeper

@@ -1,0 +1,55 @@
+package machine
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/tallowmere/ferry/internal/lab/libvirtd"
+	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// In a scenario with domains, each of the racks' hosts runs libvirt for as long as it has power.
+// Like the host's kernel, that daemon is not struck by a fault of the agent.
+
+// startLibvirt needs n.mu. It does not wait for the daemon, and nor does the host's agent.
+func (n *node) startLibvirt() (err error) {
+	if n.HasLibvirt {
+		host := libvirtd.Host{Disk: filepath.Join(n.disk(), "libvirt"), Hook: libvirt.MarkersIn(n.disk()).Hook(), Witness: n.WitnessDir()}
+		host.PadMemory = !n.machine.layout.IsolatedGuests // a benchmark's guests must not slow QEMU
+		n.awaitLibvirt, err = libvirtd.Daemon(n.Name).Launch(host, n.ns.Start)
+	}
+	return err
+}
+
+// AwaitLibvirt returns once every daemon of libvirt's on the machine can run guests.
+func (m *Local) AwaitLibvirt(ctx context.Context) error {
+	return wait.Each(m.hosts(), func(n *node) error {
+		n.mu.Lock()
+		await := n.awaitLibvirt
+		n.mu.Unlock()
+		if await == nil {
+			return nil
+		}
+		return await(ctx)
+	})
+}
+
+// watchDomains has each host's witness look at its QEMUs, until ctx ends.
+func (m *Local) watchDomains(ctx context.Context) {
+	for m.layout.Scenario.HasDomains() && wait.For(ctx, domainLookInterval) {
+		for _, host := range m.hosts() {
+			host.domains.Look()
+		}
+	}
+}
+
+// recordDomains logs when each domain ran on the host.
+func (n *node) recordDomains() error {
+	copies, err := n.domains.Copies()
+	for _, c := range copies {
+		n.machine.log.Add(record.Entry{Gates: &record.Gates{Witnesses: []record.Witness{{Host: n.Name, Copy: c}}}})
+	}
+	return err
+}
