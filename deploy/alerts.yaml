@@ -95,7 +95,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} endpoints may forward by old routes, so no rack is safe to power off"
+          summary: "{{ $value }} endpoints may forward by old routes, and can keep a rack from being safe to power off"
           runbook: docs/runbook.md#an-endpoint-lags
 
       - alert: FerryHostHasOneReflector

@@ -59,6 +59,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [The job runner's shape](job-runner.md) | Every decision about jobs is made in a pure package, and the runner only carries it out. |
 | [Rules for a noisy machine](noise-rules.md) | Each rule that a noisy test machine had prompted was taken out in turn, and four stayed out. |
 | [Sick hosts](sick-hosts.md) | Hosts that fail or are slow go on probation, and measured rates set the order of moves. Fixes bugs 165 and 172. |
+| [Safe to power off](safe-to-power-off.md) | Confirmations are remembered, and a silent host is passed over if no probe finds its kernel (bug 174). |
 | [Cuts that never heal](cuts.md) | A host reaches the store through a relay, and a leader yields to a standby that reaches more hosts. |
 | [The operator's API](operator-api.md) | Every call can safely be repeated. |
 | [Events](events.md) | One interceptor records every command, and a draft in the ledger lets the next leader finish the record. |

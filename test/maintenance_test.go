@@ -25,6 +25,9 @@ vms:
   - {group: app, count: 2, at: r1, memory: 16MiB, policy: {max_silence: 2s}}
 `
 
+// threeRacksInUse has VMs of the one tenant on every host.
+const threeRacksInUse = threeRacks + "  - {group: far, count: 2, at: r2, memory: 16MiB}\n"
+
 // A listedJob is an item of `ferry history --json`.
 type listedJob struct {
 	Order    struct{ ID, Drain string }
@@ -169,10 +172,10 @@ func TestACancelledDrainCanBeFinishedAndUndone(t *testing.T) {
 }
 
 func TestAnEndpointThatLagsBlocksThePowerOff(t *testing.T) {
-	l := newLab(t, threeRacks).up()
+	l := newLab(t, threeRacksInUse).up()
 	l.ferry("cordon", "r2")
 	l.signal("r2h1", syscall.SIGSTOP)
-	l.expect(4, "drain r0", "drained", "NOT safe", "r2h1 has not confirmed", "ferry host down r2h1")
+	l.expect(4, "drain r0", "drained", "NOT safe", "r2h1 has not confirmed", "start the agent of r2h1")
 	l.ferry("host", "down", "r2h1")
 	l.expect(0, "host check r0", "is safe")
 	l.ferry("host", "up", "r2h1")

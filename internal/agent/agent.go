@@ -168,7 +168,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 
 	mux := http.NewServeMux()
 	mux.Handle(handlerOf(&api{
-		self: self.Name, vms: mover.vms, sender: mover.sender, receiver: mover.receiver, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, domains: domains,
+		self: self.Name, addr: self.Addr, vms: mover.vms, sender: mover.sender, receiver: mover.receiver, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, domains: domains,
 		run: thisRun, identity: node.Identity,
 		ledgerTime:   newTimeKeeper(filepath.Join(config.Run, "ledger-time")),
 		registration: registration, hostList: openHostList(filepath.Join(node.Data, "host-list"), node.Log), kernel: kernel, routes: routes, metrics: metrics, log: node.Log,

@@ -157,8 +157,9 @@ func hostCheckCommand() *cobra.Command {
      The store then refuses to put any VM there, so it stays safe until you reopen it.
   2. It holds no running VM, and no paused copy that a move may still need, and no
      move to it is open.
-  3. Every endpoint in the cluster has confirmed that it has the latest routes, or
-     is declared down.
+  3. Every endpoint that could send to a VM that has left it has that VM's new route,
+     or is declared down. A host that has been silent for 10 s, and of which no other
+     host finds a sign, is named and not waited for.
 
 Otherwise check lists what is in the way, and exits with code 3. External VMs, which
 Ferry connects but does not run, are not counted.`,

@@ -201,7 +201,7 @@ func (c *console) showConclusion(ctx context.Context, job *ferryv1.Job) error {
 	result := jobResult{job: job}
 	if job.Outcome == ferryv1.Drained {
 		for _, place := range job.Order.Places() {
-			check, err := c.checkPowerOff(ctx, place, confirmTimeout)
+			check, err := c.awaitSafe(ctx, place)
 			if err != nil {
 				return exitError{exitNotSafe, fmt.Errorf("%s is drained, but may not be safe to power off: %v\n  try: ferry host check %[1]s", place, plain(err))}
 			}
@@ -231,6 +231,17 @@ func (c *console) showConclusion(ctx context.Context, job *ferryv1.Job) error {
 		return nil
 	}
 	return exitError{code: exitFailed}
+}
+
+// awaitSafe checks a place that has just been drained. It waits longer if only endpoints are in the
+// way, since one that has just died is passed over in time.
+func (c *console) awaitSafe(ctx context.Context, place string) (*ferryv1.CheckPowerOffResponse, error) {
+	check, err := c.checkPowerOff(ctx, place, confirmTimeout)
+	if err != nil || check.Safe || slices.ContainsFunc(check.Blockers, func(b *ferryv1.Blocker) bool { return b.Kind != ferryv1.BlockedByRoutes }) {
+		return check, err
+	}
+	fmt.Fprintf(c.status, "waiting up to %v more: %s\n", silentHostTimeout, check.Blockers[0].Reason)
+	return c.checkPowerOff(ctx, place, silentHostTimeout)
 }
 
 // hostsAfterReturn lists the hosts that a return should have reopened. It is nil for any other

@@ -19,6 +19,10 @@ const (
 	// before it names those that have not. They are promised to need 500ms.
 	confirmTimeout = 5 * time.Second
 
+	// silentHostTimeout is how much longer it waits for those. A host that died as the drain ended is
+	// passed over about 14 s later.
+	silentHostTimeout = 15 * time.Second
+
 	// doctorRecheckInterval is the wait between rounds of `ferry doctor --wait`. It is a guess.
 	doctorRecheckInterval = 250 * time.Millisecond
 

@@ -27,6 +27,7 @@ import (
 	"github.com/tallowmere/ferry/internal/boundary"
 	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/checkpoint"
+	"github.com/tallowmere/ferry/internal/controller/confirm"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
@@ -55,7 +56,7 @@ type Controller struct {
 	routes Routes
 	backup *backup.Backup
 
-	confirmed *confirmations
+	confirmed *confirm.Tracker
 	reach     *reach.Candidate
 
 	authority *pki.Authority // signs permits
@@ -93,10 +94,10 @@ type term struct {
 // New returns a controller that does nothing until Run.
 func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
 	hosts := inventory.New(store, agents)
-	confirmed := &confirmations{routes: routes, inventory: hosts}
-	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, backup: backup.New(self.Name, store, hosts), confirmed: confirmed, authority: authority}
+	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, backup: backup.New(self.Name, store, hosts), authority: authority}
+	c.confirmed = confirm.New(routes, hosts, c.movedRoutes)
 	connects := func(ctx context.Context, h fleet.Host) bool { return c.Connects != nil && c.Connects(ctx, h) }
-	c.reach = &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts, confirmed, connects}}
+	c.reach = &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts, c.confirmed, connects}}
 	return c
 }
 
@@ -127,6 +128,7 @@ func (c *Controller) lead(ctx context.Context) {
 	defer resign()
 	c.taker.Store(checkpoint.New(ctx, c.backup, c.fleet, c.authority))
 	c.fleet.ExpireReports()
+	c.confirmed.BeginTerm()
 	background.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
 	background.Go(func() { c.keepRetractingFalseDowns(ctx) })
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/address"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/controller/routefeed"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 )
@@ -349,6 +350,9 @@ func (c *Controller) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 		return vm, err
 	}
 	agent, err := c.fleet.Agent(vm.Host)
+	if err == nil && c.fleet.IsBehind(vm.Host) {
+		err = (&routefeed.Arrival{To: vm.Host}).Feed(ctx, c.fleet, vm.Spec)
+	}
 	if err == nil {
 		_, err = agent.Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name, Term: c.fleet.Term()}))
 		noteAction(ctx, vm.Name, err)

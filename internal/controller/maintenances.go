@@ -46,8 +46,15 @@ func (c *Controller) Undrain(ctx context.Context, req *ferryv1.UndrainRequest) (
 // keepCheckingMaintenances finds out when a place that has been drained becomes safe to power
 // off, and when it no longer is, whether or not an operator asks. It returns when the term ends.
 func (c *Controller) keepCheckingMaintenances(t *term) {
+	// An earlier leader may have passed over hosts that are still behind.
+	if slices.ContainsFunc(c.fleet.Hosts(""), func(h inventory.Host) bool { return h.Cordoned }) {
+		c.confirmed.Refresh(t.ctx)
+	}
 	for rest := maintenanceCheckInterval; wait.For(t.ctx, rest); {
 		began := time.Now()
+		if c.fleet.SomeMayHaveCaughtUp() {
+			c.confirmed.Refresh(t.ctx)
+		}
 		for _, place := range t.jobs.PlacesToCheck() {
 			c.checkMaintenance(t, place)
 		}

@@ -46,7 +46,7 @@ func (c *Controller) Metrics() prometheus.Collector {
 			emit(stageGauge, 1, m.Name, m.Place, m.Stage)
 			emit(riskGauge, truth(m.AtRisk != ""), m.Name, m.Place)
 		}
-		if _, laggards := c.confirmed.laggards(t.ctx, nil); t.ctx.Err() == nil {
+		if _, laggards := c.confirmed.Lagging(t.ctx); t.ctx.Err() == nil {
 			emit(laggingGauge, float64(len(laggards)))
 		}
 	})

@@ -5,13 +5,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/confirm"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -22,10 +22,7 @@ import (
 // Routes is how the controller learns what endpoints have installed.
 type Routes interface {
 	jobs.Fabric
-
-	// Unconfirmed returns when every host has installed the routes, or newer
-	// ones, or else when ctx ends. It names the hosts that have not.
-	Unconfirmed(ctx context.Context, routes []location.Route, hosts []fleet.Host) []string
+	confirm.Reflectors
 
 	// Audit compares the hosts' tables with the ledger.
 	Audit(ctx context.Context, hosts []fleet.Host) (reflector.Findings, error)
@@ -43,12 +40,9 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 	c.checks.Add(1)
 	defer c.checks.Add(-1)
 	for until := time.Now().Add(req.Wait.AsDuration()); ; time.Sleep(powerOffRecheckInterval) {
-		blockers, err := c.checkPowerOff(ctx, t, req.Target)
-		if err != nil {
-			return nil, err
-		}
-		if len(blockers) == 0 || time.Now().After(until) {
-			return &ferryv1.CheckPowerOffResponse{Safe: len(blockers) == 0, Blockers: blockers, Warnings: c.vmsOnDownHosts(req.Target)}, nil
+		answer, err := c.checkPowerOff(ctx, t, req.Target)
+		if err != nil || answer.Safe || time.Now().After(until) {
+			return answer, err
 		}
 	}
 }
@@ -56,9 +50,9 @@ func (c *Controller) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerO
 // checkPowerOff lists what keeps a place from being safe to power off, and tells its maintenance.
 //
 // Each question makes the next one complete: can no more moves be opened to the hosts, have the
-// open ones ended, are all the hosts known, have their copies gone, and does every endpoint know
-// where to?
-func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string) ([]*ferryv1.Blocker, error) {
+// open ones ended, are all the hosts known, have their copies gone, and does every endpoint that
+// could send to those VMs know where to?
+func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string) (*ferryv1.CheckPowerOffResponse, error) {
 	began := time.Now()
 	hosts, err := c.fleet.HostsOf(place)
 	if err != nil {
@@ -74,8 +68,11 @@ func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string) (
 	if len(blockers) == 0 {
 		blockers = append(inbound, unaccounted...)
 	}
-	asked, laggards := c.confirmed.laggards(ctx, c.movedRoutes())
-	blockers = append(blockers, routeBlockers(place, asked, laggards)...)
+	senders, err := c.confirmed.Check(ctx, place)
+	if err != nil {
+		return nil, err
+	}
+	blockers = append(blockers, senders.Blockers...)
 
 	// The hosts must have been there, and held, from the first question to the last.
 	hostsNow, err := c.fleet.HostsOf(place)
@@ -96,7 +93,7 @@ func (c *Controller) checkPowerOff(ctx context.Context, t *term, place string) (
 	if len(blockers) == 0 || !c.blamesReturn(blockers[0]) {
 		t.jobs.NoteCheck(place, blockers, began)
 	}
-	return blockers, nil
+	return &ferryv1.CheckPowerOffResponse{Safe: len(blockers) == 0, Blockers: blockers, Warnings: c.vmsOnDownHosts(place), PassedOver: senders.PassedOver}, nil
 }
 
 // unregisteredBlockers names the hosts that answer, and whose records the store has lost. Such a host
@@ -162,26 +159,6 @@ func (c *Controller) vmsOnDownHosts(place string) (warnings []string) {
 		}
 	}
 	return warnings
-}
-
-// routeBlockers names the endpoints that lag, out of so many that were asked. If all of
-// them do, the fault is the reflectors', and declaring hosts down would only hide it.
-func routeBlockers(target string, asked int, laggards []string) (blockers []*ferryv1.Blocker) {
-	if asked > 1 && len(laggards) == asked {
-		return []*ferryv1.Blocker{{
-			Kind: ferryv1.BlockedByRoutes, Subject: "reflectors",
-			Reason: fmt.Sprintf("none of the %d endpoints has confirmed the latest routes, so any of them may still send packets to %s", asked, target),
-			Cure:   "start a route reflector, or repair the controllers' link to the reflectors",
-		}}
-	}
-	for _, name := range laggards {
-		blockers = append(blockers, &ferryv1.Blocker{
-			Kind: ferryv1.BlockedByRoutes, Subject: name,
-			Reason: fmt.Sprintf("%s has not confirmed the latest routes, and may still send packets to %s", name, target),
-			Cure:   inventory.Revive(name),
-		})
-	}
-	return blockers
 }
 
 // copiesAt asks the hosts themselves what they hold, since the ledger may have
@@ -284,39 +261,13 @@ func (c *Controller) orphaned(vm fleet.VM, home inventory.Host) bool {
 	return vm.Incarnation != c.fleet.Incarnation() && (home.Down || vm.Stopped || state == ferryv1.Lost || state == ferryv1.InDoubt)
 }
 
-// confirmations asks the reflectors which endpoints have installed routes.
-type confirmations struct {
-	routes    Routes
-	inventory *inventory.Inventory
-
-	noneLastTime atomic.Bool // no endpoint confirmed, as when no reflector can be reached
-}
-
-// laggards names the endpoints that lack one of the routes, or any other that
-// their reflectors have.
-func (c *confirmations) laggards(ctx context.Context, routes []location.Route) (asked int, names []string) {
-	var endpoints []fleet.Host
-	for _, h := range c.inventory.Hosts("") {
-		if !h.Down || h.Report.Answered() {
-			endpoints = append(endpoints, h.Host)
-		}
-	}
-	waiting, cancel := context.WithTimeout(ctx, confirmTimeout)
-	defer cancel()
-	names = c.routes.Unconfirmed(waiting, routes, endpoints)
-	if ctx.Err() == nil {
-		c.noneLastTime.Store(len(names) > 0 && len(names) == len(endpoints))
-	}
-	return len(endpoints), names
-}
-
 // ListLagging names the endpoints that have not confirmed the latest routes.
 func (c *Controller) ListLagging(ctx context.Context, _ *ferryv1.ListLaggingRequest) (*ferryv1.ListLaggingResponse, error) {
 	ctx, _, err := c.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
-	asked, names := c.confirmed.laggards(ctx, nil)
+	asked, names := c.confirmed.Lagging(ctx)
 	response := &ferryv1.ListLaggingResponse{Endpoints: int32(asked)}
 	for _, name := range names {
 		reason := "has not confirmed the latest routes"

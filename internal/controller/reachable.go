@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/controller/confirm"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/reach"
@@ -18,7 +19,7 @@ import (
 // reachableFleet is what a controller can reach, as a reach.Fleet.
 type reachableFleet struct {
 	inventory *inventory.Inventory
-	routes    *confirmations
+	routes    *confirm.Tracker
 	connects  func(context.Context, fleet.Host) bool
 }
 
@@ -28,7 +29,7 @@ func (f reachableFleet) Hosts() []string {
 
 func (f reachableFleet) Silent() []string {
 	silent := f.agentsWhere(func(r inventory.Report) bool { return r.Silent() && time.Since(r.Failing) > yieldAfterSilence })
-	if f.routes.noneLastTime.Load() {
+	if f.routes.NoneConfirmed() {
 		silent = append(silent, reach.Reflectors)
 	}
 	return silent
@@ -81,7 +82,7 @@ func AgentConnects(ctx context.Context, h fleet.Host) bool {
 // answers goes by a host's latest report, and asks the reflectors afresh.
 func (f reachableFleet) answers(ctx context.Context, name string) bool {
 	if name == reach.Reflectors {
-		asked, lagging := f.routes.laggards(ctx, nil)
+		asked, lagging := f.routes.Lagging(ctx)
 		return len(lagging) < asked
 	}
 	h, known := f.inventory.Host(name)

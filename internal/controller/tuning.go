@@ -25,10 +25,6 @@ const (
 
 // Tuning: no answer depends on these, only how soon it comes.
 const (
-	// confirmTimeout is how long endpoints get to confirm routes before they are
-	// said to lag. It is twice what they are promised to need.
-	confirmTimeout = time.Second
-
 	// powerOffRecheckInterval is the wait between checks, while a caller waits for a
 	// place to become safe to power off. It is a guess.
 	powerOffRecheckInterval = 100 * time.Millisecond

@@ -159,8 +159,21 @@ func (a *audit) order(args ...string) (said answer) {
 	return said
 }
 
+// canSendTo reports whether a host has the client, or runs a VM of v's tenant.
+func (a *audit) canSendTo(host string, v *vm) bool {
+	for _, other := range a.watch.vms {
+		if other.client == v.client && other.runsIn(host) {
+			return true
+		}
+	}
+	return host == "r2h0"
+}
+
 func (a *audit) noneForwardsTo(place string, v *vm) {
 	for host, table := range a.watch.tables {
+		if !a.canSendTo(host.name, v) {
+			continue
+		}
 		via := table.routeTo(v).Host.String()
 		if slices.ContainsFunc(a.all(place), func(n *node) bool { return *n.flag("addr") == via }) {
 			a.t.Errorf("wrong answer: %s is said to be safe to power off, and %s still sends the packets of %s there", place, host.name, v.name)

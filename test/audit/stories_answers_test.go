@@ -36,9 +36,9 @@ func hostJoinsASafeRack(s *shift) {
 	s.expect("P42", fails, "move", "s0", "--to", joiner.name, "--deadline", "10s")
 }
 
-// drainWhileAnEndpointIsDeaf empties a rack while one endpoint cannot learn the new routes.
+// drainWhileAnEndpointIsDeaf empties a rack while the client's host cannot learn the new routes.
 func drainWhileAnEndpointIsDeaf(s *shift) {
-	heal := s.inflict(blow{kind: "cut", on: s.nodes["r3h1"]})
+	heal := s.inflict(blow{kind: "freeze", on: s.nodes[clientHost]})
 	s.expect("P37", []int{4}, "drain", "r0", "--id", "unsafe")
 	s.expect("P48", []int{4}, "attach", "unsafe")
 	s.expect("P41", []int{3}, "host", "check", "r0", "--wait", "1s")

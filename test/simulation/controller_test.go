@@ -131,6 +131,8 @@ func (r reflectors) Unconfirmed(ctx context.Context, _ []location.Route, hosts [
 		for _, record := range hosts {
 			if h := r.w.host(record.Name); !h.agent.alive() || h.cutFromReflectors > 0 {
 				lagging = append(lagging, h.Name)
+			} else {
+				h.missedRoutes = nil
 			}
 		}
 		if len(lagging) == 0 || ctx.Err() != nil {

@@ -220,8 +220,18 @@ func (w *world) checkSafe(answer string, hosts []string, fresh bool) {
 	}
 	for _, h := range w.hosts {
 		record, known := w.store.hosts[h.Name]
-		if fresh && h.cutFromReflectors > 0 && h.missedRoutes && known && !record.Down {
+		sendsThere := h.runsVMs() && slices.ContainsFunc(h.missedRoutes, func(old string) bool { return slices.Contains(hosts, old) })
+		if fresh && h.cutFromReflectors > 0 && sendsThere && known && !record.Down {
 			w.fail(ruleSafe, "%s says safe, and %s has not had the latest routes", answer, h.Name)
 		}
 	}
+}
+
+func (h *host) runsVMs() bool {
+	for _, c := range h.copies { // any order
+		if c.gate == fleet.Running {
+			return true
+		}
+	}
+	return false
 }

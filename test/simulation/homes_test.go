@@ -36,7 +36,9 @@ func (w *world) noteMoved(m *move) {
 	w.count("moves")
 	w.lastMoved = time.Now()
 	for _, h := range w.hosts {
-		h.missedRoutes = h.cutFromReflectors > 0
+		if h.cutFromReflectors > 0 && h.runsVMs() {
+			h.missedRoutes = append(h.missedRoutes, m.from.Name)
+		}
 	}
 	all := func(is func(*order) bool) bool {
 		return !slices.ContainsFunc(m.grantedBy, func(o *order) bool { return !is(o) })

@@ -42,7 +42,7 @@ type host struct {
 
 	registeredUnder string    // the store's incarnation
 	registerAgain   time.Time // unless zero: the store has denied its settings
-	missedRoutes    bool      // a VM has moved while it was cut off from the reflectors
+	missedRoutes    []string  // the hosts that a VM has left while this one ran VMs, cut off from the reflectors
 }
 
 // A vmCopy is one copy of a VM.

@@ -2209,11 +2209,13 @@ func (x *CheckPowerOffRequest) GetWait() *durationpb.Duration {
 type CheckPowerOffResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every host there is held, none has a running or unsettled copy or is about to get
-	// one, and every endpoint has confirmed the new routes or is declared down.
+	// one, and every endpoint has the new routes, is declared down, or is passed over.
 	Safe     bool       `protobuf:"varint,1,opt,name=safe,proto3" json:"safe,omitempty"`
 	Blockers []*Blocker `protobuf:"bytes,2,rep,name=blockers,proto3" json:"blockers,omitempty"`
 	// Where the answer rests on an operator's word: VMs on hosts that are declared down.
-	Warnings      []string `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The hosts that lack the new routes and are not waited for, because they cannot send to a VM that has left.
+	PassedOver    []*Laggard `protobuf:"bytes,4,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2265,6 +2267,13 @@ func (x *CheckPowerOffResponse) GetBlockers() []*Blocker {
 func (x *CheckPowerOffResponse) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *CheckPowerOffResponse) GetPassedOver() []*Laggard {
+	if x != nil {
+		return x.PassedOver
 	}
 	return nil
 }
@@ -3317,11 +3326,13 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x10some_may_be_lost\x18\x02 \x01(\bR\rsomeMayBeLost\"]\n" +
 	"\x14CheckPowerOffRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12-\n" +
-	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"v\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xaa\x01\n" +
 	"\x15CheckPowerOffResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12-\n" +
 	"\bblockers\x18\x02 \x03(\v2\x11.ferry.v1.BlockerR\bblockers\x12\x1a\n" +
-	"\bwarnings\x18\x03 \x03(\tR\bwarnings\"\x14\n" +
+	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x122\n" +
+	"\vpassed_over\x18\x04 \x03(\v2\x11.ferry.v1.LaggardR\n" +
+	"passedOver\"\x14\n" +
 	"\x12ListLaggingRequest\"`\n" +
 	"\x13ListLaggingResponse\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x01(\x05R\tendpoints\x12+\n" +
@@ -3538,83 +3549,84 @@ var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	68, // 24: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
 	66, // 25: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
 	69, // 26: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	44, // 27: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	48, // 28: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	47, // 29: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
-	70, // 30: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	66, // 31: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	71, // 32: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	71, // 33: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	71, // 34: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	71, // 35: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	71, // 36: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 37: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	72, // 38: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
-	4,  // 39: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	2,  // 40: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
-	7,  // 41: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	9,  // 42: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
-	11, // 43: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
-	13, // 44: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
-	16, // 45: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	18, // 46: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
-	20, // 47: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	22, // 48: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
-	24, // 49: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	73, // 50: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
-	74, // 51: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
-	75, // 52: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
-	26, // 53: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	28, // 54: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	30, // 55: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	32, // 56: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
-	34, // 57: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	36, // 58: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
-	38, // 59: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
-	40, // 60: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	42, // 61: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	45, // 62: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	49, // 63: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	51, // 64: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	53, // 65: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	55, // 66: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	57, // 67: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 68: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	76, // 69: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	6,  // 70: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	3,  // 71: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
-	8,  // 72: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	10, // 73: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
-	12, // 74: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
-	14, // 75: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
-	17, // 76: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	19, // 77: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	21, // 78: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	23, // 79: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
-	25, // 80: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	77, // 81: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
-	78, // 82: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
-	79, // 83: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
-	27, // 84: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	29, // 85: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	31, // 86: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	33, // 87: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
-	35, // 88: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	37, // 89: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
-	39, // 90: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
-	41, // 91: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	43, // 92: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	46, // 93: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	50, // 94: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	52, // 95: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	54, // 96: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	56, // 97: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	58, // 98: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	68, // [68:99] is the sub-list for method output_type
-	37, // [37:68] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	44, // 27: ferry.v1.CheckPowerOffResponse.passed_over:type_name -> ferry.v1.Laggard
+	44, // 28: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	48, // 29: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	47, // 30: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	70, // 31: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	66, // 32: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	71, // 33: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	71, // 34: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	71, // 35: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	71, // 36: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	71, // 37: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 38: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	72, // 39: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
+	4,  // 40: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	2,  // 41: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
+	7,  // 42: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	9,  // 43: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
+	11, // 44: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
+	13, // 45: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
+	16, // 46: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	18, // 47: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	20, // 48: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	22, // 49: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
+	24, // 50: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	73, // 51: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
+	74, // 52: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
+	75, // 53: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
+	26, // 54: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	28, // 55: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	30, // 56: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	32, // 57: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
+	34, // 58: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	36, // 59: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
+	38, // 60: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
+	40, // 61: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	42, // 62: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	45, // 63: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	49, // 64: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	51, // 65: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	53, // 66: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	55, // 67: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	57, // 68: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 69: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	76, // 70: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	6,  // 71: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	3,  // 72: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
+	8,  // 73: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	10, // 74: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
+	12, // 75: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
+	14, // 76: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
+	17, // 77: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	19, // 78: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	21, // 79: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	23, // 80: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
+	25, // 81: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	77, // 82: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
+	78, // 83: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
+	79, // 84: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
+	27, // 85: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	29, // 86: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	31, // 87: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	33, // 88: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
+	35, // 89: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	37, // 90: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	39, // 91: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	41, // 92: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	43, // 93: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	46, // 94: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	50, // 95: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	52, // 96: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	54, // 97: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	56, // 98: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	58, // 99: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	69, // [69:100] is the sub-list for method output_type
+	38, // [38:69] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }

@@ -70,6 +70,8 @@ const (
 	AgentServiceNextHopsProcedure = "/ferry.agent.v1.AgentService/NextHops"
 	// AgentServiceLearnProcedure is the fully-qualified name of the AgentService's Learn RPC.
 	AgentServiceLearnProcedure = "/ferry.agent.v1.AgentService/Learn"
+	// AgentServiceProbeProcedure is the fully-qualified name of the AgentService's Probe RPC.
+	AgentServiceProbeProcedure = "/ferry.agent.v1.AgentService/Probe"
 	// AgentServiceSequencesProcedure is the fully-qualified name of the AgentService's Sequences RPC.
 	AgentServiceSequencesProcedure = "/ferry.agent.v1.AgentService/Sequences"
 	// AgentServiceProfileProcedure is the fully-qualified name of the AgentService's Profile RPC.
@@ -122,6 +124,8 @@ type AgentServiceClient interface {
 	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
 	// Learn installs routes and rights that the ledger states, unless the host has newer ones.
 	Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error)
+	// Probe spends two seconds finding out whether other hosts' kernels answer this one.
+	Probe(context.Context, *connect.Request[ProbeRequest]) (*connect.Response[ProbeResponse], error)
 	// Sequences gives the highest sequence that this host has heard for some MACs.
 	Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
@@ -234,6 +238,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("Learn")),
 			connect.WithClientOptions(opts...),
 		),
+		probe: connect.NewClient[ProbeRequest, ProbeResponse](
+			httpClient,
+			baseURL+AgentServiceProbeProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("Probe")),
+			connect.WithClientOptions(opts...),
+		),
 		sequences: connect.NewClient[SequencesRequest, SequencesResponse](
 			httpClient,
 			baseURL+AgentServiceSequencesProcedure,
@@ -312,6 +322,7 @@ type agentServiceClient struct {
 	showHostList    *connect.Client[ShowHostListRequest, ShowHostListResponse]
 	nextHops        *connect.Client[NextHopsRequest, NextHopsResponse]
 	learn           *connect.Client[LearnRequest, LearnResponse]
+	probe           *connect.Client[ProbeRequest, ProbeResponse]
 	sequences       *connect.Client[SequencesRequest, SequencesResponse]
 	profile         *connect.Client[ProfileRequest, ProfileResponse]
 	needs           *connect.Client[NeedsRequest, NeedsResponse]
@@ -387,6 +398,11 @@ func (c *agentServiceClient) NextHops(ctx context.Context, req *connect.Request[
 // Learn calls ferry.agent.v1.AgentService.Learn.
 func (c *agentServiceClient) Learn(ctx context.Context, req *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error) {
 	return c.learn.CallUnary(ctx, req)
+}
+
+// Probe calls ferry.agent.v1.AgentService.Probe.
+func (c *agentServiceClient) Probe(ctx context.Context, req *connect.Request[ProbeRequest]) (*connect.Response[ProbeResponse], error) {
+	return c.probe.CallUnary(ctx, req)
 }
 
 // Sequences calls ferry.agent.v1.AgentService.Sequences.
@@ -468,6 +484,8 @@ type AgentServiceHandler interface {
 	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
 	// Learn installs routes and rights that the ledger states, unless the host has newer ones.
 	Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error)
+	// Probe spends two seconds finding out whether other hosts' kernels answer this one.
+	Probe(context.Context, *connect.Request[ProbeRequest]) (*connect.Response[ProbeResponse], error)
 	// Sequences gives the highest sequence that this host has heard for some MACs.
 	Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
@@ -576,6 +594,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("Learn")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceProbeHandler := connect.NewUnaryHandler(
+		AgentServiceProbeProcedure,
+		svc.Probe,
+		connect.WithSchema(agentServiceMethods.ByName("Probe")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceSequencesHandler := connect.NewUnaryHandler(
 		AgentServiceSequencesProcedure,
 		svc.Sequences,
@@ -664,6 +688,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceNextHopsHandler.ServeHTTP(w, r)
 		case AgentServiceLearnProcedure:
 			agentServiceLearnHandler.ServeHTTP(w, r)
+		case AgentServiceProbeProcedure:
+			agentServiceProbeHandler.ServeHTTP(w, r)
 		case AgentServiceSequencesProcedure:
 			agentServiceSequencesHandler.ServeHTTP(w, r)
 		case AgentServiceProfileProcedure:
@@ -743,6 +769,10 @@ func (UnimplementedAgentServiceHandler) NextHops(context.Context, *connect.Reque
 
 func (UnimplementedAgentServiceHandler) Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Learn is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) Probe(context.Context, *connect.Request[ProbeRequest]) (*connect.Response[ProbeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Probe is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error) {

@@ -2550,6 +2550,104 @@ func (x *KnownRoute) GetSequence() uint32 {
 	return 0
 }
 
+type ProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addrs         []string               `protobuf:"bytes,1,rep,name=addrs,proto3" json:"addrs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *ProbeRequest) GetAddrs() []string {
+	if x != nil {
+		return x.Addrs
+	}
+	return nil
+}
+
+type ProbeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each address.
+	Answered []bool `protobuf:"varint,1,rep,packed,name=answered,proto3" json:"answered,omitempty"`
+	// How many packets this host passed on meanwhile, for VMs that have left it.
+	Redirected    uint64 `protobuf:"varint,2,opt,name=redirected,proto3" json:"redirected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeResponse) Reset() {
+	*x = ProbeResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResponse) ProtoMessage() {}
+
+func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
+func (*ProbeResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ProbeResponse) GetAnswered() []bool {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetRedirected() uint64 {
+	if x != nil {
+		return x.Redirected
+	}
+	return 0
+}
+
 // The routes have no addr.
 type SequencesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2560,7 +2658,7 @@ type SequencesRequest struct {
 
 func (x *SequencesRequest) Reset() {
 	*x = SequencesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2670,7 @@ func (x *SequencesRequest) String() string {
 func (*SequencesRequest) ProtoMessage() {}
 
 func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2683,7 @@ func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesRequest.ProtoReflect.Descriptor instead.
 func (*SequencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SequencesRequest) GetRoutes() []*Route {
@@ -2605,7 +2703,7 @@ type SequencesResponse struct {
 
 func (x *SequencesResponse) Reset() {
 	*x = SequencesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2715,7 @@ func (x *SequencesResponse) String() string {
 func (*SequencesResponse) ProtoMessage() {}
 
 func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2728,7 @@ func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesResponse.ProtoReflect.Descriptor instead.
 func (*SequencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SequencesResponse) GetSequences() []uint32 {
@@ -2649,7 +2747,7 @@ type ProfileRequest struct {
 
 func (x *ProfileRequest) Reset() {
 	*x = ProfileRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +2759,7 @@ func (x *ProfileRequest) String() string {
 func (*ProfileRequest) ProtoMessage() {}
 
 func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +2772,7 @@ func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileRequest.ProtoReflect.Descriptor instead.
 func (*ProfileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ProfileRequest) GetVms() []string {
@@ -2694,7 +2792,7 @@ type ProfileResponse struct {
 
 func (x *ProfileResponse) Reset() {
 	*x = ProfileResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2804,7 @@ func (x *ProfileResponse) String() string {
 func (*ProfileResponse) ProtoMessage() {}
 
 func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2817,7 @@ func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileResponse.ProtoReflect.Descriptor instead.
 func (*ProfileResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ProfileResponse) GetProfiles() map[string]*Profile {
@@ -2754,7 +2852,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2864,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2877,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Profile) GetMemory() int64 {
@@ -2888,7 +2986,7 @@ type Bursts struct {
 
 func (x *Bursts) Reset() {
 	*x = Bursts{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2998,7 @@ func (x *Bursts) String() string {
 func (*Bursts) ProtoMessage() {}
 
 func (x *Bursts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3011,7 @@ func (x *Bursts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bursts.ProtoReflect.Descriptor instead.
 func (*Bursts) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Bursts) GetForNs() int64 {
@@ -2969,7 +3067,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2981,7 +3079,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2994,7 +3092,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -3020,7 +3118,7 @@ type NeedsRequest struct {
 
 func (x *NeedsRequest) Reset() {
 	*x = NeedsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3130,7 @@ func (x *NeedsRequest) String() string {
 func (*NeedsRequest) ProtoMessage() {}
 
 func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3143,7 @@ func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsRequest.ProtoReflect.Descriptor instead.
 func (*NeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NeedsRequest) GetVms() []string {
@@ -3067,7 +3165,7 @@ type NeedsResponse struct {
 
 func (x *NeedsResponse) Reset() {
 	*x = NeedsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3177,7 @@ func (x *NeedsResponse) String() string {
 func (*NeedsResponse) ProtoMessage() {}
 
 func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3190,7 @@ func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsResponse.ProtoReflect.Descriptor instead.
 func (*NeedsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NeedsResponse) GetNeeds() map[string][]byte {
@@ -3122,7 +3220,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3134,7 +3232,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3147,7 +3245,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -3181,7 +3279,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3291,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3304,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AdmitResponse) GetObstacles() map[string]string {
@@ -3228,7 +3326,7 @@ type MeasurePathRequest struct {
 
 func (x *MeasurePathRequest) Reset() {
 	*x = MeasurePathRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3240,7 +3338,7 @@ func (x *MeasurePathRequest) String() string {
 func (*MeasurePathRequest) ProtoMessage() {}
 
 func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3253,7 +3351,7 @@ func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathRequest.ProtoReflect.Descriptor instead.
 func (*MeasurePathRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MeasurePathRequest) GetTo() string {
@@ -3287,7 +3385,7 @@ type MeasurePathResponse struct {
 
 func (x *MeasurePathResponse) Reset() {
 	*x = MeasurePathResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3397,7 @@ func (x *MeasurePathResponse) String() string {
 func (*MeasurePathResponse) ProtoMessage() {}
 
 func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3410,7 @@ func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathResponse.ProtoReflect.Descriptor instead.
 func (*MeasurePathResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MeasurePathResponse) GetRate() float64 {
@@ -3338,7 +3436,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3448,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3461,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -3419,7 +3517,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3529,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3542,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -3535,7 +3633,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3645,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3658,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -3629,7 +3727,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3739,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3752,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -3682,7 +3780,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3694,7 +3792,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3707,7 +3805,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -3746,7 +3844,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3856,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3869,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -3841,7 +3939,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3853,7 +3951,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3866,7 +3964,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -3898,7 +3996,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +4008,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +4021,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
 }
 
 type CancelRequest struct {
@@ -3939,7 +4037,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3951,7 +4049,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3964,7 +4062,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -4003,7 +4101,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4015,7 +4113,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4028,7 +4126,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
 }
 
 type RecoverRequest struct {
@@ -4042,7 +4140,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4054,7 +4152,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4067,7 +4165,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -4093,7 +4191,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4105,7 +4203,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4118,7 +4216,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -4137,7 +4235,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4149,7 +4247,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4162,7 +4260,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -4181,7 +4279,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4291,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4304,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -4404,7 +4502,14 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x02ip\x18\x03 \x01(\fR\x02ip\x12\x10\n" +
 	"\x03ip6\x18\x04 \x01(\fR\x03ip6\x12\x12\n" +
 	"\x04host\x18\x05 \x01(\fR\x04host\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\rR\bsequence\"A\n" +
+	"\bsequence\x18\x06 \x01(\rR\bsequence\"$\n" +
+	"\fProbeRequest\x12\x14\n" +
+	"\x05addrs\x18\x01 \x03(\tR\x05addrs\"_\n" +
+	"\rProbeResponse\x12%\n" +
+	"\banswered\x18\x01 \x03(\bB\t\xbaH\x06\x92\x01\x03\x10\x80 R\banswered\x12'\n" +
+	"\n" +
+	"redirected\x18\x02 \x01(\x04B\a\xbaH\x042\x02(\x00R\n" +
+	"redirected\"A\n" +
 	"\x10SequencesRequest\x12-\n" +
 	"\x06routes\x18\x01 \x03(\v2\x15.ferry.agent.v1.RouteR\x06routes\"C\n" +
 	"\x11SequencesResponse\x12.\n" +
@@ -4571,7 +4676,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fSTAGE_PAUSED\x10\n" +
 	"\x12\x11\n" +
 	"\rSTAGE_RESUMED\x10\v\x12\x0f\n" +
-	"\vSTAGE_ENDED\x10\f2\xa8\x0e\n" +
+	"\vSTAGE_ENDED\x10\f2\xee\x0e\n" +
 	"\fAgentService\x12D\n" +
 	"\x05Start\x12\x1c.ferry.agent.v1.StartRequest\x1a\x1d.ferry.agent.v1.StartResponse\x12A\n" +
 	"\x04Stop\x12\x1b.ferry.agent.v1.StopRequest\x1a\x1c.ferry.agent.v1.StopResponse\x12M\n" +
@@ -4585,7 +4690,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fKeepHostList\x12#.ferry.agent.v1.KeepHostListRequest\x1a$.ferry.agent.v1.KeepHostListResponse\x12Y\n" +
 	"\fShowHostList\x12#.ferry.agent.v1.ShowHostListRequest\x1a$.ferry.agent.v1.ShowHostListResponse\x12M\n" +
 	"\bNextHops\x12\x1f.ferry.agent.v1.NextHopsRequest\x1a .ferry.agent.v1.NextHopsResponse\x12D\n" +
-	"\x05Learn\x12\x1c.ferry.agent.v1.LearnRequest\x1a\x1d.ferry.agent.v1.LearnResponse\x12P\n" +
+	"\x05Learn\x12\x1c.ferry.agent.v1.LearnRequest\x1a\x1d.ferry.agent.v1.LearnResponse\x12D\n" +
+	"\x05Probe\x12\x1c.ferry.agent.v1.ProbeRequest\x1a\x1d.ferry.agent.v1.ProbeResponse\x12P\n" +
 	"\tSequences\x12 .ferry.agent.v1.SequencesRequest\x1a!.ferry.agent.v1.SequencesResponse\x12J\n" +
 	"\aProfile\x12\x1e.ferry.agent.v1.ProfileRequest\x1a\x1f.ferry.agent.v1.ProfileResponse\x12D\n" +
 	"\x05Needs\x12\x1c.ferry.agent.v1.NeedsRequest\x1a\x1d.ferry.agent.v1.NeedsResponse\x12D\n" +
@@ -4610,7 +4716,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                       // 0: ferry.agent.v1.Mode
 	(Stage)(0),                      // 1: ferry.agent.v1.Stage
@@ -4654,41 +4760,43 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*KnownRight)(nil),              // 39: ferry.agent.v1.KnownRight
 	(*LearnResponse)(nil),           // 40: ferry.agent.v1.LearnResponse
 	(*KnownRoute)(nil),              // 41: ferry.agent.v1.KnownRoute
-	(*SequencesRequest)(nil),        // 42: ferry.agent.v1.SequencesRequest
-	(*SequencesResponse)(nil),       // 43: ferry.agent.v1.SequencesResponse
-	(*ProfileRequest)(nil),          // 44: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),         // 45: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),                 // 46: ferry.agent.v1.Profile
-	(*Bursts)(nil),                  // 47: ferry.agent.v1.Bursts
-	(*Written)(nil),                 // 48: ferry.agent.v1.Written
-	(*NeedsRequest)(nil),            // 49: ferry.agent.v1.NeedsRequest
-	(*NeedsResponse)(nil),           // 50: ferry.agent.v1.NeedsResponse
-	(*AdmitRequest)(nil),            // 51: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),           // 52: ferry.agent.v1.AdmitResponse
-	(*MeasurePathRequest)(nil),      // 53: ferry.agent.v1.MeasurePathRequest
-	(*MeasurePathResponse)(nil),     // 54: ferry.agent.v1.MeasurePathResponse
-	(*SendRequest)(nil),             // 55: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                  // 56: ferry.agent.v1.Permit
-	(*Grant)(nil),                   // 57: ferry.agent.v1.Grant
-	(*Window)(nil),                  // 58: ferry.agent.v1.Window
-	(*Policy)(nil),                  // 59: ferry.agent.v1.Policy
-	(*Progress)(nil),                // 60: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),            // 61: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),           // 62: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),           // 63: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),          // 64: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),          // 65: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 66: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),         // 67: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),        // 68: ferry.agent.v1.ReassertResponse
-	nil,                             // 69: ferry.agent.v1.StoppedVMs.DigestsEntry
-	nil,                             // 70: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                             // 71: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                             // 72: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                             // 73: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                             // 74: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                             // 75: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                             // 76: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*ProbeRequest)(nil),            // 42: ferry.agent.v1.ProbeRequest
+	(*ProbeResponse)(nil),           // 43: ferry.agent.v1.ProbeResponse
+	(*SequencesRequest)(nil),        // 44: ferry.agent.v1.SequencesRequest
+	(*SequencesResponse)(nil),       // 45: ferry.agent.v1.SequencesResponse
+	(*ProfileRequest)(nil),          // 46: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),         // 47: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),                 // 48: ferry.agent.v1.Profile
+	(*Bursts)(nil),                  // 49: ferry.agent.v1.Bursts
+	(*Written)(nil),                 // 50: ferry.agent.v1.Written
+	(*NeedsRequest)(nil),            // 51: ferry.agent.v1.NeedsRequest
+	(*NeedsResponse)(nil),           // 52: ferry.agent.v1.NeedsResponse
+	(*AdmitRequest)(nil),            // 53: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),           // 54: ferry.agent.v1.AdmitResponse
+	(*MeasurePathRequest)(nil),      // 55: ferry.agent.v1.MeasurePathRequest
+	(*MeasurePathResponse)(nil),     // 56: ferry.agent.v1.MeasurePathResponse
+	(*SendRequest)(nil),             // 57: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                  // 58: ferry.agent.v1.Permit
+	(*Grant)(nil),                   // 59: ferry.agent.v1.Grant
+	(*Window)(nil),                  // 60: ferry.agent.v1.Window
+	(*Policy)(nil),                  // 61: ferry.agent.v1.Policy
+	(*Progress)(nil),                // 62: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),            // 63: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),           // 64: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),           // 65: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),          // 66: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),          // 67: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 68: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),         // 69: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),        // 70: ferry.agent.v1.ReassertResponse
+	nil,                             // 71: ferry.agent.v1.StoppedVMs.DigestsEntry
+	nil,                             // 72: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                             // 73: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                             // 74: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                             // 75: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                             // 76: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                             // 77: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                             // 78: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	3,  // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
@@ -4699,10 +4807,10 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	21, // 5: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
 	25, // 6: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
 	3,  // 7: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
-	69, // 8: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	71, // 8: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
 	28, // 9: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	70, // 10: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	71, // 11: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	72, // 10: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	73, // 11: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
 	22, // 12: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
 	23, // 13: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
 	29, // 14: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
@@ -4713,24 +4821,24 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	41, // 19: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
 	39, // 20: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
 	37, // 21: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
-	72, // 22: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	48, // 23: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	47, // 24: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	48, // 25: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	73, // 26: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	74, // 27: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	75, // 28: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	76, // 29: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	56, // 30: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	57, // 31: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	74, // 22: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	50, // 23: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	49, // 24: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	50, // 25: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	75, // 26: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	76, // 27: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	77, // 28: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	78, // 29: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	58, // 30: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	59, // 31: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
 	0,  // 32: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	58, // 33: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	59, // 34: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	46, // 35: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	60, // 33: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	61, // 34: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	48, // 35: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
 	1,  // 36: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	57, // 37: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	59, // 37: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
 	27, // 38: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
-	46, // 39: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	48, // 39: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
 	2,  // 40: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
 	5,  // 41: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
 	7,  // 42: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
@@ -4744,41 +4852,43 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	33, // 50: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
 	35, // 51: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
 	38, // 52: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
-	42, // 53: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
-	44, // 54: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	49, // 55: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
-	51, // 56: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	53, // 57: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
-	55, // 58: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	61, // 59: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	63, // 60: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	65, // 61: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	67, // 62: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	4,  // 63: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	6,  // 64: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	8,  // 65: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	10, // 66: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	12, // 67: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	14, // 68: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	17, // 69: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	19, // 70: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	26, // 71: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	32, // 72: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
-	34, // 73: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
-	36, // 74: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	40, // 75: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	43, // 76: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
-	45, // 77: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	50, // 78: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	52, // 79: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	54, // 80: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
-	60, // 81: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	62, // 82: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	64, // 83: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	66, // 84: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	68, // 85: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	63, // [63:86] is the sub-list for method output_type
-	40, // [40:63] is the sub-list for method input_type
+	42, // 53: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
+	44, // 54: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
+	46, // 55: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	51, // 56: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
+	53, // 57: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	55, // 58: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
+	57, // 59: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	63, // 60: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	65, // 61: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	67, // 62: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	69, // 63: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	4,  // 64: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	6,  // 65: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	8,  // 66: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	10, // 67: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	12, // 68: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	14, // 69: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	17, // 70: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	19, // 71: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	26, // 72: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	32, // 73: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
+	34, // 74: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
+	36, // 75: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	40, // 76: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	43, // 77: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
+	45, // 78: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
+	47, // 79: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	52, // 80: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	54, // 81: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	56, // 82: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
+	62, // 83: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	64, // 84: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	66, // 85: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	68, // 86: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	70, // 87: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	64, // [64:88] is the sub-list for method output_type
+	40, // [40:64] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -4795,7 +4905,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   75,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -381,6 +381,9 @@ func PowerOff(w io.Writer, target string, check *ferryv1.CheckPowerOffResponse) 
 		for _, warning := range check.Warnings {
 			fmt.Fprintf(w, "  WARNING: %s\n", warning)
 		}
+		for _, same := range groupBy(check.PassedOver, (*ferryv1.Laggard).GetReason, len(check.PassedOver)) {
+			fmt.Fprintf(w, "  did not wait for %s: %s\n", Names(each(same.items, (*ferryv1.Laggard).GetName)), same.key)
+		}
 		return
 	}
 	fmt.Fprintf(w, "%s is NOT safe to power off\n", target)

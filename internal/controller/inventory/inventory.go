@@ -55,6 +55,7 @@ type Inventory struct {
 	serialFloor int64                  // see AboveForgottenPermits
 	changedVMs  map[string]bool        // since TakeChanges; nil stands for all
 	history     history
+	departures  departures
 	quarantine  recovery.Quarantine
 	inherited   Vouched // from an earlier leader
 
@@ -149,11 +150,13 @@ func (inv *Inventory) apply(u ledger.Update) {
 		inv.host(name).removed = true
 	}
 	for _, name := range u.DeletedVMs {
+		inv.noteDeparture(name, fleet.VM{}, u.Reset)
 		inv.remove(name)
 		delete(inv.unbooted, name)
 		delete(inv.arrived, name)
 	}
 	for _, vm := range u.VMs {
+		inv.noteDeparture(vm.Name, vm, u.Reset)
 		changed := time.Now()
 		old, known := inv.vms[vm.Name]
 		if old.Move != vm.Move || old.Permit != vm.Permit {

@@ -8,6 +8,7 @@ package routefeed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -28,16 +29,26 @@ import (
 type Arrival struct {
 	To  string
 	Fed time.Time // it has been given the VMs that had appeared by then
+
+	departures uint64 // it was behind, and has been given the whole tenant as of this departure
 }
 
 // Feed gives the destination the VMs that have appeared since it was last known to be up to date, which are
 // usually none. Any destination may lack those, because it takes a host seconds to find that it is cut off.
 //
-// It fails only if the agent is silent. Run makes up for a call that fails otherwise.
+// A destination that is behind gets the whole tenant, since its routes may lead to hosts that have
+// been powered off. Feed fails if such a host does not take them, or if the agent is silent. Run makes
+// up for a call that fails otherwise.
 func (a *Arrival) Feed(ctx context.Context, inv *inventory.Inventory, vm fleet.Spec) error {
 	var tenants []uint32
 	for _, nic := range vm.NICs() {
 		tenants = append(tenants, nic.VNI)
+	}
+	if departures := inv.Departures(); inv.IsBehind(a.To) && departures > a.departures {
+		if !give(ctx, inv, a.To, tenants, time.Time{}) {
+			return fmt.Errorf("%s is behind on its routes, and has not taken those of tenant %s", a.To, vm.Tenant)
+		}
+		a.departures = departures
 	}
 	host, _ := inv.Host(a.To)
 	since, now := a.Fed, time.Now()
@@ -53,6 +64,16 @@ func (a *Arrival) Feed(ctx context.Context, inv *inventory.Inventory, vm fleet.S
 		return fmt.Errorf("%s does not answer, and may not know the newest VMs of tenant %s", a.To, vm.Tenant)
 	}
 	return nil
+}
+
+// CatchUp gives a host the route of every VM of its tenants. It fails unless the host has installed them all.
+func CatchUp(ctx context.Context, inv *inventory.Inventory, host string) error {
+	tenants := inv.TenantsOn(host)
+	routes, rights := inv.RoutesOf(tenants, time.Time{})
+	if len(routes) < inv.CountNICs(tenants) {
+		return errors.New("the ledger cannot yet say where some VMs run")
+	}
+	return learn(ctx, inv, host, agentv1.LearnRequestOf(routes, rights))
 }
 
 // Run keeps the hosts that have no session supplied, until ctx ends.
@@ -127,14 +148,19 @@ func give(ctx context.Context, inv *inventory.Inventory, host string, tenants []
 
 // teach reports the same. An agent of release 0.1 takes no routes.
 func teach(ctx context.Context, inv *inventory.Inventory, host string, request *agentv1.LearnRequest) bool {
+	err := learn(ctx, inv, host, request)
+	if err != nil {
+		slog.Debug("cannot give a host its tenants' routes", "host", host, "error", err)
+	}
+	return err == nil || connect.CodeOf(err) == connect.CodeUnimplemented
+}
+
+func learn(ctx context.Context, inv *inventory.Inventory, host string, request *agentv1.LearnRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	agent, err := inv.Agent(host)
 	if err == nil {
 		_, err = agent.Learn(ctx, connect.NewRequest(request))
 	}
-	if err != nil {
-		slog.Debug("cannot give a host its tenants' routes", "host", host, "error", err)
-	}
-	return err == nil || connect.CodeOf(err) == connect.CodeUnimplemented
+	return err
 }

@@ -19,7 +19,7 @@ import (
 
 // powerOff turns a rack or a host off, if Ferry says that this is safe.
 func (p Player) powerOff(ctx context.Context, played *record.Step, step scenario.Step) error {
-	check, err := p.checkPowerOff(ctx, step)
+	check, err := p.Bed.API.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: step.Subject, Wait: durationpb.New(min(step.Deadline, safeTimeout))})
 	if err != nil {
 		return err
 	}
@@ -40,28 +40,6 @@ func (p Player) powerOff(ctx context.Context, played *record.Step, step scenario
 		}
 	}
 	return p.markDown(ctx, []string{step.Subject}, true)
-}
-
-// checkPowerOff declares down, for as long as it asks, the hosts whose power a fault
-// has really cut.
-func (p Player) checkPowerOff(ctx context.Context, step scenario.Step) (*ferryv1.CheckPowerOffResponse, error) {
-	list, err := p.Bed.API.ListHosts(ctx, &ferryv1.ListHostsRequest{})
-	if err != nil {
-		return nil, err
-	}
-	var off []string
-	for _, h := range list.Hosts {
-		if !h.Down && !p.Bed.IsPowered(h.Name) {
-			off = append(off, h.Name)
-		}
-	}
-	if len(off) > 0 {
-		if err := p.markDown(ctx, off, true); err != nil {
-			return nil, err
-		}
-		defer func() { _ = p.markDown(ctx, off, false) }() // the answer stands even if this fails
-	}
-	return p.Bed.API.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: step.Subject, Wait: durationpb.New(min(step.Deadline, notYetTimeout))})
 }
 
 // undrain turns a rack or a host on, if it is off, and opens it to VMs again. A

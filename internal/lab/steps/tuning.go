@@ -8,9 +8,11 @@ const (
 	// The judge will want to know that it was late, and what it was.
 	lateAnswerTimeout = 30 * time.Second
 
-	// notYetTimeout is how long a recover or a power_off waits for Ferry's "not yet"
-	// to become a yes.
+	// notYetTimeout is how long a recover waits for Ferry's "not yet" to become a yes.
 	notYetTimeout = 15 * time.Second
+
+	// safeTimeout is the same for a power_off. It is as long as `ferry drain` waits.
+	safeTimeout = 20 * time.Second
 
 	// moveStartDelay is how long a move that was being set up, when the last
 	// controller went, may still take to begin.

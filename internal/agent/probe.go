@@ -1,0 +1,27 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/network/forwarder"
+	"github.com/tallowmere/ferry/internal/network/liveness"
+)
+
+func (a *api) Probe(ctx context.Context, req *connect.Request[agentv1.ProbeRequest]) (*connect.Response[agentv1.ProbeResponse], error) {
+	addrs := make([]netip.Addr, len(req.Msg.Addrs))
+	for i, text := range req.Msg.Addrs {
+		if err := addrs[i].UnmarshalText([]byte(text)); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+	}
+	before, errBefore := a.kernel.Counters()
+	answered, err := liveness.Probe(ctx, a.addr, addrs)
+	after, errAfter := a.kernel.Counters()
+	redirected := after[forwarder.Redirected] - before[forwarder.Redirected]
+	return reply(&agentv1.ProbeResponse{Answered: answered, Redirected: redirected}, errors.Join(errBefore, err, errAfter))
+}

@@ -1,0 +1,221 @@
+// Package confirm finds the endpoints that could still send a moved VM's packets to a place that is
+// about to lose power.
+//
+// An endpoint is no concern once it has had the routes of the VMs that left, or if it has no VM of
+// their tenants, or if it is silent and no host finds a sign of its kernel. An endpoint that is
+// passed over gets its tenants' routes before it runs another VM: see package routefeed.
+// journal/safe-to-power-off.md has the argument.
+package confirm
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/routefeed"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/location"
+)
+
+// Reflectors say what their endpoints have installed.
+type Reflectors interface {
+	// Unconfirmed returns when every host has installed the routes, or newer ones, or else when ctx
+	// ends. It names the hosts that have not.
+	Unconfirmed(ctx context.Context, routes []location.Route, hosts []fleet.Host) []string
+}
+
+// A Tracker remembers what each endpoint has confirmed. It is safe for concurrent use.
+type Tracker struct {
+	reflectors Reflectors
+	fleet      *inventory.Inventory
+	moved      func() []location.Route
+
+	noneLastTime atomic.Bool
+
+	mu        sync.Mutex
+	confirmed map[netip.Addr]confirmation
+	listening time.Time // since when this controller has been polling the hosts
+}
+
+type confirmation struct {
+	departures uint64 // the endpoint has the routes of the departures up to this one
+	at         time.Time
+}
+
+// New returns a tracker that knows of no confirmation. moved returns the present route of every VM
+// that may have moved.
+func New(reflectors Reflectors, hosts *inventory.Inventory, moved func() []location.Route) *Tracker {
+	return &Tracker{reflectors: reflectors, fleet: hosts, moved: moved, confirmed: map[netip.Addr]confirmation{}}
+}
+
+// BeginTerm is for a controller that begins to lead. A host's silence counts only from now.
+func (t *Tracker) BeginTerm() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.listening = time.Now()
+}
+
+// NoneConfirmed reports whether every endpoint lagged last time, as when no reflector answers.
+func (t *Tracker) NoneConfirmed() bool { return t.noneLastTime.Load() }
+
+// Lagging names the endpoints that lack a route which their reflectors have.
+func (t *Tracker) Lagging(ctx context.Context) (asked int, names []string) {
+	endpoints := slices.DeleteFunc(t.fleet.Hosts(""), inventory.Host.IsOff)
+	return len(endpoints), t.ask(ctx, nil, endpoints)
+}
+
+func (t *Tracker) ask(ctx context.Context, routes []location.Route, hosts []inventory.Host) (lagging []string) {
+	endpoints := make([]fleet.Host, len(hosts))
+	for i, h := range hosts {
+		endpoints[i] = h.Host
+		endpoints[i].Down = false // the reflectors' client would not wait for it
+	}
+	waiting, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	lagging = t.reflectors.Unconfirmed(waiting, routes, endpoints)
+	if ctx.Err() == nil {
+		t.noneLastTime.Store(len(lagging) > 0 && len(lagging) == len(endpoints))
+	}
+	return lagging
+}
+
+// Refresh asks every endpoint for the routes of all moved VMs, and remembers the answers. It returns
+// the endpoints that lag, but for those that are declared down.
+func (t *Tracker) Refresh(ctx context.Context) (asked int, lagging []inventory.Host) {
+	departures := t.fleet.Departures() // first, so that the routes are no older
+	hosts := t.fleet.Hosts("")
+	endpoints := slices.DeleteFunc(slices.Clone(hosts), inventory.Host.IsOff)
+	behind := map[string]bool{}
+	for _, name := range t.ask(ctx, t.moved(), endpoints) {
+		behind[name] = true
+	}
+	for _, h := range hosts {
+		switch {
+		case h.IsOff():
+			behind[h.Name] = true
+		case behind[h.Name]:
+			lagging = append(lagging, h)
+		default:
+			t.remember(h, departures)
+		}
+	}
+	t.fleet.SetBehind(behind)
+	return len(endpoints), lagging
+}
+
+func (t *Tracker) remember(h inventory.Host, departures uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.confirmed[h.Addr] = confirmation{max(departures, t.confirmed[h.Addr].departures), time.Now()}
+}
+
+// recall returns the last departure that a host has confirmed, and for how long neither this
+// controller nor a reflector is known to have heard from it.
+func (t *Tracker) recall(h inventory.Host) (departures uint64, unheard time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last := t.confirmed[h.Addr]
+	if h.Report.Silent() {
+		unheard = min(time.Since(h.Report.Failing), time.Since(last.at), time.Since(t.listening))
+	}
+	return last.departures, unheard
+}
+
+// A Result accounts for every endpoint that may lack the route of a VM that has left a place.
+type Result struct {
+	Blockers   []*ferryv1.Blocker
+	PassedOver []*ferryv1.Laggard
+}
+
+// A check is one call of Check.
+type check struct {
+	*Tracker
+	Result
+	place string
+	hosts []inventory.Host // of the place
+}
+
+func (c *check) block(h inventory.Host, detail, cure string) {
+	c.Blockers = append(c.Blockers, &ferryv1.Blocker{
+		Kind: ferryv1.BlockedByRoutes, Subject: h.Name, Detail: detail, Cure: cure,
+		Reason: fmt.Sprintf("%s has not confirmed the latest routes, and may still send packets to %s", h.Name, c.place),
+	})
+}
+
+func (c *check) passOver(h inventory.Host, reason string) {
+	c.PassedOver = append(c.PassedOver, &ferryv1.Laggard{Name: h.Name, Reason: reason})
+}
+
+// Check says which endpoints keep a place from being powered off. The inventory must already show
+// every VM that has left it.
+func (t *Tracker) Check(ctx context.Context, place string) (Result, error) {
+	asked, lagging := t.Refresh(ctx)
+	if len(lagging) == 0 {
+		return Result{}, nil
+	}
+	if asked > 1 && len(lagging) == asked { // the fault is the reflectors', and declaring hosts down would only hide it
+		return Result{Blockers: []*ferryv1.Blocker{{
+			Kind: ferryv1.BlockedByRoutes, Subject: "reflectors",
+			Reason: fmt.Sprintf("none of the %d endpoints has confirmed the latest routes, so any of them may still send packets to %s", asked, place),
+			Cure:   "start a route reflector, or repair the controllers' link to the reflectors",
+		}}}, nil
+	}
+	// A VM that comes to a lagging host from now on brings its routes. This finds the earlier ones.
+	if err := t.fleet.Sync(ctx); err != nil {
+		return Result{}, err
+	}
+	c := &check{Tracker: t, place: place, hosts: t.fleet.Hosts(place)}
+	departed := t.fleet.DeparturesFrom(c.hosts)
+	var answering, unheard []inventory.Host
+	for _, h := range lagging {
+		confirmed, silence := t.recall(h)
+		missed := func(vni uint32) bool { return departed[vni] > confirmed }
+		switch {
+		case !slices.ContainsFunc(slices.Collect(maps.Keys(departed)), missed): // any order
+		case !h.HasAgent(): // Ferry does not know its VMs, and its firewall may drop probes
+			c.block(h, "", fmt.Sprintf("repair the sessions of %s with the reflectors; or if it is powered off, ferry host down %[1]s", h.Name))
+		case t.knowsVMsOf(h) && !slices.ContainsFunc(t.fleet.TenantsOn(h.Name), missed):
+			c.passOver(h, "no VM there shares a network with one that has left "+place)
+		case !h.Report.Silent() && len(answering) < maxFed:
+			answering = append(answering, h)
+		case silence >= UnheardFor && len(unheard) < maxProbed:
+			unheard = append(unheard, h)
+		default:
+			c.block(h, "", inventory.Revive(h.Name))
+		}
+	}
+	c.feed(ctx, answering)
+	c.probe(ctx, unheard)
+	return c.Result, nil
+}
+
+// knowsVMsOf reports whether the ledger shows every VM that the host may run.
+func (t *Tracker) knowsVMsOf(h inventory.Host) bool {
+	return h.Vouched || !t.fleet.StoreHasEverForgotten()
+}
+
+// feed gives their tenants' routes to hosts that answer the controller, and not the reflectors.
+func (c *check) feed(ctx context.Context, hosts []inventory.Host) {
+	departures := c.fleet.Departures()
+	errs := make([]error, len(hosts))
+	var calls sync.WaitGroup
+	for i, h := range hosts {
+		calls.Go(func() { errs[i] = routefeed.CatchUp(ctx, c.fleet, h.Name) })
+		calls.Go(func() { c.fleet.Ask(ctx, h.Name) }) // if it has just fallen silent, that counts from now
+	}
+	calls.Wait()
+	for i, h := range hosts {
+		if errs[i] == nil && c.knowsVMsOf(h) {
+			c.remember(h, departures)
+		} else {
+			c.block(h, "", inventory.Revive(h.Name))
+		}
+	}
+}

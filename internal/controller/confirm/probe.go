@@ -1,0 +1,131 @@
+package confirm
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A finding is what one host has found by probing.
+type finding struct {
+	prober  string
+	inPlace bool
+	err     error
+
+	reached    map[string]bool // by name: the silent hosts that answered it
+	works      bool            // a prober outside the place answered it, so its probes get through
+	redirected bool            // it passed on some packet for a VM that has left it
+}
+
+// probe passes over the silent hosts of which no sign can be found in the data plane. Every host of
+// the place looks for them. So do a few others, since a cut may stop only the place's own probes.
+func (c *check) probe(ctx context.Context, silent []inventory.Host) {
+	if len(silent) == 0 {
+		return
+	}
+	outsiders := pickOutsiders(c.fleet.Hosts(""), c.place, silent)
+	probers := append(slices.DeleteFunc(slices.Clone(c.hosts), func(h inventory.Host) bool { return h.IsOff() || !h.HasAgent() }), outsiders...)
+	findings := make([]finding, len(probers))
+	var calls sync.WaitGroup
+	for i, prober := range probers {
+		calls.Go(func() { findings[i] = c.probeFrom(ctx, prober, silent, outsiders) })
+	}
+	calls.Wait()
+	for _, h := range silent {
+		if doubt, cure := findDoubt(h.Name, c.place, findings); doubt != "" {
+			c.block(h, doubt, cure)
+		} else {
+			c.passOver(h, fmt.Sprintf("silent for over %v, and out of reach of %s and of other racks", UnheardFor, c.place))
+		}
+	}
+}
+
+// pickOutsiders picks one answering host in each silent host's rack, and in a few other racks.
+func pickOutsiders(hosts []inventory.Host, place string, silent []inventory.Host) (picked []inventory.Host) {
+	wanted, served, others := map[string]bool{}, map[string]bool{}, 0
+	for _, h := range silent {
+		wanted[h.Rack] = true
+	}
+	for _, h := range hosts {
+		if h.Named(place) || !h.Report.Answered() || served[h.Rack] || !wanted[h.Rack] && others == otherRacksProbing {
+			continue
+		}
+		if !wanted[h.Rack] {
+			others++
+		}
+		served[h.Rack] = true
+		picked = append(picked, h)
+	}
+	return picked
+}
+
+func (c *check) probeFrom(ctx context.Context, prober inventory.Host, silent, outsiders []inventory.Host) finding {
+	found := finding{prober: prober.Name, inPlace: prober.Named(c.place), reached: map[string]bool{}}
+	request := &agentv1.ProbeRequest{}
+	for _, h := range slices.Concat(silent, outsiders) {
+		request.Addrs = append(request.Addrs, h.Addr.String())
+	}
+	answer, err := c.callProbe(ctx, prober.Name, request)
+	if found.err = err; err != nil {
+		return found
+	}
+	for i, h := range silent {
+		found.reached[h.Name] = answer.Answered[i]
+	}
+	found.works = slices.Contains(answer.Answered[len(silent):], true)
+	found.redirected = answer.Redirected > 0
+	return found
+}
+
+func (c *check) callProbe(ctx context.Context, host string, request *agentv1.ProbeRequest) (*agentv1.ProbeResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	agent, err := c.fleet.Agent(host)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := agent.Probe(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	if len(answer.Msg.Answered) != len(request.Addrs) {
+		return nil, fmt.Errorf("%s answered for %d of %d addresses", host, len(answer.Msg.Answered), len(request.Addrs))
+	}
+	return answer.Msg, nil
+}
+
+// findDoubt says why a silent host may still be sending to the place, and what to do about that. It
+// returns nothing if the findings leave no doubt.
+func findDoubt(host, place string, findings []finding) (doubt, cure string) {
+	for _, f := range findings {
+		if f.reached[host] {
+			return fmt.Sprintf("the agent of %s is silent, but its kernel answers %s, and forwards by its old routes", host, f.prober),
+				fmt.Sprintf("start the agent of %s, or repair its link", host)
+		}
+	}
+	cure = inventory.Revive(host)
+	for _, f := range findings {
+		switch {
+		case !f.inPlace:
+		case connect.CodeOf(f.err) == connect.CodeUnimplemented:
+			return fmt.Sprintf("the agent of %s is too old to probe for %s", f.prober, host), cure
+		case f.err != nil:
+			return fmt.Sprintf("%s could not probe for %s: %v", f.prober, host, f.err), cure
+		case !f.works:
+			return fmt.Sprintf("no host answers the probes of %s on TCP port %d, so the silence of %s proves nothing", f.prober, fleet.TrialPort, host), cure
+		case f.redirected:
+			return fmt.Sprintf("%s still gets packets for VMs that have left it, perhaps from %s", f.prober, host), cure
+		}
+	}
+	if !slices.ContainsFunc(findings, func(f finding) bool { return !f.inPlace && f.err == nil }) {
+		return fmt.Sprintf("no host outside %s could probe for %s", place, host), cure
+	}
+	return "", ""
+}

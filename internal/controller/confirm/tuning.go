@@ -1,0 +1,29 @@
+package confirm
+
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/network/liveness"
+)
+
+const (
+	// UnheardFor is how long a host must have been silent before it is probed, and perhaps passed
+	// over. It is a guess: longer than an agent's restart or a link's flap, and shorter than a reboot.
+	UnheardFor = 10 * time.Second
+
+	// roundTimeout is how long endpoints get to confirm routes before they are said to lag. It is
+	// twice what they are promised to need.
+	roundTimeout = time.Second
+
+	// probeTimeout gives a probing host a second for the call itself.
+	probeTimeout = liveness.Window + time.Second
+
+	// maxProbed is how many silent hosts one check probes: 25 racks, and 16,000 sockets on each prober.
+	maxProbed = 1000
+
+	// otherRacksProbing is how many racks lend a prober, besides the silent hosts' own. It is a guess.
+	otherRacksProbing = 3
+
+	// maxFed is how many hosts one check gives their routes to. Later checks go on with the others.
+	maxFed = 128
+)

@@ -1,0 +1,153 @@
+package inventory
+
+import (
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// departures remembers which tenants' VMs have left which hosts. A host that has not heard of a
+// departure still sends that VM's packets to the old host.
+type departures struct {
+	count  uint64                       // numbers them in order
+	latest map[string]map[uint32]uint64 // by old host, and then by VNI
+	behind map[string]bool              // see SetBehind
+}
+
+// anyHost is the old host of a VM whose earlier moves this controller has not seen.
+const anyHost = ""
+
+func (d *departures) note(from string, vm fleet.VM) {
+	if d.latest == nil {
+		d.latest = map[string]map[uint32]uint64{}
+	}
+	if d.latest[from] == nil {
+		d.latest[from] = map[uint32]uint64{}
+	}
+	d.count++
+	for _, nic := range vm.NICs() {
+		d.latest[from][nic.VNI] = d.count
+	}
+}
+
+// noteDeparture takes in a VM's next record, which is zero if the VM has been deleted.
+func (inv *Inventory) noteDeparture(name string, next fleet.VM, reloading bool) {
+	old, known := inv.vms[name]
+	if !known {
+		isNew := inv.booting[name] > 0 && !reloading
+		if !isNew && (next.Sequence > 1 || next.Move != fleet.Move{}) {
+			inv.departures.note(anyHost, next)
+		}
+		return
+	}
+	if old.Host != next.Host {
+		inv.departures.note(old.Host, old)
+	}
+	if old.Sequence == next.Sequence {
+		return
+	}
+	// A destination may have advertised a VM that was then recovered on its source.
+	for _, host := range []string{old.Move.To, next.Move.To} {
+		if host != "" && host != next.Host {
+			inv.departures.note(host, old)
+		}
+	}
+	if next.Move.ID != old.Move.ID && next.Move.ID != "" { // its opening was missed, and so may other moves have been
+		inv.departures.note(anyHost, next)
+	}
+}
+
+// Departures is the number of the latest departure that the inventory's records show.
+func (inv *Inventory) Departures() uint64 {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.departures.count
+}
+
+// DeparturesFrom returns, by VNI, the number of the latest departure from any of the hosts.
+func (inv *Inventory) DeparturesFrom(hosts []Host) map[uint32]uint64 {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	latest := map[uint32]uint64{}
+	for _, h := range append(slices.Clip(hosts), Host{Host: fleet.Host{Name: anyHost}}) {
+		for vni, number := range inv.departures.latest[h.Name] { // any order
+			latest[vni] = max(latest[vni], number)
+		}
+	}
+	return latest
+}
+
+// TenantsOn returns the VNIs of the VMs that a host may be running, or is being sent.
+func (inv *Inventory) TenantsOn(host string) (vnis []uint32) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	add := func(vm fleet.VM) {
+		for _, nic := range vm.NICs() {
+			vnis = append(vnis, nic.VNI)
+		}
+	}
+	if h := inv.hosts[host]; h != nil {
+		for name := range h.vms { // any order
+			// libvirt can start a domain without Ferry.
+			if vm := inv.vms[name]; !vm.IsShutDown() || vm.Hypervisor == fleet.Libvirt {
+				add(vm)
+			}
+		}
+	}
+	for name := range inv.underWay { // any order
+		if vm := inv.vms[name]; vm.Move.To == host {
+			add(vm)
+		}
+	}
+	slices.Sort(vnis)
+	return slices.Compact(vnis)
+}
+
+// SetBehind names the hosts that did not confirm their routes when all were last asked. Their
+// routes may lead to hosts that have been powered off since.
+func (inv *Inventory) SetBehind(hosts map[string]bool) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	inv.departures.behind = hosts
+}
+
+// IsBehind reports whether a host must be given its tenants' routes before it runs another VM.
+func (inv *Inventory) IsBehind(host string) bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.departures.behind[host]
+}
+
+// SomeMayHaveCaughtUp reports whether a host that is behind says that it has a reflector again.
+func (inv *Inventory) SomeMayHaveCaughtUp() bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	for name := range inv.departures.behind { // any order
+		if h := inv.hosts[name]; h != nil && h.report.Answered() && !h.report.NoSession {
+			return true
+		}
+	}
+	return false
+}
+
+// IsOff reports whether an operator has declared the host down, and its agent does not contradict that.
+func (h Host) IsOff() bool { return h.Down && !h.Report.Answered() }
+
+// CountNICs is how many routes RoutesOf returns for the whole of those tenants, if it leaves none out.
+func (inv *Inventory) CountNICs(vnis []uint32) (count int) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	for _, vni := range vnis {
+		if inv.tenants[vni] == nil {
+			continue
+		}
+		for name := range inv.tenants[vni].vms { // any order
+			for seen := range inv.vms[name].PerNIC() {
+				if seen.VNI == vni {
+					count++
+				}
+			}
+		}
+	}
+	return count
+}
