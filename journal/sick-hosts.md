@@ -27,6 +27,10 @@ At 4,000 hosts each is polled only every 8 s. So a host that has failed or answe
 
 A copy that has begun survives a first failure of its destination, and a spare there is still used, since one restart should not cost a large VM's copy. A second failure cancels it.
 
+**What failed.** Late answers, of over 500 ms, first counted like any failure. Ten random sick fleets were then drained on a machine with a load of 200, where setting a move up took 6 to 18 s.
+Sound hosts became "failing" within two seconds, one after another, and each cancelled its moves: 16 VMs made 81 attempts, and six of the ten drains missed their deadline.
+Late answers now only make a host suspect, and cancel nothing. Each VM also has a budget of restarts, which is larger the better the evidence is.
+
 ## Slow paths
 
 **A small VM as a scout** was only considered. A destination may have been given only one large VM, and a small one can land on a slow host before any crawl is noticed.

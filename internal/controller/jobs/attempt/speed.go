@@ -61,6 +61,9 @@ func (a *Attempt) RestartCrawl(now time.Time) {
 	a.sentBeforeCrawl = a.Progress.Sent
 }
 
+// CrawlTime is for how long the move has crawled.
+func (a *Attempt) CrawlTime(now time.Time) time.Duration { return now.Sub(a.crawlingSince) }
+
 // CrawlRate is the move's mean rate since it began to crawl.
 func (a *Attempt) CrawlRate(now time.Time) fleet.Rate {
 	return (a.Progress.Sent - a.sentBeforeCrawl).Per(now.Sub(a.crawlingSince))

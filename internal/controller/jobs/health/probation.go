@@ -116,10 +116,12 @@ type accuser struct {
 	at   time.Time
 }
 
-// charge adds a failure to a host's record, or to the last one if they overlap.
+// charge adds a failure to a host's record, or to the last one if they overlap. A late answer only
+// prolongs a probation, since one busy minute can bring dozens.
 func (t *Tracker) charge(host string, f failure, now time.Time) {
 	r := t.edit(host)
-	if last := r.last(); last != nil && (r.isAway() || f.began.Before(last.ended.Add(sameIncident))) {
+	prolongs := f.kind == stall && len(r.failures) > 1 && r.isOnProbation(now)
+	if last := r.last(); last != nil && (prolongs || r.isAway() || f.began.Before(last.ended.Add(sameIncident))) {
 		if !r.isAway() {
 			last.ended = f.ended
 		}
@@ -184,6 +186,21 @@ func (r *record) hasFailed() bool {
 	return r.last() != nil && (len(r.failures) > 1 || r.last().kind != stall)
 }
 
+// outages counts the failures that were worse than a late answer.
+func (r *record) outages() (n int) {
+	for _, f := range r.failures {
+		if f.kind != stall {
+			n++
+		}
+	}
+	return n
+}
+
+// HasOnlyStalled reports whether nothing but late answers counts against the host.
+func (t *Tracker) HasOnlyStalled(host string) bool {
+	return t.records[host] != nil && t.records[host].outages() == 0 && !t.IsSlow(host)
+}
+
 // probationEnds is for a host that has failed and is back. Each failure doubles the probation.
 func (r *record) probationEnds() time.Time {
 	return r.last().ended.Add(firstProbation << (len(r.failures) - 1))
@@ -196,7 +213,7 @@ func (r *record) isOnProbation(now time.Time) bool {
 // Health says how far a host is to be avoided now.
 func (t *Tracker) Health(host string, now time.Time) plan.Health {
 	switch r := t.records[host]; {
-	case r.isOnProbation(now) && len(r.failures) > 1:
+	case r.isOnProbation(now) && r.outages() > 1:
 		return plan.Failing
 	case r.isOnProbation(now), t.IsSlow(host):
 		return plan.Suspect

@@ -58,7 +58,9 @@ func TestProbation(t *testing.T) {
 		{"an upgrade", ".xxs..s...", plan.Sound},
 		{"an upgrade excuses no earlier failure", ".x..xs...", plan.Suspect},
 		{"one late answer", ".l...", plan.Sound},
-		{"two late answers", ".l...l...", plan.Failing},
+		{"two late answers", ".l...l...", plan.Suspect},
+		{"a minute of them", strings.Repeat(".l", 30) + calm(55), plan.Suspect},
+		{"counts no more than two", strings.Repeat(".l", 30) + calm(65), plan.Sound},
 		{"late answers that are far apart", ".l" + calm(100) + "l...", plan.Sound},
 		{"a maintenance", ".HhhHhhH...", plan.Sound},
 		{"a host that is reopened before it has booted", ".Hhhxxxc...", plan.Sound},
@@ -125,8 +127,9 @@ func TestOnlyADestinationThatTwoHostsFindSlowIsMarked(t *testing.T) {
 		}
 		_, first := tracker.MayBegin(hosts["r0h0"], "r1h0", 10*fleet.Gbit, now)
 		answer(*first)
-		answer(tracker.WitnessProbes(hosts, now)...)
-		answer(tracker.WitnessProbes(hosts, now)...)
+		for len(tracker.inquiries) > 0 {
+			answer(tracker.WitnessProbes(hosts, now)...)
+		}
 		if ok, _ := tracker.MayBegin(hosts["r0h0"], "r1h0", 10*fleet.Gbit, now); !ok || tracker.IsSlow("r1h0") != marked {
 			t.Errorf("with %s slow, a move may begin: %t, and r1h0 is marked: %t", slow, ok, tracker.IsSlow("r1h0"))
 		}

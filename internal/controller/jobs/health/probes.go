@@ -41,7 +41,7 @@ type inquiry struct {
 	found        fleet.Rate // by the fastest of the slow probes
 	slowProbes   int
 	controlled   bool // a witness has found the source fast
-	unanswered   int  // how many witnesses could make no probe
+	dismissed    int  // how many witnesses could make no probe, or may be slow themselves
 }
 
 type inquiryStage int
@@ -118,8 +118,8 @@ func (t *Tracker) NoteProbe(p Probe, rate fleet.Rate, now time.Time) {
 		q.slowProbes++
 	}
 	switch inQuestion := slow != isControl; {
-	case rate == 0 && q.stage == witnessProbes && q.unanswered < spareWitnesses:
-		q.unanswered++
+	case (rate == 0 && q.stage == witnessProbes || slow && isControl) && q.dismissed < spareWitnesses:
+		q.dismissed++
 		q.stage = needsWitness
 	case !inQuestion:
 		t.acquit(q, rate, now)
@@ -205,7 +205,8 @@ func (t *Tracker) pickWitness(f plan.Fleet, q *inquiry) string {
 	}
 	slices.Sort(outside)
 	t.witnesses++
-	return outside[t.witnesses%len(outside)]
+	const stride = 7919 // a prime, so that neighbours, which may share a fault, do not follow each other
+	return outside[t.witnesses*stride%len(outside)]
 }
 
 func narrowestLink(h *plan.Host) fleet.Rate { return min(h.Link, cmp.Or(h.Uplink, h.Link)) }

@@ -69,8 +69,8 @@ const (
 	// A move keeps its place in its queue for promptProbe, while its destination is probed.
 	promptProbe = 50 * time.Millisecond
 
-	// If a witness cannot make its probe another is asked, up to spareWitnesses times.
-	spareWitnesses = 1
+	// If a witness cannot make its probe, or its control is slow, another is asked, up to spareWitnesses times.
+	spareWitnesses = 2
 
 	// Moves may crawl for crawlPatience to a host that a witness has found fast.
 	crawlPatience = 5 * time.Second

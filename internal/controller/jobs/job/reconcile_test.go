@@ -193,6 +193,13 @@ func TestStories(t *testing.T) {
 				s.probed = map[string]fleet.Rate{"r0h0": 10 * fleet.Gbit, "r1h0": rate, "r2h0": 10 * fleet.Gbit}
 			}
 		}
+		stages = func(span time.Duration) func(*story) {
+			return func(s *story) {
+				for end := s.now.Add(span); s.now.Before(end); s.now = s.now.Add(100 * time.Millisecond) {
+					s.RecordProgress(s.task, s.task.Attempt, attempt.Progress{Stage: control.Staging}, s.now)
+				}
+			}
+		}
 		crashes = func(host string, times int) func(*story) {
 			return func(s *story) {
 				for run := range times + 1 {
@@ -255,6 +262,20 @@ func TestStories(t *testing.T) {
 		{"or the other is worse", drain(), []step{{change: func(s *story) { crashes("r2h0", 3)(s); s.now = s.now.Add(15 * time.Second); crashes("r1h0", 1)(s) }, want: "start to r1h0"}, {}}},
 		{"a copy outlasts one failure of its destination", drain(), []step{starts, {change: runsFast}, {change: crashes("r1h0", 1)}}},
 		{"but not two", drain(), []step{starts, {change: runsFast}, {change: crashes("r1h0", 2), want: "cancel"}, {change: aborts, want: "start to r2h0"}}},
+		{"a move that is slow to start is tried elsewhere, but only once", drain(), []step{
+			starts, {change: stages(4 * time.Second)}, {change: stages(2 * time.Second), want: "cancel"}, {change: aborts, want: "start to r2h0"},
+			{change: func(s *story) { s.health = health.NewTracker(); s.placer.health = s.health }}, {change: stages(20 * time.Second)},
+		}},
+		{"late answers cancel no move", drain(), []step{starts, {change: func(s *story) {
+			for range 5 {
+				s.now = s.now.Add(2 * time.Second)
+				s.health.NotePoll(health.Poll{Host: "r1h0", Asked: s.now.Add(-900 * time.Millisecond), Ended: s.now, Answered: true})
+			}
+		}}}},
+		{"a move does not leave one slow host for another", drain(), []step{starts, {change: func(s *story) {
+			s.health.MarkSlow("r1h0", 100*fleet.Mbit, s.now)
+			s.health.MarkSlow("r2h0", 100*fleet.Mbit, s.now)
+		}}, {change: crawls}}},
 		{"a crawl to a named destination goes on", named(), []step{starts, {change: crawls}}},
 		{"another leader's move is taken over", named(), []step{{change: openMove("r1h0"), want: "attach to old"}, {}}},
 		{"a move that no job wants is cancelled", named(), []step{{change: openMove("r2h0"), want: "attach to old"}, {want: "cancel"}}},

@@ -61,6 +61,13 @@ func (s *State) leaveIfSick(task *Task, t turn) {
 	if to == nil || to.Health <= task.toHealth || task.To == task.Within || task.Stage == plan.Paused {
 		return
 	}
+	limit := restartsOnAHint
+	if to.Health == plan.Failing || s.health.IsSlow(task.To) {
+		limit = restartsOnEvidence
+	}
+	if task.restarts >= limit || s.health.HasOnlyStalled(task.To) {
+		return
+	}
 	task.toHealth = to.Health
 	cost := task.Cost()
 	nothingToLose := task.Sent == 0 && !task.Prepared()
@@ -70,19 +77,29 @@ func (s *State) leaveIfSick(task *Task, t turn) {
 		return
 	}
 	if other := s.placer.alternative(task, s.Bookings(t.view).Tasks, t); other != nil && other.Health < to.Health {
-		s.out.cancel(task.Attempt, fmt.Sprintf("%s %s, so another destination is tried", task.To, s.health.Reason(task.To, t.now)))
+		s.restart(task, fmt.Sprintf("%s %s, so another destination is tried", task.To, s.health.Reason(task.To, t.now)))
 	}
 }
 
 // restartElsewhere cancels a move that crawls or does not begin, if another destination might do better.
 func (s *State) restartElsewhere(task *Task, t turn) {
+	limit := restartsOnACrawl
+	switch {
+	case task.Stage == plan.Staging:
+		limit = restartsOnAHint
+	case s.health.IsSlow(task.To):
+		limit = restartsOnEvidence
+	}
+	if task.restarts >= limit && task.Attempt.CrawlTime(t.now) < restartAnywayAfter {
+		return
+	}
 	if from := t.view.Fleet[task.From]; task.Stage != plan.Staging && from != nil && !s.health.ExamineCrawl(from, task.To, task.Cost().Path, t.now) {
 		return
 	}
 	if s.health.BlameSource(pathOf(task), t.now) {
 		return
 	}
-	if other := s.placer.alternative(task, s.Bookings(t.view).Tasks, t); other == nil || other.Health == plan.Failing && !task.crawlsPastDeadline(t.now) {
+	if other := s.placer.alternative(task, s.Bookings(t.view).Tasks, t); !s.isWorthTrying(other, task, t.now) {
 		s.health.NoteNoAlternative(pathOf(task), t.now)
 		task.Attempt.RestartCrawl(t.now)
 		return
@@ -99,10 +116,21 @@ func (s *State) restartElsewhere(task *Task, t turn) {
 		reason = fmt.Sprintf("moves to %s ran at only %v; a link may be slow, or a host short of CPU", task.To, intake)
 	}
 	s.health.Suspect(pathOf(task), intake, reason, t.now)
+	s.restart(task, reason)
+}
+
+func (s *State) restart(task *Task, reason string) {
+	if task.Attempt.CancelReason() == "" {
+		task.restarts++
+	}
 	s.out.cancel(task.Attempt, reason)
 }
 
-// crawlsPastDeadline reports whether the task's attempt would end too late at its present rate.
-func (t *Task) crawlsPastDeadline(now time.Time) bool {
-	return t.Attempt.CrawlRate(now).Time(t.Cost().Bytes()-t.Sent) > t.Parent.Cutoff().Sub(now)
+// isWorthTrying reports whether a host, which may be nil, promises more than the task's crawling attempt.
+func (s *State) isWorthTrying(other *plan.Host, task *Task, now time.Time) bool {
+	rate := task.Attempt.CrawlRate(now)
+	if other == nil || s.health.IsSlow(other.Name) && other.Link*fleet.Rate(1-other.ShortIn.Link) < 2*rate {
+		return false
+	}
+	return other.Health != plan.Failing || rate.Time(task.Cost().Bytes()-task.Sent) > task.Parent.Cutoff().Sub(now)
 }

@@ -43,6 +43,7 @@ type Task struct {
 	wastedCopies int    // how many such attempts had sent memory
 
 	toHealth plan.Health // the worst at which its attempt's destination has been accepted
+	restarts int         // attempts that were cancelled for the sake of a better destination
 
 	hasHome  bool // see State.recordHomes
 	hadMoved bool // its VM, by the record that an earlier leader left

@@ -81,6 +81,13 @@ const (
 	// A move to a host that has been marked slow is cancelled, unless it has already sent
 	// more than this part of its forecast.
 	maxSentToLeaveSlowHost = 0.5
+
+	// A VM leaves only so many destinations in the hope of a better one, unless its move has crawled
+	// for restartAnywayAfter. Without a limit, 16 VMs on overloaded hosts made 81 attempts (journal/sick-hosts.md).
+	restartsOnAHint    = 1 // the move is slow to start, or the host has failed once
+	restartsOnACrawl   = 2
+	restartsOnEvidence = 4 // the host is marked slow, or keeps failing
+	restartAnywayAfter = 30 * time.Second
 )
 
 // A prepared copy is made again elsewhere once its host has not answered for as long as copying it again
