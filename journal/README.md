@@ -309,6 +309,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 176: after a plain restart of the store, one dead host blocks every start](recovery.md#bug-176) | Fixed. |
 | [Bug 179: ten racks stall the controller](bug-179-ten-racks-stall.md) | Open. |
 | [Bug 180: route 524,289 cannot be installed](bug-180-half-a-million-routes.md) | Open. |
+| [Bug 181: a move begins after it was cancelled](recovery.md#bug-181) | Fixed. |
 
 ## Writing an entry
 

@@ -51,7 +51,7 @@ but no longer for one that is fenced. It used to need the host's removal.
 | Tell the heralds of every planned move when the order is accepted | After a power cut in mid-drain, each VM that was only *planned* for a dead host would wait for it. |
 | Tell the heralds only in the background | Tried by accident, when the order's checkpoint was left out. `TestAMoveIsNotForgottenIfTheControllersGoBackWithTheStore` failed. |
 | Begin a checkpoint for each order before its VMs are measured | That hides the wait best, and was built. The simulation then found an order that was refused, and had changed the ledger (seed 558326483). |
-| **One checkpoint for the order, begun as it is accepted; the rest in the background** | A move waits for one write to the ledger, which names its destination. An order's first moves also wait for what is left of its checkpoint. |
+| **One checkpoint for the order, begun as it is accepted; the rest in the background** | A move waits for one write to the ledger, which names its destination. An order's first moves also wait until most heralds have its checkpoint. |
 
 `BenchmarkWait` gives the mean of 20 waits. It has a real store and a real leader's disk, and hosts with neither network nor disk. The three runs had four cores of a machine whose load was about 200, so only the ratios mean much.
 
@@ -62,6 +62,12 @@ but no longer for one that is fenced. It used to need the host's removal.
 
 The heralds now hear of a later move up to about half a second after it has opened. If the control plane dies in that time, and all its disks then go back to after the last checkpoint, they know nothing of that move.
 So a restart no longer passes for intact on their word alone: the routes must agree (`TestAStoreIsNotTakenForIntactIfARouteContradictsIt`). What is left is a source that lies in that case, if the tables that are read have lost the move's route or never had it.
+
+### Bug 181
+
+The simulation's hosts kept no lists, so its moves had never waited for a herald. Once they did, a fresh seed cut a herald off, and cancelled a move during the second that it waited.
+The source was then told to begin all the same, and a cut kept the cancellation from it. A move that has been cancelled is now not sent (`TestAMoveThatIsCancelledDuringItsOrdersCheckpointNeverBegins`).
+Nor does an order wait that second any more: once most heralds have its checkpoint, the others get 20 ms.
 
 ## What was proposed, and not built
 

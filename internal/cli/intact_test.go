@@ -1,11 +1,17 @@
 package cli
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"os"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -112,4 +118,29 @@ func TestAStoreIsNotTakenForIntactIfARouteContradictsIt(t *testing.T) {
 	})
 	r.expect(3, "move web --to r0h1 --dry-run --deadline 3s", "may be running on r0h0")
 	r.expect(3, "vm reboot web", "r0h0")
+}
+
+func TestAMoveThatIsCancelledDuringItsOrdersCheckpointNeverBegins(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h1")
+	frozen, thaw := context.WithCancel(t.Context())
+	defer thaw()
+	for _, host := range []string{"r0h0", "r0h1", "r1h0"} {
+		r.onKeepList.Store(host, func(context.Context) { <-frozen.Done() })
+	}
+	var begun atomic.Bool
+	r.onSend.Store("web", func(fleet.Permit) { begun.Store(true) })
+	r.expect(0, "move web --to r1h0 --detach --id late")
+	r.await("the move has its permit", func() bool {
+		return bytes.Contains(must.Get(r.ledger.Document(t.Context(), recovery.StateKey)), []byte(`"permitted"`))
+	})
+	ended := make(chan result, 1)
+	go func() { ended <- r.run("cancel late") }()
+	r.await("the job is cancelled", func() bool { return strings.Contains(r.run("events").stdout, "cancel") })
+	thaw()
+	<-ended
+	if r.run("attach late"); begun.Load() {
+		t.Error("the source was told to begin a move that had been cancelled")
+	}
 }

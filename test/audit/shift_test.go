@@ -23,6 +23,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/test/audit/record"
+	"github.com/tallowmere/ferry/test/cmdline"
 )
 
 // A shift is one lab in which operators work while nodes fail. Unlike an episode it need not come
@@ -301,7 +302,7 @@ func (s *shift) addVM(i int) {
 		group = "pair"
 		v.flags = append(v.flags, "--group", group, "--spread")
 	}
-	v.flags = append(v.flags, "--tenant", shop, "--mac", v.mac, "--ip", v.ip.String(),
+	v.flags = cmdline.With(v.flags, "--tenant", shop, "--mac", v.mac, "--ip", v.ip.String(),
 		"--memory", fmt.Sprint(v.memory>>20, "MiB"), "--max-silence", fmt.Sprintf("%.3fs", v.maxSilence))
 	created := s.insist(slices.Concat([]string{"vm", "create", v.name, "--at", s.hosts[i%len(s.hosts)].name}, v.flags)...)
 	s.vni = record.Decode[[]record.ListedVM](created)[0].VNI

@@ -12,7 +12,6 @@ package checkpoint
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +27,12 @@ import (
 // An Edit changes the State. It may be called more than once, each time for a fresh reading.
 type Edit = func(*recovery.State)
 
+// A request asks for a checkpoint. The zero request needs one only if some record is not covered.
+type request struct {
+	edit    Edit
+	isOrder bool
+}
+
 // A Taker takes the checkpoints of one term. It is safe for concurrent use.
 type Taker struct {
 	term      context.Context
@@ -35,7 +40,8 @@ type Taker struct {
 	fleet     *inventory.Inventory
 	authority *pki.Authority
 
-	checkpoints, permits *wait.Batcher[Edit]
+	checkpoints *wait.Batcher[request]
+	permits     *wait.Batcher[Edit]
 
 	covered atomic.Int64               // the inventory's Placements at the last checkpoint
 	ordered atomic.Pointer[wait.Batch] // the checkpoint of the latest order for moves
@@ -69,7 +75,9 @@ func (t *Taker) Run() {
 
 // Take applies edit to the State, and returns once a checkpoint covers that and every earlier write.
 // Calls that come together share a checkpoint.
-func (t *Taker) Take(ctx context.Context, edit Edit) error { return t.checkpoints.Add(edit).Wait(ctx) }
+func (t *Taker) Take(ctx context.Context, edit Edit) error {
+	return t.checkpoints.Add(request{edit: edit}).Wait(ctx)
+}
 
 // Cover returns once a checkpoint covers every permit and move that the inventory shows.
 func (t *Taker) Cover(ctx context.Context) error {
@@ -82,7 +90,7 @@ func (t *Taker) Cover(ctx context.Context) error {
 func (t *Taker) isCovered() bool { return t.covered.Load() == t.fleet.Placements() }
 
 // NoteOrder begins the checkpoint of an order for moves, and does not wait for it.
-func (t *Taker) NoteOrder() { t.ordered.Store(t.checkpoints.Add(func(*recovery.State) {})) }
+func (t *Taker) NoteOrder() { t.ordered.Store(t.checkpoints.Add(request{isOrder: true})) }
 
 // NotePermit must succeed before a job's permit goes to the ledger or to a host.
 func (t *Taker) NotePermit(ctx context.Context, vm string, permit fleet.Permit) error {
@@ -100,8 +108,17 @@ func (t *Taker) NotePermit(ctx context.Context, vm string, permit fleet.Permit) 
 	return err
 }
 
-func (t *Taker) take(edits []Edit) error {
-	if edits = slices.DeleteFunc(edits, func(edit Edit) bool { return edit == nil }); len(edits) == 0 && t.isCovered() {
+func (t *Taker) take(requests []request) error {
+	var edits []Edit
+	var orders int
+	for _, r := range requests {
+		if r.isOrder {
+			orders++
+		} else if r.edit != nil {
+			edits = append(edits, r.edit)
+		}
+	}
+	if len(edits)+orders == 0 && t.isCovered() {
 		return nil // only Cover has asked, and the last checkpoint has served it
 	}
 	ctx := t.term
@@ -121,7 +138,7 @@ func (t *Taker) take(edits []Edit) error {
 		return err
 	}
 	t.backup.SaveRecords(ctx, state)
-	if err := t.tellHeralds(ctx); err != nil {
+	if err := t.tellHeralds(ctx, orders == len(requests)); err != nil {
 		return err
 	}
 	t.covered.Store(placements)

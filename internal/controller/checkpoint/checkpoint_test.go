@@ -61,6 +61,18 @@ func TestAStandbyCanWaitUntilAHeraldKeepsARevocation(t *testing.T) {
 	}
 }
 
+func TestAnOrderDoesNotWaitForAFrozenHerald(t *testing.T) {
+	frozen := new(herald)
+	taker, _ := start(t, frozen, new(herald), new(herald))
+	must.Do(t, taker.Cover(t.Context()))
+	frozen.frozen.Lock()
+	defer frozen.frozen.Unlock()
+	patient, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	taker.NoteOrder()
+	must.Do(t, taker.NotePermit(patient, "web", fleet.Permit{Serial: 1, To: "h1"}))
+}
+
 // start runs a Taker with a real store and disk, for one host with each agent.
 func start(t testing.TB, agents ...*herald) (*Taker, *ledger.Client) {
 	ctx, store := t.Context(), storetest.Start(t)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -150,7 +151,8 @@ func (t *Taker) publishHostList(ctx context.Context) (list backup.List, lacking 
 	return list, slices.DeleteFunc(keepers, func(h inventory.Host) bool { return h.Report.HostList == list.Edition }), nil
 }
 
-func (t *Taker) giveHostLists(ctx context.Context, list backup.List, hosts []inventory.Host) error {
+// giveHostLists returns once all the calls have ended, or soon after enough of them have.
+func (t *Taker) giveHostLists(ctx context.Context, list backup.List, hosts []inventory.Host, enough int) error {
 	if len(hosts) == 0 {
 		return nil
 	}
@@ -158,6 +160,8 @@ func (t *Taker) giveHostLists(ctx context.Context, list backup.List, hosts []inv
 	if err != nil {
 		return err
 	}
+	waiting, stop := context.WithCancel(ctx)
+	var ended atomic.Int32
 	var calls errgroup.Group
 	calls.SetLimit(givenAtOnce)
 	for _, h := range hosts {
@@ -167,10 +171,18 @@ func (t *Taker) giveHostLists(ctx context.Context, list backup.List, hosts []inv
 		}
 		calls.Go(func() error {
 			t.giveHostList(ctx, h.Name, signed)
+			if int(ended.Add(1)) == enough {
+				time.AfterFunc(stragglerWait, stop)
+			}
 			return nil
 		})
 	}
-	return calls.Wait()
+	go func() {
+		defer stop()
+		_ = calls.Wait() // none fails
+	}()
+	<-waiting.Done()
+	return nil
 }
 
 // heralds are the few hosts that get every checkpoint. They depend only on the list of hosts, so
@@ -218,8 +230,9 @@ func (t *Taker) HearHeralds(ctx context.Context) error {
 }
 
 // tellHeralds gives a new edition to more than half of the heralds, or else to every host that
-// answers, before anything relies on it. It waits only once for each edition.
-func (t *Taker) tellHeralds(ctx context.Context) error {
+// answers, before anything relies on it. It waits only once for each edition. In a hurry it
+// hardly waits for the last heralds, since one that has just died would take a second.
+func (t *Taker) tellHeralds(ctx context.Context, hurry bool) error {
 	t.askHeraldsNotYetAsked(ctx)
 	list, lacking, err := t.publishHostList(ctx)
 	if err != nil || len(lacking) == 0 || t.shared == list.Edition {
@@ -236,7 +249,11 @@ func (t *Taker) tellHeralds(ctx context.Context) error {
 			rest = append(rest, h)
 		}
 	}
-	if err := t.giveHostLists(ctx, list, first); err != nil {
+	enough, answering := len(first), len(slices.DeleteFunc(slices.Clone(few), func(h inventory.Host) bool { return !h.Report.Answered() }))
+	if hurry {
+		enough -= max(answering-len(few)/2-1, 0) // which leaves more than half of the heralds
+	}
+	if err := t.giveHostLists(ctx, list, first, enough); err != nil {
 		return err
 	}
 	told := slices.DeleteFunc(few, func(h inventory.Host) bool {
@@ -244,7 +261,7 @@ func (t *Taker) tellHeralds(ctx context.Context) error {
 		return !h.Report.Answered() || list.Edition.Supersedes(h.Report.HostList)
 	})
 	if len(told) <= maxHeralds/2 {
-		err = t.giveHostLists(ctx, list, rest)
+		err = t.giveHostLists(ctx, list, rest, len(rest))
 	}
 	if err := cmp.Or(err, ctx.Err()); err != nil {
 		return err
@@ -261,7 +278,7 @@ func (t *Taker) keepSharing() {
 			lacking = slices.DeleteFunc(lacking, func(h inventory.Host) bool { return list.HasHostsOf(h.Report.HostList) })
 			// In the order of polling, so that hosts which fail cannot starve the others.
 			slices.SortStableFunc(lacking, func(a, b inventory.Host) int { return b.Report.Asked.Compare(a.Report.Asked) })
-			err = t.giveHostLists(ctx, list, lacking[:min(len(lacking), givenAtOnce)])
+			err = t.giveHostLists(ctx, list, lacking[:min(len(lacking), givenAtOnce)], givenAtOnce)
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot give the hosts the list of hosts", "error", err)

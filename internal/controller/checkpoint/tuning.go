@@ -9,6 +9,9 @@ const (
 
 	hostListTimeout = time.Second
 
+	// stragglerWait is how long an order's moves wait for the last heralds, once most have its checkpoint.
+	stragglerWait = 20 * time.Millisecond
+
 	// The other hosts get a new list of hosts at the pace at which they are polled.
 	shareInterval = time.Second
 	givenAtOnce   = 500

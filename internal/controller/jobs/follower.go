@@ -75,7 +75,7 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 	}
 	for {
 		heard := false
-		report, err := listen(ctx, f.runner.fleet, f.attempt.From, f.request(first), func(message *agentv1.Progress) {
+		report, err := f.listenUnlessCancelled(ctx, first, func(message *agentv1.Progress) {
 			f.recordProgress(message)
 			if !heard {
 				wait.Wake(f.instruct) // the source lacks a turn, or may have another leader's share
@@ -113,6 +113,16 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 		// A source that has restarted must not start the move again under the same id.
 		first = nil
 	}
+}
+
+// listenUnlessCancelled begins no move that was cancelled while its notice and its permit were stored.
+func (f *follower) listenUnlessCancelled(ctx context.Context, first *start, progress func(*agentv1.Progress)) (*trace.Report, error) {
+	var cancelReason string
+	f.runner.with(func(*job.State, time.Time) { cancelReason = f.attempt.CancelReason() })
+	if first != nil && cancelReason != "" {
+		return &trace.Report{Outcome: trace.Aborted, Reason: cancelReason}, nil
+	}
+	return listen(ctx, f.runner.fleet, f.attempt.From, f.request(first), progress)
 }
 
 // leavePaused is for a move that has been reported in doubt. Its ticket holds up the VM's group until
