@@ -25,6 +25,8 @@ which libvirtd holds. The next keeper borrows that, and looks at them (`vm/libvi
 every stop is the operator's, unless the switchover follows it, the guest has announced it, or the keeper has asked for it. If no switchover follows within 10 ms, the keeper asks QEMU and aborts at once.
 A new keeper puts the events that the last has missed through the same function, so it also repeats a suspend that libvirt has undone meanwhile.
 
+Our first version took every stop after the migration's end for a suspend. By reading, a snapshot that had waited for the job would then have left its guest suspended. Such a stop now counts only if libvirt calls it the move's too.
+
 One stop of QEMU's own has no switchover: that of a pause in which a disk cannot be flushed. Taking it for a suspend would leave a guest stopped after a single fault. So a stop that a failure follows counts only
 if a living keeper had already cut the stream, or if the keeper was dead, which cuts it too.
 

@@ -49,6 +49,35 @@ func TestTheDryRunChecksWhatBothDefinitionsTakeFromTheHost(t *testing.T) {
 	there.awaitTicks("db")
 }
 
+// The domain also has many kinds of device that can be unplugged. The move must find each in QEMU's list.
+func TestTheDryRunChecksLibvirtsOwnNetworksAndSecrets(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	const (
+		key     = "0a81f5b2-8403-7b23-c8d6-21ccc2f80d6f"
+		secret  = `echo "<secret><uuid>%s</uuid></secret>" | virsh secret-define /dev/stdin; virsh secret-set-value %[1]s $(printf example | base64)`
+		network = `echo "<network><name>lan</name><forward mode='bridge'/><bridge name='tenant'/>%s</network>" | virsh net-create /dev/stdin`
+		group   = "<portgroup name='web'/>"
+	)
+	here.sh(secret, key)
+	here.sh(network, group)
+	there.confine("secret:" + key)
+	here.adoptNamed("db", `<controller type='scsi' model='virtio-scsi'/><disk type='file' device='cdrom'><target dev='sda' bus='scsi'/></disk>
+		<disk type='file'><source file='`+l.image("stick.raw", 'B')+`'/><target dev='sdz' bus='usb'/><alias name='ua-stick'/></disk>
+		<watchdog model='i6300esb'/><input type='keyboard' bus='virtio'/><input type='tablet' bus='usb'/><console type='pty'><target type='virtio'/></console>`,
+		"type='bridge'", "type='network'", "bridge='tenant'", "network='lan' portgroup='web'", "<controller type='usb' model='none'/>", "")
+	here.sh(`echo "%s" | virsh attach-device db /dev/stdin --config`,
+		diskXML(l.image("vault.raw", 'C'), "raw", "vdb", "<encryption format='luks'><secret type='passphrase' uuid='"+key+"'/></encryption>"))
+
+	there.awaitRefusal("no active network lan")
+	there.sh(network, "")
+	there.awaitRefusal("no port group lan/web")
+	there.sh("virsh net-destroy lan; "+network, group)
+	there.awaitRefusal("no secret " + key)
+	there.sh(secret, key)
+	l.ferry("move", "db", "--to", there.name)
+	there.awaitTicks("db")
+}
+
 func TestAConsoleOnTheSourcesOwnAddressGetsTheDestinations(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	here.sh("ip link add admin up type bridge; ip address add 198.51.100.1/24 dev admin")

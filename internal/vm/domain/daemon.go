@@ -102,6 +102,9 @@ func (k *domainKeeper) hear(event virt.DomainEventLifecycleMsg) {
 	case virt.DomainEventStopped:
 		k.lastStop = cmp.Or(k.lastStop, new(virt.DomainEventStoppedDetailType(event.Detail)))
 	}
+	if s := k.latest; s != nil && k.note.Owed.Abort && isPauseInJob(event) && s.stops.hear(pausedInJob) {
+		k.keepSuspended(s)
+	}
 	if s := k.sending; s != nil {
 		k.hearWhileSending(s, event)
 	}

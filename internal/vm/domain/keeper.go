@@ -55,6 +55,7 @@ type domainKeeper struct {
 	lastStop  *virt.DomainEventStoppedDetailType // why libvirt has stopped the domain, once it has said so
 
 	sending   *sending                   // nil unless libvirt may be sending the guest
+	latest    *sending                   // the last attempt, even once it is over
 	cutting   *sending                   // an attempt that has failed, until its stream is cut; see cut.go
 	hangUpJob context.CancelFunc         // from the start of sending or receiving until libvirt's job has ended
 	monitor   net.Conn                   // see monitor.go

@@ -98,7 +98,7 @@ func (k *domainKeeper) openSending(agent *ipc.Conn, q request) (*sending, note, 
 	}
 	s := &sending{agent: agent, daemon: k.daemon, limits: q.Limits}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	k.sending, k.stoppedGuest = s, false
+	k.sending, k.latest, k.stoppedGuest = s, s, false
 	return s, k.note, nil
 }
 
@@ -371,10 +371,14 @@ func (k *domainKeeper) tell(s *sending, news News) {
 	}
 }
 
+func isPauseInJob(event virt.DomainEventLifecycleMsg) bool {
+	return virt.DomainEventType(event.Event) == virt.DomainEventSuspended && virt.DomainEventSuspendedDetailType(event.Detail) == virt.DomainEventSuspendedMigrated
+}
+
 // hearWhileSending needs the lock.
 func (k *domainKeeper) hearWhileSending(s *sending, event virt.DomainEventLifecycleMsg) {
 	switch kind := virt.DomainEventType(event.Event); {
-	case kind == virt.DomainEventSuspended && virt.DomainEventSuspendedDetailType(event.Detail) == virt.DomainEventSuspendedMigrated && s.stream != nil:
+	case isPauseInJob(event) && s.stream != nil:
 		k.notePause(s)
 	case kind == virt.DomainEventDefined: // libvirt's job does not keep this out, and the destination has the old definition
 		k.abortSending(libvirt.ErrEdited)

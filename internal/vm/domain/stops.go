@@ -17,8 +17,15 @@ type stopWatcher struct {
 	// the migration's failure follows may be QEMU's own, as when a disk cannot be flushed.
 	streamIsCut bool
 
+	// A stop after the migration's end counts only if libvirt takes it for the move's too. Otherwise
+	// the job is over, and the stop may be that of a snapshot which has been waiting.
+	earlyStops, lateStops, pausesInJob int
+
 	last libvirt.QEMUEvent
 }
+
+// pausedInJob stands for libvirt's own event that it has paused the guest for a migration.
+const pausedInJob libvirt.QEMUEvent = "paused in the job"
 
 // hear reports whether the event shows that a command has stopped the guest.
 func (w *stopWatcher) hear(event libvirt.QEMUEvent) (byCommand bool) {
@@ -26,7 +33,15 @@ func (w *stopWatcher) hear(event libvirt.QEMUEvent) (byCommand bool) {
 	case libvirt.GuestPoweredOff, libvirt.GuestPanicked:
 		w.guestEnded = true
 	case libvirt.GuestStopped:
-		w.halted, byCommand = true, w.ended
+		if w.halted = true; w.ended {
+			w.lateStops++
+		} else {
+			w.earlyStops++
+		}
+		byCommand = w.stoppedLateInJob()
+	case pausedInJob:
+		w.pausesInJob++
+		return w.stoppedLateInJob() && !w.guestEnded
 	case libvirt.GuestResumed:
 		w.halted = false
 	case libvirt.PassBegan:
@@ -45,6 +60,8 @@ func (w *stopWatcher) hear(event libvirt.QEMUEvent) (byCommand bool) {
 	w.last = event
 	return byCommand && !w.guestEnded
 }
+
+func (w *stopWatcher) stoppedLateInJob() bool { return w.lateStops > 0 && w.pausesInJob > w.earlyStops }
 
 // isSuspendedAfter reports whether an operator wants a guest suspended, by the events that a dead
 // keeper has missed. libvirt resumes a guest once as its migration fails, and any later resume is

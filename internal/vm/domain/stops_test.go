@@ -11,7 +11,7 @@ func eventsOf(story string) (events []libvirt.QEMUEvent) {
 	names := map[string]libvirt.QEMUEvent{
 		"stop": libvirt.GuestStopped, "resume": libvirt.GuestResumed, "off": libvirt.GuestPoweredOff, "panic": libvirt.GuestPanicked,
 		"pass": libvirt.PassBegan, "switchover": libvirt.SwitchingOver, "completed": libvirt.MigrationCompleted,
-		"failed": libvirt.MigrationFailed, "cancelled": libvirt.MigrationCancelled, "cut": "cut",
+		"failed": libvirt.MigrationFailed, "cancelled": libvirt.MigrationCancelled, "cut": "cut", "in-job": pausedInJob,
 	}
 	for word := range strings.FieldsSeq(story) {
 		events = append(events, names[word])
@@ -21,17 +21,19 @@ func eventsOf(story string) (events []libvirt.QEMUEvent) {
 
 func TestEveryStopThatIsNotTheMovesOrTheGuestsIsTheOperators(t *testing.T) {
 	for story, want := range map[string]bool{
-		"pass stop switchover pass completed":             false,
-		"pass stop switchover cut failed resume":          false,
-		"pass stop failed resume":                         false, // QEMU could not flush a disk
-		"pass stop cut cancelled resume":                  false,
-		"pass off stop pass switchover":                   false,
-		"pass panic stop cut failed":                      false,
-		"pass stop pass":                                  true,
-		"pass cut stop failed":                            true,
-		"pass cut failed stop":                            true,
-		"pass cancelled stop":                             true,
-		"pass stop switchover pass completed resume stop": true,
+		"pass stop switchover pass completed":                      false,
+		"pass stop switchover cut failed resume":                   false,
+		"pass stop failed resume":                                  false, // QEMU could not flush a disk
+		"pass stop cut cancelled resume":                           false,
+		"pass off stop pass switchover":                            false,
+		"pass panic stop cut failed":                               false,
+		"pass stop pass":                                           true,
+		"pass cut stop failed":                                     true,
+		"pass cut failed stop in-job":                              true,
+		"pass in-job cancelled stop":                               true,
+		"pass stop in-job switchover completed resume stop in-job": true,
+		"pass stop in-job switchover completed resume stop":        false, // a snapshot has waited for the job
+		"pass cut failed stop resume":                              false,
 	} {
 		var w stopWatcher
 		got := false
