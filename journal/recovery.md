@@ -71,7 +71,7 @@ Nor does an order wait that second any more: once most heralds have its checkpoi
 
 ## What was proposed, and not built
 
-The review proposed to replace about 3,700 lines by 1,500. That was weighed on paper against the tests of the fixed bugs, and the code has instead grown a little.
+The review proposed to replace about 3,700 lines by 1,500. That was weighed on paper against the tests of the fixed bugs, and the controller's part has instead grown from about 3,500 lines to 4,100.
 
 - **Every incarnation begins by recovering.** One dead host would then block all boots after any restart, which is bug 176.
 - **No deletion, and no change of settings, during a recovery.** Then `Interim` and the absences could go. But the runbook and some twenty tests rely on both while a host is away.
