@@ -25,6 +25,14 @@ groups:
           summary: "{{ $value }} VMs no longer run on the host that owns them"
           runbook: docs/runbook.md#a-vm-is-lost
 
+      - alert: FerryVMHostSilent
+        expr: ferry_controller_vms{state="unknown"} > 0
+        for: 2m # outlasts a restart of an agent or of the store
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} VMs may be dead: their hosts or their keepers do not answer"
+          runbook: docs/runbook.md#a-host-has-died
+
       - alert: FerryExternalVMDisconnected
         expr: ferry_controller_vms{state="disconnected"} > 0
         for: 1m

@@ -24,6 +24,7 @@ tests:
       - {series: 'ferry_agent_vms_in_doubt', values: 1x20}
       - {series: 'ferry_agent_vms_disk_error', values: 1x20}
       - {series: 'ferry_controller_vms{state="lost"}', values: 2x20}
+      - {series: 'ferry_controller_vms{state="unknown"}', values: 6x20}
       - {series: 'ferry_agent_memory_mismatches_total', values: 0x3 1x20}
       - {series: 'ferry_agent_dropped_frames_total{reason="hop_limit"}', values: 0+6000x20}
       - {series: 'ferry_store_leader', values: 0x20}
@@ -40,7 +41,7 @@ tests:
       - {series: 'ferry_agent_pause_seconds_bucket{le="0.064"}', values: 0+60x20}
       - {series: 'ferry_agent_pause_seconds_bucket{le="+Inf"}', values: 0+60x20}
     promql_expr_test:
-      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 16}]}
+      - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 20m, exp_samples: [{labels: '{}', value: 17}]}
 
   - name: five store members can spare one, and not two
     interval: 1m

@@ -157,6 +157,29 @@ func documents(t *testing.T) []string {
 	return paths
 }
 
+// Bug 171.
+func TestMessagesGiveACommandOnlyFlagsThatItHas(t *testing.T) {
+	root, checked := Root(), 0
+	advice := regexp.MustCompile(`ferry ((?:[a-z-]+ ){1,2})(?:(?:%\S+|[A-Z]+) )*(--[a-z-]+(?: (?:--[a-z-]+|%\S+|[A-Z0-9]\w*))*)`)
+	err := fs.WalkDir(os.DirFS(repo), "internal", func(path string, _ fs.DirEntry, err error) error {
+		if filepath.Ext(path) != ".go" || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		for _, m := range advice.FindAllStringSubmatch(read(t, path), -1) {
+			cmd, _, _ := root.Find(strings.Fields(m[1]))
+			for _, f := range regexp.MustCompile(`--([a-z-]+)`).FindAllStringSubmatch(m[2], -1) {
+				if checked++; cmd.Flag(f[1]) == nil && f[1] != "help" {
+					t.Errorf("%s advises %q, and %s has no flag %s", path, m[0], cmd.CommandPath(), f[0])
+				}
+			}
+		}
+		return err
+	})
+	if err != nil || checked < 50 {
+		t.Errorf("checked only %d flags: %v", checked, err)
+	}
+}
+
 func TestDocumentsNameOnlyCommandsAndFlagsThatExist(t *testing.T) {
 	root := Root()
 	root.InitDefaultCompletionCmd()

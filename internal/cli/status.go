@@ -30,7 +30,8 @@ stage is one of:
 A schedule is AT RISK if its dry run would be refused now, if one of its sources does
 not answer, or if it is paused.
 
-It also names the hosts that are on probation, because they have failed lately or are slow.
+It also names the hosts that do not answer, with their VMs, and the hosts that are on
+probation because they have failed lately or are slow.
 
 --json prints only the maintenances. "ferry host list --json" has each host's cordons.`,
 		Args: cobra.NoArgs,
@@ -44,7 +45,14 @@ It also names the hosts that are on probation, because they have failed lately o
 		if err != nil {
 			return err
 		}
-		return c.print(listJSON(list.Maintenances), func(w io.Writer) { show.Status(w, list.Maintenances, hosts.Hosts) })
+		stranded, err := c.vmsOfDeadHosts(ctx, hosts.Hosts)
+		if err != nil {
+			return err
+		}
+		return c.print(listJSON(list.Maintenances), func(w io.Writer) {
+			show.Status(w, list.Maintenances, hosts.Hosts)
+			show.DeadHosts(w, hosts.Hosts, stranded)
+		})
 	})
 }
 
@@ -67,4 +75,17 @@ func (c *console) listCheckedMaintenances(ctx context.Context) (*ferryv1.ListMai
 
 func isUnchecked(m *ferryv1.Maintenance) bool {
 	return (m.Stage == "draining" || m.Stage == "partial") && m.Opens == nil && m.NotSafe == ""
+}
+
+func (c *console) vmsOfDeadHosts(ctx context.Context, hosts []*ferryv1.Host) (vms []*ferryv1.VM, err error) {
+	for _, h := range hosts {
+		if show.SeemsDead(h) && h.Vms > 0 {
+			list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{At: h.Name})
+			if err != nil {
+				return nil, err
+			}
+			vms = append(vms, list.Vms...)
+		}
+	}
+	return vms, nil
 }

@@ -181,6 +181,7 @@ func (c *Controller) lead(ctx context.Context) {
 	background.Go(func() { c.keepMendingRoutes(t) })
 	background.Go(func() { routefeed.Run(ctx, c.fleet) })
 	background.Go(func() { c.keepCheckingMaintenances(t) })
+	background.Go(func() { c.keepReportingDeadHosts(t) })
 	c.term.Store(t)
 	defer c.term.Store(nil)
 	runner.Run()

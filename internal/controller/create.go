@@ -119,7 +119,7 @@ func (c *Controller) ensureRunning(ctx context.Context, t *term, vm inventory.VM
 		record, err := c.reboot(ctx, vm.VM)
 		return ferryv1.VMOf(record, ferryv1.Running), err
 	case host.Report.Silent():
-		return nil, ownerSilent(vm.VM)
+		return nil, c.ownerSilent(vm.VM)
 	case host.Report.CopyOf(vm.Name) == nil:
 		// It may be lost, and another command may be hiding that.
 		if err := cmp.Or(c.checkHostIsOpen(vm.VM), c.checkMayBoot(ctx, vm.VM, false)); err != nil {

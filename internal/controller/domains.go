@@ -419,11 +419,11 @@ func (c *Controller) announceRelease(ctx context.Context, vm fleet.VM) error {
 }
 
 // onlyLibvirtBoots is the answer to a request to boot a domain.
-func onlyLibvirtBoots(vm inventory.VM) error {
+func (c *Controller) onlyLibvirtBoots(vm inventory.VM) error {
 	if vm.State == ferryv1.InDoubt {
 		return errorf(connect.CodeFailedPrecondition, "only libvirt can boot the domain %s\n  try: once %s is powered off, ferry vm delete %[1]s discards the paused copy; then define and start the domain with virsh, and adopt it again", vm.Name, vm.Move.To)
 	}
-	if vm.State == ferryv1.Unknown {
+	if host, _ := c.fleet.Host(vm.Host); host.Report.Silent() || vm.State == ferryv1.Unknown {
 		return errorf(connect.CodeFailedPrecondition, "only libvirt can boot the domain %s, and %s does not answer\n  try: once that host is powered off and declared down, define and start the domain on another with virsh, and run ferry vm adopt %[1]s there", vm.Name, vm.Host)
 	}
 	return errorf(connect.CodeFailedPrecondition, "only libvirt can boot the domain %s\n  try: virsh start %[1]s on %s, and Ferry takes it back by itself", vm.Name, vm.Host)

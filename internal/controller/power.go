@@ -140,7 +140,7 @@ func (c *Controller) checkMayStop(ctx context.Context, vm inventory.VM) error {
 	case vm.State == ferryv1.Moving:
 		return stillMoving(vm.VM)
 	case host.Report.Silent():
-		return ownerSilent(vm.VM)
+		return c.ownerSilent(vm.VM)
 	case host.Report.CopyOf(vm.Name) == nil:
 		return c.checkRunsNowhereElse(ctx, vm.VM, false)
 	}

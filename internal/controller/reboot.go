@@ -179,7 +179,7 @@ func (c *Controller) checkHasEnded(ctx context.Context, name string) error {
 	case runs(host, name):
 		return errOldCopyRuns
 	case host.Report.Silent():
-		return ownerSilent(vm.VM)
+		return c.ownerSilent(vm.VM)
 	}
 	return errorf(connect.CodeAborted, "%s is %s", name, vm.State)
 }

@@ -34,7 +34,7 @@ func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMReques
 	case ferryv1.Runs(vm.State):
 		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm.VM, vm.State)}, nil
 	case vm.Hypervisor == fleet.Libvirt && (req.Boot || vm.State == ferryv1.Lost || vm.State == ferryv1.Stopped):
-		return nil, onlyLibvirtBoots(vm)
+		return nil, c.onlyLibvirtBoots(vm)
 	case vm.State == ferryv1.Stopped:
 		return nil, errorf(connect.CodeFailedPrecondition, "%s was shut down, and needs no recovery\n  try: ferry vm start %[1]s", vm.Name)
 	case vm.State == ferryv1.Disconnected:
@@ -102,7 +102,7 @@ func (c *Controller) notRecoverable(vm inventory.VM) error {
 	to, _ := c.fleet.Host(vm.Move.To)
 	switch host, _ := c.fleet.Host(vm.Host); {
 	case host.Report.Silent():
-		return ownerSilent(vm.VM)
+		return c.ownerSilent(vm.VM)
 	case fleet.Gate(host.Report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
 		return errorf(connect.CodeFailedPrecondition, "the keeper of %s on %s does not answer, and the VM may run there\n  try: see \"A keeper does not answer\" in the runbook", vm.Name, vm.Host)
 	case vm.State == ferryv1.Moving && host.Report.CopyOf(vm.Name) == nil && to.Report.Silent():
@@ -113,7 +113,10 @@ func (c *Controller) notRecoverable(vm inventory.VM) error {
 	return errorf(connect.CodeFailedPrecondition, "Ferry does not yet know whether %s runs\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name)
 }
 
-func ownerSilent(vm fleet.VM) error {
+func (c *Controller) ownerSilent(vm fleet.VM) error {
+	if host, _ := c.fleet.Host(vm.Host); host.Down && vm.Hypervisor.Abilities().Boots {
+		return errorf(connect.CodeAborted, "%s belongs to %s, which is declared down and whose agent does not answer\n  try: confirm that %[2]s is powered off; then ferry vm start %[1]s --fenced boots it on another host", vm.Name, vm.Host)
+	}
 	return errorf(connect.CodeAborted, `%s belongs to %s, whose agent does not answer, so Ferry cannot tell whether it runs
   try: start that agent, and repeat this command
   If %[2]s is powered off: ferry host down %[2]s, and then ferry vm start %[1]s --fenced boots it on another host.`, vm.Name, vm.Host)
@@ -123,7 +126,7 @@ func ownerSilent(vm fleet.VM) error {
 // that is safe.
 func (c *Controller) recoverByResuming(ctx context.Context, vm fleet.VM, fenced bool) (*ferryv1.RecoverVMResponse, error) {
 	if host, _ := c.fleet.Host(vm.Host); host.Report.Silent() {
-		return nil, ownerSilent(vm)
+		return nil, c.ownerSilent(vm)
 	}
 	if err := c.checkNotStrayed(vm); err != nil {
 		return nil, err

@@ -79,7 +79,7 @@ func (s *site) placeAgain(vm fleet.Spec, at, home string) (string, error) {
 	case open == 0:
 		return "", errorf(connect.CodeFailedPrecondition, "no host in %s can take VMs: none has joined, or each is cordoned, down or unreachable; see `ferry host list`", where)
 	case best == nil:
-		return "", errorf(connect.CodeResourceExhausted, "%s has the spread policy, and every available host in %s is too near a VM of the group %s; name more hosts or racks with --at, or leave out --spread and --spread-racks", vm.Name, where, vm.Group)
+		return "", errorf(connect.CodeResourceExhausted, "%s has the spread policy, and every available host in %s is too near a VM of the group %s; name more hosts or racks with --at, or one host, which overrides the policy", vm.Name, where, vm.Group)
 	case free(best) < vm.Memory:
 		return "", errorf(connect.CodeResourceExhausted, "%s needs %v, and the most that is free in %s is %v, on %s, after what moves and prepared drains have reserved; free some memory, or name other hosts with --at",
 			vm.Name, vm.Memory, where, max(free(best), 0), best.Name)

@@ -125,3 +125,6 @@ const maxNeighboursAsked = 3
 
 // maxRackBytes is the longest name of a third party's rack. The store allows other hosts as much.
 const maxRackBytes = 64
+
+// deadHostAfter is how long a host is silent before an event says so. It is a guess that outlasts a restart of its agent.
+const deadHostAfter = 5 * time.Second

@@ -24,3 +24,33 @@ func sickHosts(w io.Writer, hosts []*ferryv1.Host) {
 func isOnProbation(h *ferryv1.Host) bool {
 	return h.Health.GetReason() != "" && !h.Down && !h.Unreachable
 }
+
+// SeemsDead reports whether a host has stopped answering other than in a maintenance.
+func SeemsDead(h *ferryv1.Host) bool {
+	return h.Unreachable && (h.MemoryUsed > 0 || !h.Cordoned && !h.Down)
+}
+
+// DeadHosts names the hosts that seem dead, and those of the VMs that were running there.
+func DeadHosts(w io.Writer, hosts []*ferryv1.Host, vms []*ferryv1.VM) {
+	running := map[string][]string{}
+	for _, vm := range vms {
+		if vm.State != ferryv1.Stopped {
+			running[vm.Host] = append(running[vm.Host], vm.Spec.GetName())
+		}
+	}
+	var empty []string
+	for _, h := range hosts {
+		switch names := running[h.Name]; {
+		case !SeemsDead(h):
+		case len(names) == 0:
+			empty = append(empty, h.Name)
+		case h.Down:
+			fmt.Fprintf(w, "%s is declared down, and was running %s\n  try: confirm that it is powered off, and run ferry vm start %s --fenced for each VM\n", h.Name, Names(names), names[0])
+		default:
+			fmt.Fprintf(w, "%s is unreachable, and was running %s\n  try: start its agent; or confirm that it is powered off, and run ferry host down %[1]s --fenced\n", h.Name, Names(names))
+		}
+	}
+	if len(empty) > 0 {
+		fmt.Fprintf(w, "unreachable, with no running VMs: %s\n", Names(empty))
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -243,7 +244,8 @@ func leftBehind(w io.Writer, job *ferryv1.Job) {
 		fmt.Fprintf(w, "  %s: %s\n", staying(same.items), cmp.Or(same.key, "`ferry explain` says why"))
 	}
 	if len(stayed) > 0 {
-		cures(w, job.Plan.GetBlockers())
+		left := each(slices.Concat(inState(job, ferryv1.Committed), inState(job, ferryv1.Skipped)), (*ferryv1.Task).GetVm)
+		cures(w, slices.DeleteFunc(slices.Clone(job.Plan.GetBlockers()), func(b *ferryv1.Blocker) bool { return slices.Contains(left, b.Subject) }))
 	}
 	skipped(w, job)
 }
@@ -299,10 +301,18 @@ func refusal(w io.Writer, job *ferryv1.Job) {
 	cures(w, blockers)
 }
 
-// reasons groups blockers by kind, so that a hundred VMs with one trouble do
+var figures = regexp.MustCompile(`[\d.]+\pL*`)
+
+// troubleOf is equal for blockers that differ only in their subjects and their figures.
+func troubleOf(b *ferryv1.Blocker) string {
+	text := strings.Join([]string{b.Kind, b.Reason, b.Detail, b.Cure}, "\n")
+	return figures.ReplaceAllString(strings.ReplaceAll(text, b.Subject, ""), "")
+}
+
+// reasons groups blockers by their trouble, so that a hundred VMs with one trouble do
 // not hide the one VM with another.
 func reasons(w io.Writer, blockers []*ferryv1.Blocker) {
-	for _, kind := range groupBy(blockers, (*ferryv1.Blocker).GetKind, len(blockers)) {
+	for _, kind := range groupBy(blockers, troubleOf, len(blockers)) {
 		full := min(len(kind.items), blockersShown)
 		for _, b := range kind.items[:full] {
 			indented(w, "  ", b.Reason)
@@ -317,13 +327,13 @@ func reasons(w io.Writer, blockers []*ferryv1.Blocker) {
 // cures names the ways past the blockers that reasons spells out.
 func cures(w io.Writer, blockers []*ferryv1.Blocker) {
 	said := map[string]bool{"": true}
-	for _, kind := range groupBy(blockers, (*ferryv1.Blocker).GetKind, len(blockers)) {
+	for _, kind := range groupBy(blockers, troubleOf, len(blockers)) {
 		for _, b := range kind.items[:min(len(kind.items), blockersShown)] {
 			if said[b.Cure] {
 				continue
 			}
 			said[b.Cure] = true
-			if b.Kind == "policy" && b.Subject != "" && slices.ContainsFunc(kind.items, func(other *ferryv1.Blocker) bool { return other.Cure != b.Cure }) {
+			if b.Kind == "policy" && b.Subject != "" && slices.ContainsFunc(blockers, func(other *ferryv1.Blocker) bool { return other.Kind == b.Kind && other.Cure != b.Cure }) {
 				fmt.Fprintf(w, "  try: for %s, %s\n", b.Subject, b.Cure)
 			} else {
 				fmt.Fprintf(w, "  try: %s\n", b.Cure)

@@ -155,3 +155,19 @@ func TestCompressionIsMentionedOnlyIfItGained(t *testing.T) {
 		}
 	}
 }
+
+// Bug 171.
+func TestBlockersOfOneKindAreNotCalledTheSameUnlessTheyAre(t *testing.T) {
+	var blockers []*ferryv1.Blocker
+	for _, vm := range []string{"web-1", "web-2", "web-3", "web-4"} {
+		blockers = append(blockers, &ferryv1.Blocker{Kind: "host", Subject: vm, Reason: vm + " has a local disk"})
+	}
+	blockers = append(blockers, &ferryv1.Blocker{Kind: "host", Subject: "ceph", Reason: "ceph has storage that is not allowed", Cure: "allow that storage"})
+	var said strings.Builder
+	PowerOff(&said, "r0", &ferryv1.CheckPowerOffResponse{Blockers: blockers})
+	for _, want := range []string{"the same is true of web-4\n", "ceph has storage that is not allowed", "try: allow that storage"} {
+		if !strings.Contains(said.String(), want) {
+			t.Errorf("%q is missing from:\n%s", want, &said)
+		}
+	}
+}

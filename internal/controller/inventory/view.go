@@ -49,6 +49,7 @@ func (inv *Inventory) View(scope job.Scope) *job.View {
 			} else {
 				described.MayRunOn = inv.unheardDestination(vm)
 			}
+			described.PoweredOff = inv.isFenced(vm.Host) && !vm.Move.UnderWay()
 			v.VMs[name] = described
 		}
 	}

@@ -60,9 +60,13 @@ func (inv *Inventory) Fence(incarnation string, hosts []string) {
 func (inv *Inventory) Fenced(name string) (poweredOff, mayKeepRecords bool) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
-	mayKeepRecords, fenced := inv.inherited.Fenced[name]
+	return inv.isFenced(name), inv.inherited.Fenced[name]
+}
+
+func (inv *Inventory) isFenced(name string) bool {
+	_, fenced := inv.inherited.Fenced[name]
 	h := inv.hosts[name]
-	return fenced && h != nil && h.Down && !h.report.Answered(), mayKeepRecords
+	return fenced && h != nil && h.Down && !h.report.Answered()
 }
 
 // inheritedUnder drops what holds only for another incarnation.

@@ -43,12 +43,14 @@ func (j *Job) AddVMsToDrain(v *View) {
 			t.SetState(TaskSkipped, ferryv1.ToReassign)
 		} else if mustStayStopped(vm) {
 			t.SetState(TaskSkipped, staysStopped)
+		} else if vm.PoweredOff {
+			t.SetState(TaskSkipped, vm.poweredOffReason())
 		}
 	}
 }
 
 // skipVMsThatHaveLeft keeps a drain from ending partial for a VM that it gave up, and that has
-// since been deleted, stopped, or moved by another job.
+// since been deleted, stopped, or moved by another job, or whose host has been fenced.
 func (s *State) skipVMsThatHaveLeft(j *Job, v *View) {
 	for _, t := range j.Tasks {
 		vm, exists := v.VMs[t.VM.Name]
@@ -56,8 +58,17 @@ func (s *State) skipVMsThatHaveLeft(j *Job, v *View) {
 		left := exists && !vm.Stale && (vm.Stopped || !j.Has(vm.Host)) || !exists && len(v.Unsure) == 0
 		if givenUp && left && t.Attempt == nil {
 			s.out.finish(t, TaskSkipped, "the VM no longer runs there")
+		} else if givenUp && vm.PoweredOff && t.Attempt == nil {
+			s.out.finish(t, TaskSkipped, vm.poweredOffReason())
 		}
 	}
+}
+
+func (vm VM) poweredOffReason() string {
+	if !vm.Hypervisor.Abilities().Boots {
+		return vm.Host + " is fenced; start each domain with virsh, there or on another host"
+	}
+	return vm.Host + " is fenced; `ferry vm start VM --fenced` boots each VM on another host"
 }
 
 // NoteSurvey takes in the result of a Survey, and whether the view will show all that it found.

@@ -79,6 +79,8 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 			t.unmovable = append(t.unmovable, b)
 		case vm.State == ferryv1.Stopped, a.draft.HasPlace() && mustStayStopped(vm):
 			task.SetState(TaskSkipped, a.draft.planForStopped(vm, v))
+		case vm.PoweredOff && a.draft.HasPlace():
+			task.SetState(TaskSkipped, vm.poweredOffReason())
 		case here != nil && !task.SatisfiedBy(here.Host) && !waitsItsTurn(task, v, running):
 			task.From = here.Name
 			task.SetState(TaskQueued, s.whyGroupWaits(task))

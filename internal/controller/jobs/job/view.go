@@ -61,6 +61,9 @@ type VM struct {
 	// then still unknown, and not lost, if some other host has not reported since a restore.
 	Absent bool
 
+	// PoweredOff means that an operator has fenced the only host that can have run the VM.
+	PoweredOff bool
+
 	// MayRunOn names a host that has not reported since a wipe or a restore, and may be the VM's true
 	// host. A move would lock it out. Only a View sets this.
 	MayRunOn string

@@ -52,6 +52,8 @@ func (s *State) compareWithLedger(task *Task, t turn) {
 		s.out.finish(task, TaskSkipped, "the VM has been shut down")
 	case task.Parent.HasPlace() && mustStayStopped(vm):
 		s.out.finish(task, TaskSkipped, staysStopped)
+	case task.Parent.HasPlace() && vm.PoweredOff:
+		s.out.finish(task, TaskSkipped, vm.poweredOffReason())
 	case !exists || here == nil || vm.Stale && vm.State != ferryv1.Lost:
 		s.failIfStuck(task, TaskAborted, "no host has confirmed that it runs the VM since the store was restored", t)
 	case vm.State == ferryv1.Lost: // wherever its record says that it is
