@@ -184,7 +184,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 44: a dead port hides its VM's route](bug-44-dead-port.md) | Fixed. |
 | [Bug 45: `running` is the answer when Ferry does not know](bug-45-running-unknown.md) | Fixed. |
 | [Bug 46: moves break `spread`](bug-46-moves-break-spread.md) | Fixed. |
-| [Bug 47: a corrected clock shifts a window](bug-47-a-corrected-clock-shifts-a-window.md) | Fixed in part. |
+| [Bug 47: a corrected clock shifts a window](bug-47-a-corrected-clock-shifts-a-window.md) | A stated limit. |
 | [Bug 48: a schedule looks healthy, and is sure to end `partial`](bug-48-a-schedule-that-cannot-succeed.md) | Fixed. |
 | [Bug 49: an interrupted create lets the next VM have the same address](bug-49-interrupted-create.md) | Fixed. |
 | [Bug 50: events are missing or skipped, and other small wrong answers](bug-50-gaps-in-the-record.md) | Fixed. |
@@ -206,7 +206,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Fixed. |
 | [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Fixed. |
 | [Bug 68: a busy VM falls behind during its move](bug-68-busy-vm-falls-behind.md) | Fixed. |
-| [Bug 69: root on a host can send frames into any tenant](bug-69-blind-injection.md) | Open. |
+| [Bug 69: root on a host can send frames into any tenant](bug-69-blind-injection.md) | A stated limit. |
 | [Bug 70: a controller or a reflector that has lost the store says that it is healthy](bug-70-healthy-without-a-store.md) | Fixed. |
 | [Bug 71: after libvirtd restarts in a pause, a command can kill the guest](bug-71-a-command-after-libvirtd-restarts.md) | Fixed. |
 | [Bug 72: the old key gets the new one during a rotation](bug-72-old-key-in-a-rotation.md) | Fixed. |
