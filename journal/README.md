@@ -311,6 +311,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 179: ten racks stall the controller](bug-179-ten-racks-stall.md) | Open. |
 | [Bug 180: route 524,289 cannot be installed](bug-180-half-a-million-routes.md) | Open. |
 | [Bug 181: a move begins after it was cancelled](recovery.md#bug-181) | Fixed. |
+| [Bug 191: a dry run passes a domain that no host has checked](bug-191-a-late-host-passes-the-dry-run.md) | Fixed. |
 
 ## Writing an entry
 

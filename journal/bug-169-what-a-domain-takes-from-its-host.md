@@ -58,7 +58,7 @@ The keeper now reads QEMU's last lines in the domain's log. The source sees a br
 ## What it costs, and what is left
 
 - A bridge with a smaller MTU than the source's is refused even if the guest uses the smaller one, unless its `<mtu>` says so. Ferry cannot see inside the guest.
-- Definitions of over 40 KiB are checked only by the move, and a host that does not answer within 3 s has no objection in the dry run.
+- Definitions of over 40 KiB are checked only by the move.
 - The size of QEMU's default ROMs, and the verdict of an operator's hook, show only in the move.
 - No lab has huge pages, a second NUMA node or network filters. A unit test covers how those are listed, and no lab test how they are looked up.
 

@@ -3,6 +3,7 @@ package test
 import (
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -136,4 +137,15 @@ func TestADomainThatCannotStartOrLoadIsTriedOnceAndHoldsNoOtherUp(t *testing.T) 
 		}
 	}
 	there.awaitTicks("sound")
+}
+
+func TestADryRunPassesNoDomainThatAHostHasNotChecked(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adoptNamed("db", "")
+	for _, h := range []*libvirtHost{here, there} {
+		daemon := h.pids("libvirtd")[0]
+		l.freeze(daemon)
+		l.expect(3, "move db --to r1h0 --dry-run", h.name+" has not answered")
+		syscall.Kill(daemon, syscall.SIGCONT)
+	}
 }

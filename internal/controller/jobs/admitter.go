@@ -310,14 +310,18 @@ func (r *Runner) profile(pending *job.Admission, tasks []*job.Task, useCache boo
 
 // checkHosts asks hosts whether they can run the VMs that the step offers them.
 func (r *Runner) checkHosts(pending *job.Admission, step job.Step) {
-	r.askNeeds(step.Tasks)
+	timeout := agentCallTimeout
+	if slices.ContainsFunc(step.Tasks, needsAnswer) {
+		timeout = dryRunCallTimeout
+	}
+	r.askNeeds(step.Tasks, timeout)
 	byHost := map[string][]string{}
 	needs := map[string][]byte{}
 	for _, o := range step.Offers {
 		byHost[o.Host] = append(byHost[o.Host], o.Task.VM.Name)
 		needs[o.Task.VM.Name] = o.Task.Needs
 	}
-	answers := askAll(r.term, r.fleet, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.AdmitResponse], error) {
+	answers := askAll(r.term, timeout, r.fleet, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.AdmitResponse], error) {
 		request := &agentv1.AdmitRequest{Vms: vms, Needs: map[string][]byte{}}
 		for _, vm := range vms {
 			request.Needs[vm] = needs[vm]
@@ -325,31 +329,48 @@ func (r *Runner) checkHosts(pending *job.Admission, step job.Step) {
 		return agent.Admit(ctx, connect.NewRequest(request))
 	})
 	for _, o := range step.Offers {
-		pending.SetCompatibility(o, answers[o.Host].GetObstacles()[o.Task.VM.Name])
+		obstacle := answers[o.Host].GetObstacles()[o.Task.VM.Name]
+		if answers[o.Host] == nil && needsAnswer(o.Task) {
+			obstacle = unchecked(o.Host)
+		}
+		pending.SetCompatibility(o, obstacle)
 	}
+}
+
+// needsAnswer reports whether a host's silence blocks the task. A dry run must not pass a domain
+// that nobody has checked. A real job may go ahead, since each move makes the same checks.
+func needsAnswer(t *job.Task) bool {
+	return t.Parent.Order.DryRun && t.VM.Hypervisor.Abilities().Machine && !t.VM.Hypervisor.Abilities().Boots
+}
+
+func unchecked(host string) string {
+	return host + " has not answered, so the dry run could not check the domain; see that libvirt and the storage answer there, and repeat it"
 }
 
 // refuses reports whether a host says that it could not run a VM that Ferry boots.
 func (r *Runner) refuses(host, vm string) bool {
-	answers := askAll(r.term, r.fleet, map[string][]string{host: {vm}}, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.AdmitResponse], error) {
+	answers := askAll(r.term, agentCallTimeout, r.fleet, map[string][]string{host: {vm}}, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.AdmitResponse], error) {
 		return agent.Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{Vms: vms}))
 	})
 	return answers[host].GetObstacles()[vm] != ""
 }
 
 // askNeeds asks the hosts of domains what those need of a destination. The ledger says that only of VMs that Ferry boots.
-func (r *Runner) askNeeds(tasks []*job.Task) {
-	unasked := slices.DeleteFunc(slices.Clone(tasks), func(t *job.Task) bool { return t.VM.Hypervisor.Abilities().Boots || t.Needs != nil })
+func (r *Runner) askNeeds(tasks []*job.Task, timeout time.Duration) {
+	unasked := slices.DeleteFunc(slices.Clone(tasks), func(t *job.Task) bool { return t.VM.Hypervisor.Abilities().Boots || t.Needs != nil || t.Pinned != "" })
 	byHost := map[string][]string{}
 	for _, t := range unasked {
 		byHost[t.From] = append(byHost[t.From], t.VM.Name)
 	}
-	answers := askAll(r.term, r.fleet, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.NeedsResponse], error) {
+	answers := askAll(r.term, timeout, r.fleet, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.NeedsResponse], error) {
 		return agent.Needs(ctx, connect.NewRequest(&agentv1.NeedsRequest{Vms: vms}))
 	})
 	for _, t := range unasked {
 		t.Needs = answers[t.From].GetNeeds()[t.VM.Name]
 		t.Pinned = answers[t.From].GetObstacles()[t.VM.Name]
+		if answers[t.From] == nil && needsAnswer(t) {
+			t.Pinned = unchecked(t.From)
+		}
 	}
 }
 

@@ -35,7 +35,7 @@ func newProfiler(hosts *inventory.Inventory) *profiler {
 
 // fetch has each host profile some of its VMs. It leaves out VMs for which no answer came.
 func (p *profiler) fetch(ctx context.Context, vmsByHost map[string][]string) map[string]precopy.Profile {
-	answers := askAll(ctx, p.fleet, vmsByHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.ProfileResponse], error) {
+	answers := askAll(ctx, agentCallTimeout, p.fleet, vmsByHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.ProfileResponse], error) {
 		return agent.Profile(ctx, connect.NewRequest(&agentv1.ProfileRequest{Vms: vms}))
 	})
 	agreed := map[allowance.Kind]allowance.Allowance{}
@@ -95,10 +95,10 @@ func (p *profiler) prune(now time.Time) {
 // askAll makes one call to each host, about some of its VMs. It makes all the calls at
 // once, and returns the answers that came in time, by host.
 func askAll[T any](
-	ctx context.Context, hosts *inventory.Inventory, vmsByHost map[string][]string,
+	ctx context.Context, timeout time.Duration, hosts *inventory.Inventory, vmsByHost map[string][]string,
 	call func(context.Context, agentv1.AgentServiceClient, []string) (*connect.Response[T], error),
 ) map[string]*T {
-	ctx, cancel := context.WithTimeout(ctx, agentCallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var (
 		calls   sync.WaitGroup

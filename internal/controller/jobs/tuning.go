@@ -19,6 +19,10 @@ const (
 	// a second, and a call that asks whether a host can run a guest.
 	agentCallTimeout = 3 * time.Second
 
+	// dryRunCallTimeout takes its place when a dry run has hosts check domains. One domain has taken
+	// 3.1 s on an overloaded host; the rest is a guess.
+	dryRunCallTimeout = 15 * time.Second
+
 	// probeTimeout bounds a probe of a path, for which an agent connects and then sends for up to 400 ms.
 	probeTimeout = time.Second
 

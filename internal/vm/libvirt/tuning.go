@@ -35,7 +35,7 @@ const (
 	// maxCPU is the highest number that libvirt takes for a CPU.
 	maxCPU = 16383
 
-	// lookupTimeout bounds the lookup of the names that a domain listens on. A dry run waits 3 s for a host.
+	// lookupTimeout bounds the lookup of the names that a domain listens on. A job waits 3 s for a host.
 	lookupTimeout = time.Second
 
 	// maxLinkListings bounds the tries to list the host's interfaces while they change. It is a guess.
