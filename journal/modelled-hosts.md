@@ -30,7 +30,7 @@ These are single runs of `ten-racks.yaml`, on 32 cores that were busy with other
 | A rack's hosts share one, and copy a chunk when they change it | 41, 44 and 53 s | 18 to 19 GiB |
 
 A stalled drain took the second to 30 GiB. An idle rack of 40 hosts took 0.04 cores.
-A host whose agent restarts gets a whole table of its own. We expected 16,000 hosts to fit, but have not run them: they would need about 80 GiB.
+A host whose agent restarts gets a whole table of its own. We have not run 16,000 hosts, which by the same measure would need about 80 GiB.
 
 ## What failed
 
@@ -39,5 +39,16 @@ A host whose agent restarts gets a whole table of its own. We expected 16,000 ho
 
 ## Its error
 
-The model charges no CPU for pages. On three cores that other work had starved, real agents moved 8, 13 and 14 of the 31 VMs in `scenarios/small-slice.yaml` by its deadline of 80 s.
-Modelled hosts, in alternating runs, moved them all in 24 s. So the model stands for hosts that have the cores to fill their links.
+`scenarios/small-slice.yaml` was played with and without `--modelled`, alternately, with seeds 1 to 3, on three cores of a busy machine. Its wire bound is 24.7 s.
+
+| | Real agents | Modelled | Error |
+| --- | --- | --- | --- |
+| The drain's time | 34.4, 32.6, 32.6 s | 27.1, 27.1, 27.5 s | **16 to 21% too short** |
+| The controller's estimate | 27.5, 27.2, 27.4 s | 27.1 s in each | under 2% |
+| On the wire | 1,613, 1,635, 1,605 MiB | 1,573, 1,571, 1,589 MiB | 1 to 4% too little |
+| Median convergence | 17, 14, 17 ms | 7, 6, 5 ms | 8 to 12 ms too short |
+
+So the model has the right bytes, and links that are too good. Its uplink carried 61 MB/s throughout, while the real one's rate varied between 37 and 61. The model has no TCP, no clients and no cost in CPU for a page.
+
+Our first slice had 31 VMs and an uplink of 2 Gb/s, and did not fit the cores, which the probers and the kernel kept full. Real agents then moved 8, 13 and 14 VMs by the deadline of 80 s, and modelled hosts moved all in 24 s.
+A modelled time is therefore a lower bound, for hosts that can fill their links.
