@@ -86,3 +86,13 @@ steps:
 		t.Errorf("256MiB crossed a link of 1Gbit in %.1fs", took)
 	}
 }
+
+func TestAnOperatorDrainsAModelledLab(t *testing.T) {
+	l := newLab(t, `
+fleet: {racks: 2, hosts_per_rack: 2, modelled: true, host_memory: 1GiB}
+vms: [{group: db, count: 2, at: r0, memory: 64MiB, policy: {max_silence: 500ms}}]`).up()
+	l.ferry("vm", "create", "extra", "--at", "r0h0", "--memory", "64MiB", "--max-silence", "500ms")
+	if said := l.ferry("drain", "r0"); strings.Contains(said, "pending") || !strings.HasPrefix(l.vm("extra").Host, "r1") {
+		t.Error(said)
+	}
+}

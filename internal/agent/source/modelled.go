@@ -33,9 +33,11 @@ func (m *Outbound) newModelledCopier(conns []*stream.Conn) (transfer, error) {
 	return c, nil
 }
 
-func (m *Outbound) checkModelledMemory(ctx context.Context, _ uint64) (digest uint64, err error) {
-	if err = m.vm.Modelled().(ModelledVM).Reread(ctx); err == nil {
-		m.reached(trace.Event{Phase: trace.Checked})
+// checkModelledMemory always passes, so that the controller does what it would after a real move.
+func (m *Outbound) checkModelledMemory(ctx context.Context, sent uint64) (digest uint64, err error) {
+	if err = m.vm.Modelled().(ModelledVM).Reread(ctx); err != nil {
+		return 0, err
 	}
-	return 0, err
+	m.reached(trace.Event{Phase: trace.Checked, Digest: sent})
+	return sent, nil
 }
