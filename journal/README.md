@@ -87,6 +87,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | --- | --- |
 | [Store recovery](store-recovery.md) | A restarted member never votes with the disk that it finds. |
 | [One recovery](recovery.md) | Checkpoints show whether a store is intact. If it is not, the store holds every command to the recovery. |
+| [Ending the upgrade from 0.1.0](ending-the-upgrade.md) | The leader migrates old records by itself, and the version lists the hosts that have taken them. |
 | [The cost of a ledger write](store-swap.md) | Ferry puts its own protocol in front of etcd, and keeps etcd's flush setting. |
 | [Certificates](certificates.md) | Controllers issue certificates, and revoke them by generation. |
 | [Rotating the certificate authority](rotation.md) | The operator carries the new authority to each machine, and a handshake shows what each daemon trusts. |
@@ -170,7 +171,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 30: any process on any host can send into any tenant, and overhear it](bug-30-forged-vxlan.md) | Fixed. |
 | [Bug 31: a VM is handed to a revoked host](bug-31-move-to-revoked-host.md) | Fixed. |
 | [Bug 32: revocations are forgotten with the store](bug-32-forgotten-revocations.md) | Fixed. |
-| [Bug 33: a host can choose a VM's policy](bug-33-a-hosts-policy.md) | Fixed in part. |
+| [Bug 33: a host can choose a VM's policy](bug-33-a-hosts-policy.md) | Fixed. |
 | [Bug 34: a former host can have an unproven record moved](bug-34-unproven-moves.md) | Fixed. |
 | [Bug 35: a viewer or a host can exhaust the control plane](bug-35-exhausting-the-control-plane.md) | Fixed. |
 | [Bug 36: a removed host stays admitted wherever an agent was down](bug-36-removed-host.md) | Fixed. |
@@ -293,7 +294,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 153: a missed write is not reported if the source is away at the commit](bug-153-missed-write-unreported.md) | Fixed. |
 | [Bug 154: a VM is paused while another of its spread group is in doubt](bug-154-spread-beside-a-doubt.md) | Fixed. |
 | [Bug 155: rebuilt control machines forget revocations](bug-155-revocations-and-rebuilt-machines.md) | Fixed in part. |
-| [Bug 156: a backup from before the upgrade rolls back running VMs' settings](bug-156-a-backup-from-before-the-upgrade.md) | Open. |
+| [Bug 156: a backup from before the upgrade rolls back running VMs' settings](bug-156-a-backup-from-before-the-upgrade.md) | Fixed. |
 | [Bug 157: a device that a guest gives up in mid-copy comes back](bug-157-a-late-unplug.md) | Fixed. |
 | [Bug 158: after two restores, one sequence is given to two hosts](bug-158-sequence-after-two-restores.md) | Fixed. |
 | [Bug 159: a move's deadline starts late after a wipe or a restore](bug-159-a-deadline-that-starts-late.md) | Fixed. |

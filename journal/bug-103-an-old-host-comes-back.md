@@ -12,6 +12,6 @@ A new VM's settings are still always signed, so that a host gains nothing by pos
 
 **Cost.** Such a host takes only VMs that release 0.1 booted, until it is upgraded. A rotation of the authority signs every VM's settings, so upgrade all hosts before one.
 
-**Test.** `TestAnOldAgentThatComesBackIsGivenNoSignedSettings`.
+**Since then.** Agents of release 0.1 are [no longer supported](ending-the-upgrade.md), so the fix and its test have been deleted.
 
 An independent tester repeated the case, and it held. But with only old hosts open, a reboot on a cordoned host still stopped a VM with signed settings and could not start it. That reboot is now refused at the outset.

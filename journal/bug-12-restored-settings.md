@@ -14,10 +14,10 @@ the rest of the backup's settings as the latest.
 No VM boots while another that may be running has its address or its block device (`checkNoRivalRuns`).
 
 **Upgrades.** An agent of release 0.1 cannot replace a record that has a field which it does not know. So nothing is signed until every agent has said that it is new, or its host is declared down. Unsigned settings have the serial 0,
-so the first signed change outranks them. A change that was made before the upgrade has no serial on either side, and there the record still wins. That is [bug 156](bug-156-a-backup-from-before-the-upgrade.md), which is open.
+so the first signed change outranks them. A change that was made before the upgrade has no serial on either side, and there the record still wins. That is [bug 156](bug-156-a-backup-from-before-the-upgrade.md).
 
 An independent review found that a silent agent counted as a new one. Signing then began for good, and its VMs could get records that it cannot work with.
-`TestASilentAgentIsNotTakenForAnUpgradedOne` covers the mend.
+That was mended. All this code for old agents went when [the upgrade was ended](ending-the-upgrade.md).
 
 **Cost.** About 230 bytes in each record, one more signature for each create or change, and one pass over the records for each boot.
 

@@ -1,6 +1,6 @@
 # Bug 33: a host can choose a VM's policy
 
-**State.** Fixed, except for the VMs that release 0.1 has booted, until the authority has been rotated.
+**State.** Fixed.
 
 ## How it showed
 
@@ -19,24 +19,20 @@ No permit covered a policy or virtual IPs, and the store checked only the latter
 - A rotation of the authority signs the settings again, with the permit. A permit also holds a digest of the settings, so the next move makes up for a void signature that an older backup has brought back.
 - The planner's loop ends whatever it is given.
 
-Once any record has been signed the controllers always sign, so a host cannot stop them by posing as one of release 0.1. The costs are those of bug 12.
+The costs are those of bug 12.
 
 ## What no fix can cover
 
 If the store has lost a change, the VM's host is its only witness. One that withholds it cannot be told from one that was cut off when the change was made.
 
-## What is still open
+## The VMs of release 0.1
 
-Release 0.1 signed no settings. Under one of its permits the store refuses only a policy that no operator could have set, and any change
-to a record that it has not forgotten. The VM gets a better permit at its next boot, or at its first move after a change of settings.
+Release 0.1 signed no settings, and its permits are good with any. A new permit is not enough, since the host keeps the old one. At first only a
+[rotation of the authority](../docs/rotation.md) voided that: it signs each such VM's settings and binds its permit to them (`pki/enroll/rotation.go`).
 
-A new permit is not enough, since the host keeps the old one. Only a [rotation of the authority](../docs/rotation.md) voids that. So a rotation, once every agent is new, signs each such VM's settings and
-binds its permit to them (`pki/enroll/rotation.go`). It begins before the controllers switch, so that the new authority signs no unbound permit for a move. It misses a VM that is in a move until the switch, and moves
-again at once. The cost is that no agent can then go back to release 0.1.
-
-Without a rotation the bug stays. A wiped store cannot tell a liar from an honest host that has been away since the upgrade, and to refuse both would lose running VMs. The fix left to try is for the controllers
-to keep those VMs' settings on their disks, and put them back. The registers of [bug 16](bug-16-wiped-stopped-vms.md) now have those settings, but are not used against a host's claim.
-`TestAHostCannotChangeAForgottenPolicyOfAVMFromBeforeTheUpgrade` shows the bug, and is expected to fail.
+Without a rotation the bug stayed. A wiped store could not tell a liar from an honest host that had been away since the upgrade, and to refuse both would lose running VMs.
+[The migration](ending-the-upgrade.md) now records which hosts have been given signed settings, and that entry lists the limits.
+`TestAHostCannotChangeAForgottenPolicyOfAVMFromBeforeTheUpgrade` and `TestAnUnboundPermitStaysVoidWhenTheStoreForgets` cover it.
 
 ## Tests
 

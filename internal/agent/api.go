@@ -155,7 +155,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 		status.Copies = append(status.Copies, describeCopy(vm.Spec, localvm.State{Gate: fleet.GateUnknown}))
 	}
 	status.LacksRoutes = a.routes.Overdue()
-	status.ReadsSignedSettings = true
+	status.ReadsSignedSettings = true // a controller of the previous release sends no VM here otherwise
 	status.Run, status.AfterStop = a.run.id, a.run.afterStop
 	status.RefusedRack = a.registration.refusedRack()
 	status.LinkMtu = a.kernel.LinkMTU()

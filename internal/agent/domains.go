@@ -45,11 +45,15 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 	var mu sync.Mutex
 	for _, name := range req.Msg.Vms {
 		vm, _ := a.vms.Find(name)
-		if vm == nil || vm.Domain() == nil {
+		if vm == nil {
 			continue
 		}
 		asks.Go(func() {
-			needs, err := a.domains.NeedsOf(ctx, vm.Spec())
+			var needs libvirt.Needs
+			err := vm.CheckKeeperVersion()
+			if vm.Domain() != nil {
+				needs, err = a.domains.NeedsOf(ctx, vm.Spec())
+			}
 			if vm.State().Unplugged {
 				err = fmt.Errorf("an interface of %s that was on a tenant's network has been unplugged, or has lost Ferry's tc filter; run `ferry vm release %[1]s`, and adopt it again", name)
 			}

@@ -74,7 +74,6 @@ func controllerCommand() *cobra.Command {
 		server.ForgottenHosts = c.ForgottenHosts
 		server.LedgerIsWhole = c.LedgerIsWhole
 		server.Checkpoint = c.CheckpointRevocations
-		server.MaySignSettings = c.MaySignSettings
 		server.Record = func(ctx context.Context, author, kind, subject string) error {
 			return events.Post(ctx, store, author, kind, subject)
 		}

@@ -112,15 +112,7 @@ The controller finishes a reboot that it has begun, even if you interrupt this c
 		if err != nil {
 			return err
 		}
-		if rebooted.StartedAgain {
-			return c.printVMs(rebooted.Vms, show.VMs)
-		}
-		// A controller of release 0.1 leaves the start to its caller.
-		started, err := c.StartVMs(ctx, &ferryv1.StartVMsRequest{Names: args})
-		if err != nil {
-			return fmt.Errorf("the VMs were shut down, and not all have been started again: %v", plain(err))
-		}
-		return c.printVMs(started.Vms, show.VMs)
+		return c.printVMs(rebooted.Vms, show.VMs)
 	})
 }
 

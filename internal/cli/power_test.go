@@ -55,7 +55,7 @@ func (a listAgent) IdentifyDisk(_ context.Context, req *connect.Request[agentv1.
 	return connect.NewResponse(&agentv1.IdentifyDiskResponse{Id: id}), nil
 }
 
-// InspectDisk is refused, as by an agent of version 0.1.0, unless a test has an answer.
+// InspectDisk finds no layers, unless a test has an answer.
 func (a listAgent) InspectDisk(_ context.Context, req *connect.Request[agentv1.InspectDiskRequest]) (*connect.Response[agentv1.InspectDiskResponse], error) {
 	if inspect, set := a.rig.onInspect.Load(req.Msg.Vm); set {
 		layers := []*agentv1.DiskLayer{inspect.(func() *agentv1.DiskLayer)()}
@@ -64,7 +64,7 @@ func (a listAgent) InspectDisk(_ context.Context, req *connect.Request[agentv1.I
 		}
 		return connect.NewResponse(&agentv1.InspectDiskResponse{Layers: layers}), nil
 	}
-	return nil, connect.NewWireError(connect.CodeUnimplemented, errors.New("no such call"))
+	return connect.NewResponse(&agentv1.InspectDiskResponse{}), nil
 }
 
 func (a listAgent) holds(vm string) bool {

@@ -31,6 +31,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/controller/migration"
 	"github.com/tallowmere/ferry/internal/controller/page"
 	"github.com/tallowmere/ferry/internal/controller/reach"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
@@ -180,6 +181,7 @@ func (c *Controller) lead(ctx context.Context) {
 	}
 	background.Go(func() { c.keepMendingRoutes(t) })
 	background.Go(func() { routefeed.Run(ctx, c.fleet) })
+	background.Go(func() { migration.Run(ctx, c.ledger, c.fleet, c.authority, c.haveRecordRead) })
 	background.Go(func() { c.keepCheckingMaintenances(t) })
 	background.Go(func() { c.keepReportingDeadHosts(t) })
 	c.term.Store(t)

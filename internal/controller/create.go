@@ -271,7 +271,7 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 	var records []fleet.VM
 	for i, vm := range vms {
 		if !vm.existed {
-			vms[i].Spec = c.signNewSettings(ctx, vm.Spec)
+			vms[i].Spec = c.authority.SignSettings(vm.Spec)
 			vms[i].Sequence = max(vm.Sequence, floor.Sequence+1)
 			vms[i].Permit = c.permitToRun(vms[i].VM)
 			records = append(records, vms[i].VM)

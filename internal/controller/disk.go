@@ -102,7 +102,7 @@ func (c *Controller) checkDiskIsFree(ctx context.Context, vm fleet.VM) (image *a
 	}
 	layers, err := c.inspectDisk(ctx, vm.Host, &agentv1.InspectDiskRequest{Vm: vm.Name})
 	if len(layers) == 0 {
-		return nil, nil, err // an agent of version 0.1.0 leaves checkNobodyTookDisk
+		return nil, nil, err
 	}
 	for _, other := range others {
 		fingerprint, _ := other.id.Parts()
@@ -120,16 +120,13 @@ func (c *Controller) checkDiskIsFree(ctx context.Context, vm fleet.VM) (image *a
 	return layers[0], otherDisks, nil
 }
 
-// inspectDisk returns the layers that a host finds at the path of a VM's disk, or none if its agent is of version 0.1.0.
+// inspectDisk returns the layers that a host finds at the path of a VM's disk.
 func (c *Controller) inspectDisk(ctx context.Context, host string, request *agentv1.InspectDiskRequest) ([]*agentv1.DiskLayer, error) {
 	agent, err := c.fleet.Agent(host)
 	if err != nil {
 		return nil, err
 	}
 	answer, err := agent.InspectDisk(ctx, connect.NewRequest(request))
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return nil, nil
-	}
 	if err != nil {
 		return nil, err
 	}

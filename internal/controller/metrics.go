@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/migration"
 )
 
 func gauge(name, help string, labels ...string) *prometheus.Desc {
@@ -13,18 +14,19 @@ func gauge(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var (
-	leadingGauge = gauge("leading", "1 while this controller leads. Only the leader has the other metrics.")
-	hostsGauge   = gauge("hosts", "Endpoints, by state: ready, cordoned, unreachable or down.", "state")
-	freeGauge    = gauge("free_memory_bytes", "Memory that VMs could still take on hosts that are ready.")
-	vmsGauge     = gauge("vms", "VMs, by state: running, moving, in-doubt, lost, disk-error, suspended, unplugged, quarantined, disconnected or unknown.", "state")
-	laggingGauge = gauge("endpoints_lagging", "Endpoints that did not confirm the latest routes within a second, and are not declared down.")
-	doneGauge    = gauge("job_done_ratio", "How far each job under way has come, from 0 to 1.", "id")
-	slackGauge   = gauge("job_slack_seconds", "How long before its deadline each job under way is forecast to end.", "id")
-	pausedGauge  = gauge("job_paused", "1 for each job that an operator has paused, and 0 for the others under way.", "id")
-	backlogGauge = gauge("webhook_backlog", "Events that the slowest webhook has yet to accept.")
-	stageGauge   = gauge("maintenance_info", "1 for each maintenance that has not ended.", "name", "place", "stage")
-	riskGauge    = gauge("maintenance_at_risk", "1 for each maintenance whose schedule would not be carried out as things stand, and 0 for the others.", "name", "place")
-	endedGauge   = gauge("last_job_end_time_seconds", "When a job last ended with each outcome.", "outcome")
+	leadingGauge    = gauge("leading", "1 while this controller leads. Only the leader has the other metrics.")
+	hostsGauge      = gauge("hosts", "Endpoints, by state: ready, cordoned, unreachable or down.", "state")
+	freeGauge       = gauge("free_memory_bytes", "Memory that VMs could still take on hosts that are ready.")
+	vmsGauge        = gauge("vms", "VMs, by state: running, moving, in-doubt, lost, disk-error, suspended, unplugged, quarantined, disconnected or unknown.", "state")
+	laggingGauge    = gauge("endpoints_lagging", "Endpoints that did not confirm the latest routes within a second, and are not declared down.")
+	unmigratedGauge = gauge("hosts_unmigrated", "Hosts that have yet to confirm that they hold their VMs' records in this release's format.")
+	doneGauge       = gauge("job_done_ratio", "How far each job under way has come, from 0 to 1.", "id")
+	slackGauge      = gauge("job_slack_seconds", "How long before its deadline each job under way is forecast to end.", "id")
+	pausedGauge     = gauge("job_paused", "1 for each job that an operator has paused, and 0 for the others under way.", "id")
+	backlogGauge    = gauge("webhook_backlog", "Events that the slowest webhook has yet to accept.")
+	stageGauge      = gauge("maintenance_info", "1 for each maintenance that has not ended.", "name", "place", "stage")
+	riskGauge       = gauge("maintenance_at_risk", "1 for each maintenance whose schedule would not be carried out as things stand, and 0 for the others.", "name", "place")
+	endedGauge      = gauge("last_job_end_time_seconds", "When a job last ended with each outcome.", "outcome")
 )
 
 // Metrics measures the fleet whenever Prometheus asks. What moves cost is
@@ -45,6 +47,9 @@ func (c *Controller) Metrics() prometheus.Collector {
 		for _, m := range t.jobs.Maintenances() {
 			emit(stageGauge, 1, m.Name, m.Place, m.Stage)
 			emit(riskGauge, truth(m.AtRisk != ""), m.Name, m.Place)
+		}
+		if version, err := c.ledger.Version(t.ctx); err == nil {
+			emit(unmigratedGauge, float64(len(migration.Pending(version, c.fleet))))
 		}
 		if _, laggards := c.confirmed.Lagging(t.ctx); t.ctx.Err() == nil {
 			emit(laggingGauge, float64(len(laggards)))

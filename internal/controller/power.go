@@ -437,7 +437,7 @@ func (c *Controller) renew(ctx context.Context, vm fleet.VM, edit func(next *fle
 	c.fleet.SetBooted(vm.Name, false)
 	next.Sequence = max(next.Sequence, aboveAll)
 	if next.Signed.Serial == 0 {
-		next.Spec = c.signSettings(ctx, next)
+		next.Spec = c.authority.SignSettings(next.Spec)
 	}
 	next.Permit = c.permitToRun(next)
 	return c.replace(ctx, vm, next)

@@ -34,14 +34,10 @@ func (s *site) placeAgain(vm fleet.Spec, at, home string) (string, error) {
 			return fits(vm, a)
 		case !fits(vm, a):
 			return free(a) > free(b) // the host that the refusal names
-		case a.IsTooOldFor(&vm) != b.IsTooOldFor(&vm):
-			return b.IsTooOldFor(&vm)
 		case mayCarry(vm, a) != mayCarry(vm, b):
 			return mayCarry(vm, a)
 		case a.Name == home || b.Name == home:
 			return a.Name == home
-		case a.TooOld != b.TooOld:
-			return b.TooOld // a new VM is signed once it has been placed
 		case a.Health != b.Health:
 			return a.Health < b.Health
 		case a.CutOff != b.CutOff:
@@ -86,8 +82,6 @@ func (s *site) placeAgain(vm fleet.Spec, at, home string) (string, error) {
 	case max(best.FreeVCPUs(), 0) < vm.Guest.CPUs:
 		return "", errorf(connect.CodeResourceExhausted, "%s needs %d vCPUs, and no host in %s has both those and its memory free; %s has %d of %d vCPUs free; stop some guests, raise vcpus in the agents' configuration, or name other hosts with --at",
 			vm.Name, vm.Guest.CPUs, where, best.Name, max(best.FreeVCPUs(), 0), best.VCPUs)
-	case best.IsTooOldFor(&vm):
-		return "", errorf(connect.CodeFailedPrecondition, "%s has signed settings, and the agent of each host in %s that could take it is too old for those; upgrade such a host, like %s, or name other hosts with --at", vm.Name, where, best.Name)
 	}
 	best.Used += vm.Memory
 	best.UsedVCPUs += vm.Guest.CPUs

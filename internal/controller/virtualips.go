@@ -123,7 +123,7 @@ func (c *Controller) recordVirtualIPsOf(ctx context.Context, checked fleet.VM, c
 		case vm.Move.UnderWay(): // its destination has read the record already
 			return vm, errorf(connect.CodeFailedPrecondition, "%s is moving, and its virtual IPs cannot change meanwhile; repeat this command when the move has ended", vm.Name)
 		}
-		vm.Spec = c.signSettings(ctx, vm)
+		vm.Spec = c.authority.SignSettings(vm.Spec)
 		entry, swapped, err = c.ledger.Swap(ctx, entry, vm)
 	}
 	return entry.VM, err

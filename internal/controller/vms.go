@@ -302,7 +302,7 @@ func (c *Controller) setPolicy(ctx context.Context, entry ledger.Entry, change *
 		if err != nil {
 			return vm, connect.NewError(connect.CodeInvalidArgument, err)
 		}
-		vm.Spec = c.signSettings(ctx, vm)
+		vm.Spec = c.authority.SignSettings(vm.Spec)
 	}
 	return vm, err
 }

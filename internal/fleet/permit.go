@@ -50,6 +50,9 @@ func (p Permit) Move() Move {
 	return Move{ID: p.MoveID, From: p.Host, To: p.To, State: Open}
 }
 
+// MayPredateSigning reports whether the VM may have run on its host since release 0.1.0, which signed no settings.
+func (p Permit) MayPredateSigning() bool { return p.SettingsSerial <= MigratedSerial }
+
 // SignedText returns the bytes that the signature covers. They must not change
 // between versions of Ferry, so a new field of Spec must be omitted when zero.
 func (p Permit) SignedText(spec Spec) []byte {

@@ -14,14 +14,17 @@ type Settings struct {
 }
 
 // A SettingsSignature is a controller's word for a VM's policy and virtual IPs. With it a host can
-// put back settings that the store has forgotten, and cannot choose them. It is zero for a VM that
-// has been neither booted nor changed since release 0.1.
+// put back settings that the store has forgotten, and cannot choose them. It is zero in a record
+// of release 0.1.0 that has not been migrated.
 type SettingsSignature struct {
 	// Serial orders one VM's settings. It is the time of signing in microseconds, raised if need be
 	// above the last.
 	Serial int64  `json:"serial"`
 	Value  string `json:"value,omitzero"`
 }
+
+// MigratedSerial is the Serial of settings that were signed by a migration, and not as they were set.
+const MigratedSerial = 1
 
 // Settings returns the VM's.
 func (s Spec) Settings() Settings { return Settings{s.Policy, s.Virtual, s.Signed} }

@@ -15,6 +15,16 @@ func (a *Authority) SignSettings(spec fleet.Spec) fleet.Spec {
 	return a.CountersignSettings(spec)
 }
 
+// SignUnsignedSettings signs settings that have never been signed, and leaves any others as they are.
+// It uses the lowest serial, because the spec may be from a backup, and a later change must outrank it.
+func (a *Authority) SignUnsignedSettings(spec fleet.Spec) fleet.Spec {
+	if spec.Signed.Serial != 0 {
+		return spec
+	}
+	spec.Signed.Serial = fleet.MigratedSerial
+	return a.CountersignSettings(spec)
+}
+
 // CountersignSettings is SignSettings, but keeps the serial.
 func (a *Authority) CountersignSettings(spec fleet.Spec) fleet.Spec {
 	spec.Signed.Value = a.signText(spec.SettingsText())

@@ -25,6 +25,7 @@ func claim(t *testing.T, s *storetest.Store, vm fleet.VM) error {
 func TestAfterAWipeTheNewestPermitWins(t *testing.T) {
 	s := storetest.Start(t)
 	former := fleet.VM{Spec: fleet.Spec{Name: "db", NIC: fleet.NIC{VNI: 1}}, Host: "former", Sequence: 1}
+	former.Spec = s.Authority.SignSettings(former.Spec)
 	former.Permit = s.Authority.PermitToRun(former)
 	owner := former
 	owner.Host, owner.Sequence = "owner", 2

@@ -598,7 +598,7 @@ func (x *StopVMsRequest) GetSequences() map[string]uint32 {
 type StopVMsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vms   []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
-	// Each VM was started again, though one may have been stopped since. Release 0.1 leaves that start to its caller.
+	// Each VM was started again, though one may have been stopped since.
 	StartedAgain  bool `protobuf:"varint,2,opt,name=started_again,json=startedAgain,proto3" json:"started_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1463,14 +1463,14 @@ type StatusResponse struct {
 	CutOff bool `protobuf:"varint,33,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// It has none now.
 	NoSession bool `protobuf:"varint,54,opt,name=no_session,json=noSession,proto3" json:"no_session,omitempty"`
-	// The agent can work with a record whose settings are signed. Those of release 0.1 cannot.
+	// Always true. Only a controller of the previous release reads it.
 	ReadsSignedSettings bool `protobuf:"varint,50,opt,name=reads_signed_settings,json=readsSignedSettings,proto3" json:"reads_signed_settings,omitempty"`
 	// What the ledger's clock reads now, by a leader's last word and the host's uptime. Zero: not known.
 	LedgerTimeNs int64       `protobuf:"varint,51,opt,name=ledger_time_ns,json=ledgerTimeNs,proto3" json:"ledger_time_ns,omitempty"`
 	Leftovers    []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	// The latest moves whose staged copy the host has destroyed without its having run.
 	DiscardedMoves []string `protobuf:"bytes,40,rep,name=discarded_moves,json=discardedMoves,proto3" json:"discarded_moves,omitempty"`
-	// Of the list of hosts that it keeps. Absent if the agent is too old to keep one.
+	// Of the list of hosts that it keeps.
 	HostList *Edition `protobuf:"bytes,64,opt,name=host_list,json=hostList,proto3" json:"host_list,omitempty"`
 	// Differs for each run of the agent.
 	Run uint64 `protobuf:"varint,100,opt,name=run,proto3" json:"run,omitempty"`

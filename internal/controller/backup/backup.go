@@ -1,6 +1,6 @@
 // Package backup keeps on a controller's own disk what it needs if the store forgets: the last
-// checkpoint, the networks, the deletions that some host has yet to hear of, and a register of the
-// VMs' records. Every controller follows the ledger continuously, whether or not it leads.
+// checkpoint, the fleet's version, the networks, the deletions that some host has yet to hear of, and
+// a register of the VMs' records. Every controller follows the ledger, whether or not it leads.
 //
 // When the store begins again, each controller adds its checkpoint to the recovery.State, and puts
 // back what the ledger lacks. A disk that fails or hangs holds up no command for long.
@@ -32,6 +32,7 @@ type memory struct {
 
 	Networks []fleet.TenantNetwork `json:"networks,omitempty"`
 	Absences []Absence             `json:"absences,omitempty"`
+	Version  ledger.Version        `json:"version,omitzero"`
 }
 
 // updateInterval is how far a standby's disk may lag behind the ledger. It is a guess.
@@ -196,8 +197,22 @@ func (b *Backup) update(ctx context.Context, edit func(*recovery.State)) (recove
 	if err != nil {
 		return recovery.State{}, nil, err
 	}
-	b.remember(memory{incarnation, state.Checkpoint(hosts), state.Controllers, networks, absences})
+	version, err := b.versionOf(ctx, hosts)
+	if err != nil {
+		return recovery.State{}, nil, err
+	}
+	b.remember(memory{incarnation, state.Checkpoint(hosts), state.Controllers, networks, absences, version})
 	return state, hosts, nil
+}
+
+// versionOf returns the fleet's version. It reads the ledger only while some host has yet to be migrated.
+func (b *Backup) versionOf(ctx context.Context, hosts []fleet.Host) (ledger.Version, error) {
+	known := b.memory.Version
+	if known.Format >= ledger.LatestFormat && !slices.ContainsFunc(hosts, func(h fleet.Host) bool { return !known.Covers(h.Name) }) {
+		return known, nil
+	}
+	recorded, err := b.ledger.Version(ctx)
+	return known.Merge(recorded), err
 }
 
 // strikeOutReused ends the vacancy of each address that a host has taken since. A restored record
@@ -259,6 +274,10 @@ func (b *Backup) catchUp(ctx context.Context, state *recovery.State, incarnation
 		state.Begin(incarnation, len(marks) > 0, time.Now())
 	}
 	if b.memory.Incarnation != incarnation {
+		// The store takes no unsigned settings until the state is written, so the version comes first.
+		if err := b.ledger.RaiseVersion(ctx, b.memory.Version); err != nil {
+			return err
+		}
 		if err := b.putBackRacks(ctx, *state); err != nil {
 			return err
 		}

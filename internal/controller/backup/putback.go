@@ -99,7 +99,7 @@ func (b *Backup) putBackVMs(ctx context.Context) error {
 	}
 	var writes errgroup.Group
 	writes.SetLimit(putBackAtOnce)
-	for _, swap := range verdict.PutBack {
+	for _, swap := range slices.Concat(verdict.PutBack, verdict.LaterSettings) {
 		writes.Go(func() error { return b.putBackVM(ctx, ledger.Entry(swap.Old), swap.New, lastDeletion) })
 	}
 	if err := writes.Wait(); err != nil {
@@ -168,6 +168,8 @@ func (b *Backup) putBackVM(ctx context.Context, old ledger.Entry, next fleet.VM,
 		case ledger.Hopeless(err), connect.CodeOf(err) == connect.CodeFailedPrecondition:
 			slog.Info("the store does not take back a VM, which may have been deleted", "vm", next.Name, "error", err)
 			return nil
+		case swapped && old.Exists && old.VM.Stopped == next.Stopped && old.VM.Permit == next.Permit:
+			slog.Warn("the store had lost a change of a VM's settings, and this controller has put it back", "vm", next.Name, "host", next.Host)
 		case swapped:
 			slog.Warn("no host has put back a VM, so this controller has, as stopped", "vm", next.Name, "host", next.Host)
 		}

@@ -46,8 +46,7 @@ type Report struct {
 
 	RefusedRack string // which its settings name, and its record may not
 
-	ReadsSignedSettings bool
-	HostList            fleet.Edition // of the list of hosts that it keeps
+	HostList fleet.Edition // of the list of hosts that it keeps
 }
 
 // Silent reports whether the agent failed to answer.
@@ -216,7 +215,6 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		if h.report.HadSession = asked; status.NoSession {
 			h.report.HadSession = before.HadSession
 		}
-		h.report.ReadsSignedSettings = status.ReadsSignedSettings
 		h.report.Starting = status.Starting
 		h.report.RefusedRack = status.RefusedRack
 		h.report.HostList = status.HostList.Fleet()

@@ -59,8 +59,6 @@ type Inventory struct {
 	quarantine  recovery.Quarantine
 	inherited   Vouched // from an earlier leader
 
-	sawSignedSettings bool // in any record, ever
-
 	term        atomic.Pointer[agentv1.Term]
 	requests    atomic.Int64
 	pollWatcher atomic.Pointer[func(health.Poll)] // see ReportPolls
@@ -173,7 +171,6 @@ func (inv *Inventory) apply(u ledger.Update) {
 		inv.add(vm, changed)
 		inv.joinTenants(vm, appeared)
 		inv.serialFloor = max(inv.serialFloor, vm.Permit.Serial)
-		inv.sawSignedSettings = inv.sawSignedSettings || vm.Signed.Serial > 0
 	}
 }
 

@@ -67,7 +67,6 @@ func (inv *Inventory) View(scope job.Scope) *job.View {
 func (inv *Inventory) show(h *host, v *job.View) {
 	shown := &plan.Host{Host: h.Host, Used: h.used, UsedVCPUs: h.usedVCPUs, Groups: h.groups, In: h.report.TenantIn, Out: h.report.TenantOut, CutOff: h.report.CutOff}
 	shown.LinkMTU = h.report.LinkMTU
-	shown.TooOld = inv.isTooOld(h)
 	v.Fleet[h.Name] = shown
 	if h.report.Silent() {
 		shown.Silent = true

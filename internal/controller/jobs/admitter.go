@@ -355,9 +355,13 @@ func (r *Runner) refuses(host, vm string) bool {
 	return answers[host].GetObstacles()[vm] != ""
 }
 
-// askNeeds asks the hosts of domains what those need of a destination. The ledger says that only of VMs that Ferry boots.
+// askNeeds asks the hosts of domains what those need of a destination. The ledger says that only of
+// VMs that Ferry boots. It also asks about VMs from release 0.1.0, whose keepers may be too old to move.
 func (r *Runner) askNeeds(tasks []*job.Task, timeout time.Duration) {
-	unasked := slices.DeleteFunc(slices.Clone(tasks), func(t *job.Task) bool { return t.VM.Hypervisor.Abilities().Boots || t.Needs != nil || t.Pinned != "" })
+	unasked := slices.DeleteFunc(slices.Clone(tasks), func(t *job.Task) bool {
+		vm, _ := r.fleet.VM(t.VM.Name)
+		return t.VM.Hypervisor.Abilities().Boots && !vm.Permit.MayPredateSigning() || t.Needs != nil || t.Pinned != ""
+	})
 	byHost := map[string][]string{}
 	for _, t := range unasked {
 		byHost[t.From] = append(byHost[t.From], t.VM.Name)

@@ -22,10 +22,6 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 	if len(able) == 0 && excludesSome {
 		return Blocker{Kind: Closed, Transfer: m, Reason: "every host that could take " + m.VM.Name + " is excluded", Cure: excludeFewer}
 	}
-	if len(able) == 0 && hosts[0].IsTooOldFor(&m.VM) {
-		return Blocker{Hypervisor, m, fmt.Sprintf("%s cannot run on %s", m.VM.Name, wantedPlace(m)),
-			hosts[0].Name + ": its agent is too old for the VM's signed settings", "upgrade that host, or " + otherHost(m)}
-	}
 	if len(able) == 0 {
 		return Blocker{Hypervisor, m, fmt.Sprintf("%s cannot run on %s", m.VM.Name, wantedPlace(m)),
 			hosts[0].Name + ": " + m.Barred[hosts[0].Name], "set that host up like " + m.From + ", or " + otherHost(m)}

@@ -143,7 +143,7 @@ func (p *placer) stillGood(m *Transfer, to *node) bool {
 // allows reports whether the host is one that the move could go to, if it had
 // room.
 func (p *placer) allows(m *Transfer, to *node) bool {
-	if to.Name == m.From || !In(to.Host.Host, m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" || to.IsTooOldFor(&m.VM) {
+	if to.Name == m.From || !In(to.Host.Host, m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" {
 		return false
 	}
 	return p.mayGoTo(m, to) && (!p.onlySound || to.Health == Sound)

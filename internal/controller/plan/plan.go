@@ -35,7 +35,6 @@ type Host struct {
 
 	LacksRoutes bool // no reflector has sent it the routes, so no VM could run there
 	CutOff      bool // from the reflectors: it may lack new VMs' routes, so moves go there only for want of a better host
-	TooOld      bool // for VMs with signed settings, which every new one has
 
 	// DrainPrepared means that a drain of the host is being prepared. Nothing is copied ahead
 	// to it, and other moves go there only for want of a better host.
@@ -67,9 +66,6 @@ func (h *Host) Trouble() string {
 
 // CanSend reports whether VMs can leave the host, for which it needs no routes.
 func (h *Host) CanSend() bool { return !h.Silent || h.LacksRoutes }
-
-// IsTooOldFor reports whether the host's agent would refuse the VM's record.
-func (h *Host) IsTooOldFor(vm *fleet.Spec) bool { return h.TooOld && vm.Signed.Serial != 0 }
 
 // Open reports whether the host takes VMs.
 func (h *Host) Open() bool { return !h.Cordoned && !h.Down && !h.Silent }

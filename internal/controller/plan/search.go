@@ -17,7 +17,6 @@ type packingSearch struct {
 	effort   int
 
 	countsVCPUs bool // some host may run out of vCPUs
-	someTooOld  bool // some host may not take every VM
 
 	// Many orders of booking leave the same free memory behind. A state that has
 	// failed once is not searched again.
@@ -46,7 +45,6 @@ func (p *placer) searchForPacking(moves []*Transfer) bool {
 		if n.free >= s.smallest && slices.ContainsFunc(moves, func(m *Transfer) bool { return p.allows(m, n) }) {
 			s.withRoom = append(s.withRoom, n)
 			s.countsVCPUs = s.countsVCPUs || max(n.freeVCPUs, 0) < vcpus
-			s.someTooOld = s.someTooOld || n.TooOld
 		}
 	}
 	if !s.search(0, total) {
@@ -67,7 +65,7 @@ func (s *packingSearch) search(i int, needed fleet.Bytes) bool {
 	m := s.moves[i]
 	usable, now := s.usableMemory(i)
 	// Hosts with equal free memory are interchangeable only to moves that go anywhere.
-	interchangeable := !m.VM.MustSpread() && !s.countsVCPUs && !s.someTooOld && len(m.Barred) == 0 && s.fleet[m.From].Cordoned
+	interchangeable := !m.VM.MustSpread() && !s.countsVCPUs && len(m.Barred) == 0 && s.fleet[m.From].Cordoned
 	if usable < needed || interchangeable && s.failed[now] {
 		return false
 	}

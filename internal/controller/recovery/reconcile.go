@@ -47,6 +47,10 @@ type Verdict struct {
 	PutBack  []handover.Swap
 	Speakers []fleet.Host
 
+	// LaterSettings has the writes that give records the backup's settings, where those are later
+	// than the ones that the hosts have put back.
+	LaterSettings []handover.Swap
+
 	// Servers are behind other EVPN speakers, and have routes but no records. Such a speaker has no
 	// agent to put a record back, so only the routes show their addresses to be taken.
 	Servers []fleet.Spec
@@ -60,6 +64,9 @@ func Reconcile(e Evidence) Verdict {
 	for _, kept := range fleet.InOrder(e.Backup.VMs) {
 		swap, needed := e.putBack(kept)
 		if !needed {
+			if swap, needed := e.laterSettings(kept); needed {
+				v.LaterSettings = append(v.LaterSettings, swap)
+			}
 			continue
 		}
 		v.PutBack = append(v.PutBack, swap)
@@ -91,6 +98,14 @@ func (e Evidence) putBack(kept fleet.VM) (swap handover.Swap, needed bool) {
 	}
 	swap.New, needed = handover.PutBack(swap.Old, handover.Record{VM: kept, Exists: true}, kept.Host)
 	return swap, needed
+}
+
+// laterSettings leaves a moving VM alone, because its hosts must find the record as they left it.
+func (e Evidence) laterSettings(kept fleet.VM) (swap handover.Swap, needed bool) {
+	found, exists := e.Records[kept.Name]
+	swap = handover.Swap{Old: handover.Record{VM: found, Exists: exists, Incarnation: e.State.Incarnation}, New: found}
+	swap.New.Spec = found.WithNewerSettings(kept.Spec)
+	return swap, exists && swap.New != found && !found.Move.UnderWay()
 }
 
 // hasPlaceFor reports whether a speaker is in the ledger, or has only been forgotten.

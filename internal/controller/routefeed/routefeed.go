@@ -146,13 +146,13 @@ func give(ctx context.Context, inv *inventory.Inventory, host string, tenants []
 	return len(routes) == 0 || teach(ctx, inv, host, agentv1.LearnRequestOf(routes, rights))
 }
 
-// teach reports the same. An agent of release 0.1 takes no routes.
+// teach reports the same.
 func teach(ctx context.Context, inv *inventory.Inventory, host string, request *agentv1.LearnRequest) bool {
 	err := learn(ctx, inv, host, request)
 	if err != nil {
 		slog.Debug("cannot give a host its tenants' routes", "host", host, "error", err)
 	}
-	return err == nil || connect.CodeOf(err) == connect.CodeUnimplemented
+	return err == nil
 }
 
 func learn(ctx context.Context, inv *inventory.Inventory, host string, request *agentv1.LearnRequest) error {

@@ -198,12 +198,9 @@ func (s Server) keepPermitsCurrent(ctx context.Context) {
 // before the controllers switch, so that the new authority signs no such permit for a move.
 func (s Server) countersignPermits(ctx context.Context) error {
 	switched := s.Authority.Name() == s.Identity.NewestAuthority()
-	binds := s.MaySignSettings != nil && s.MaySignSettings(ctx)
 	find := s.vmsWithUnboundPermits
 	if switched {
 		find = s.vmsWithOldPermits
-	} else if !binds {
-		return nil
 	}
 	names, err := find(ctx)
 	if err != nil {
@@ -222,8 +219,9 @@ func (s Server) countersignPermits(ctx context.Context) error {
 		if s.Identity.VerifySettings(vm.Spec) == nil {
 			vm.Spec = s.Authority.CountersignSettings(vm.Spec)
 		}
-		if binds && isUnbound(vm) {
-			vm = s.bindSettings(vm)
+		if isUnbound(vm) {
+			vm.Spec = s.Authority.SignUnsignedSettings(vm.Spec)
+			vm.Permit.SettingsSerial, vm.Permit.SettingsDigest = vm.Signed.Serial, vm.SettingsDigest()
 		}
 		vm.Permit = s.Authority.Countersign(vm)
 		if _, _, err := s.Ledger.Swap(ctx, entry, vm); err != nil {
@@ -235,16 +233,6 @@ func (s Server) countersignPermits(ctx context.Context) error {
 
 // isUnbound reports whether a VM's permit is good with unsigned settings.
 func isUnbound(vm fleet.VM) bool { return vm.Permit.Serial > 0 && vm.Permit.SettingsSerial == 0 }
-
-// bindSettings signs with the lowest serial, since the record may be from a backup, and the VM's host have a later change.
-func (s Server) bindSettings(vm fleet.VM) fleet.VM {
-	if vm.Signed.Serial == 0 {
-		vm.Signed.Serial = 1
-		vm.Spec = s.Authority.CountersignSettings(vm.Spec)
-	}
-	vm.Permit.SettingsSerial, vm.Permit.SettingsDigest = vm.Signed.Serial, vm.SettingsDigest()
-	return vm
-}
 
 func (s Server) vmsWithUnboundPermits(ctx context.Context) (names []string, err error) {
 	vms, err := s.Ledger.VMs(ctx)

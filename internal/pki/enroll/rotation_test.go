@@ -1,7 +1,6 @@
 package enroll
 
 import (
-	"context"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -81,9 +80,7 @@ func TestAfterARotationNoPermitOfRelease01IsGoodWithOtherSettings(t *testing.T) 
 	must.Do(t, store.Authority.Issue(dir, pki.Controller, "c0"))
 	successor := must.Get(must.Get(pki.Load(dir)).NewSuccessor(next))
 	must.Do(t, pki.Trust(dir, filepath.Join(next, pki.AuthorityFile)))
-	upgraded := false
 	server := Server{Authority: store.Authority, Identity: must.Get(pki.Load(dir)), Ledger: store.Client(pki.Operator, "dana")}
-	server.MaySignSettings = func(context.Context) bool { return upgraded }
 	old := fleet.VM{Spec: fleet.Spec{Name: "db", NIC: fleet.NIC{VNI: 1}}, Host: "a", Sequence: 1, Incarnation: must.Get(server.Ledger.Incarnation(t.Context()))}
 	old.Permit = store.Authority.PermitToRun(old)
 	must.Do(t, server.Ledger.Create(t.Context(), old))
@@ -92,10 +89,6 @@ func TestAfterARotationNoPermitOfRelease01IsGoodWithOtherSettings(t *testing.T) 
 		return must.Get(server.Ledger.VM(t.Context(), "db")).VM
 	}
 
-	if countersigned() != old {
-		t.Error("the record has changed, although some agent could not read it")
-	}
-	upgraded = true
 	if countersigned().Permit.SettingsSerial == 0 {
 		t.Error("the new authority could permit a move with unsigned settings")
 	}

@@ -73,9 +73,6 @@ type Server struct {
 
 	// Record, unless it is nil, is told who has made a token or revoked a certificate, and for whom.
 	Record func(ctx context.Context, author, kind, subject string) error
-
-	// MaySignSettings, unless it is nil, reports whether every agent can read signed settings.
-	MaySignSettings func(context.Context) bool
 }
 
 // renewalQuota keeps a certificate's holder from making a controller sign without end.

@@ -196,24 +196,7 @@ func checkVM(self *pki.Identity, host string, vm versions[fleet.VM], incarnation
 	case vm.next.Signed != fleet.SettingsSignature{}:
 		return self.VerifySettings(vm.next.Spec)
 	}
-	return checkUnsignedSettings(old, *vm.next)
-}
-
-// checkUnsignedSettings is for a VM that release 0.1 has booted.
-func checkUnsignedSettings(old handover.Record, next fleet.VM) error {
-	// The store has forgotten nothing since it began, so the record knows them at least as well
-	// as the holder of a permit from since then.
-	policy := next.Policy
-	if old.Exists && next.Permit.Incarnation == old.Incarnation && next.Settings() != old.VM.Settings() {
-		return errors.New("a host may not change a VM's policy or virtual IPs")
-	}
-	if policy != old.VM.Policy && (policy.MaxSilence < 0 || policy.MaxSlowdown < 0 || policy.MaxSlowdown > 1) {
-		return errors.New("the record has a policy that no operator could have set")
-	}
-	if next.Network.CheckVirtual(next.Virtual) != nil { // the error would quote the host's text
-		return errors.New("the record has virtual IPs that no operator could have allowed")
-	}
-	return nil
+	return checkPlausible(old, *vm.next)
 }
 
 // checkHost lets a host describe itself. Once it is registered, the changes that

@@ -28,6 +28,7 @@ type Write struct {
 	added    []newRoute
 	arrivals []arrival
 	grants   grants
+	unsigned string // see unsignedVMOf
 }
 
 // Check fails unless a write is well formed, and the caller may make it. self verifies permits.
@@ -36,7 +37,7 @@ func Check(self *pki.Identity, caller pki.Peer, req *ledgerv1.WriteRequest) (Wri
 	if err != nil {
 		return Write{}, err
 	}
-	return Write{caller, req, added, arrivalsOf(caller, req), grantsOf(req)}, nil
+	return Write{caller, req, added, arrivalsOf(caller, req), grantsOf(req), unsignedVMOf(caller, req)}, nil
 }
 
 // Apply makes the write, unless other records forbid it. If its conditions do not hold, Apply
@@ -57,6 +58,11 @@ func (w Write) Apply(ctx context.Context, r Records, incarnation string) (*ledge
 	guards, err := aboveTombstones(ctx, r, w.added)
 	if err != nil {
 		return nil, err
+	}
+	if w.unsigned != "" {
+		if err := checkNotMigrated(ctx, r, incarnation, w.caller.Name, w.unsigned); err != nil {
+			return nil, err
+		}
 	}
 	hosts, err := notOnHeldHosts(ctx, r.Read, w.arrivals)
 	if err != nil {

@@ -45,11 +45,13 @@ func Loopback() netip.Addr {
 // Start returns once the store serves.
 func Start(t testing.TB) *Store {
 	t.Helper()
-	authority, err := pki.NewAuthority()
-	if err != nil {
-		t.Fatal(err)
-	}
-	s := &Store{Addrs: []netip.Addr{Loopback()}, Authority: authority, t: t, dir: t.TempDir(), stop: func() {}}
+	return StartIn(t, must.Get(pki.NewAuthority()), Loopback(), t.TempDir())
+}
+
+// StartIn is Start for an existing cluster. The member keeps its records in the folder data of dir.
+func StartIn(t testing.TB, authority *pki.Authority, addr netip.Addr, dir string) *Store {
+	t.Helper()
+	s := &Store{Addrs: []netip.Addr{addr}, Authority: authority, t: t, dir: dir, stop: func() {}}
 	must.Do(s.t, authority.Issue(s.CertsDir(), pki.Store, "store"))
 	t.Cleanup(s.Stop)
 	s.Restart()

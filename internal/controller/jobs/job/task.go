@@ -33,7 +33,7 @@ type Task struct {
 	NeedsWholePath bool              // it has failed while it shared its path
 	Incompatible   map[string]string // for each host that was asked, why it cannot run the VM; empty if it can
 	Needs          []byte            // what a domain requires of a destination, in its host's words
-	Pinned         string            // why a domain can move nowhere, in its host's words
+	Pinned         string            // why the VM can move nowhere, in its host's words
 	NotBefore      time.Time         // no attempt starts before this
 	Failures       int               // attempts that aborted without being cancelled
 	LastFailure    string            // the reason for the latest of those that was not short of time

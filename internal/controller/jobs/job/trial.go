@@ -134,6 +134,9 @@ func findUnmovable(t *Task, vmState string) (b plan.Blocker, found bool) {
 		b.Reason = name + " cannot be moved"
 		b.Detail = t.Pinned
 		b.Cure = "change " + name + " with virsh, or shut it down; or add --partial to move the other VMs"
+		if t.VM.Hypervisor.Abilities().Boots {
+			b.Cure = "ferry vm reboot " + name + "; or add --partial to move the other VMs"
+		}
 	case vmState == ferryv1.InDoubt:
 		b.Reason = name + " is in doubt: the destination of its last move vanished"
 		b.Cure = "ferry recover " + name
