@@ -43,3 +43,7 @@ The version is a document of its own. In the recovery's state, its list would be
 
 `cli/migration_test.go` and `store/policy_test.go` cover the five steps. `cli/stored_test.go` opens real backups and data directories of both earlier releases, and the
 previous release's files of a controller and of two agents. It compares every record byte for byte, and five commands' answers with the old builds' own.
+
+A lab of 0.1.0 was also upgraded by hand, through the previous release, with a Linux guest, a stand-in and a stopped VM. All three kept a policy that was set under 0.1.0, through
+a restore of an earlier backup without the controller's disk, and then a wipe. The first such trial showed that a dry run passed a VM whose keeper was too old for a move.
+The leader now asks the hosts of such guests. A stand-in's old keeper is still found only by its move.
