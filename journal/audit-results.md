@@ -14,7 +14,7 @@ other hosts' drains, which [the simulation now excuses](later-long-checks.md) (P
     sudo make audit SEED=2 AT_ONCE=2
 
 That plays every episode and story of `test/audit`, which takes about an hour. **Give each lab three quiet cores:** with two, the emulated guests fall behind, and with one, so does the audit itself.
-Each promise that did not hold is a line with `broken at`. `guests-orphaned` and `routes-slow-way` fail while bugs 14 and 56 are open. [The package's comment](../test/audit/doc.go) says how to play one story, and what a failed one keeps.
+Each promise that did not hold is a line with `broken at`. `routes-slow-way` fails while bug 56 is open. [The package's comment](../test/audit/doc.go) says how to play one story, and what a failed one keeps.
 
 ## What ran
 

@@ -108,12 +108,25 @@ a message that the kernel says came from the keeper's own user. It can write to 
 
 **What it costs.** There is no deputy, so a guest whose keeper dies while its agent is down has none until the agent is back. It runs meanwhile, unless it was paused or stalled, or needs the keeper for its disk.
 If it powers itself off just then, it is listed as lost and not as stopped, unless a shutdown had been ordered. A release costs two small writes to the run directory, and a first resume those and one message. Each copy has a state file of 64 KiB.
+In three alternating runs of `BenchmarkPause`, on a crowded machine, the median release took 455, 480 and 338 µs, against 388, 409 and 328 µs at 85a756e2. The pause, which writes nothing, differed as much.
 A lab must now find a QEMU that has no keeper, to cut its power. It goes by the namespace of QEMU's console.
 
 **Earlier keepers.** A keeper of 85a756e2 still gives its agent a will. The agent keeps that keeper's program open, and starts it again if the keeper dies (`vm/keeper/previous.go`). So its guest is as safe as before, and is fully covered from its next move.
 Reading the old will in the new keeper would have kept its format alive, and the old hypervisor has no store. A keeper of 0.1.0 is adopted, so that its guest keeps its routes, but its guest is not moved. The agent's health names that guest.
 
 **The evidence.** `randomkills_test.go` runs a real agent process through a source's steps, and kills it and the keeper at a random instant, in either order, or as it starts a keeper. A released copy's label is a hash of its memory, so any later run shows.
+With `-kills 1000 -kill-seed 2`, on three cores of a crowded machine, no guest died and no released copy ran. The test fails within a second if the keeper does not save its release. These are the steps in which the kills landed:
+
+| Guest | Adopting | Disk's switch | Throttling | Preparing | Pausing | Saving | Releasing | Released | Resuming | Resumed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| A stand-in | 27 | 0 | 395 | 55 | 67 | 82 | 85 | 252 | 32 | 5 |
+| QEMU 7.2, on qcow2 | 69 | 200 | 127 | 129 | 84 | 120 | 34 | 161 | 44 | 32 |
+
+The audit's stories `guests-orphaned` and `guests-keepers-in-moves` ran twice each. Side by side on those three cores, both failed, though no guest died. Their guests waited for a core three times as long as they ran, fell 20 s behind, and lost requests.
+One was also silent for the 2.8 s in which it had neither keeper nor agent, probably waiting for its disk. One at a time, both passed.
+
+In a lab of 85a756e2 whose agents were then upgraded, a Linux guest outlived two deaths of its old keeper, and was drained. In one of 0.1.0, both guests ran on and were named, and the one that we rebooted then moved.
+None of this has run under systemd, on NFS or under KVM.
 
 ## What no design removes
 

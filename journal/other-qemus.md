@@ -29,6 +29,8 @@ The cost is one more pause for each guest, and one reading of its memory on the 
 
 KVM rewrites the guest's clock records as the devices load. The destination noticed that when it read its memory again, and could only give up. It now lists the pages that differ, and the source sends them whole (`move/pages/rewritten.go`).
 The destination's digest takes in what those pages really hold, so a copy that lacks one cannot commit. Keeping the old contents instead would need to know the pages beforehand. Accepting the new contents would corrupt the next delta.
+We also tried it on a software KVM, with Ferry's check for hardware virtualisation taken out, and a boot sector that turns kvmclock on. Each of four moves had two pauses called off after the load.
+Each time exactly the two clock pages were sent again, and all four moves committed at their first attempt.
 The tests are `pages.TestPagesThatAHypervisorHasRewrittenAreSentAgain` and `destination.TestACopyAsksForThePagesThatItsHypervisorWroteAndNeverRunsWithoutThem`.
 
 ## Smaller things

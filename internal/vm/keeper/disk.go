@@ -27,11 +27,7 @@ func (c *Copy) PrepareTracking(ctx context.Context, maxSilence time.Duration) er
 	if !c.HasDisk() {
 		return nil
 	}
-	err := c.doUntilReady(ctx, request{Op: opPrepareTracking, For: maxSilence})
-	if errors.Is(err, errTooOld) {
-		return fmt.Errorf("%s was started by a version of Ferry that cannot prove which disk it has; shut the guest down and start it again", c.spec.Name)
-	}
-	return err
+	return c.doUntilReady(ctx, request{Op: opPrepareTracking, For: maxSilence})
 }
 
 // EndTracking gives the VM's disk its full speed back.

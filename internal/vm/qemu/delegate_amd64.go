@@ -150,8 +150,8 @@ func (t tracee) addFilter(filter []bpf.Instruction) (listener int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	// QEMU keeps its descriptor. Otherwise the keeper's death would fail the reads that are waiting, a
-	// moment before it killed QEMU. A guest that broke out could answer its own calls, with its own rights.
+	// QEMU keeps its descriptor. So no keeper's death can fail the reads that are waiting, even if
+	// the store is empty. A guest that broke out could answer its own calls, with its own rights.
 	return unix.PidfdGetfd(t.Handle, theirs, 0)
 }
 

@@ -12,9 +12,9 @@ import (
 // Exported is a Disk whose copy may run, as the next keeper is told of it. Its locks belong to its
 // open files, and so never lapse.
 type Exported struct {
-	Layers       []layerWill
-	LockFile     *fileWill // nil if that is the image
-	BackingLocks []fileWill
+	Layers       []exportedLayer
+	LockFile     *exportedFile // nil if that is the image
+	BackingLocks []exportedFile
 	Identity     Identity
 	FileSystem   int64
 	WriteLimit   int64 // see FixSize
@@ -23,13 +23,13 @@ type Exported struct {
 	Flusher      *ipc.Slot
 }
 
-type fileWill struct {
+type exportedFile struct {
 	Name string
 	Slot ipc.Slot
 }
 
-type layerWill struct {
-	File        fileWill
+type exportedLayer struct {
+	File        exportedFile
 	Door        ipc.Slot
 	Format      Format
 	Device      bool
@@ -44,11 +44,11 @@ func (d *Disk) Export(flusher *Flusher, files *ipc.Descriptors) *Exported {
 	const fixedHeader = 104
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	leave := func(file *os.File) fileWill { return fileWill{file.Name(), files.AddFile(file)} }
+	leave := func(file *os.File) exportedFile { return exportedFile{file.Name(), files.AddFile(file)} }
 	c := d.chain
 	w := &Exported{Identity: c.identity, FileSystem: d.fileSystem, WriteLimit: d.writeLimit, Noted: d.unwritten.pinned.Load(), Unfinished: files.AddFile(d.unfinishedFile)}
 	for n, l := range d.layers {
-		w.Layers = append(w.Layers, layerWill{
+		w.Layers = append(w.Layers, exportedLayer{
 			File: leave(c.layers[n].file), Door: files.AddFile(d.doors[n].listener), Header: c.layers[n].header[:fixedHeader],
 			Format: l.Format, Device: l.Device, ClusterSize: l.ClusterSize, Size: l.size, Alignment: l.alignment,
 		})
@@ -69,7 +69,7 @@ func (d *Disk) Export(flusher *Flusher, files *ipc.Descriptors) *Exported {
 
 // Reattach asks nothing of the storage, which may not be answering. TakeOver must follow.
 func (w *Exported) Reattach(dirs guestfile.Dirs, path string, files ipc.Descriptors) (d *Disk, flusher *Flusher, err error) {
-	take := func(f fileWill) *os.File { return files.File(f.Slot, f.Name) }
+	take := func(f exportedFile) *os.File { return files.File(f.Slot, f.Name) }
 	c := &chain{identity: w.Identity}
 	for _, l := range w.Layers {
 		opened := &image{file: take(l.File), alignment: l.Alignment}
