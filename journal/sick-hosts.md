@@ -36,7 +36,7 @@ Late answers now only make a host suspect, and cancel nothing. Each VM also has 
 **A small VM as a scout** was only considered. A destination may have been given only one large VM, and a small one can land on a slow host before any crawl is noticed.
 
 **A probe** sends 256 KiB to 1 MiB before the first move to a destination, and ends at the first burst that reaches a quarter of the path's rate. Only a slow path is
-probed for the whole 400 ms. In sick-fleet, the host at 50 Mbit was marked 0.86 to 0.89 s after the plan, in four runs, with no VM sent there.
+probed for the whole 400 ms. In sick-fleet, the host at 50 Mbit was marked 0.86 to 0.89 s after the plan, in the first four runs, with no VM sent there.
 
 **What failed.** At first, a move that crawled had a third host probe its destination, and one slow result marked it. On a machine with a load of 250, every
 probe was slow: three sound hosts were marked in turn, 15 moves were cancelled, and the drain ended partial. A mark now takes two slow probes and a
@@ -59,14 +59,39 @@ before the deadline; has failed twice. Only the last waits for other jobs too, s
 a first pass of 32 MiB is over before a rate is known, and three busy VMs held the link for 36 s. Now any move that needs more than its path carries waits, and
 hot passes give way once they have clearly cost more than they should, whatever the profile said. The destination keeps what was sent.
 
+**A second failure.** On a starved machine, sick-fleet sent 2.6 GiB and moved only 7 of 20 VMs. Two large VMs that could not finish had sent 0.9 GiB of that. Our reading is that they got "what the others
+leave" of a link that was already full. A move that is out of turn now gets nothing of a link that falls short, while an earlier move can use it. We could not repeat that load to measure the gain.
+
 ## Results
 
-No VM was sent to a sick host in sick-fleet, and no request was lost. All 24 quiet VMs of hot-blocks-quiet moved.
+All lab runs were on four cores of a shared machine, whose load was between 100 and 300. They show outcomes and counts, and their times are rough.
+
+| Run | At 85a756e2 | Now |
+| --- | --- | --- |
+| sick-fleet | Partial, 45 attempts, one VM and 12,684 requests lost | Drained in 45 s, with 26 attempts, none to a sick host, and no request lost. **It missed its `wire_ratio` and its silence.** The same fleet without faults took 42 s at 85a756e2. |
+| sick-fleet at an eighth of its sizes and rates | not run | Drained at 1.19 times its wire bound, with 20 attempts, none to a sick host, and no request lost. It missed its silence, in a stall that stopped the prober too. |
+| hot-blocks-quiet | None of 24 quiet VMs | All 24 |
+| Three of the six random sick fleets that had missed their deadlines | not run | All drained, with one attempt for each VM. They ran one at a time, and had run two at a time before. |
+| A healthy drain of 14 VMs over 300 Mbit, alternately | 12.5, 12.8 and 12.1 s | 13.0, 12.8 and 12.3 s. Its probes account for about 0.04 s of the link. |
+
+These are from [the model of a rack](noise-rules.md), as means of five seeds: seconds, and in brackets the copies thrown away. Its other ten cases changed by 2 s at most. Its probes take no time.
+
+| Trouble | At 85a756e2 | Now |
+| --- | --- | --- |
+| None | 235 (0) | 235 (0) |
+| Four of sixteen destinations fall to 1 Gbit | 242 (17) | 240 (7) |
+| Eight do | 386 (45) | 313 (8) |
+| A source falls to 2 Gbit | 469 (10) | 462 (10) |
+| The uplink has a tenth for a minute | 294 (78) | 302 (89) |
+
+With eight slow destinations, one version took 579 s. A VM that fitted on no sound host went from one slow host to the next, 18 times. A move now leaves only for a host that may be twice as fast.
 
 ## Left open
 
 - A cut or a freeze of under a second is noticed only if a poll happens to meet it. The judge counts only failures of 2 s or more, and restarts.
 - A host that is cut off only from other hosts, or from tenants, has no record until moves to it fail.
 - A fast link that still carries 2 Gbit/s passes its probe, and is found by the first move, whatever its size.
+- A move that has begun and then waits still gets a fiftieth of its configured path, which is a tenth of one that carries a fifth.
+- On a starved machine, a sound host is still marked slow now and then, until its retest 10 s later.
 - Admission still goes by configured rates, so a drain can be accepted that the real links cannot finish.
 - The rates of links that are not marked slow are not handed to the next leader, which measures them again within a second of sending.

@@ -17,6 +17,7 @@ type link struct {
 	wire        fleet.Rate // as configured; zero if there is no limit
 	rate        fleet.Rate // what is left for pages, after tenants' traffic and framing
 	measured    fleet.Rate // the part of that rate which the link has lately carried
+	spent       bool       // it carries less than its rate, and earlier flows can use all of that
 	overdue     bool       // it cannot carry all its moves by their deadlines
 
 	backlog fleet.Bytes // what moves have yet to send over it

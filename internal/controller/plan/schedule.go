@@ -132,6 +132,7 @@ func (s *schedule) decide() {
 		l.given = 0
 		l.limit = l.rate * overbooking
 		l.copies = 0
+		l.spent = false
 	}
 	for _, l := range s.limits { // any order
 		l.limit = l.rate // unlike a real link, a cap does not itself hold back the excess

@@ -48,7 +48,8 @@ func (s *schedule) share() {
 			n++
 		}
 		slices.SortStableFunc(flows[:n], byClaim)
-		s.shareAmong(flows[:n])
+		s.shareAmong(filter(flows[:n], (*flow).mayHaveLeftovers))
+		closeShortLinks(flows[:n])
 		flows = flows[n:]
 	}
 	shareAmongBursting(bursting)

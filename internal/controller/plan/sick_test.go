@@ -128,3 +128,19 @@ func TestWhenTimeIsShortTheMostVMsMove(t *testing.T) {
 		t.Errorf("%d VMs move in time", len(inTime))
 	}
 }
+
+func TestAVMThatCannotFinishTakesNothingOfALinkThatFallsShort(t *testing.T) {
+	w := newWorld(2, 2, 64*fleet.GiB, 10*fleet.Gbit)
+	w.job.Deadline = 20 * time.Second
+	w.Fleet["r0h0"].ShortOut.Uplink = 0.75
+	large, small := w.run(quiet("large", 16*fleet.GiB), 1, "r0h0"), w.run(quiet("small", fleet.GiB), 1, "r0h1")
+	w.drain(append(large, small...))
+	Place(w.Fleet, w.moves)
+	large[0].Stage, small[0].Stage = Copying, Converging
+	if grants := Schedule(w.Fleet, w.moves); len(grants) != 1 || grants[0].Transfer != small[0] {
+		t.Errorf("beside the small VM's last passes, the grants are %+v", grants)
+	}
+	if grants := Schedule(w.Fleet, large); len(grants) != 1 {
+		t.Errorf("after them, the grants are %+v", grants)
+	}
+}

@@ -92,6 +92,21 @@ func (f *flow) assess() {
 	}
 }
 
+// closeShortLinks marks as spent the links that fall short under the flows. What those leave of such a
+// link is there only on paper, and a flow that took it would slow them down.
+func closeShortLinks(flows []*flow) {
+	for _, f := range flows {
+		for _, l := range f.path {
+			l.spent = l.spent || l.measured < l.rate && f.next.Rate > 0 && !f.yields && !f.Converged
+		}
+	}
+}
+
+// mayHaveLeftovers is false for a flow that is out of turn on a spent link. Hot passes that have their share go on.
+func (f *flow) mayHaveLeftovers() bool {
+	return f.standing == inTurn || f.next.Finish || !slices.ContainsFunc(f.path[:], func(l *link) bool { return l.spent })
+}
+
 // wireLeft is what the flow has yet to put on its links.
 func (f *flow) wireLeft() fleet.Bytes { return f.compressed(f.toSend(f.cost)) }
 

@@ -89,6 +89,8 @@ func (s *State) restartElsewhere(task *Task, t turn) {
 		limit = restartsOnAHint
 	case s.health.IsSlow(task.To):
 		limit = restartsOnEvidence
+	case !task.Prepared() && float64(task.Sent) > maxSentToLeaveSlowHost*float64(task.Cost().Bytes()):
+		limit = 0
 	}
 	if task.restarts >= limit && task.Attempt.CrawlTime(t.now) < restartAnywayAfter {
 		return
