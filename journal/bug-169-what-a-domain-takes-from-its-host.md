@@ -49,6 +49,7 @@ It gives the VM up as soon as no host is left, or once five hosts have been sent
 A wrong mark would end a drain that could have finished, so the mark is given narrowly.
 
 - A failed check gets it unless libvirt has gone, the storage has failed, or an earlier copy is still ending.
+- A host on which libvirt has never run gets it. Without that, an overloaded audit offered a domain to the same few such hosts over thirty times.
 - libvirt's own failure to start QEMU has no code that says whether it can pass. It gets the mark if it happens three times in a row, half a second apart.
 - A failure to load gets it if QEMU says "load of migration failed" for any reason but an I/O error, which is what a cut stream gives.
 

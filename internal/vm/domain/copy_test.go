@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // A keeper of this release, with a note that names no markers, stands for an older one.
@@ -78,4 +79,20 @@ func TestAKeeperThatHasLongBeenStuckIsStillGivenUpAndReplaced(t *testing.T) {
 	last := keeperPid()
 	c.Close()
 	unix.Kill(last, unix.SIGKILL)
+}
+
+func TestAHostWithoutLibvirtIsRuledOutButNotOneWhoseLibvirtIsDown(t *testing.T) {
+	dir := must.Get(os.MkdirTemp("", "domain"))
+	defer os.RemoveAll(dir)
+	c := must.Get(Stage(t.Context(), Config{Dir: dir, Daemon: libvirt.Daemon(dir + "/sock")}, fleet.Spec{Name: "db"}, nil))
+	defer c.Close()
+	if _, err := c.Receive(libvirt.Offer{}); !fleet.IsIncompatible(err) {
+		t.Errorf("a host without libvirt would be tried again: %v", err)
+	}
+	must.Do(t, os.Mkdir(dir+"/qemu", 0o700))
+	if _, err := c.Receive(libvirt.Offer{}); err == nil || fleet.IsIncompatible(err) {
+		t.Errorf("a host whose libvirt is down would not be tried again: %v", err)
+	}
+	must.Do(t, c.Discard())
+	<-c.Gone()
 }

@@ -46,7 +46,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	}()
 	job, err := n.Config.Daemon.Dial(ctx)
 	if err != nil {
-		return err
+		return fleet.IncompatibleIf(n.Config.Daemon.IsAbsent(), err)
 	}
 	offer, disks, err := n.Config.NewReception().Receive(job, offer)
 	if err == nil {

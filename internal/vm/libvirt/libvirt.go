@@ -52,6 +52,12 @@ func (d Daemon) HasSocket() bool {
 	})
 }
 
+// IsAbsent tells a host that has no libvirt from one whose daemon is only down.
+func (d Daemon) IsAbsent() bool {
+	_, err := os.Stat(d.pidFiles())
+	return !d.HasSocket() && errors.Is(err, os.ErrNotExist)
+}
+
 func (d Daemon) connect(ctx context.Context) (_ net.Conn, first error) {
 	for _, path := range d.sockets() {
 		conn, err := new(net.Dialer).DialContext(ctx, "unix", path)
