@@ -1,17 +1,23 @@
 package test
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/judge"
 	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // This file moves guests and domains between this machine's QEMU and libvirt and Debian 13's.
@@ -108,4 +114,93 @@ func TestBetweenVersionsADomainMovesThereAndBack(t *testing.T) {
 		l.eventually(here.name+" has forgotten the domain", func() bool { return here.state("db") == "" })
 		here, there = there, here
 	}
+}
+
+func TestBetweenVersionsARackDrains(t *testing.T) {
+	l := newLab(t, `
+fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB}
+vms:
+  - {group: guest, count: 2, at: r0, memory: 192MiB, hypervisor: qemu, disk: true, fill: {zero: 0.5}, dirty: {rate: 2MB/s, working_set: 0.1}, policy: {max_silence: 2s}}
+  - {group: domain, count: 2, at: r0, memory: 192MiB, hypervisor: libvirt, fill: {zero: 0.5}, dirty: {rate: 2MB/s, working_set: 0.1}, policy: {max_silence: 2s}}
+traffic:
+  - {to: guest, from: [r1], rate: 50}
+  - {to: domain, from: [r1], rate: 50}
+steps: [{drain: r0, deadline: 4m}, {power_off: r0}, {wait: 2s}]`)
+	_, err := debian13()
+	must.Do(t, err)
+	versions := l.watchQEMUVersions()
+	report := l.run("--launcher", "r1=debian13/run")
+
+	if report.Packets.Sent == 0 || report.Packets.Lost != 0 || committed(report) != 4 {
+		t.Errorf("%d moves committed, and %d of %d requests were lost", committed(report), report.Packets.Lost, report.Packets.Sent)
+	}
+	for _, promise := range []judge.Check{judge.OneCopy, judge.NeverLost, judge.Loss} {
+		if report.Promises[promise] != judge.Held {
+			t.Errorf("%s is %s", promise, report.Promises[promise])
+		}
+	}
+	for _, vm := range []string{"guest-0", "guest-1", "domain-0", "domain-1"} {
+		if ran := versions()[vm]; !slices.Equal(ran, []string{"7", "10"}) {
+			t.Errorf("%s ran on the QEMUs %v, and not on 7 and then 10", vm, ran)
+		}
+	}
+}
+
+// watchQEMUVersions notes the major version of each VM's QEMU, whenever the VM has only one.
+// The function that it returns ends the watch, and gives each VM's versions in order.
+func (l *lab) watchQEMUVersions() func() map[string][]string {
+	ctx, stop := context.WithCancel(l.t.Context())
+	history := map[string][]string{}
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		versions := map[string]string{} // by program
+		for wait.For(ctx, 200*time.Millisecond) {
+			for vm, programs := range l.runningQEMUs() {
+				if versions[programs[0]] == "" {
+					versions[programs[0]] = majorVersionOf(programs[0])
+				}
+				if version := versions[programs[0]]; len(programs) == 1 && version != "" {
+					history[vm] = slices.Compact(append(history[vm], version))
+				}
+			}
+		}
+	})
+	return func() map[string][]string {
+		stop()
+		watcher.Wait()
+		return history
+	}
+}
+
+var (
+	vmInQEMUsArgs = regexp.MustCompile(`^[^\x00]*qemu-system.*\x00-name\x00(?:guest=)?([\w-]+)`)
+	qemuBanner    = regexp.MustCompile(`QEMU emulator version (\d+)\.`)
+)
+
+// runningQEMUs gives /proc/PID/exe for each of the lab's QEMU processes, by VM.
+func (l *lab) runningQEMUs() map[string][]string {
+	box, _ := sandbox.Find(l.dir)
+	if box == nil {
+		return nil
+	}
+	if _, err := os.Lstat(box.Path(sandbox.RunDir + "/ferry")); err != nil {
+		return nil // its /proc may still be this machine's
+	}
+	programs := map[string][]string{}
+	for _, process := range must.Get(filepath.Glob(box.Path("/proc/[0-9]*"))) {
+		args, _ := os.ReadFile(process + "/cmdline") // it may have ended
+		if vm := vmInQEMUsArgs.FindStringSubmatch(string(args)); vm != nil {
+			programs[vm[1]] = append(programs[vm[1]], process+"/exe")
+		}
+	}
+	return programs
+}
+
+// majorVersionOf reads a QEMU's version from its code, since it cannot run without its own libraries.
+func majorVersionOf(program string) string {
+	code, _ := os.ReadFile(program) // its process may have ended
+	if banner := qemuBanner.FindSubmatch(code); banner != nil {
+		return string(banner[1])
+	}
+	return ""
 }

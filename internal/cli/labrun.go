@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,8 @@ import (
 	"github.com/tallowmere/ferry/internal/lab"
 	"github.com/tallowmere/ferry/internal/lab/judge"
 	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/system/strict"
 )
 
 func labRunCommand() *cobra.Command {
@@ -25,11 +28,16 @@ func labRunCommand() *cobra.Command {
 	flags, verdict := addLabFlags(cmd), addVerdictFlags(cmd)
 	keep := cmd.Flags().String("record", "", "the `directory` for the run's record (default $FERRY_LAB/record)")
 	drawn := cmd.Flags().String("page", "", "the `file` for pictures of the run, as HTML (default $FERRY_LAB/page.html)")
+	launchers := map[string]string{}
+	strict.Repeatable(cmd.Flags(), "launcher", "`RACK=PROGRAM` starts that rack's agents and libvirt through a program that execs its arguments, as to give them another QEMU", addPair(launchers))
 	spread := addPartFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		config, err := flags.config(args[0])
 		if err = cmp.Or(err, verdict.check(), spread.apply(&config)); err != nil {
 			return err
+		}
+		if err := setLaunchers(&config, launchers); err != nil {
+			return badInput(err)
 		}
 		config.Page = *drawn
 		config.WatchDelays = verdict.judge == "timely"
@@ -42,6 +50,24 @@ func labRunCommand() *cobra.Command {
 		return verdict.give(cmd, flags.json, config.Record)
 	}
 	return cmd
+}
+
+func setLaunchers(config *lab.Config, programs map[string]string) error {
+	config.Launchers = map[string]string{}
+	for r := range config.Scenario.Fleet.Racks {
+		config.Launchers[scenario.RackName(r)] = ""
+	}
+	for rack, program := range programs {
+		if _, exists := config.Launchers[rack]; !exists {
+			return fmt.Errorf("--launcher: the scenario has no rack %s", rack)
+		}
+		path, err := exec.LookPath(program)
+		if err != nil {
+			return fmt.Errorf("--launcher: %w", err)
+		}
+		config.Launchers[rack] = path
+	}
+	return nil
 }
 
 // runWhereFree moves on to another directory if the default one is in use.

@@ -46,6 +46,7 @@ type Config struct {
 	Page           string             // where a run saves the controller's web page; empty for the usual place
 	IsolatedGuests bool               // see linux.Image
 	WatchDelays    bool               // see package delays
+	Launchers      map[string]string  // see layout.Config
 	Quiet          bool               // show no progress
 
 	// Peers are the machines of a run that is spread over several, and Part is
@@ -59,7 +60,7 @@ type Config struct {
 }
 
 func (c Config) layout() *layout.Layout {
-	return layout.New(layout.Config{Dir: c.Dir, Scenario: c.Scenario, Record: c.Record, IsolatedGuests: c.IsolatedGuests, WatchDelays: c.WatchDelays, Peers: c.Peers, Part: c.Part, ServiceMachines: c.ServiceMachines})
+	return layout.New(layout.Config{Dir: c.Dir, Scenario: c.Scenario, Record: c.Record, IsolatedGuests: c.IsolatedGuests, WatchDelays: c.WatchDelays, Launchers: c.Launchers, Peers: c.Peers, Part: c.Part, ServiceMachines: c.ServiceMachines})
 }
 
 // An UnfitError says why nothing was started.

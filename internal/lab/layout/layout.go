@@ -44,6 +44,10 @@ type Config struct {
 	WatchDelays    bool               // see package delays
 	AgentFlags     []string           // beyond those that the scenario asks for
 
+	// Launchers has, by rack, a program that runs its arguments in its own place, as env does. The
+	// rack's agents and libvirt daemons are started through it, so it can give them another QEMU.
+	Launchers map[string]string
+
 	// Peers are the machines of a run that is spread over several, and Part is
 	// this one's place among them.
 	Peers []netip.Addr

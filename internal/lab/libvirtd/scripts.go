@@ -39,7 +39,7 @@ const AsRoot = "user = \"root\"\ngroup = \"root\"\ndynamic_ownership = 0"
 // A script that stands between wrapperBegins and wrapperEnds can edit QEMU's args. It needs a /run of the host's own.
 const (
 	wrapperBegins = `
-mkdir /run/usr; mount --bind /usr /run/usr
+mkdir /run/usr; mount --rbind /usr /run/usr
 install /dev/stdin /run/qemu <<'END'
 #!/bin/bash
 args=("$@")

@@ -3,6 +3,7 @@ package machine
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,7 @@ func (n *node) startDaemon() (*process, error) {
 	defer log.Close()
 	cmd := sandbox.Self(n.machine.layout.CommandLine(n.Node)...)
 	cmd.Stdout, cmd.Stderr = log, log
-	if err := n.ns.Start(cmd); err != nil {
+	if err := n.start(cmd); err != nil {
 		return nil, fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	p := &process{Process: cmd.Process, gone: make(chan struct{})}
@@ -41,6 +42,14 @@ func (n *node) startDaemon() (*process, error) {
 		}
 	}()
 	return p, nil
+}
+
+// start runs a command on the node, through its rack's launcher if there is one.
+func (n *node) start(cmd *exec.Cmd) error {
+	if launcher := n.machine.layout.Launchers[n.Rack]; launcher != "" {
+		sandbox.RunThrough(launcher, cmd)
+	}
+	return n.ns.Start(cmd)
 }
 
 // signal ignores its one possible error, which is that p has ended.

@@ -99,6 +99,14 @@ func Self(args ...string) *exec.Cmd {
 // Inside, the binary is run through a link, so that top calls it ferry and not exe.
 const selfExe, selfLink = "/proc/self/exe", RunDir + "/ferry"
 
+// RunThrough makes cmd the arguments of another program. It works only inside a sandbox.
+func RunThrough(program string, cmd *exec.Cmd) {
+	if cmd.Path == selfLink {
+		cmd.Path = "/proc/1/exe" // the link would lead to that program
+	}
+	cmd.Path, cmd.Args = program, append([]string{program, cmd.Path}, cmd.Args[1:]...)
+}
+
 // Find returns the sandbox that uses dir, or nil.
 func Find(dir string) (*Sandbox, error) {
 	file, err := os.Open(filepath.Join(dir, LockFile))
