@@ -109,6 +109,14 @@ func TestAnotherTenantCannotReachAVM(t *testing.T) {
 	}
 }
 
+func TestAVMThatIsCreatedDuringALabExecLeavesTheNextOneAnAddress(t *testing.T) {
+	l := newLab(t, twoTenants).up()
+	ping := []string{"lab", "exec", "--tenant", "acme", "--host", "r1h1", "--", "ping", "-n", "-i", "0.1"}
+	watchPing(t, l.command(append(ping, l.vm("db-0").IP)...)).await(1)
+	l.ferry("vm", "create", "new", "--tenant", "acme", "--memory", "16MiB")
+	l.ferry(append(ping, "-c", "1", "-w", "20", l.vm("new").IP)...)
+}
+
 func TestNothingIsLeftBehind(t *testing.T) {
 	for _, sig := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		t.Run(sig.String(), func(t *testing.T) {

@@ -37,13 +37,13 @@ func (p *Port) AskVM(vm netip.Addr) error {
 }
 
 // nextPortSpec numbers the ports, which take their addresses from the top of the
-// tenants' range.
+// tenants' range. The addresses count down, because Ferry gives a new VM the one after the highest.
 func (b *Testbed) nextPortSpec(tenant string) fleet.Spec {
 	n := uint16(b.portsOpened.Add(1))
 	high, low := byte(n>>8), byte(n)
 	return fleet.Spec{
 		Name: fmt.Sprint("lab-port-", n), Tenant: tenant, Hypervisor: fleet.External, Interface: fmt.Sprint("port", n),
-		NIC: fleet.NIC{MAC: fleet.MAC{0x02, 0x1a, 0xb0, 0, high, low}, IP: netip.AddrFrom4([4]byte{100, 126, high, low})},
+		NIC: fleet.NIC{MAC: fleet.MAC{0x02, 0x1a, 0xb0, 0, high, low}, IP: netip.AddrFrom4([4]byte{100, 126, ^high, ^low})},
 	}
 }
 
