@@ -2,6 +2,7 @@ package page
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -206,4 +207,36 @@ func TestTheSavedPageNeedsNoServer(t *testing.T) {
 	p.awaitText("endpoints", markup)
 	p.await(`document.title == 'Ferry' && document.images.length == 0`)
 	p.photograph()
+}
+
+func TestThePageShowsNoFleetBeforeItHasHeardOfOne(t *testing.T) {
+	api := &slowToAnswer{answer: make(chan struct{})}
+	p := open(t, serve(t, api).URL)
+	expectBlank := func() {
+		t.Helper()
+		shown, err := chromedp.Run(p.ctx, chromedp.Evaluate[string](`dispatchEvent(new Event('resize'));
+			['totals', 'job', 'jobs', 'fleet'].map((id) => document.getElementById(id).textContent).join('')`))
+		if err != nil || shown != "" {
+			t.Fatalf("the page shows %q (%v)", shown, err)
+		}
+	}
+	expectBlank()
+	p.await(`/loading|not up to date/.test(document.getElementById('connection').textContent)`)
+	close(api.answer)
+	p.awaitText("connection", "not up to date")
+	expectBlank()
+}
+
+// slowToAnswer fails to list the hosts, once answer is closed.
+type slowToAnswer struct {
+	fullSize
+	answer chan struct{}
+}
+
+func (s *slowToAnswer) ListHosts(ctx context.Context, _ *ferryv1.ListHostsRequest) (*ferryv1.ListHostsResponse, error) {
+	select {
+	case <-s.answer:
+	case <-ctx.Done():
+	}
+	return nil, errors.New("there is no leader")
 }

@@ -22,9 +22,10 @@ function redraw(draw, ...data) {
   drawn.set(draw, key);
 }
 
-let latest = {hosts: [], jobs: [], maintenances: []};
+let latest = {}; // empty until the API has answered
 
 function draw() {
+  if (!latest.hosts) return;
   const {hosts, jobs, job, lag, maintenances} = latest;
   const moves = job?.moves ?? [];
   const move = moves.find((m) => m.vm === wanted('vm')) ?? (job && paused(job).at(-1)) ?? moves[0];
