@@ -51,6 +51,9 @@ Repeating the command is safe. Repeat it after you have moved a domain with virs
 		if err := c.printVMs(adopted.Vms, show.Adopted); err != nil {
 			return err
 		}
+		if len(adopted.Vms)+len(adopted.Failures) == 0 {
+			fmt.Fprintf(c.status, "warning: nothing was adopted, because no agent in %s finds a running domain\n  try: virsh list, and ferry doctor, on each host there\n", request.At)
+		}
 		var failures []error
 		for name, reason := range fleet.InOrder(adopted.Failures) {
 			failures = append(failures, fmt.Errorf("%s was not adopted, and runs on as it did: %s", name, reason))
