@@ -33,6 +33,25 @@ We also tried it on a software KVM, with Ferry's check for hardware virtualisati
 Each time exactly the two clock pages were sent again, and all four moves committed at their first attempt.
 The tests are `pages.TestPagesThatAHypervisorHasRewrittenAreSentAgain` and `destination.TestACopyAsksForThePagesThatItsHypervisorWroteAndNeverRunsWithoutThem`.
 
+## A rack drains from QEMU 7.2 to QEMU 10
+
+`TestBetweenVersionsARackDrains` drains two Linux guests with disks and two domains, under traffic, to a rack that has Debian 13's QEMU and libvirt. The lab judges the run, and the test reads each QEMU's version from its running process.
+
+| Way to give one rack other programs | Result |
+| --- | --- |
+| A key in the scenario | Not built. A scenario file could then run any program as root. |
+| A wrapper for QEMU on the `PATH` | Not built. QEMU 10 needs its own libraries and modules, and libvirt would stay old. |
+| **`lab run --launcher RACK=PROGRAM`** | Chosen. The lab knows nothing of Debian, and `test/debian13/run` serves as it is. |
+
+The first run, emulated on four cores of an overloaded machine, moved all four VMs in 10.2 s and lost 0 of 18,007 requests. It broke the promise of silence, which this test does not judge:
+one guest was paused for 199 ms, and its requests waited up to 2,270 ms against a limit of 2,000. We did not find out how much of that was the load.
+
+## A new guest's first host cannot run it
+
+`vm create` gave up if the emptiest host lacked a CPU flag, though another had it. After such a refusal the controller now asks up to 64 other hosts, and hands the record to one that could boot it, as it does a stopped VM's (`controller/unfithost.go`).
+We considered asking before the record is written, but agents read the VM from its record. Trying host after host would write a record for each, and a mistyped path fails on all of them.
+`vm start` does the same, but never takes a guest with a disk from its own host for this reason: if that host misses the disk, another may see only an old copy.
+
 ## Smaller things
 
 - A destination that cannot load a guest quotes QEMU, and is not tried again for that guest. Before, the guest was paused 8 times in 23 s for a firmware of another size.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	ferrylab "github.com/tallowmere/ferry/internal/lab"
+	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/qemu"
 )
@@ -122,4 +123,29 @@ func TestAGuestThatItsDestinationCannotLoadIsToldWhyAndNotPausedAgain(t *testing
 			t.Errorf("a guest with %s: %s", flag, created)
 		}
 	}
+}
+
+func TestANewGuestPassesOverAHostWhoseQEMUCannotRunIt(t *testing.T) {
+	l := newOwnQEMULab(t)
+	breakAt := func(addr string) {
+		l.change(`printf '#!/bin/sh\n/usr/bin/ip -o addr | grep -qw ` + addr + ` && echo no such CPU >&2 && exit 1\nexec /usr/bin/` + qemu.Program + ` "$@"' >new && chmod 755 new && mv new ` + l.program)
+	}
+	breakAt("10.2.0.1") // r1h0, which is the emptier
+	kernel := must.Get(linux.Recipe{Ferry: "busybox"}.Build(filepath.Join(l.prefix, "initrd"))).Guest("second", fleet.Workload{}).Kernel
+	create := []string{"vm", "create", "second", "--memory", "64MiB", "--kernel", kernel}
+	if refused := l.try(append(create, "--at", "r1")...); refused.code != 3 {
+		t.Fatalf("r1 should refuse the guest: %s", refused)
+	}
+	l.ferry(create...)
+	if second := l.vm("second"); second.Host != "r0h0" || second.State != "running" {
+		t.Errorf("the guest is %+v", second)
+	}
+
+	l.ferry("vm", "stop", "guest", "second", "--force")
+	breakAt("10.1.0.1")
+	l.ferry("vm", "start", "second")
+	if refused := l.try("vm", "start", "guest"); refused.code == 0 || l.vm("guest").Host != "r0h0" || l.vm("second").Host != "r1h0" {
+		t.Errorf("only the guest with no disk should have left r0h0: %s", refused)
+	}
+	l.ferry("audit")
 }

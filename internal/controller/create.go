@@ -74,8 +74,9 @@ func (c *Controller) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsReques
 				response.Vms[i], err = c.ensureRunning(ctx, t, old)
 				return err
 			}
-			response.Vms[i] = ferryv1.VMOf(vm.VM, ferryv1.Running)
-			return c.bootNew(ctx, vm)
+			record, err := c.bootNew(ctx, t, vm, req.Vms[i].At)
+			response.Vms[i] = ferryv1.VMOf(record, ferryv1.Running)
+			return err
 		})
 	}
 	err = boots.Wait()
@@ -291,19 +292,22 @@ func (c *Controller) record(ctx context.Context, vms []newVM) error {
 	return err
 }
 
-// bootNew boots a VM whose record has just been written. If its host refuses, the
-// VM will never boot, so its name is freed again.
-func (c *Controller) bootNew(ctx context.Context, vm newVM) error {
-	record, err := c.start(ctx, vm.VM)
+// bootNew boots a VM whose record has just been written. If no host of the place will have
+// it, the VM will never boot, so its name is freed again.
+func (c *Controller) bootNew(ctx context.Context, t *term, vm newVM, at string) (fleet.VM, error) {
+	if vm.existed {
+		at = vm.Host // another command has placed it
+	}
+	record, err := c.startOnAFitHost(ctx, t, vm.VM, startOptions{at: at})
 	if err == nil {
-		return nil
+		return record, nil
 	}
 	if bootWasRefused(err) && !vm.existed {
 		if err := c.withdrawRecord(ctx, record); err != nil {
 			slog.Warn("cannot delete the record of a VM that failed to boot", "vm", vm.Name, "error", err)
 		}
 	}
-	return fromAgent("boot "+vm.Name, vm.Host, err)
+	return record, fromAgent("boot "+vm.Name, record.Host, err)
 }
 
 // withdrawRecord deletes the record of a new VM that has not booted. A refusal can take many seconds, in

@@ -192,7 +192,8 @@ func (c *Controller) adopt(ctx context.Context, t *term, domain foundDomain, wis
 	if err != nil {
 		return err
 	}
-	return c.bootNew(ctx, vms[0])
+	_, err = c.bootNew(ctx, t, vms[0], domain.host)
+	return err
 }
 
 func refusalFor(wrong *ferryv1.WrongRecord) error {

@@ -187,6 +187,7 @@ func (c *Controller) shutDown(ctx context.Context, vm inventory.VM, grace time.D
 
 type startOptions struct {
 	at      string
+	among   []string // if there are any, the only hosts of that place that may be chosen
 	fenced  bool
 	newDisk bool
 	mayStay bool // on its own host, if no host will take it: see stay
@@ -227,11 +228,14 @@ func (c *Controller) startVM(ctx context.Context, t *term, name string, options 
 	if err != nil {
 		return err
 	}
+	if record.Host == vm.Host && record.Guest.Disk != "" {
+		options.at = vm.Host // if it refuses the disk, another host may see only an old copy of that
+	}
 	if options.newDisk && record.Guest.Disk != "" {
 		record, err = c.recordDisk(ctx, record)
 	}
 	if err == nil {
-		record, err = c.start(ctx, record)
+		record, err = c.startOnAFitHost(ctx, t, record, options)
 	}
 	if at != "" && !bootWasRefused(err) {
 		t.jobs.ForgetHomes([]string{name})
@@ -359,7 +363,7 @@ func (c *Controller) assign(ctx context.Context, t *term, vm fleet.VM, options s
 		if err := c.checkNoRivalRuns(vm, options.newDisk); err != nil {
 			return err
 		}
-		host, err := newSite(room).placeAgain(vm.Spec, options.at, vm.Host)
+		host, err := newSite(room).only(options.among).placeAgain(vm.Spec, options.at, vm.Host)
 		if err == nil && host != vm.Host {
 			err = c.checkNoStrayWaits(ctx, fleet.VM{Spec: vm.Spec, Host: host})
 		}

@@ -13,7 +13,6 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
-	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -220,20 +219,13 @@ func (c *Controller) checkMayStartAgain(ctx context.Context, t *term, vm invento
 	return c.checkHostWouldBoot(ctx, next, vm.Name)
 }
 
-// checkHostWouldBoot has a host look at the VM's disk, kernel and machine, as it does for a boot.
+// checkHostWouldBoot fails unless a host says that it could boot the VM.
 func (c *Controller) checkHostWouldBoot(ctx context.Context, host, vm string) error {
-	agent, err := c.fleet.Agent(host)
-	if err != nil {
-		return err
-	}
-	answer, err := agent.Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{Vms: []string{vm}, ToBoot: true}))
-	if err != nil {
-		return fromAgent("check that "+vm+" could boot", host, err)
-	}
-	if obstacle := answer.Msg.Obstacles[vm]; obstacle != "" {
+	obstacle, err := c.obstacleToBoot(ctx, host, vm)
+	if obstacle != "" {
 		return fmt.Errorf("on %s, %s\n  try: mend that; or, to shut it down all the same, ferry vm stop %s", host, obstacle, vm)
 	}
-	return nil
+	return err
 }
 
 // checkSourceHasLetGo fails if the copy that the VM's last move left behind may still lock the

@@ -37,6 +37,12 @@ const (
 	// maxParallelVMs bounds the VMs that one call boots or stops at a time. It is a guess.
 	maxParallelVMs = 32
 
+	// If a VM's host cannot run it, maxHostsAskedToBoot others are drawn at random, and have
+	// fitHostsTimeout to say whether they could. A mistyped path must not start a QEMU on every
+	// host of the fleet. Both figures are guesses.
+	maxHostsAskedToBoot = 64
+	fitHostsTimeout     = 10 * time.Second
+
 	// yieldAfterSilence is how long a host must have been known not to answer, before the
 	// leader asks whether a standby can reach it. It is a guess at how long an agent
 	// takes to restart.
