@@ -55,6 +55,7 @@ func vmStartCommand() *cobra.Command {
 		Use:   "start VM|GROUP...",
 		Short: "Boot VMs that are stopped or lost",
 		Long: `Start boots each VM on its own host, or on another if that one is cordoned, down or full.
+It passes over hosts that cannot run the VM, unless that is the own host of a VM with a disk.
 A VM that already runs is left alone.
 
 A VM boots only from the very disk that it had before. After you have restored that disk from
@@ -83,6 +84,7 @@ VM will run.`,
 		if err != nil {
 			return err
 		}
+		c.warnOfBrokenSpread(ctx, request.At, started.Vms)
 		return c.printVMs(started.Vms, show.VMs)
 	})
 }

@@ -70,6 +70,7 @@ lost VM is booted again. Exit code 0 means that every VM is running.`,
 		if err != nil {
 			return err
 		}
+		c.warnOfBrokenSpread(ctx, at, created.Vms)
 		return c.printVMs(created.Vms, show.VMs)
 	})
 }
