@@ -43,8 +43,17 @@ The tests are `pages.TestPagesThatAHypervisorHasRewrittenAreSentAgain` and `dest
 | A wrapper for QEMU on the `PATH` | Not built. QEMU 10 needs its own libraries and modules, and libvirt would stay old. |
 | **`lab run --launcher RACK=PROGRAM`** | Chosen. The lab knows nothing of Debian, and `test/debian13/run` serves as it is. |
 
-The first run, emulated on four cores of an overloaded machine, moved all four VMs in 10.2 s and lost 0 of 18,007 requests. It broke the promise of silence, which this test does not judge:
-one guest was paused for 199 ms, and its requests waited up to 2,270 ms against a limit of 2,000. We did not find out how much of that was the load.
+These are all the runs so far. They were emulated, on four cores of an overloaded machine that has no vhost-net.
+
+| Destination | Drain, s | Requests lost | Longest wait, ms (limit 2,000) |
+| --- | --- | --- | --- |
+| QEMU 10 | 10.2 | 0 of 18,007 | **2,270** |
+| QEMU 10 | 7.0 | 0 of 11,934 | 1,187 |
+| QEMU 7.2, to see the test fail | 7.1 | **1** of 12,878 | 982 |
+
+The test does not judge waits. The guest with the longest was paused for 199 ms, and we did not find out how much of the rest was the load.
+The lost request went to a domain at about the moment of its stop, and its neighbours were answered. That fits [the second frame that QEMU can swallow](libvirt.md#frames) without vhost-net, but we did not prove it.
+The judge allows so small a loss. The test allows none, so it can fail on such a machine until the keeper can save that frame.
 
 ## A new guest's first host cannot run it
 
