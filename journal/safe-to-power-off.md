@@ -16,7 +16,7 @@ new route, and can get a packet to the place. A host is no concern if one of the
 | confirmed after the last departure | Routes never go back. The inventory numbers departures, by old host and tenant. A VM that moved before the controller loaded the ledger counts as having left every host. |
 | has no VM of those tenants | It has nothing to send from. This counts only if the ledger is known to show all its VMs, and never for a third party. |
 | answers the controller, and no reflector | The controller gives it its tenants' routes. |
-| has been silent for 10 s, with no sign of its kernel | It is dead, or its packets do not arrive. |
+| has been silent for 10 s, with no sign of its kernel in all that time | It is dead, or its packets do not arrive. |
 
 For the last case, every host of the place and a few outside it open TCP connections to a closed port of the silent host, for 2 s. A refusal shows a live kernel.
 The host stays a blocker if any prober hears it, if a host of the place redirects any packet meanwhile, or if a host of the place cannot probe: because its agent
@@ -30,8 +30,18 @@ is too old, or because no live host answers its probes, as behind a firewall.
 
 A host that did not confirm is marked as behind, and gets its tenant's routes before a move's grant or a boot. A new leader finds those hosts again if any host is closed.
 
+## Bug 208: one probe is not enough
+
+At first only the agent had to be silent for 10 s, and the kernel for one probe. An independent test killed a host's agent, and drained a rack. The host was rightly a blocker.
+It then cut that host's link for 4 s, and `ferry host check` exited 0, three seconds after it had said that the kernel answers. Once the rack was off, the host's client reached none of the four moved VMs.
+A check is repeated until it passes, so it would have found any such flap.
+
+The leader now has a few hosts probe, without a break, every silent host that may run a VM and is not declared down. A host is passed over only if those probes have all missed it for 10 s.
+Probing only during checks was considered. It would add 10 s to every drain beside a host that died long ago.
+
 ## Limits
 
+- A host whose agent is dead, and whose link is down for over 10 s, is passed over. If only its link comes back, it forwards by old routes until its agent does too.
 - A host that hears nobody, and sends nothing to a moved VM for those 2 s, looks dead. If it sends later, or its cut heals while its agent is dead, those packets are lost
   until it catches up. So it is if one host's own firewall drops TCP port 7408.
 - A silent host inside the place still needs `ferry host down`, since cutting its power could end a VM that nobody can see.

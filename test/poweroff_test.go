@@ -5,7 +5,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/tallowmere/ferry/internal/controller/confirm"
+	"github.com/tallowmere/ferry/internal/network/liveness"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -82,4 +85,23 @@ func TestAHostThatWasPassedOverGetsItsRoutesBeforeAVM(t *testing.T) {
 	l.expect(0, "drain r0h0 --exclude r1h1", "is safe", "did not wait for r1h1")
 	l.kill("r0h0").sh("ip link delete ferry0")
 	l.ferry("lab", "exec", "--tenant", "default", "--host", "r1h1", "--", "ping", "-c1", "-W10", l.vm("idle-0").IP)
+}
+
+// Bug 208. The kernel of r2h1 forwards by its old routes before the cut, and would again after it.
+func TestAShortCutDoesNotHideAHostWhoseAgentIsSilent(t *testing.T) {
+	l := newLab(t, threeRacksInUse).up()
+	network := fmt.Sprintf("--net=/proc/%d/ns/net", l.pid("r2h1"))
+	l.signal("r2h1", syscall.SIGSTOP)
+	defer l.signal("r2h1", syscall.SIGCONT)
+	l.ferry("drain", "r0", "--exclude", "r2", "--id", "drain", "--detach")
+	l.awaitJob("drain", func(j listedJob) bool { return j.Outcome == "drained" })
+	l.eventually("its kernel is found", func() bool {
+		return strings.Contains(l.try("host", "check", "r0", "--wait", "0").stdout, "its kernel answers")
+	})
+	cut := time.Now()
+	l.shIn(network, "nft 'add table ip cut; add chain ip cut out { type filter hook postrouting priority 0; policy drop; }'")
+	l.expect(0, "host check r0 --wait 1m", "is safe", "did not wait for r2h1")
+	if waited := time.Since(cut); waited < confirm.UnheardFor-liveness.Window {
+		t.Errorf("r0 is called safe %v after the cut began", waited)
+	}
 }

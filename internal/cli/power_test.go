@@ -67,6 +67,10 @@ func (a listAgent) InspectDisk(_ context.Context, req *connect.Request[agentv1.I
 	return connect.NewResponse(&agentv1.InspectDiskResponse{}), nil
 }
 
+func (listAgent) Probe(context.Context, *connect.Request[agentv1.ProbeRequest]) (*connect.Response[agentv1.ProbeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, nil) // the rig has no network
+}
+
 func (a listAgent) holds(vm string) bool {
 	a.rig.mu.Lock()
 	defer a.rig.mu.Unlock()

@@ -132,6 +132,7 @@ func (c *Controller) lead(ctx context.Context) {
 	c.confirmed.BeginTerm()
 	background.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
 	background.Go(func() { c.keepRetractingFalseDowns(ctx) })
+	background.Go(func() { c.confirmed.Watch(ctx) })
 
 	// The last leader may have written a VM's record, and died before it raised the count.
 	inherited, err := c.backup.Update(ctx, (*recovery.State).Raise)

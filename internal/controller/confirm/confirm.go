@@ -41,7 +41,8 @@ type Tracker struct {
 
 	mu        sync.Mutex
 	confirmed map[netip.Addr]confirmation
-	listening time.Time // since when this controller has been polling the hosts
+	listening time.Time            // since when this controller has been polling the hosts
+	lastSign  map[string]time.Time // by silent host: when its kernel may last have been in reach
 }
 
 type confirmation struct {

@@ -30,31 +30,31 @@ func (c *check) probe(ctx context.Context, silent []inventory.Host) {
 	if len(silent) == 0 {
 		return
 	}
-	outsiders := pickOutsiders(c.fleet.Hosts(""), c.place, silent)
+	outsiders := pickProbers(slices.DeleteFunc(c.fleet.Hosts(""), func(h inventory.Host) bool { return h.Named(c.place) }), silent)
 	probers := append(slices.DeleteFunc(slices.Clone(c.hosts), func(h inventory.Host) bool { return h.IsOff() || !h.HasAgent() }), outsiders...)
-	findings := make([]finding, len(probers))
-	var calls sync.WaitGroup
+	findings := c.probeFromEach(ctx, probers, silent, outsiders)
 	for i, prober := range probers {
-		calls.Go(func() { findings[i] = c.probeFrom(ctx, prober, silent, outsiders) })
+		findings[i].inPlace = prober.Named(c.place)
 	}
-	calls.Wait()
 	for _, h := range silent {
 		if doubt, cure := findDoubt(h.Name, c.place, findings); doubt != "" {
 			c.block(h, doubt, cure)
+		} else if !c.hasBeenOutOfReach(h.Name) {
+			c.block(h, fmt.Sprintf("%s has not yet been out of reach for %v, so its link may only be flapping", h.Name, UnheardFor), inventory.Revive(h.Name))
 		} else {
 			c.passOver(h, fmt.Sprintf("silent for over %v, and out of reach of %s and of other racks", UnheardFor, c.place))
 		}
 	}
 }
 
-// pickOutsiders picks one answering host in each silent host's rack, and in a few other racks.
-func pickOutsiders(hosts []inventory.Host, place string, silent []inventory.Host) (picked []inventory.Host) {
+// pickProbers picks one answering host in each silent host's rack, and in a few other racks.
+func pickProbers(hosts, silent []inventory.Host) (picked []inventory.Host) {
 	wanted, served, others := map[string]bool{}, map[string]bool{}, 0
 	for _, h := range silent {
 		wanted[h.Rack] = true
 	}
 	for _, h := range hosts {
-		if h.Named(place) || !h.Report.Answered() || served[h.Rack] || !wanted[h.Rack] && others == otherRacksProbing {
+		if !h.Report.Answered() || served[h.Rack] || !wanted[h.Rack] && others == otherRacksProbing {
 			continue
 		}
 		if !wanted[h.Rack] {
@@ -66,13 +66,26 @@ func pickOutsiders(hosts []inventory.Host, place string, silent []inventory.Host
 	return picked
 }
 
-func (c *check) probeFrom(ctx context.Context, prober inventory.Host, silent, outsiders []inventory.Host) finding {
-	found := finding{prober: prober.Name, inPlace: prober.Named(c.place), reached: map[string]bool{}}
+func (t *Tracker) probeFromEach(ctx context.Context, probers, silent, outsiders []inventory.Host) []finding {
+	findings := make([]finding, len(probers))
+	var calls sync.WaitGroup
+	for i, prober := range probers {
+		calls.Go(func() { findings[i] = t.probeFrom(ctx, prober, silent, outsiders) })
+	}
+	calls.Wait()
+	if ctx.Err() == nil { // a caller that gives up says nothing about the hosts
+		t.noteSigns(silent, findings)
+	}
+	return findings
+}
+
+func (t *Tracker) probeFrom(ctx context.Context, prober inventory.Host, silent, outsiders []inventory.Host) finding {
+	found := finding{prober: prober.Name, reached: map[string]bool{}}
 	request := &agentv1.ProbeRequest{}
 	for _, h := range slices.Concat(silent, outsiders) {
 		request.Addrs = append(request.Addrs, h.Addr.String())
 	}
-	answer, err := c.callProbe(ctx, prober.Name, request)
+	answer, err := t.callProbe(ctx, prober.Name, request)
 	if found.err = err; err != nil {
 		return found
 	}
@@ -84,10 +97,10 @@ func (c *check) probeFrom(ctx context.Context, prober inventory.Host, silent, ou
 	return found
 }
 
-func (c *check) callProbe(ctx context.Context, host string, request *agentv1.ProbeRequest) (*agentv1.ProbeResponse, error) {
+func (t *Tracker) callProbe(ctx context.Context, host string, request *agentv1.ProbeRequest) (*agentv1.ProbeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	agent, err := c.fleet.Agent(host)
+	agent, err := t.fleet.Agent(host)
 	if err != nil {
 		return nil, err
 	}

@@ -7,13 +7,16 @@ import (
 )
 
 const (
-	// UnheardFor is how long a host must have been silent before it is probed, and perhaps passed
+	// UnheardFor is how long a host's agent and its kernel must have been silent before it is passed
 	// over. It is a guess: longer than an agent's restart or a link's flap, and shorter than a reboot.
 	UnheardFor = 10 * time.Second
 
 	// roundTimeout is how long endpoints get to confirm routes before they are said to lag. It is
 	// twice what they are promised to need.
 	roundTimeout = time.Second
+
+	// watchInterval is how often Watch looks for silent hosts while it has none. It is a guess.
+	watchInterval = time.Second
 
 	// probeTimeout gives a probing host a second for the call itself.
 	probeTimeout = liveness.Window + time.Second

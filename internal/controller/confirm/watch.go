@@ -1,0 +1,65 @@
+package confirm
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/network/liveness"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// Watch has a few hosts probe the silent ones without a break, until the term ends. A check thus
+// knows for how long a kernel has been out of reach: its own probe could fall within a link's flap.
+func (t *Tracker) Watch(ctx context.Context) {
+	defer t.watchOnly(nil)
+	for rest := watchInterval; wait.For(ctx, rest); {
+		began, hosts := time.Now(), t.fleet.Hosts("")
+		var silent []inventory.Host
+		for _, h := range hosts {
+			if h.Report.Silent() && !h.IsOff() && len(silent) < maxProbed && (!t.knowsVMsOf(h) || len(t.fleet.TenantsOn(h.Name)) > 0) {
+				silent = append(silent, h)
+			}
+		}
+		t.watchOnly(silent)
+		if rest = watchInterval; len(silent) > 0 {
+			t.probeFromEach(ctx, pickProbers(hosts, silent), silent, nil)
+			rest = liveness.Window - time.Since(began) // probes that fail may return at once
+		}
+	}
+}
+
+// watchOnly begins to watch those of the hosts that are new, and forgets all other hosts.
+func (t *Tracker) watchOnly(hosts []inventory.Host) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	signs := map[string]time.Time{}
+	for _, h := range hosts {
+		if signs[h.Name] = t.lastSign[h.Name]; signs[h.Name].IsZero() {
+			signs[h.Name] = time.Now()
+		}
+	}
+	t.lastSign = signs
+}
+
+// noteSigns takes in one round of probes. If every prober has failed, any host may have been there.
+func (t *Tracker) noteSigns(silent []inventory.Host, findings []finding) {
+	probed := slices.ContainsFunc(findings, func(f finding) bool { return f.err == nil })
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, h := range silent {
+		_, watched := t.lastSign[h.Name]
+		if watched && (!probed || slices.ContainsFunc(findings, func(f finding) bool { return f.reached[h.Name] })) {
+			t.lastSign[h.Name] = time.Now()
+		}
+	}
+}
+
+// hasBeenOutOfReach reports whether every probe of the last UnheardFor has missed the host.
+func (t *Tracker) hasBeenOutOfReach(host string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	sign, watched := t.lastSign[host]
+	return watched && time.Since(sign) >= UnheardFor
+}
