@@ -313,6 +313,9 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 180: route 524,289 cannot be installed](bug-180-half-a-million-routes.md) | Open. |
 | [Bug 181: a move begins after it was cancelled](recovery.md#bug-181) | Fixed. |
 | [Bug 191: a dry run passes a domain that no host has checked](bug-191-a-late-host-passes-the-dry-run.md) | Fixed. |
+| [Bug 216: a damaged VM is not marked if its new host is away for 5 s](bug-216-an-unmarked-damaged-vm.md) | Fixed. |
+| [Bug 217: uncounted frames are reported as none dropped](bug-217-uncounted-frames.md) | Fixed. |
+| [Bug 218: a damaged VM moves on before its new host has heard](bug-218-a-damaged-vm-moves-on.md) | Open. |
 
 ## Writing an entry
 

@@ -8,15 +8,19 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-// countFrames returns how the VM's frames have fared at both of its ports since the move began, or nil
-// if the move never began.
+// countFrames returns how the VM's frames have fared at both of its ports since the move began. It
+// returns nil if the move never began, or if it is not known whether any frame was dropped.
 func (m *Outbound) countFrames(outcome trace.Outcome) *fleet.Frames {
 	if m.frames == nil {
 		return nil
 	}
 	frames := m.frames.EndNow()
 	if outcome == trace.Moved {
-		frames = frames.Plus(m.peer.awaitFrames(m.ctx))
+		there, counted := m.peer.awaitFrames(m.ctx)
+		if !counted && frames.Dropped == 0 {
+			return nil
+		}
+		frames = frames.Plus(there)
 	}
 	if frames.Dropped > 0 {
 		m.log.Warn("the VM's port was full during its move, and dropped frames", "dropped", frames.Dropped, "longest_wait", frames.LongestWait)
@@ -24,16 +28,15 @@ func (m *Outbound) countFrames(outcome trace.Outcome) *fleet.Frames {
 	return &frames
 }
 
-// awaitFrames returns the figures of the destination's port, or zeros if the destination does not give them.
-func (p *peer) awaitFrames(ctx context.Context) fleet.Frames {
+// awaitFrames returns the figures of the destination's port, if the destination gives them.
+func (p *peer) awaitFrames(ctx context.Context) (frames fleet.Frames, counted bool) {
 	if p.countsFramesOn == nil {
-		return fleet.Frames{}
+		return frames, false
 	}
 	select {
-	case frames := <-p.countsFramesOn.Frames:
-		return frames
+	case frames, counted = <-p.countsFramesOn.Frames:
 	case <-time.After(framesTimeout):
 	case <-ctx.Done():
 	}
-	return fleet.Frames{}
+	return frames, counted
 }

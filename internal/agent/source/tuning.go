@@ -103,7 +103,9 @@ const (
 	framesTimeout = 500 * time.Millisecond
 
 	// missedWriteTimeout is how long a source tries to tell the destination that the check has failed.
-	missedWriteTimeout = 5 * time.Second
+	// One try lasts up to missedWriteAnswerTime, and so does the move's wait for an answer.
+	missedWriteTimeout    = 24 * time.Hour
+	missedWriteAnswerTime = 5 * time.Second
 
 	// The move is reported as in doubt reportSilentAfter after limits.Doubt. If the
 	// destination is back without its copy, only the ledger can still say that the

@@ -13,7 +13,7 @@ import (
 func frameCosts(w io.Writer, job *ferryv1.Job) {
 	var all fleet.Frames
 	var slowest string
-	var losers []string
+	var losers, uncounted []string
 	for _, m := range job.Moves {
 		var own fleet.Frames
 		for _, a := range m.Attempts {
@@ -25,11 +25,18 @@ func frameCosts(w io.Writer, job *ferryv1.Job) {
 		if own.Dropped > 0 {
 			losers = append(losers, m.Vm)
 		}
+		if m.State == ferryv1.Committed && len(m.Attempts) > 0 && m.LastAttempt().Frames == nil {
+			uncounted = append(uncounted, m.Vm)
+		}
 		all = all.Plus(own)
 	}
-	if all.Dropped > 0 {
+	switch {
+	case all.Dropped > 0:
 		fmt.Fprintf(w, "  WARNING: %s fell behind, and lost traffic at a full port: %s\n", Names(losers), frameFigures(all))
-	} else if all.LongestWait >= time.Millisecond {
+	case all.LongestWait < time.Millisecond:
+	case len(uncounted) > 0:
+		fmt.Fprintf(w, "  frames for %s waited up to %s; those for %s were not counted\n", slowest, Time(all.LongestWait), Names(uncounted))
+	default:
 		fmt.Fprintf(w, "  frames for %s waited up to %s, and no port dropped any\n", slowest, Time(all.LongestWait))
 	}
 }
