@@ -67,3 +67,13 @@ dials again if either host objects. That choice is made once, so it does not fol
 
 The agent reads the frames given and the frames taken every 5 ms, which needs nothing from a keeper or QEMU. The first version reported 1.5 s where clients saw 26 ms.
 It read the frames given first, took later arrivals for a permanent offset, and so saw frames waiting for ever. With large frames that the kernel cuts up, the figure is too low.
+
+## On a quiet machine
+
+busy-vm, at 45,000 requests a second, alternated on a 32-vCPU EPYC machine that ran nothing else. Each commit ran in its own lab, so this includes the change to the lab.
+
+| | 85a756e2 | 3846de88 |
+| --- | --- | --- |
+| Requests lost, of about 780,000 | 108,732, 110,342, 112,111 | 0, 0, 0 |
+| Worst silence, ms | 52.4, 55.1, 60.3 | 6.8, 7.9, 7.3 |
+| The two moves, s | 5.2 and 4.9 in each | 4.9 to 5.0, and 4.7 to 4.8 |

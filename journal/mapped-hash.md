@@ -42,7 +42,19 @@ Six stand-ins of 128 MiB were drained on three crowded cores, with a `max_silenc
 
 The median whole pause fell from 55, 40 and 39 ms to 28, 25 and 25 ms.
 
-**The p99 of a drain's silence is not measured yet.** We tried 24 VMs with the default policy, while the machine's load was 50 to 190. 85a756e2 had worst silences of 33, 18 and 15 ms, in drains of 18, 31 and 22 s. The new code, which had other changes too, had 62, 25 and 66 ms, in 61, 16 and 59 s. The two longest silences of the last run spent 1.4 and 3.6 ms on their pages and check, so the check does not explain them. We suspect the load, but only a quiet machine can show that.
+**The mark of 7 to 16 ms is missed.** 85a756e2 and 3846de88 alternated on a 32-vCPU EPYC machine that ran nothing else. 3846de88 also has the placement of cores and the control plane's new priority, so these runs do not isolate the hash.
+
+| | 85a756e2 | 3846de88 |
+| --- | --- | --- |
+| many-small: p99 silence, ms | 26.1, 23.4, 25.8 | 21.2, 16.3, 28.3 |
+| many-small: wire ratio | 2.33, 2.04, 2.34 | 2.22, 2.19, 2.68 |
+| rack-slice: p99 silence, ms | 14.0, 8.8, 10.6 | **16.9, 17.2, 16.5** |
+| rack-slice: wire ratio | 1.49, 1.32, 1.37 | 1.44, 1.51, 1.45 |
+| Seconds for which the vCPUs waited for their host | 97, 7, 40 | 32, 27, 77 |
+
+No run lost a request. In the third many-small of 3846de88, a VM that was not paused was silent for 53 ms. rack-slice's p99 is about 6 ms worse, of which the rehash of recent pages can explain 2. The rest has not been found.
+
+Before that we tried 24 VMs with the default policy, while the machine's load was 50 to 190. 85a756e2 had worst silences of 33, 18 and 15 ms, in drains of 18, 31 and 22 s. The new code, which had other changes too, had 62, 25 and 66 ms, in 61, 16 and 59 s. The two longest silences of the last run spent 1.4 and 3.6 ms on their pages and check, so the check does not explain them. We suspect the load, but only a quiet machine can show that.
 
 ## Which pauses read everything
 

@@ -50,5 +50,16 @@ A host whose agent restarts gets a whole table of its own. We have not run 16,00
 
 So the model has the right bytes, and links that are too good. Its uplink carried 61 MB/s throughout, while the real one's rate varied between 37 and 61. The model has no TCP, no clients and no cost in CPU for a page.
 
+`scenarios/rack-slice.yaml` was played alternately too, on a 32-vCPU EPYC machine that ran nothing else: real agents at 927488ac, and modelled ones at bfb7e05c. Its wire bound is 27.8 s.
+
+| | Real agents | Modelled | Error of the median |
+| --- | --- | --- | --- |
+| The drain's time | 46.0, 37.8, 39.0 s | 30.6, 30.5, 43.3 s | **22% too short** |
+| The controller's estimate | 29.8, 29.7, 29.9 s | 29.5 s in each | 1% |
+| On the wire | 46.6, 45.1, 45.8 GiB | 43.9, 44.0, 43.9 GiB | 4% too little |
+| Median convergence | 80, 67, 68 ms | 24, 25, 27 ms | **43 ms too short** |
+
+The machine stalled for seconds just after the third modelled run, which may explain its 43.3 s. That was not shown.
+
 Our first slice had 31 VMs and an uplink of 2 Gb/s, and did not fit the cores, which the probers and the kernel kept full. Real agents then moved 8, 13 and 14 VMs by the deadline of 80 s, and modelled hosts moved all in 24 s.
 A modelled time is therefore a lower bound, for hosts that can fill their links.

@@ -46,3 +46,19 @@ gives the reason for each other exemption.
 
 No ignored error broke a promise. Three lab commands exited 0 when their JSON could not be written. A damaged record of revocations and a failed
 metrics server were not logged. A QEMU whose banner could not be read was reported as version 0.0.
+
+## A shorter gate
+
+`.ci/run` had grown to 38 minutes. `go test` counts a lab test's wait for its cores, so each now logs how long it really ran. On 32 vCPUs that other work was loading:
+
+| Part | Cost | What was done |
+| --- | --- | --- |
+| The linters and the simulation | 2 minutes, before any test | They run beside `make test`, at nice 19. So does the compiling for the race detector. |
+| Unit tests | three runs of `go test`, each waiting for its slowest package | One run. |
+| The race detector | 10 minutes: `cli` over 600 s, `jobs` 230, `job` 207, `forwarder` 145, `store` 137 | Those five run under it in `make test-long`. |
+| `TestFaultsWithLinuxGuests` | 22 labs, each of 50 to 90 s on 7.5 cores | The gate keeps two. |
+| Five other lab tests | 310 to 1,670 core-seconds each | `make test-long`. |
+| The audit | 4 minutes, alone | `make test-long`. |
+
+Two things were considered and not built. **Sharing fleets between tests** would save the two or three seconds in which a lab boots, of the ten to thirty that a test takes, and nearly every test kills or cuts part of its fleet.
+**Giving each lab two cores in place of three** would fill the machine, and starved labs are how the gate has failed by chance.

@@ -158,6 +158,7 @@ func TestAHostKeepsATombstoneUntilAllItsReflectorsHaveDroppedIt(t *testing.T) {
 func TestTheFloorLocksOutNoVMThatIsNewerThanItself(t *testing.T) {
 	p := newPruning(t)
 	permitted := func(vm fleet.VM) fleet.VM {
+		vm.Spec = p.store.Authority.SignSettings(vm.Spec)
 		vm.Permit = p.store.Authority.PermitToRun(vm)
 		return vm
 	}
