@@ -57,6 +57,7 @@ metrics server were not logged. A QEMU whose banner could not be read was report
 | Unit tests | three runs of `go test`, each waiting for its slowest package | One run. |
 | The race detector | 10 minutes: `cli` over 600 s, `jobs` 230, `job` 207, `forwarder` 145, `store` 137 | Those five run under it in `make test-long`. |
 | `TestFaultsWithLinuxGuests` | 22 labs, each of 50 to 90 s on 7.5 cores | The gate keeps two. |
+| `TestFaultMatrix` and the cuts that never end | 80 labs, and over 6,000 core-seconds | The gate keeps the five that `make test` runs. |
 | Five other lab tests | 310 to 1,670 core-seconds each | `make test-long`. |
 | The audit | 4 minutes, alone | `make test-long`. |
 
