@@ -316,6 +316,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 216: a damaged VM is not marked if its new host is away for 5 s](bug-216-an-unmarked-damaged-vm.md) | Fixed. |
 | [Bug 217: uncounted frames are reported as none dropped](bug-217-uncounted-frames.md) | Fixed. |
 | [Bug 218: a damaged VM moves on before its new host has heard](bug-218-a-damaged-vm-moves-on.md) | Open. |
+| [Bug 219: a guest with neither keeper nor agent stalls](bug-219-a-guest-without-keeper-or-agent.md) | Open. |
 
 ## Writing an entry
 

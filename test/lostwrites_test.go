@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
@@ -232,6 +233,23 @@ func TestAGuestLosesNoWriteToKeepersThatDieWithTheirAgents(t *testing.T) {
 	}
 	g.pause(vm)
 	g.qemuImg("check", "--force-share", g.image)
+}
+
+func TestAGuestsDiskWorksWhileItHasNeitherKeeperNorAgent(t *testing.T) {
+	g := newDiskGuest(t, "qcow2", checkDisk, 0o600)
+	bug := knownbug.Expect(t, 219, "has stalled")
+	defer bug.End()
+	vm := g.launch(g.image, false)
+	g.awaitLines(vm, "checked", 4)
+	g.prepare(vm) // so that the keeper serves the disk
+	g.killKeeperAndAgent(vm)
+	defer unix.Kill(vm.Memory().Pid, unix.SIGKILL)
+	for range 10 {
+		before := must.Get(os.Stat(g.image)).ModTime()
+		if time.Sleep(time.Second); must.Get(os.Stat(g.image)).ModTime().Equal(before) {
+			bug.Fatal("the guest's disk has stalled")
+		}
+	}
 }
 
 // QEMU is waiting for the storage, in the middle of opening the image for itself.
