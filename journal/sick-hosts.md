@@ -64,7 +64,7 @@ leave" of a link that was already full. A move that is out of turn now gets noth
 
 ## Results
 
-All lab runs were on four cores of a shared machine, whose load was between 100 and 300. They show outcomes and counts, and their times are rough.
+The lab runs in this table were on four cores of a shared machine, whose load was between 100 and 300. They show outcomes and counts, and their times are rough.
 
 | Run | At 85a756e2 | Now |
 | --- | --- | --- |
@@ -73,6 +73,9 @@ All lab runs were on four cores of a shared machine, whose load was between 100 
 | hot-blocks-quiet | None of 24 quiet VMs | All 24 |
 | Three of the six random sick fleets that had missed their deadlines | not run | All drained, with one attempt for each VM. They ran one at a time, and had run two at a time before. |
 | A healthy drain of 14 VMs over 300 Mbit, alternately | 12.5, 12.8 and 12.1 s | 13.0, 12.8 and 12.3 s. Its probes account for about 0.04 s of the link. |
+
+Three runs of sick-fleet at bfb7e05c had a quiet machine with 32 cores. They drained at 1.08, 1.08 and 1.39 times the wire bound, and `power_off` was done in 2.3, 2.3 and 22.8 s.
+None put a VM on a sick host or lost a request. In the third, the whole machine stalled for 4 s. The first two each failed on one silence of an idle VM, of 51 and 54 ms ([bug 226](bug-226-idle-stand-in-waits-for-one-cpu.md)).
 
 These are from [the model of a rack](noise-rules.md), as means of five seeds: seconds, and in brackets the copies thrown away. Its other ten cases changed by 2 s at most. Its probes take no time.
 

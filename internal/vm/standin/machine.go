@@ -161,17 +161,34 @@ func (m *machine) answerOverdueFrames() {
 
 func (m *machine) startWriters() {
 	// A P for each pinned goroutine, and one to spare for the runtime.
-	runtime.GOMAXPROCS(m.guest.Writers() + 2)
+	runtime.GOMAXPROCS(max(m.guest.Writers(), 1) + 2)
 	for i := range m.guest.Writers() {
 		go m.write(i)
 	}
+	if m.guest.Writers() == 0 && m.tap.Load() >= 0 {
+		go m.standBy()
+	}
+}
+
+// standBy answers overdue frames in a guest that has no writer to do so. It runs until the process ends.
+func (m *machine) standBy() {
+	becomeOrdinaryVCPU()
+	for {
+		sleepWhileFalse(&m.open)
+		poll(nil, standByInterval)
+		m.answerOverdueFrames()
+	}
+}
+
+func becomeOrdinaryVCPU() {
+	runtime.LockOSThread()
+	priority.ResetThread()
+	pin()
 }
 
 // write runs until the process ends.
 func (m *machine) write(i int) {
-	runtime.LockOSThread()
-	priority.ResetThread()
-	pin()
+	becomeOrdinaryVCPU()
 	for !m.open.Load() {
 		sleepWhileFalse(&m.open)
 	}

@@ -14,6 +14,10 @@ const (
 	// usually takes 104 to 129 µs (journal/stand-in.md).
 	frameOverdue = 500 * time.Microsecond
 
+	// standByInterval is how often a guest without writers looks for overdue frames. It is the
+	// slowest writer's tick.
+	standByInterval = 10 * time.Millisecond
+
 	// A pause waits up to longestCatchUp for the guest to take its frames. One call of PreparePause looks
 	// for catchUpSlice, and the wait is over if no call comes for as long as it may last. Both are guesses.
 	longestCatchUp = time.Second
