@@ -34,6 +34,7 @@ type Port struct {
 
 	mu       sync.Mutex
 	tap      int           // the port's own descriptor, or noTAP
+	staged   bool          // from Expect until Deliver
 	sweeping chan struct{} // closed to stop the sweeper; nil if there is none
 }
 
@@ -179,14 +180,15 @@ func (p *Port) receive(onlyFrom uint32) error {
 	defer p.mu.Unlock()
 	p.stopSweeping()
 	p.redirected.Store(false)
+	p.staged = onlyFrom != 0
 	if err := errors.Join(p.setGuest(false), p.claim(onlyFrom)); err != nil {
 		return fmt.Errorf("open the port of %s: %w", p.nic.MAC, err)
 	}
 	return nil
 }
 
-// Close disconnects the port. It does not wait for the kernel to remove a TAP,
-// which takes tens of milliseconds.
+// Close disconnects the port, and sends a staged copy's frames on to the VM. It does not wait for
+// the kernel to remove a TAP, which takes tens of milliseconds.
 func (p *Port) Close() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -194,6 +196,8 @@ func (p *Port) Close() error {
 	if p.sweeping != nil {
 		err = errors.Join(err, p.handOver())
 		p.stopSweeping()
+	} else if p.staged && p.tap != noTAP {
+		err = errors.Join(err, p.giveBack())
 	}
 	if p.tap != noTAP {
 		go unix.Close(p.tap)
