@@ -23,11 +23,7 @@ func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM, wasUnproven 
 	if !vm.Hypervisor.Abilities().Boots {
 		return nil
 	}
-	absence := backup.Absence{VM: vm.Name}
-	absence.Hosts = slices.DeleteFunc([]string{vm.Host, vm.Move.From, vm.Move.To}, func(name string) bool {
-		h, _ := c.fleet.Host(name)
-		return !h.HasAgent() || !h.Down && !h.Report.Silent()
-	})
+	absence := backup.Absence{VM: vm.Name, Hosts: c.hostsAway(vm)}
 	var unheard []string
 	if wasUnproven && c.fleet.StoreHasEverForgotten() {
 		for _, h := range c.fleet.Hosts("") {
@@ -52,6 +48,14 @@ func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM, wasUnproven 
 	return backup.NoteAbsence(ctx, c.ledger, absence)
 }
 
+// hostsAway names the hosts in a VM's record that are declared down, or do not answer.
+func (c *Controller) hostsAway(vm fleet.VM) []string {
+	return slices.DeleteFunc([]string{vm.Host, vm.Move.From, vm.Move.To}, func(name string) bool {
+		h, _ := c.fleet.Host(name)
+		return !h.HasAgent() || !h.Down && !h.Report.Silent()
+	})
+}
+
 // checkpointDeletions must follow the deletion of VMs, even if the caller has given up. A controller that
 // has missed it, and outlives this one's disk, then learns from the hosts that its register is out of date.
 func (c *Controller) checkpointDeletions(vms ...string) error {
@@ -65,6 +69,9 @@ func (c *Controller) checkpointDeletions(vms ...string) error {
 // keepEndingAbsences has the hosts that are back read what they have missed. It returns when the term ends.
 func (c *Controller) keepEndingAbsences(ctx context.Context) {
 	for wait.For(ctx, endAbsencesInterval) {
+		if err := c.dropFinishedDeletions(ctx); err != nil {
+			slog.Debug("cannot drop the finished deletions yet", "error", err)
+		}
 		absences, err := backup.Absences(ctx, c.ledger)
 		for _, a := range absences {
 			for _, host := range a.Hosts {

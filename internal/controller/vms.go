@@ -71,7 +71,11 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 	if err != nil {
 		return nil, err
 	}
-	if err := c.checkDeletionsReachTheVMs(ctx, req.Names); err != nil {
+	begun, err := c.begunDeletions(ctx, req.Names)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.checkDeletionsReachTheVMs(ctx, req.Names, begun); err != nil {
 		return nil, err
 	}
 	if err := c.checkMayDelete(ctx, req); err != nil {
@@ -82,22 +86,24 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 	var deletes errgroup.Group
 	deletes.SetLimit(maxParallelVMs)
 	for _, name := range req.Names {
-		vm, known := c.fleet.VM(name)
-		if known {
-			addresses.Add(vm)
+		d := begun[name]
+		if vm, known := c.fleet.VM(name); known {
+			d = c.deletionOf(vm)
 		}
-		wasUnproven := c.fleet.IsUnproven(vm)
+		if d.VM.Name != "" {
+			addresses.Add(d.VM)
+		}
 		deletes.Go(func() error {
 			defer t.jobs.Unprepare(ctx, name, "the VM is being deleted")()
-			err := c.delete(ctx, name, req.Fenced)
+			err := c.delete(ctx, name, req.Fenced, func() error { return c.storeDeletion(ctx, name, d) })
 			someMayBeGone.CompareAndSwap(false, !isRefusal(err))
-			if err == nil && known {
-				err = c.noteDeletion(ctx, vm, wasUnproven)
+			if err == nil {
+				err = c.finishDeletion(ctx, d)
 			}
 			if err != nil {
 				return err
 			}
-			return cmp.Or(c.forgetReboots(ctx, name), c.announceRelease(ctx, vm))
+			return cmp.Or(c.forgetReboots(ctx, name), c.announceRelease(ctx, d.VM))
 		})
 	}
 	err = deletes.Wait()
@@ -110,8 +116,9 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 
 // checkDeletionsReachTheVMs fails if a VM would go on running after its deletion, on a host
 // that a restored record does not name. As in stop, a host that is declared down is no obstacle.
-func (c *Controller) checkDeletionsReachTheVMs(ctx context.Context, names []string) error {
-	if err := c.checkNamesAreKnownOrFree(ctx, names); err != nil {
+func (c *Controller) checkDeletionsReachTheVMs(ctx context.Context, names []string, begun map[string]deletion) error {
+	notBegun := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return begun[name].Incarnation != "" })
+	if err := c.checkNamesAreKnownOrFree(ctx, notBegun); err != nil {
 		return err
 	}
 	unproven := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
@@ -134,7 +141,7 @@ func (c *Controller) checkDeletionsReachTheVMs(ctx context.Context, names []stri
 //
 // A boot may be on its way to the host. So a record that allows one is marked as stopped, and the
 // host is then told to stop the VM once more.
-func (c *Controller) delete(ctx context.Context, name string, fenced bool) error {
+func (c *Controller) delete(ctx context.Context, name string, fenced bool, beforeRemoval func() error) error {
 	defer c.fleet.Booting(name)()
 	entry, err := c.ledger.VM(ctx, name)
 	for deleted := false; err == nil && entry.Exists && !deleted; {
@@ -144,7 +151,9 @@ func (c *Controller) delete(ctx context.Context, name string, fenced bool) error
 			continue
 		}
 		if errStop == nil {
-			entry, deleted, err = c.ledger.Delete(ctx, entry)
+			if err = beforeRemoval(); err == nil {
+				entry, deleted, err = c.ledger.Delete(ctx, entry)
+			}
 			continue
 		}
 		// A host stops a VM only once its move has ended, and by then the VM may have left.
