@@ -19,3 +19,15 @@ The flaw is old. It showed once the lab's switches carried busy senders' packets
 Marking each frame with its move was only considered: the frames would no longer be plain VXLAN.
 
 The fix covers the frames that are still in one of Ferry's own TAPs. It does not cover a domain, whose TAP ends with its QEMU. A frame would have to be delayed for as long as it takes to start one.
+
+## The lab delayed the frames
+
+`TestMovesUnderLoadLoseNothing` aborts no move, and once lost 2 frames. That was not repeated in over 40 runs, so its cause is inferred. The lab took a host that handed over
+a port's frames for a busy VM, and queued them for another core. A hand-over in that test has up to 16,385 frames, and the machine's `netdev_max_backlog` was 16,384. One core had dropped exactly 2 packets since boot.
+
+A hand-over now lowers the TTL as a redirect does, and the lab leaves such packets on the core that sends them. With three runs at a time on three cores, for 70 s:
+
+| | Each core's longest backlog, read every 3 ms | Reordered frames in a run |
+| --- | --- | --- |
+| Before | 5,034, 5,701 and 7,183 | 14,852 to 18,628, in four runs |
+| After | 102, 426 and 2,341 | 0, in two runs |

@@ -142,6 +142,10 @@ static __always_inline __u32 lane_of(struct sender *owner, __u64 now)
 	return place;
 }
 
+// is_passed_on says whether a host has redirected the packet or handed it over, which lowers its
+// TTL from 255. No VM runs on the core that does that, and a whole port's frames can overflow a lane.
+static __always_inline int is_passed_on(const struct iphdr *ip) { return ip->ttl > IPDEFTTL && ip->ttl < MAXTTL; }
+
 static __always_inline int leave(struct __sk_buff *skb, int may_detour)
 {
 	struct iphdr ip;
@@ -151,7 +155,7 @@ static __always_inline int leave(struct __sk_buff *skb, int may_detour)
 		return steer_pages(skb, ip.daddr);
 	__u32 here = place_of_cpu[bpf_get_smp_processor_id() % MAX_CPUS];
 	struct ethhdr frame;
-	if (!may_detour || skb->mark == DETOUR_MARK || !inner_frame(skb, &ip, &frame))
+	if (!may_detour || skb->mark == DETOUR_MARK || is_passed_on(&ip) || !inner_frame(skb, &ip, &frame))
 		return steer_to(skb, here);
 
 	__u64 now = bpf_ktime_get_ns();

@@ -52,4 +52,14 @@ func TestOnlyABusyVMsPacketsCrossTheSwitchesOnAnotherCore(t *testing.T) {
 			t.Fatal("a busy VM's core still carries its packets")
 		}
 	}
+
+	// Bug 227: a host that hands over a busy VM's frames carries them itself.
+	must.Do(t, must.Get(sender.SyscallConn()).Control(func(fd uintptr) {
+		must.Do(t, unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_TTL, 247))
+	}))
+	for range 10 * busyPackets {
+		if !arrivesHere(vm) {
+			t.Fatal("a packet that was handed over left its core")
+		}
+	}
 }

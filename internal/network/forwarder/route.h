@@ -89,5 +89,5 @@ static __always_inline int hand_over(struct __sk_buff *skb, const struct key *to
 		return drop(DROP_NO_ROUTE);
 	count(HANDED_OVER, 1);
 	count(REDIRECTED, 1);
-	return send(skb, to->vni, route.host, FIRST_TTL);
+	return send(skb, to->vni, route.host, FIRST_TTL - REDIRECT_COST);
 }
