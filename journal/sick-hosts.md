@@ -98,3 +98,17 @@ With eight slow destinations, one version took 579 s. A VM that fitted on no sou
 - On a starved machine, a sound host is still marked slow now and then, until its retest 10 s later.
 - Admission still goes by configured rates, so a drain can be accepted that the real links cannot finish.
 - The rates of links that are not marked slow are not handed to the next leader, which measures them again within a second of sending.
+
+## Against 85a756e2
+
+sick-fleet alternated on a 32-vCPU EPYC machine that ran nothing else, after [the change to idle stand-ins](bug-226-idle-stand-in-waits-for-one-cpu.md). The older lab declares dead hosts down before its `power_off`.
+
+| | 85a756e2 | 670fe59c |
+| --- | --- | --- |
+| Verdict | fail, fail, fail | pass, pass, pass |
+| Wire ratio (limit 1.4) | 1.59, 2.58, 1.58 | 1.08, 1.09, 1.08 |
+| Attempts, for 20 VMs | 39, not recorded, 33 | 20, 20, 20 |
+| Requests lost | 9,478, 15,393, 0 | 0, 0, 0 |
+| A VM landed on a sick host | yes, yes, no | no, no, no |
+
+In the second run of 85a756e2, the whole machine stalled for 11 s.
