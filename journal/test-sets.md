@@ -63,3 +63,6 @@ metrics server were not logged. A QEMU whose banner could not be read was report
 
 Two things were considered and not built. **Sharing fleets between tests** would save the two or three seconds in which a lab boots, of the ten to thirty that a test takes, and nearly every test kills or cuts part of its fleet.
 **Giving each lab two cores in place of three** would fill the machine, and starved labs are how the gate has failed by chance.
+
+**The gate now takes 22.5 minutes, and misses its mark of 20.** That was one run of 1026bc8a, on an idle 32-vCPU EPYC machine with a warm build cache: 4.3 minutes of unit tests, 2.7 of core labs,
+3.7 under the race detector and 11.8 of other labs. The next thing to try is to start the longest packages and labs first, since each stage ends by waiting for a straggler.
