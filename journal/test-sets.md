@@ -66,3 +66,12 @@ Two things were considered and not built. **Sharing fleets between tests** would
 
 **The gate now takes 22.5 minutes, and misses its mark of 20.** That was one run of 1026bc8a, on an idle 32-vCPU EPYC machine with a warm build cache: 4.3 minutes of unit tests, 2.7 of core labs,
 3.7 under the race detector and 11.8 of other labs. The next thing to try is to start the longest packages and labs first, since each stage ends by waiting for a straggler.
+
+## Two failures outside the gate
+
+Both were seen on 1026bc8a, with cores to spare. Neither cause has been found, and neither test was changed.
+
+- **The audit's story `rounds-restarts` broke P57 seven times.** Each VM was paused 1.4 to 3 s before the start of its job's window. The offsets are alike, and one job met no fault, so the
+  times that the jobs report may have shifted while controllers were frozen and rewound. The heartbeats that carry the ledger's clock have [changed](bug-173-a-slow-control-plane.md), so look there first.
+  `go test ./test/audit -run TestStories -args -stories '^rounds-restarts$'` plays the story.
+- **`TestBetweenVersionsARackDrains` lost 1 request of 10,696.** It had passed twice. A control run on one version had also lost one request, in a domain's move.
