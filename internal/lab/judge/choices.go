@@ -14,7 +14,7 @@ import (
 func (c *checker) rejectIfAvoidable(promise Check, v *vm, e excuse) bool {
 	for _, m := range v.moves {
 		isThere := m.overlaps(e.fault.span) || m.resumed != never && (span{m.resumed, v.leaves(m)}).overlaps(e.fault.span)
-		if !e.fault.strikes(m.To) || !isThere || !c.hadFailedTwice(m.To, m.from) {
+		if !e.fault.strikes(m.To) || !isThere || !hadFailedTwice(c.failuresOf(m.To, m.from), 0) {
 			continue
 		}
 		sound := c.soundAlternative(m)
@@ -23,7 +23,11 @@ func (c *checker) rejectIfAvoidable(promise Check, v *vm, e excuse) bool {
 		}
 		if !slices.Contains(m.unexcused, promise) {
 			m.unexcused = append(m.unexcused, promise)
-			c.fail(promise, "%s is no excuse for %s: Ferry chose %s at %s, although it had failed twice within a minute and %s had room", e.fault, v.Name, m.To, c.formatTime(m.from), sound)
+			fail := c.tooSlow // a starved controller cannot tell a short failure from a stall of its own
+			if c.hadPlainlyFailedTwice(m.To, m.from) {
+				fail = c.fail
+			}
+			fail(promise, "%s is no excuse for %s: Ferry chose %s at %s, although it had failed twice within a minute and %s had room", e.fault, v.Name, m.To, c.formatTime(m.from), sound)
 		}
 		return true
 	}
@@ -40,21 +44,34 @@ func (v *vm) leaves(m *move) int64 {
 	return never
 }
 
-// hadFailedTwice counts only separate failures that a controller could have noticed.
-func (c *checker) hadFailedTwice(host string, at int64) bool {
-	failures, lastEnded := 0, always
-	for _, f := range c.faults {
-		restarts := f.Do.CutsPower() || f.Do == scenario.Kill
-		noticeable := (f.stopsServiceOf(host) || f.isolates(host)) && f.struck+noticeTime <= at && (restarts || f.struck+noticeTime <= f.undone)
-		if !noticeable || f.planned || f.from < at-failureMemory || c.isObscured(f) {
-			continue
-		}
-		if f.from-noticeTime/2 > lastEnded {
-			failures++
+// failuresOf returns the faults, however short, that stopped a host or cut it off in the minute
+// before an instant.
+func (c *checker) failuresOf(host string, at int64) []*fault {
+	return slices.DeleteFunc(slices.Clone(c.faults), func(f *fault) bool {
+		failed := f.stopsServiceOf(host) || f.Do == scenario.Cut && f.strikes(host)
+		return !failed || f.planned || f.struck > at || f.undone < at-failureMemory
+	})
+}
+
+// hadFailedTwice counts failures as one unless the host was back for so long between them.
+func hadFailedTwice(failures []*fault, apart int64) bool {
+	separate, lastEnded := 0, always
+	for _, f := range failures {
+		if f.from-apart > lastEnded {
+			separate++
 		}
 		lastEnded = max(lastEnded, f.to)
 	}
-	return failures >= 2
+	return separate >= 2
+}
+
+// hadPlainlyFailedTwice counts only the failures that even a controller on a noisy machine notices.
+func (c *checker) hadPlainlyFailedTwice(host string, at int64) bool {
+	return hadFailedTwice(slices.DeleteFunc(c.failuresOf(host, at), func(f *fault) bool {
+		restarts := f.Do.CutsPower() || f.Do == scenario.Kill
+		noticeable := (f.stopsServiceOf(host) || f.isolates(host)) && f.struck+noticeTime <= at && (restarts || f.struck+noticeTime <= f.undone)
+		return !noticeable || c.isObscured(f)
+	}), noticeTime/2)
 }
 
 // isObscured reports whether a host's fault came with one of the control plane, or with those of so
@@ -78,25 +95,42 @@ func (c *checker) isObscured(f *fault) bool {
 	return len(together) > max(len(hosts)/3, 1)
 }
 
-// soundAlternative names a host without any fault that Ferry could have chosen for the move instead.
-// It is empty if there was none, or if the operator chose.
+// soundAlternative names a host, with no fault in the last minute, that Ferry could have chosen for
+// the move instead. It is empty if there was none, or if the operator chose.
 func (c *checker) soundAlternative(m *move) string {
 	within, during, chosen := c.choiceOf(m)
 	if !chosen {
 		return ""
 	}
 	for _, host := range c.Scenario.Fleet.AllHosts() {
-		struck := slices.ContainsFunc(c.faults, func(f *fault) bool { return f.from < m.from && (f.strikes(host) || slices.Contains(f.others, host)) })
-		closed := slices.ContainsFunc(c.Steps, func(s record.Step) bool {
-			return s.Start.UnixNano() < m.from && inside(host, c.Scenario.Steps[s.Index].Places()...)
+		struck := slices.ContainsFunc(c.faults, func(f *fault) bool {
+			memory := failureMemory
+			if f.planned {
+				memory = 0
+			}
+			return f.overlaps(span{during.from - memory, m.from}) && (f.strikes(host) || slices.Contains(f.others, host))
 		})
 		// Room that the step's other VMs have taken by its end may have been booked from its start.
 		hasRoom := c.couldTake(host, m.vm, m.from) && c.couldTake(host, m.vm, min(during.to, c.judged.to))
-		if host != m.From && (within == "" || inside(host, within)) && !struck && !closed && hasRoom {
+		if host != m.From && (within == "" || inside(host, within)) && !struck && !c.mayBeClosed(host, span{during.from, m.from}) && hasRoom {
 			return host
 		}
 	}
 	return ""
+}
+
+// mayBeClosed reports whether a step had named the host by the end of a span, and no undrain had
+// reopened it by the start.
+func (c *checker) mayBeClosed(host string, during span) bool {
+	return slices.ContainsFunc(c.Steps, func(closing record.Step) bool {
+		return closing.Start.UnixNano() < during.to && slices.ContainsFunc(c.Scenario.Steps[closing.Index].Places(), func(place string) bool {
+			return inside(host, place) && !slices.ContainsFunc(c.Steps, func(s record.Step) bool {
+				planned := c.Scenario.Steps[s.Index]
+				reopens := planned.Verb == scenario.Undrain && planned.Subject == place && s.Outcome != scenario.Refused
+				return reopens && !s.Start.Before(closing.Start) && between(s.Start, s.End).to <= during.from
+			})
+		})
+	})
 }
 
 // choiceOf finds the step that left a move's destination to Ferry, and the rack that it named, if any.

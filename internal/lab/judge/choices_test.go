@@ -27,10 +27,20 @@ func TestAHostThatFerryShouldHaveAvoidedExcusesNothing(t *testing.T) {
 		{"its agent was killed twice", broken, flaps("", "kill", 100, -20_000, -10_000)},
 		{"it failed once", excused, flaps("", "cut", 2500, -10_000)},
 		{"it first failed over a minute ago", excused, flaps("", "cut", 2500, -70_000, -10_000)},
-		{"its faults fell between two polls", excused, flaps("", "cut", 100, -20_000, -10_000)},
+		{"its faults were short", broken, flaps("", "cut", 100, -20_000, -10_000)},
 		{"the operator named it", excused, flaps("r1h0", "cut", 2500, -20_000, -10_000)},
 		{"the rest of its rack was full", excused, flaps("r1", "cut", 2500, -20_000, -10_000)},
 		{"no other host was sound", excused, besides(-40_000, -39_000, "cut r0h1 r2h0 r2h1")},
-		{"no controller was there to see it", excused, besides(-21_000, -15_000, "kill controller0")},
+		{"the others had failed over a minute ago", broken, besides(-80_000, -79_000, "cut r0h1 r2h0 r2h1")},
+		{"its first failure lasted into the minute", broken, flaps("", "cut", 15_000, -70_000, -20_000)},
+		{"a controller was down meanwhile", broken, besides(-21_000, -15_000, "kill controller0")},
 	})
+
+	for length, passes := range map[int]bool{100: true, 2500: false} {
+		s := newStory(t)
+		flaps("", "cut", length, -20_000, -10_000)(s)
+		if r := s.judge(Options{SafetyOnly: true}); r.Passed() != passes || findings(r) != broken {
+			t.Errorf("after cuts of %d ms on a noisy machine:\n%s", length, r.Table())
+		}
+	}
 }
