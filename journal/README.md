@@ -320,6 +320,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 226: an idle stand-in is silent while one CPU is held](bug-226-idle-stand-in-waits-for-one-cpu.md) | Fixed. |
 | [Bug 227: an aborted move loses the frames in its staged port](bug-227-an-aborted-copy-keeps-frames.md) | Fixed. |
 | [Bug 228: a new leader does not finish a deletion](bug-228-a-deletion-is-cut-short.md) | Fixed. |
+| [Bug 229: a late request puts the ledger's clock back](bug-229-a-late-request-puts-the-clock-back.md) | Fixed. |
 
 ## Writing an entry
 

@@ -69,9 +69,7 @@ Two things were considered and not built. **Sharing fleets between tests** would
 
 ## Two failures outside the gate
 
-Both were seen on 1026bc8a, with cores to spare. Neither cause has been found, and neither test was changed.
+Both were seen on 1026bc8a, with cores to spare. Neither test was changed.
 
-- **The audit's story `rounds-restarts` broke P57 seven times.** Each VM was paused 1.4 to 3 s before the start of its job's window. The offsets are alike, and one job met no fault, so the
-  times that the jobs report may have shifted while controllers were frozen and rewound. The heartbeats that carry the ledger's clock have [changed](bug-173-a-slow-control-plane.md), so look there first.
-  `go test ./test/audit -run TestStories -args -stories '^rounds-restarts$'` plays the story.
+- **The audit's story `rounds-restarts` broke P57 seven times.** Each VM was paused 1.4 to 3 s before the start of its job's window. That was [bug 229](bug-229-a-late-request-puts-the-clock-back.md).
 - **`TestBetweenVersionsARackDrains` lost 1 request of 10,696.** It had passed twice. A control run on one version had also lost one request, in a domain's move.

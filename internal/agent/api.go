@@ -133,7 +133,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 		status.Incarnation = ""
 	}
 	if ctx.Err() == nil { // or else the request may be of any age
-		status.LedgerTimeNs = a.ledgerTime.exchange(req.Msg.LedgerTimeNs)
+		status.LedgerTimeNs = a.ledgerTime.exchange(req.Msg.LedgerTimeNs, req.Msg.HostsTimeNs)
 	}
 	status.Allowances = agentv1.AllowancesOf(a.vms.Allowances())
 	unmanaged := a.vms.UnmanagedDomains()

@@ -29,12 +29,15 @@ func newTimeKeeper(path string) *timeKeeper {
 	return k
 }
 
-// exchange takes the ledger's time unless that is zero, and returns it if it is known.
-func (k *timeKeeper) exchange(told int64) int64 {
+// exchange takes the ledger's time from a leader, unless told is zero, and returns that time if it is
+// known. Expected is what this clock read when the leader spoke. A request that was held up on
+// its way would put the clock back, so only a host with no time at all takes one.
+func (k *timeKeeper) exchange(told, expected int64) int64 {
 	sinceBoot := int64(uptime.Now())
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if atBoot := told - sinceBoot; told != 0 && time.Duration(atBoot-k.atBoot).Abs() > ledgerTimeSlack {
+	usable := told != 0 && (k.atBoot == 0 || time.Duration(k.atBoot+sinceBoot-expected).Abs() <= ledgerTimeSlack)
+	if atBoot := told - sinceBoot; usable && time.Duration(atBoot-k.atBoot).Abs() > ledgerTimeSlack {
 		k.atBoot = atBoot
 		_ = os.WriteFile(k.path, fmt.Appendln(nil, k.boot, atBoot), 0o600) // or else the next agent is told again
 	}

@@ -1335,7 +1335,10 @@ type StatusRequest struct {
 	// The time by the ledger's clock, in nanoseconds since 1970, for the host to keep. Zero: not known.
 	LedgerTimeNs int64 `protobuf:"varint,2,opt,name=ledger_time_ns,json=ledgerTimeNs,proto3" json:"ledger_time_ns,omitempty"`
 	// The last in which the caller has led, if any.
-	Term          *Term `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
+	Term *Term `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
+	// What the host's copy of the ledger's clock read at least, when the request was made. It shows
+	// the host how long the request was on its way. Zero: not known.
+	HostsTimeNs   int64 `protobuf:"varint,20,opt,name=hosts_time_ns,json=hostsTimeNs,proto3" json:"hosts_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1389,6 +1392,13 @@ func (x *StatusRequest) GetTerm() *Term {
 		return x.Term
 	}
 	return nil
+}
+
+func (x *StatusRequest) GetHostsTimeNs() int64 {
+	if x != nil {
+		return x.HostsTimeNs
+	}
+	return 0
 }
 
 type StoppedVMs struct {
@@ -4390,11 +4400,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bLeftover\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
-	"\x06ending\x18\x03 \x01(\bR\x06ending\"\x95\x01\n" +
+	"\x06ending\x18\x03 \x01(\bR\x06ending\"\xb9\x01\n" +
 	"\rStatusRequest\x124\n" +
 	"\astopped\x18\x01 \x01(\v2\x1a.ferry.agent.v1.StoppedVMsR\astopped\x12$\n" +
 	"\x0eledger_time_ns\x18\x02 \x01(\x03R\fledgerTimeNs\x12(\n" +
-	"\x04term\x18\x03 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\"\x8b\x01\n" +
+	"\x04term\x18\x03 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\x12\"\n" +
+	"\rhosts_time_ns\x18\x14 \x01(\x03R\vhostsTimeNs\"\x8b\x01\n" +
 	"\n" +
 	"StoppedVMs\x12A\n" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +

@@ -42,7 +42,7 @@ type Report struct {
 	NoSession          bool      // with any of them, however briefly
 	HadSession         time.Time // when it was last asked, and had one
 
-	LedgerTimeNs int64 // as the host had it; zero if it had none
+	Clock Reading
 
 	RefusedRack string // which its settings name, and its record may not
 
@@ -176,7 +176,9 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	asked := time.Now()
 	call, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{Stopped: inv.stoppedOn(name), LedgerTimeNs: inv.ledgerTime(), Term: inv.Term()}))
+	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{
+		Stopped: inv.stoppedOn(name), Term: inv.Term(), HostsTimeNs: record.Report.Clock.atLeast(), LedgerTimeNs: inv.ledgerTime(),
+	}))
 	if ctx.Err() != nil {
 		return // the caller gave up, which says nothing about the host
 	}
@@ -205,7 +207,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 			TenantIn: min(fleet.Rate(status.TenantIn), record.Link), TenantOut: min(fleet.Rate(status.TenantOut), record.Link),
 		}
 		h.report.Allowances = status.Allowances
-		h.report.LedgerTimeNs = status.LedgerTimeNs
+		h.report.Clock = Reading{status.LedgerTimeNs, asked, time.Now()}
 		h.report.Unmanaged = status.Unmanaged
 		h.report.RoutesSince = status.RoutesSince
 		h.report.RoutesToOldAddress = status.RoutesToOldAddress

@@ -11,6 +11,28 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger"
 )
 
+// A Reading is one host's answer about the ledger's time. The host read its clock at some instant
+// between the question and the answer, and either may have been held up for seconds.
+type Reading struct {
+	ns              int64 // zero if the host had no time
+	asked, answered time.Time
+}
+
+// atLeast returns the least that the host's clock can read now, or zero if the host had no time.
+func (r Reading) atLeast() int64 {
+	if r.ns == 0 {
+		return 0
+	}
+	return r.ns + int64(time.Since(r.answered))
+}
+
+// ahead returns how far the host's clock is ahead of this machine's. Of the values that fit the
+// reading, it is the one nearest to the guess.
+func (r Reading) ahead(guess time.Duration) time.Duration {
+	least := time.Until(time.Unix(0, r.atLeast()))
+	return min(max(guess, least), least+r.answered.Sub(r.asked))
+}
+
 // A Testimony is what the hosts have said of the ledger's time.
 type Testimony struct {
 	Hosts  int  // how many answered, if only that they do not know it
@@ -40,9 +62,8 @@ func (inv *Inventory) AskTimeAgain(term context.Context) Testimony {
 	case 0:
 		return Testimony{}
 	case 1:
-		report := hosts[0].Report
-		ahead := time.Until(time.Unix(0, report.LedgerTimeNs).Add(time.Since(report.Asked)))
-		return Testimony{Hosts: 1, BearsOutGuess: report.LedgerTimeNs != 0 && (ahead-ledger.Ahead(term)).Abs() <= clockAgreement}
+		clock, guess := hosts[0].Report.Clock, ledger.Ahead(term)
+		return Testimony{Hosts: 1, BearsOutGuess: clock.ns != 0 && (clock.ahead(guess)-guess).Abs() <= clockAgreement}
 	}
 	return inv.askTime(term, hosts, statusTimeout)
 }
@@ -68,19 +89,19 @@ func (inv *Inventory) askTime(ctx context.Context, hosts []Host, timeout time.Du
 	rounds := (len(hosts) + clockWitnesses - 1) / clockWitnesses
 	var heard []time.Duration
 	for round := 0; round < rounds && ctx.Err() == nil; round++ {
-		answers := make(chan *agentv1.StatusResponse, clockWitnesses)
+		answers := make(chan *Reading, clockWitnesses)
 		asked := 0
 		for i := round; i < len(hosts); i += rounds { // far apart, so that they are in different racks
 			asked++
-			go func() { answers <- inv.askStatus(ctx, hosts[i].Name) }()
+			go func() { answers <- inv.readClock(ctx, hosts[i].Name) }()
 		}
 		for awaited := asked - 1; awaited >= 0; awaited-- {
 			answer := <-answers
 			if answer != nil {
 				said.Hosts++
 			}
-			if at := answer.GetLedgerTimeNs(); at != 0 {
-				heard = append(heard, time.Until(time.Unix(0, at)))
+			if answer != nil && answer.ns != 0 {
+				heard = append(heard, answer.ahead(ledger.Ahead(ctx)))
 			}
 			if said.Ahead, said.Agreed = agreedTime(heard, awaited); said.Agreed {
 				return said
@@ -90,17 +111,18 @@ func (inv *Inventory) askTime(ctx context.Context, hosts []Host, timeout time.Du
 	return said
 }
 
-// askStatus returns nil if the host does not answer.
-func (inv *Inventory) askStatus(ctx context.Context, name string) *agentv1.StatusResponse {
+// readClock returns nil if the host does not answer.
+func (inv *Inventory) readClock(ctx context.Context, name string) *Reading {
 	agent, err := inv.Agent(name)
 	if err != nil {
 		return nil
 	}
+	asked := time.Now()
 	response, err := agent.Status(ctx, connect.NewRequest(&agentv1.StatusRequest{}))
 	if err != nil {
 		return nil
 	}
-	return response.Msg
+	return &Reading{response.Msg.LedgerTimeNs, asked, time.Now()}
 }
 
 // agreedTime finds an answer on which two hosts or more agree, and which the others cannot outvote

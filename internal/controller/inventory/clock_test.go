@@ -124,3 +124,13 @@ func TestNoOneHostDecidesTheTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerThatWasHeldUpShiftsNoClock(t *testing.T) {
+	now := time.Now()
+	asked := now.Add(-10 * time.Minute)
+	for ahead, want := range map[time.Duration]time.Duration{0: 0, time.Hour: 50 * time.Minute, -time.Hour: -time.Hour} {
+		if got := (Reading{asked.Add(ahead).UnixNano(), asked, now}).ahead(0); (got - want).Abs() > time.Minute {
+			t.Errorf("a host that is %v ahead is taken to be %v ahead, want %v", ahead, got, want)
+		}
+	}
+}
