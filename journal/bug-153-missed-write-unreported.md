@@ -31,7 +31,7 @@ and a move that ends between two leaders while its source is silent. A drain who
 Agents already keep their reports, those of the last release too, so asking needs no change to them.
 
 **What stays pending for ever.** The source loses power, or its agent restarts after it has deleted the copy and before any controller has asked. A failed check
-then still shows if the source has told the destination, which it [tries for a day](bug-216-an-unmarked-damaged-vm.md).
+then still shows, since the source [tells the VM's host](bug-218-a-damaged-vm-moves-on.md).
 
 **Tests.** In `controller/jobs`: `TestAMissedWriteIsReportedAlthoughItsSourceWasAwayAtTheCommit`, `TestAJobShowsTheFailedCheckOfASourceThatWasAwayAtTheCommit` and
 `TestAMoveThatNoLeaderHasSeenEndIsPendingWhileItsSourceIsSilent`. In `cli`: `TestTheExitCodeFollowsTheMemoryCheck`.

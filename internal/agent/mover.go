@@ -31,12 +31,14 @@ func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFr
 	m.vms = localvm.NewHost(ctx, host)
 	m.sender = source.NewSender(ctx, source.Config{
 		Self: m.self, FindHost: host.Records.Host, HearRevocation: host.Records.HearRevocation,
+		ReadRecord: host.Records.Read, NotesDir: string(host.Keepers.StopNotes),
 		LearnRoute: host.Routes.Learn, FindRoute: host.Routes.Highest, Compression: host.Compression, GuestDirs: host.Keepers.GuestDirs,
 		Dial: func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
 			return stream.DialVia(ctx, dial, id, to, hello)
 		},
 	})
-	m.receiver = destination.NewReceiver(ctx, destination.Config{Self: m.self, Identity: id, VMs: m.vms, ReadRecord: host.Records.Read, HeardFrom: heardFrom, Log: host.Log})
+	m.sender.TellOfEarlierDamage(host.Log)
+	m.receiver = destination.NewReceiver(ctx, destination.Config{Self: m.self, Identity: id, VMs: m.vms, ReadRecord: host.Records.Read, MarkDamaged: m.sender.MarkDamaged, HeardFrom: heardFrom, Log: host.Log})
 	return m, m.vms.Adopt(m.adoptMove)
 }
 

@@ -1658,6 +1658,8 @@ type Attempt struct {
 	// again after the commit. If they differ, a write was missed.
 	Digest uint64 `protobuf:"fixed64,15,opt,name=digest,proto3" json:"digest,omitempty"`
 	Frozen uint64 `protobuf:"fixed64,16,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// Set if a write was missed. It names the VM's run, from its boot to its stop, on whichever hosts.
+	Lineage uint64 `protobuf:"fixed64,45,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// Of a committed attempt: as Task.memory_check.
 	MemoryCheck string `protobuf:"bytes,26,opt,name=memory_check,json=memoryCheck,proto3" json:"memory_check,omitempty"`
 	// If the job took the attempt over from a preparation: what that had sent, and for how
@@ -1822,6 +1824,13 @@ func (x *Attempt) GetDigest() uint64 {
 func (x *Attempt) GetFrozen() uint64 {
 	if x != nil {
 		return x.Frozen
+	}
+	return 0
+}
+
+func (x *Attempt) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
 	}
 	return 0
 }
@@ -2196,7 +2205,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04time\x12/\n" +
 	"\x05pause\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05pause\x12\x1a\n" +
 	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\x12(\n" +
-	"\x06behind\x18\a \x01(\v2\x10.ferry.v1.FramesR\x06behind\"\xa3\x05\n" +
+	"\x06behind\x18\a \x01(\v2\x10.ferry.v1.FramesR\x06behind\"\xbd\x05\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2217,7 +2226,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"called_off\x18\x11 \x01(\v2\x0f.ferry.v1.PauseR\tcalledOff\x12\x1a\n" +
 	"\bthrottle\x18\x0e \x01(\x01R\bthrottle\x12\x16\n" +
 	"\x06digest\x18\x0f \x01(\x06R\x06digest\x12\x16\n" +
-	"\x06frozen\x18\x10 \x01(\x06R\x06frozen\x12!\n" +
+	"\x06frozen\x18\x10 \x01(\x06R\x06frozen\x12\x18\n" +
+	"\alineage\x18- \x01(\x06R\alineage\x12!\n" +
 	"\fmemory_check\x18\x1a \x01(\tR\vmemoryCheck\x12%\n" +
 	"\x05ahead\x18\x14 \x01(\v2\x0f.ferry.v1.RoundR\x05ahead\x12(\n" +
 	"\x06frames\x18( \x01(\v2\x10.ferry.v1.FramesR\x06frames\"`\n" +

@@ -93,6 +93,9 @@ const (
 	AgentServiceRecoverProcedure = "/ferry.agent.v1.AgentService/Recover"
 	// AgentServiceReassertProcedure is the fully-qualified name of the AgentService's Reassert RPC.
 	AgentServiceReassertProcedure = "/ferry.agent.v1.AgentService/Reassert"
+	// AgentServiceMarkDamagedProcedure is the fully-qualified name of the AgentService's MarkDamaged
+	// RPC.
+	AgentServiceMarkDamagedProcedure = "/ferry.agent.v1.AgentService/MarkDamaged"
 )
 
 // AgentServiceClient is a client for the ferry.agent.v1.AgentService service.
@@ -147,6 +150,8 @@ type AgentServiceClient interface {
 	Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error)
 	// Reassert makes a running VM and its record agree, and advertises it again.
 	Reassert(context.Context, *connect.Request[ReassertRequest]) (*connect.Response[ReassertResponse], error)
+	// MarkDamaged notes that a running VM lacks a write, so that it moves no more. A move that is under way is cancelled.
+	MarkDamaged(context.Context, *connect.Request[MarkDamagedRequest]) (*connect.Response[MarkDamagedResponse], error)
 }
 
 // NewAgentServiceClient constructs a client for the ferry.agent.v1.AgentService service. By
@@ -304,6 +309,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("Reassert")),
 			connect.WithClientOptions(opts...),
 		),
+		markDamaged: connect.NewClient[MarkDamagedRequest, MarkDamagedResponse](
+			httpClient,
+			baseURL+AgentServiceMarkDamagedProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("MarkDamaged")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -333,6 +344,7 @@ type agentServiceClient struct {
 	cancel          *connect.Client[CancelRequest, CancelResponse]
 	recover         *connect.Client[RecoverRequest, RecoverResponse]
 	reassert        *connect.Client[ReassertRequest, ReassertResponse]
+	markDamaged     *connect.Client[MarkDamagedRequest, MarkDamagedResponse]
 }
 
 // Start calls ferry.agent.v1.AgentService.Start.
@@ -455,6 +467,11 @@ func (c *agentServiceClient) Reassert(ctx context.Context, req *connect.Request[
 	return c.reassert.CallUnary(ctx, req)
 }
 
+// MarkDamaged calls ferry.agent.v1.AgentService.MarkDamaged.
+func (c *agentServiceClient) MarkDamaged(ctx context.Context, req *connect.Request[MarkDamagedRequest]) (*connect.Response[MarkDamagedResponse], error) {
+	return c.markDamaged.CallUnary(ctx, req)
+}
+
 // AgentServiceHandler is an implementation of the ferry.agent.v1.AgentService service.
 type AgentServiceHandler interface {
 	// Start boots a VM that the ledger gives to this host, and advertises it.
@@ -507,6 +524,8 @@ type AgentServiceHandler interface {
 	Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error)
 	// Reassert makes a running VM and its record agree, and advertises it again.
 	Reassert(context.Context, *connect.Request[ReassertRequest]) (*connect.Response[ReassertResponse], error)
+	// MarkDamaged notes that a running VM lacks a write, so that it moves no more. A move that is under way is cancelled.
+	MarkDamaged(context.Context, *connect.Request[MarkDamagedRequest]) (*connect.Response[MarkDamagedResponse], error)
 }
 
 // NewAgentServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -660,6 +679,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("Reassert")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceMarkDamagedHandler := connect.NewUnaryHandler(
+		AgentServiceMarkDamagedProcedure,
+		svc.MarkDamaged,
+		connect.WithSchema(agentServiceMethods.ByName("MarkDamaged")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/ferry.agent.v1.AgentService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AgentServiceStartProcedure:
@@ -710,6 +735,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceRecoverHandler.ServeHTTP(w, r)
 		case AgentServiceReassertProcedure:
 			agentServiceReassertHandler.ServeHTTP(w, r)
+		case AgentServiceMarkDamagedProcedure:
+			agentServiceMarkDamagedHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -813,4 +840,8 @@ func (UnimplementedAgentServiceHandler) Recover(context.Context, *connect.Reques
 
 func (UnimplementedAgentServiceHandler) Reassert(context.Context, *connect.Request[ReassertRequest]) (*connect.Response[ReassertResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Reassert is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) MarkDamaged(context.Context, *connect.Request[MarkDamagedRequest]) (*connect.Response[MarkDamagedResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.MarkDamaged is not implemented"))
 }

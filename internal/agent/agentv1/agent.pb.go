@@ -1758,8 +1758,10 @@ type Copy struct {
 	Paused bool `protobuf:"varint,22,opt,name=paused,proto3" json:"paused,omitempty"`
 	// The domain has lost an interface that was on a tenant's network.
 	Unplugged bool `protobuf:"varint,23,opt,name=unplugged,proto3" json:"unplugged,omitempty"`
-	// The source of the move that brought the copy has found that a write was missed.
-	Damaged       bool `protobuf:"varint,24,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The source of an earlier move has found that a write was missed.
+	Damaged bool `protobuf:"varint,24,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The same for all copies of the VM from one boot. Zero until its first move.
+	Lineage       uint64 `protobuf:"varint,45,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1876,6 +1878,13 @@ func (x *Copy) GetDamaged() bool {
 		return x.Damaged
 	}
 	return false
+}
+
+func (x *Copy) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
 }
 
 // An Edition is a fleet.Edition.
@@ -4324,6 +4333,95 @@ func (x *ReassertResponse) GetSequence() uint32 {
 	return 0
 }
 
+type MarkDamagedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	// A copy of another lineage is left alone.
+	Lineage       uint64 `protobuf:"varint,2,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkDamagedRequest) Reset() {
+	*x = MarkDamagedRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkDamagedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkDamagedRequest) ProtoMessage() {}
+
+func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkDamagedRequest.ProtoReflect.Descriptor instead.
+func (*MarkDamagedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *MarkDamagedRequest) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *MarkDamagedRequest) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+type MarkDamagedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkDamagedResponse) Reset() {
+	*x = MarkDamagedResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkDamagedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkDamagedResponse) ProtoMessage() {}
+
+func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkDamagedResponse.ProtoReflect.Descriptor instead.
+func (*MarkDamagedResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
+}
+
 var File_internal_agent_agentv1_agent_proto protoreflect.FileDescriptor
 
 const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
@@ -4454,7 +4552,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\tdevicesNs\x12-\n" +
 	"\n" +
 	"warm_up_ns\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\xc5\x03\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\xe8\x03\n" +
 	"\x04Copy\x128\n" +
 	"\x02vm\x18\x01 \x01(\tB(\xbaH%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\x02vm\x12)\n" +
 	"\x04gate\x18\x02 \x01(\tB\x15\xbaH\x12r\x102\x0e^[a-z-]{1,32}$R\x04gate\x12#\n" +
@@ -4469,7 +4567,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\tsuspended\x18\x15 \x01(\bR\tsuspended\x12\x16\n" +
 	"\x06paused\x18\x16 \x01(\bR\x06paused\x12\x1c\n" +
 	"\tunplugged\x18\x17 \x01(\bR\tunplugged\x12\x18\n" +
-	"\adamaged\x18\x18 \x01(\bR\adamaged\"a\n" +
+	"\adamaged\x18\x18 \x01(\bR\adamaged\x12!\n" +
+	"\alineage\x18- \x01(\x04B\a\xbaH\x042\x02(\x00R\alineage\"a\n" +
 	"\aEdition\x12+\n" +
 	"\afounded\x18\x01 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\afounded\x12)\n" +
 	"\x06number\x18\x02 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\x06number\"\x84\x01\n" +
@@ -4667,7 +4766,11 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0fReassertRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\"7\n" +
 	"\x10ReassertResponse\x12#\n" +
-	"\bsequence\x18\x01 \x01(\rB\a\xbaH\x04*\x02(\x00R\bsequence*N\n" +
+	"\bsequence\x18\x01 \x01(\rB\a\xbaH\x04*\x02(\x00R\bsequence\">\n" +
+	"\x12MarkDamagedRequest\x12\x0e\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x18\n" +
+	"\alineage\x18\x02 \x01(\x04R\alineage\"\x15\n" +
+	"\x13MarkDamagedResponse*N\n" +
 	"\x04Mode\x12\x14\n" +
 	"\x10MODE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tMODE_COPY\x10\x01\x12\x10\n" +
@@ -4687,7 +4790,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fSTAGE_PAUSED\x10\n" +
 	"\x12\x11\n" +
 	"\rSTAGE_RESUMED\x10\v\x12\x0f\n" +
-	"\vSTAGE_ENDED\x10\f2\xee\x0e\n" +
+	"\vSTAGE_ENDED\x10\f2\xc6\x0f\n" +
 	"\fAgentService\x12D\n" +
 	"\x05Start\x12\x1c.ferry.agent.v1.StartRequest\x1a\x1d.ferry.agent.v1.StartResponse\x12A\n" +
 	"\x04Stop\x12\x1b.ferry.agent.v1.StopRequest\x1a\x1c.ferry.agent.v1.StopResponse\x12M\n" +
@@ -4712,7 +4815,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05Grant\x12\x1c.ferry.agent.v1.GrantRequest\x1a\x1d.ferry.agent.v1.GrantResponse\x12G\n" +
 	"\x06Cancel\x12\x1d.ferry.agent.v1.CancelRequest\x1a\x1e.ferry.agent.v1.CancelResponse\x12J\n" +
 	"\aRecover\x12\x1e.ferry.agent.v1.RecoverRequest\x1a\x1f.ferry.agent.v1.RecoverResponse\x12M\n" +
-	"\bReassert\x12\x1f.ferry.agent.v1.ReassertRequest\x1a .ferry.agent.v1.ReassertResponseB4Z2github.com/tallowmere/ferry/internal/agent/agentv1b\x06proto3"
+	"\bReassert\x12\x1f.ferry.agent.v1.ReassertRequest\x1a .ferry.agent.v1.ReassertResponse\x12V\n" +
+	"\vMarkDamaged\x12\".ferry.agent.v1.MarkDamagedRequest\x1a#.ferry.agent.v1.MarkDamagedResponseB4Z2github.com/tallowmere/ferry/internal/agent/agentv1b\x06proto3"
 
 var (
 	file_internal_agent_agentv1_agent_proto_rawDescOnce sync.Once
@@ -4727,7 +4831,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                       // 0: ferry.agent.v1.Mode
 	(Stage)(0),                      // 1: ferry.agent.v1.Stage
@@ -4800,14 +4904,16 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*RecoverResponse)(nil),         // 68: ferry.agent.v1.RecoverResponse
 	(*ReassertRequest)(nil),         // 69: ferry.agent.v1.ReassertRequest
 	(*ReassertResponse)(nil),        // 70: ferry.agent.v1.ReassertResponse
-	nil,                             // 71: ferry.agent.v1.StoppedVMs.DigestsEntry
-	nil,                             // 72: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                             // 73: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                             // 74: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                             // 75: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                             // 76: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                             // 77: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                             // 78: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*MarkDamagedRequest)(nil),      // 71: ferry.agent.v1.MarkDamagedRequest
+	(*MarkDamagedResponse)(nil),     // 72: ferry.agent.v1.MarkDamagedResponse
+	nil,                             // 73: ferry.agent.v1.StoppedVMs.DigestsEntry
+	nil,                             // 74: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                             // 75: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                             // 76: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                             // 77: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                             // 78: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                             // 79: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                             // 80: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	3,  // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
@@ -4818,10 +4924,10 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	21, // 5: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
 	25, // 6: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
 	3,  // 7: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
-	71, // 8: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	73, // 8: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
 	28, // 9: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	72, // 10: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	73, // 11: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	74, // 10: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	75, // 11: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
 	22, // 12: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
 	23, // 13: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
 	29, // 14: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
@@ -4832,14 +4938,14 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	41, // 19: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
 	39, // 20: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
 	37, // 21: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
-	74, // 22: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	76, // 22: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
 	50, // 23: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
 	49, // 24: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
 	50, // 25: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	75, // 26: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	76, // 27: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	77, // 28: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	78, // 29: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	77, // 26: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	78, // 27: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	79, // 28: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	80, // 29: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
 	58, // 30: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
 	59, // 31: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
 	0,  // 32: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
@@ -4874,32 +4980,34 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	65, // 61: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
 	67, // 62: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
 	69, // 63: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	4,  // 64: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	6,  // 65: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	8,  // 66: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	10, // 67: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	12, // 68: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	14, // 69: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	17, // 70: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	19, // 71: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	26, // 72: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	32, // 73: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
-	34, // 74: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
-	36, // 75: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	40, // 76: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	43, // 77: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
-	45, // 78: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
-	47, // 79: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	52, // 80: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	54, // 81: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	56, // 82: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
-	62, // 83: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	64, // 84: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	66, // 85: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	68, // 86: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	70, // 87: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	64, // [64:88] is the sub-list for method output_type
-	40, // [40:64] is the sub-list for method input_type
+	71, // 64: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
+	4,  // 65: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	6,  // 66: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	8,  // 67: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	10, // 68: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	12, // 69: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	14, // 70: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	17, // 71: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	19, // 72: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	26, // 73: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	32, // 74: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
+	34, // 75: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
+	36, // 76: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	40, // 77: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	43, // 78: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
+	45, // 79: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
+	47, // 80: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	52, // 81: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	54, // 82: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	56, // 83: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
+	62, // 84: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	64, // 85: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	66, // 86: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	68, // 87: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	70, // 88: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	72, // 89: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
+	65, // [65:90] is the sub-list for method output_type
+	40, // [40:65] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -4916,7 +5024,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   77,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,9 @@ type Config struct {
 	ReadRecord func(ctx context.Context, vm string) (handover.Record, error)
 	Log        *slog.Logger
 
+	// MarkDamaged keeps a copy that lacks a write from moving.
+	MarkDamaged func(context.Context, *localvm.Copy) error
+
 	// HeardFrom is told of each message from a source, which a host that is cut off
 	// from the store can use as a relay.
 	HeardFrom func(pki.Peer, netip.Addr)
@@ -205,6 +208,7 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 		return nil, err
 	}
 	vm.InheritBursts(offer.Bursts)
+	vm.InheritLineage(offer.Lineage)
 	if vm.Modelled() != nil {
 		receive = receiveModelled
 	}
@@ -288,16 +292,19 @@ func (r *Receiver) find(vm, id, from string) *move {
 	return nil
 }
 
-// noteMissedWrite marks the copy that a move has brought, and reports whether it did.
-func (r *Receiver) noteMissedWrite(ctx context.Context, hello stream.Hello, from string) (noted bool) {
+// noteMissedWrite marks the copy here if it descends from the caller's. It reports whether the
+// caller is done: the copy is marked, or the VM has been booted since.
+func (r *Receiver) noteMissedWrite(ctx context.Context, hello stream.Hello, from string) (done bool) {
 	vm, _ := r.config.VMs.Find(hello.VM)
 	if vm == nil {
 		return false
 	}
-	if move := vm.State().Label.Move; move.ID != hello.Move || move.From != from {
-		return false
+	// A source of the previous release sends no lineage.
+	now := vm.State()
+	if move := now.Label.Move; now.Label.IsOf(hello.Lineage) || move.ID == hello.Move && move.From == from {
+		return r.config.MarkDamaged(ctx, vm) == nil
 	}
-	return vm.Do(ctx, func() error { vm.NoteDamage(); return nil }) == nil
+	return now.Gate == fleet.Running
 }
 
 // answerWithoutCopy speaks of a move that has no staged copy here.

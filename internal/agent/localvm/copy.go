@@ -111,8 +111,12 @@ type Label struct {
 	// seeing it. That could happen again in any move, and be noticed only after the commit.
 	MissedWrite bool `json:"missed_write,omitzero"`
 
-	// Damaged means that the write was missed in the move that brought the copy, which thus lacks it.
+	// Damaged means that the write was missed in an earlier move, so the copy lacks it.
 	Damaged bool `json:"damaged,omitzero"`
+
+	// Lineage is a random number that all copies of the VM share, from its boot until it stops. It
+	// is zero until the VM's first move. Only hosts that have held a copy know it.
+	Lineage uint64 `json:"lineage,omitzero"`
 
 	// Bursts is the VM's rhythm, as last found here or on the host that the VM came from.
 	Bursts precopy.Bursts `json:"bursts,omitzero"`
@@ -157,22 +161,7 @@ func (l Label) applyTo(launched fleet.Spec) fleet.Spec {
 // withLabel returns the copy's label as a step of a handover changes it.
 func (c *Copy) withLabel(next handover.Label) Label {
 	old := c.State().Label
-	return Label{Label: next, Policy: old.Policy, Virtual: old.Virtual, Signed: old.Signed, MissedWrite: old.MissedWrite, Damaged: old.Damaged, Bursts: old.Bursts}
-}
-
-// NoteMissedWrite sets the label's MissedWrite, for as long as the copy lives. Only the
-// copy's goroutine may call it.
-func (c *Copy) NoteMissedWrite() {
-	c.update(func(s *State) { s.Label.MissedWrite = true })
-	if err := c.holder.Relabel(c.State().Label.bytes()); err != nil {
-		c.log.Error("the next agent will not know that a write to the VM was missed", "error", err)
-	}
-}
-
-// NoteDamage is NoteMissedWrite for a copy that has arrived without the write.
-func (c *Copy) NoteDamage() {
-	c.update(func(s *State) { s.Label.Damaged = true })
-	c.NoteMissedWrite()
+	return Label{Label: next, Policy: old.Policy, Virtual: old.Virtual, Signed: old.Signed, MissedWrite: old.MissedWrite, Damaged: old.Damaged, Lineage: old.Lineage, Bursts: old.Bursts}
 }
 
 // Keeper returns the keeper of a VM that Ferry has booted, and nil for any other.

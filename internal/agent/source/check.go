@@ -13,7 +13,6 @@ import (
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/reread"
-	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -181,32 +180,4 @@ func (m *Outbound) checkMemory(ctx context.Context, sent uint64) (uint64, error)
 		m.log.Error("the whole-memory check failed", "error", err)
 	}
 	return frozen, err
-}
-
-// tellOfMissedWrite has the VM's new host refuse to move it again. If that host is slow to answer,
-// the move ends, and the source goes on telling it.
-func (m *Outbound) tellOfMissedWrite() {
-	destination := &peer{host: m.host, to: m.peer.to, hello: m.peer.hello} // the move hangs up on its own
-	destination.lookedUp.Store(m.peer.lookedUp.Load())
-	telling, cancel := context.WithTimeout(m.ctx, missedWriteTimeout)
-	go func() {
-		defer cancel()
-		for rest := lastRetry; !destination.markDamaged(telling); rest = min(rest+lastRetry, missedWriteAnswerTime) {
-			if !wait.For(telling, rest) {
-				m.log.Error("the VM's new host does not know that a write was missed, and may move the VM again", "to", m.move.To)
-				return
-			}
-		}
-	}()
-	wait.For(telling, missedWriteAnswerTime)
-}
-
-// markDamaged reports whether the destination has marked the copy that the move brought.
-func (p *peer) markDamaged(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, missedWriteAnswerTime)
-	defer cancel()
-	link := p.call(ctx, stream.Ask)
-	defer link.Close()
-	link.Send(stream.Message{MissedWrite: true})
-	return (<-link.In).MissedWrite
 }

@@ -78,6 +78,7 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Outbound {
 // run is a whole move, as its source sees it.
 func (m *Outbound) run() (trace.Outcome, error) {
 	m.frames = m.vm.WatchFrames()
+	m.peer.hello.Lineage = m.vm.Lineage()
 	m.reached(trace.Event{Phase: trace.Staging})
 	if err := m.checkMovable(); err != nil {
 		return m.abort(err)

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/network/location"
@@ -28,6 +29,11 @@ type Config struct {
 	Self     string // the host's name
 	FindHost func(ctx context.Context, name string) (fleet.Host, error)
 	Dial     func(context.Context, fleet.Host, stream.Hello) (*stream.Conn, error)
+
+	ReadRecord func(ctx context.Context, vm string) (handover.Record, error)
+
+	// NotesDir must outlast a reboot of the host. See damage.go.
+	NotesDir string
 
 	// HearRevocation returns once this host knows whether another was revoked before the call.
 	HearRevocation func(ctx context.Context, host string) error

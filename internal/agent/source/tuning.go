@@ -102,10 +102,11 @@ const (
 	// destination's own wait for its guest.
 	framesTimeout = 500 * time.Millisecond
 
-	// missedWriteTimeout is how long a source tries to tell the destination that the check has failed.
-	// One try lasts up to missedWriteAnswerTime, and so does the move's wait for an answer.
-	missedWriteTimeout    = 24 * time.Hour
+	// One try to tell a host that the check has failed lasts up to missedWriteAnswerTime, and so does
+	// the move's wait for an answer. The source gives up if a store that has begun again has had no
+	// record of the VM for forgottenVMTimeout. Both are guesses.
 	missedWriteAnswerTime = 5 * time.Second
+	forgottenVMTimeout    = 24 * time.Hour
 
 	// The move is reported as in doubt reportSilentAfter after limits.Doubt. If the
 	// destination is back without its copy, only the ledger can still say that the

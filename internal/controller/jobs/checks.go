@@ -1,7 +1,10 @@
 package jobs
 
 import (
+	"context"
 	"time"
+
+	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
@@ -29,7 +32,28 @@ func (r *Runner) collectChecks() {
 				if pending := task.PendingCheck(); pending != nil {
 					r.startOnce("check "+pending.Id, func() { r.awaitCheck(task, pending) })
 				}
+				if lineage := task.DamagedLineage(); lineage != 0 {
+					r.markDamaged(task.VM.Name, lineage)
+				}
 			}
+		}
+	})
+}
+
+// markDamaged tells the host that now has a VM of a failed check, unless the copy there is marked
+// or is from a later boot. The move's source may be gone for good.
+func (r *Runner) markDamaged(name string, lineage uint64) {
+	vm, _ := r.fleet.VM(name)
+	host, _ := r.fleet.Host(vm.Host)
+	if held := host.Report.CopyOf(name); held.GetLineage() != lineage || held.GetDamaged() {
+		return
+	}
+	r.startOnce("mark "+name, func() {
+		ctx, cancel := context.WithTimeout(r.term, agentCallTimeout)
+		defer cancel()
+		if agent, err := r.fleet.Agent(vm.Host); err == nil {
+			request := &agentv1.MarkDamagedRequest{Vm: name, Lineage: lineage}
+			_, _ = agent.MarkDamaged(ctx, connect.NewRequest(request)) // the next round tries again
 		}
 	})
 }

@@ -49,6 +49,9 @@ type Hello struct {
 	// Bursts, in an Offer, is the VM's rhythm, so that its next move can go by it too.
 	Bursts precopy.Bursts `json:"bursts,omitzero"`
 
+	// Lineage is the same for all copies of a VM from one boot. Only hosts that have held one know it.
+	Lineage uint64 `json:"lineage,omitzero"`
+
 	// InUse, in an Offer, is how much memory the destination will really need for the VM.
 	InUse fleet.Bytes `json:"in_use,omitzero"`
 

@@ -52,7 +52,7 @@ type Message struct {
 	// Withdrawn means that the source has given the move up, and that no other is expected to follow.
 	Withdrawn bool `json:"withdrawn,omitzero"`
 
-	// MissedWrite means that the check after the commit has failed, or answers that the VM's new copy is marked.
+	// MissedWrite means that the check after the commit has failed, or answers that no copy is left to mark.
 	MissedWrite bool `json:"missed_write,omitzero"`
 
 	// Patient, unless nil, tells the other host what SetPatient was told.

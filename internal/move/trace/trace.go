@@ -101,6 +101,9 @@ type Report struct {
 	// memory, read again after the commit. If they differ, a write was missed.
 	Digest uint64 `json:"digest,omitzero"`
 	Frozen uint64 `json:"frozen,omitzero"`
+
+	// Lineage is set if a write was missed. Every later copy of that lineage lacks the write.
+	Lineage uint64 `json:"lineage,omitzero"`
 }
 
 // NoteCalledOff notes that the last pause was called off after so long.

@@ -52,10 +52,13 @@ func (t *Task) PendingCheck() *ferryv1.Attempt {
 	return nil
 }
 
+// DamagedLineage is the lineage of the copies that the task's move has left without a write, or zero.
+func (t *Task) DamagedLineage() uint64 { return t.lastAttempt().GetLineage() }
+
 // RecordCheck stores the result of a pending check, if the source's report of the move has one.
 func (s *State) RecordCheck(t *Task, move string, report trace.Report) {
 	if result := report.MemoryCheck(); result == ferryv1.MemoryVerified || result == ferryv1.MemoryDamaged {
-		s.endCheck(t, move, &ferryv1.Attempt{MemoryCheck: result, Digest: report.Digest, Frozen: report.Frozen})
+		s.endCheck(t, move, &ferryv1.Attempt{MemoryCheck: result, Digest: report.Digest, Frozen: report.Frozen, Lineage: report.Lineage})
 	}
 }
 
