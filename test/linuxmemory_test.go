@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/network/guesttap/guesttaptest"
@@ -92,7 +93,8 @@ func awaitWrites(t *testing.T, vm *keeper.Copy, want fleet.Bytes) {
 
 type unbuffered struct{ net.Conn }
 
-func (unbuffered) Flush() error { return nil }
+func (unbuffered) Flush() error          { return nil }
+func (unbuffered) Format() format.Format { return format.Known }
 
 // copyAndPause leaves the destination ready to resume. It returns the rate at
 // which the guest wrote meanwhile, and the size of the last pass.
@@ -102,7 +104,7 @@ func copyAndPause(t *testing.T, source, destination *keeper.Copy) (rate fleet.Ra
 	defer tracker.Close()
 	must.Do(t, destination.Memory().Clear())
 	keys := keyed.NewKeys()
-	receiver := pages.NewReceiver(destination.Memory(), keys, pages.MaxChannels)
+	receiver := pages.NewReceiver(pages.NewMemorySink(destination.Memory()), keys, pages.MaxChannels)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must.Do(t, err)
 	defer listener.Close()

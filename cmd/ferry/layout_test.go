@@ -28,6 +28,7 @@ var pure = []string{
 	"internal/fleet",
 	"internal/move/allowance",
 	"internal/move/control",
+	"internal/move/format",
 	"internal/move/handover",
 	"internal/move/precopy",
 	"internal/move/refresh",

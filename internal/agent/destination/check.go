@@ -60,6 +60,7 @@ type stagedVM interface {
 // A checker is a transfer of Ferry's own engine. It makes sure that a copy is whole before it may run.
 type checker struct {
 	pages         *pages.Receiver
+	sink          *pages.MemorySink
 	vm            stagedVM
 	devicesLoaded bool
 	sendsAgain    bool // the source can replace the pages that undo returns
@@ -92,13 +93,14 @@ func (c *checker) undo(ctx context.Context) (rewritten []uint32, err error) {
 		if err := c.vm.UnloadDevices(); err != nil {
 			return nil, err
 		}
-		if rewritten, err = c.pages.FindRewritten(ctx, c.vm.Memory()); err != nil {
+		c.sink.Remap(c.vm.Memory())
+		if rewritten, err = c.pages.FindRewritten(ctx); err != nil {
 			return nil, err
 		}
 		if len(rewritten) > 0 && !c.sendsAgain {
 			return nil, errors.New("the hypervisor changed the VM's memory as it loaded the device state, and the source's agent is too old to send those pages again")
 		}
 	}
-	c.pages.Unseal(c.vm.Memory())
+	c.pages.Unseal()
 	return rewritten, nil
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/stream"
@@ -34,7 +35,8 @@ func (s scribbler) LoadDevices([]byte) error {
 
 type unbuffered struct{ io.ReadWriter }
 
-func (unbuffered) Flush() error { return nil }
+func (unbuffered) Flush() error          { return nil }
+func (unbuffered) Format() format.Format { return format.Known }
 
 // afterOnePass returns the checker of an empty copy, and what an honest source says of its pause.
 func afterOnePass(t *testing.T, writes []byte) (*checker, stream.Message) {
@@ -43,7 +45,8 @@ func afterOnePass(t *testing.T, writes []byte) (*checker, stream.Message) {
 	region := memory.Region{File: file, Pid: os.Getpid(), Size: fleet.MiB}
 	must.Do(t, file.Truncate(int64(region.Size)))
 	keys := keyed.NewKeys()
-	receiver := pages.NewReceiver(region, keys, 1)
+	sink := pages.NewMemorySink(region)
+	receiver := pages.NewReceiver(sink, keys, 1)
 	near, far := net.Pipe()
 	t.Cleanup(func() { near.Close() })
 	go receiver.Serve(unbuffered{far})
@@ -52,7 +55,7 @@ func afterOnePass(t *testing.T, writes []byte) (*checker, stream.Message) {
 	sender := pages.NewSender(memory.Region{}, nil, keys, []pages.Conn{unbuffered{near}})
 	must.Do(t, sender.Last(t.Context()))
 	must.Do(t, sender.WaitAcked(0))
-	return &checker{pages: receiver, vm: scribbler{region, writes}}, stream.Message{Passes: 1, Digest: sender.Digest(), Devices: []byte("state")}
+	return &checker{pages: receiver, sink: sink, vm: scribbler{region, writes}}, stream.Message{Passes: 1, Digest: sender.Digest(), Devices: []byte("state")}
 }
 
 func TestACopyPassesOnlyWithTheSourcesDigest(t *testing.T) {

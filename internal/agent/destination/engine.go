@@ -40,18 +40,14 @@ type transfer interface {
 // receivePages begins the destination's half of Ferry's own engine.
 func receivePages(vm *localvm.Copy, reused bool, offer stream.Hello) (transfer, error) {
 	region := vm.Keeper().Memory()
-	empty := func() transfer {
-		return &checker{pages: pages.NewReceiver(region, offer.Keys, offer.Channels), vm: vm.Keeper(), sendsAgain: offer.SendsAgain}
-	}
+	c := &checker{sink: pages.NewMemorySink(region), vm: vm.Keeper(), sendsAgain: offer.SendsAgain}
 	if !reused {
-		return empty(), region.Clear()
+		c.pages = pages.NewReceiver(c.sink, offer.Keys, offer.Channels)
+		return c, region.Clear()
 	}
-	received, err := pages.ReuseReceiver(region, offer.Keys, offer.Channels)
-	if err != nil {
-		return empty(), err
-	}
+	c.pages = pages.ReuseReceiver(c.sink, offer.Keys, offer.Channels)
 	go func() { _ = region.MapAllocated() }() // or the guest maps each page as it first touches it
-	return &checker{pages: received, vm: vm.Keeper(), sendsAgain: offer.SendsAgain}, nil
+	return c, c.sink.Reuse()
 }
 
 func (c *checker) serve(conn *stream.Conn) error {

@@ -129,7 +129,7 @@ func (r *Receiver) serveConn(socket net.Conn) {
 			giveSlotBack()
 			conn.ExpectDevices()
 			defer m.sourceHungUp()
-			link.Send(stream.Message{Ready: true, Reused: m.reused, CountsFrames: true, SparesCores: new(stream.SparesCores())})
+			link.Send(stream.Message{Ready: true, Format: hello.Format, Reused: m.reused, CountsFrames: true, SparesCores: new(stream.SparesCores())})
 		}
 	}
 	for message := range link.In {

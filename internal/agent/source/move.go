@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/allowance"
 	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/limits"
@@ -70,6 +71,7 @@ func (s *Sender) newMove(vm *localvm.Copy, order Order) *Outbound {
 		m.engine = modelledEngine
 	}
 	hello := stream.Hello{VM: m.spec.Name, Move: order.ID, Keys: keyed.NewKeys(), Bursts: grant.Profile.Bursts, InUse: vm.InUse(grant.Profile.NonZero), SendsAgain: true}
+	hello.Format = format.Known
 	m.peer = &peer{host: s.config, to: fleet.Host{Name: order.To}, hello: hello}
 	m.progress.now = Progress{Grant: grant, goal: grant.Profile.NonZero}
 	return m

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/move/stream"
@@ -26,7 +27,8 @@ type peer struct {
 
 	lookedUp atomic.Pointer[fleet.Host] // see lookUp
 
-	reused bool // the destination's copy holds what an earlier move had sent
+	format format.Format // that both hosts know
+	reused bool          // the destination's copy holds what an earlier move had sent
 
 	countsFramesOn *stream.Link // nil unless the destination has promised the figures of its port
 	triesChannels  bool         // either host has cores to keep the channels off
@@ -76,7 +78,7 @@ func (p *peer) awaitStaged(ctx context.Context) error {
 	select {
 	case answer, ok := <-p.link.In:
 		if ok && answer.Ready {
-			p.reused = answer.Reused
+			p.reused, p.format = answer.Reused, p.hello.Format.Common(answer.Format)
 			p.triesChannels = answer.SparesCores != nil && (*answer.SparesCores || stream.SparesCores())
 			if answer.CountsFrames {
 				p.countsFramesOn = p.link
@@ -112,7 +114,7 @@ func (p *peer) dialPageConns(ctx context.Context) ([]*stream.Conn, error) {
 
 // dialPageConn prefers a connection whose packets arrive on no guest's core, on either host.
 func (p *peer) dialPageConn(ctx context.Context) (*stream.Conn, error) {
-	hello := stream.Hello{Purpose: stream.Channel, VM: p.hello.VM, Move: p.hello.Move}
+	hello := stream.Hello{Purpose: stream.Channel, VM: p.hello.VM, Move: p.hello.Move, Format: p.format}
 	for trials := 0; ; trials++ {
 		hello.OnTrial = p.triesChannels && trials < maxChannelTrials
 		if conn, err := p.host.Dial(ctx, p.to, hello); !errors.Is(err, stream.ErrOnGuestsCore) {

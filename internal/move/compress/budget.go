@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
@@ -49,6 +50,7 @@ func (b *Budget) Spent() time.Duration {
 type Link struct {
 	Rate     fleet.Rate // zero if it has no limit
 	Channels int
+	Format   format.Format // a codec that is not in the empty format may be used only if this names it
 }
 
 func (b *Budget) choose(link Link, length int) precopy.Codec {

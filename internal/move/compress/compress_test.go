@@ -44,10 +44,10 @@ func TestFramesOfEveryCodecFollowEachOther(t *testing.T) {
 		want     precopy.Codec
 	}{
 		{"the link is short", NewBudget(1), slowLink, records(MaxFrame), precopy.Zstd},
-		{"the threads are short", NewBudget(1), Link{10 * fleet.Gbit, 4}, records(MaxFrame), precopy.S2},
+		{"the threads are short", NewBudget(1), Link{Rate: 10 * fleet.Gbit, Channels: 4}, records(MaxFrame), precopy.S2},
 		{"the operator allows no core", NewBudget(0), slowLink, records(MaxFrame), precopy.Uncompressed},
 		{"the frame would grow", NewBudget(1), slowLink, random, precopy.Uncompressed},
-		{"the frame is on its way at once", NewBudget(1), Link{fleet.Gbit, 4}, records(4096), precopy.Uncompressed},
+		{"the frame is on its way at once", NewBudget(1), Link{Rate: fleet.Gbit, Channels: 4}, records(4096), precopy.Uncompressed},
 	}
 	var stream, all []byte
 	for _, test := range tests {
@@ -80,7 +80,7 @@ func TestCompressingKeepsToItsCores(t *testing.T) {
 // Whatever a hostile source sends, no frame grows past its buffer.
 func FuzzReader(f *testing.F) {
 	f.Add(pack(NewBudget(1), slowLink, records(5000)))
-	f.Add(pack(NewBudget(1), Link{10 * fleet.Gbit, 4}, make([]byte, MaxFrame)))
+	f.Add(pack(NewBudget(1), Link{Rate: 10 * fleet.Gbit, Channels: 4}, make([]byte, MaxFrame)))
 	for _, codec := range []precopy.Codec{precopy.S2, precopy.Zstd} {
 		bomb := encode(codec, new(buffer), make([]byte, 64*MaxFrame))
 		f.Add(append(header(codec, len(bomb)), bomb...))

@@ -25,7 +25,7 @@ func BenchmarkFirstPass(b *testing.B) {
 				spec := standin(size, fleet.Workload{})
 				from, to := launch(b, spec, false), launch(b, spec, true)
 				tracker := must.Get(memory.Track(from.Memory()))
-				sender := NewSender(from.Memory(), tracker, testKeys, dialOverTLS(b, NewReceiver(to.Memory(), testKeys, channels), channels))
+				sender := NewSender(from.Memory(), tracker, testKeys, dialOverTLS(b, NewReceiver(NewMemorySink(to.Memory()), testKeys, channels), channels))
 
 				cpuBefore, began := cpuTime(), time.Now()
 				must.Do(b, sender.Cold(b.Context(), func() {}))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/compress"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -74,6 +75,7 @@ type feed struct {
 
 func (f *feed) Write(p []byte) (int, error) { return len(p), nil }
 func (f *feed) Flush() error                { return nil }
+func (f *feed) Format() format.Format       { return nil }
 
 func (f *feed) Read(p []byte) (int, error) {
 	for open := true; open; f.current, open = <-f.next {
@@ -85,7 +87,7 @@ func (f *feed) Read(p []byte) (int, error) {
 }
 
 func newFeeder(region memory.Region) *feeder {
-	f := &feeder{receiver: NewReceiver(region, testKeys, usualChannels), pages: region.Pages()}
+	f := &feeder{receiver: NewReceiver(NewMemorySink(region), testKeys, usualChannels), pages: region.Pages()}
 	for range usualChannels {
 		conn := &feed{next: make(chan io.Reader), current: bytes.NewReader(nil)}
 		f.feeds = append(f.feeds, conn)
@@ -109,7 +111,7 @@ func (f *feeder) pass(share float64) (cpu, clock time.Duration) {
 	var streams []io.Reader
 	for number := range f.feeds {
 		var chosen []uint32
-		for stripe := range stripes(f.pages, number, len(f.feeds)) {
+		for stripe := range stripes(memory.Span{End: f.pages}, scannedStripe(f.pages), number, len(f.feeds)) {
 			for index := stripe.First; index < stripe.End; index++ {
 				if rand.Float64() < share {
 					chosen = append(chosen, uint32(index))

@@ -1,17 +1,11 @@
 package pages
 
 import (
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/move/keyed"
-	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -31,27 +25,10 @@ func (s *Sender) Compare(span memory.Span) error {
 	if err := s.WaitAcked(0); err != nil {
 		return err
 	}
-	var sent uint64
-	var changed []int
-	err := hashPages(s.keys.Check.Hasher(), s.region.ReadCopies, span, func(index int, hash uint64) {
-		if sent += s.digest.hashes[index]; hash != s.digest.hashes[index] {
-			changed = append(changed, index)
-		}
-	})
-	if err == nil {
-		err = s.checkTracked(span, changed)
-	}
-	if err != nil {
+	if err := s.checkPiece(s.channels[0].check, s.source, span, false); err != nil {
 		return err
 	}
-	var held [8]byte
-	if err := s.channels[0].ask(sumRequest, []uint32{uint32(span.First), uint32(span.End)}, held[:]); err != nil {
-		return err
-	}
-	if binary.BigEndian.Uint64(held[:]) != sent {
-		return fmt.Errorf("%w: one of its pages %d to %d no longer holds what was sent", ErrNotIdentical, span.First, span.End-1)
-	}
-	return nil
+	return s.channels[0].checkSink(span)
 }
 
 // CheckTracking reads the source's whole memory while the VM runs. Every page that is not known to be
@@ -66,83 +43,46 @@ func (s *Sender) CheckTracking(ctx context.Context) error {
 // CheckPaused is CheckTracking after the last pass, when it leaves no write unseen. The VM waits for it.
 func (s *Sender) CheckPaused(ctx context.Context) error { return s.checkTracking(ctx, true) }
 
-// MapMemory maps the VM's allocated pages into this process, until Close. CheckTracking and
+// MapMemory maps a memory.Region's allocated pages into this process, until Close. CheckTracking and
 // CheckPaused are two to four times as fast afterwards. It must not be called during either.
 func (s *Sender) MapMemory(ctx context.Context) (err error) {
-	if s.mapped != nil {
+	region, isRegion := s.source.(memory.Region)
+	if s.mapped != nil || !isRegion {
 		return nil
 	}
-	if s.mapped, err = s.region.NewReader(); err != nil {
+	if s.mapped, err = region.NewReader(); err != nil {
 		return err
 	}
-	return sweep(ctx, s.region, s.keys.Check, len(s.channels), false, func(_ *keyed.Hasher, piece memory.Span) error {
+	return sweep(ctx, []memory.Span{s.whole}, s.keys.Check, len(s.channels), false, func(_ *keyed.Hasher, piece memory.Span) error {
 		return s.mapped.Populate(piece)
 	})
 }
 
 func (s *Sender) checkTracking(ctx context.Context, paused bool) error {
-	read := s.region.ReadCopies
+	from := s.source
 	if s.mapped != nil {
-		read = s.mapped.Read
+		from = s.mapped
 	}
-	return sweep(ctx, s.region, s.keys.Check, len(s.channels), paused, func(check *keyed.Hasher, piece memory.Span) error {
-		return s.checkPiece(check, read, piece, paused)
+	return sweep(ctx, []memory.Span{s.whole}, s.keys.Check, len(s.channels), paused, func(check *keyed.Hasher, piece memory.Span) error {
+		return s.checkPiece(check, from, piece, paused)
 	})
 }
 
-// sweep deals the pieces of a whole memory to some threads, each with a hasher of its own. They have
-// ordinary priority, unless a paused VM waits for them.
-func sweep(ctx context.Context, region memory.Region, key keyed.Key, threads int, paused bool, do func(*keyed.Hasher, memory.Span) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	var dealt atomic.Int64 // pages; a thread that gets no core then holds up no more than one piece
-	for range threads {
-		group.Go(func() error {
-			var bulk priority.Bulk
-			if !paused {
-				bulk.Begin()
-			}
-			defer bulk.End()
-			for check := key.Hasher(); ; {
-				first := int(dealt.Add(trackingCheckPages)) - trackingCheckPages
-				if first >= region.Pages() {
-					return nil
-				}
-				piece := memory.Span{First: first, End: min(first+trackingCheckPages, region.Pages())}
-				if err := cmp.Or(context.Cause(ctx), do(check, piece)); err != nil {
-					return err
-				}
-			}
-		})
-	}
-	return group.Wait()
-}
-
-func (s *Sender) checkPiece(check *keyed.Hasher, read memory.ReadFunc, piece memory.Span, paused bool) error {
-	var changed []int
-	err := read(piece, func(run memory.Span, contents memory.View) {
-		for i, sent := range s.digest.hashes[run.First:run.End] {
-			var hash uint64
-			if contents != nil {
-				hash = hashPage(check, uint32(run.First+i), contents.Page(i))
-			}
-			if hash != sent {
-				changed = append(changed, run.First+i)
-			}
-		}
-	})
+func (s *Sender) checkPiece(check *keyed.Hasher, from Source, piece memory.Span, paused bool) error {
+	changed, err := s.digest.changed(check, from, piece, nil)
 	if err != nil {
 		return err
 	}
 	if err := s.checkTracked(piece, changed); err != nil || !paused || len(changed) == 0 {
 		return err
 	}
-	return fmt.Errorf("%w, in page %d", ErrWrittenInPause, changed[0])
+	return fmt.Errorf("%w, in page %d", ErrWrittenInPause, changed[0].First)
 }
 
 // checkTracked makes sure that pages which were seen to have changed are known to be
 // dirty. The kernel marks a page as written before the write lands, so a scan that
 // follows the reading cannot come too early.
-func (s *Sender) checkTracked(span memory.Span, changed []int) error {
+func (s *Sender) checkTracked(span memory.Span, changed []memory.Span) error {
 	if len(changed) == 0 {
 		return nil
 	}
@@ -152,7 +92,7 @@ func (s *Sender) checkTracked(span memory.Span, changed []int) error {
 	if err != nil {
 		return err
 	}
-	for _, index := range changed {
+	for index := range memory.PagesOf(changed) {
 		for len(written) > 0 && written[0].End <= index {
 			written = written[1:]
 		}
@@ -161,27 +101,4 @@ func (s *Sender) checkTracked(span memory.Span, changed []int) error {
 		}
 	}
 	return nil
-}
-
-// hashPages reads a span, and passes on the hash of each page.
-func hashPages(check *keyed.Hasher, read memory.ReadFunc, span memory.Span, each func(index int, hash uint64)) error {
-	return read(span, pageByPage(func(index int, data []byte) { each(index, hashPage(check, uint32(index), data)) }))
-}
-
-// readPages passes on a copy of each page of a span, which is valid during the call.
-func readPages(region memory.Region, span memory.Span, each func(index int, data []byte)) error {
-	return region.ReadCopies(span, pageByPage(each))
-}
-
-// pageByPage makes a callback for a memory.ReadFunc. each must not change the data.
-func pageByPage(each func(index int, data []byte)) func(memory.Span, memory.View) {
-	return func(run memory.Span, contents memory.View) {
-		for i := range run.Len() {
-			if contents == nil {
-				each(run.First+i, zeros[:])
-			} else {
-				each(run.First+i, contents.Page(i))
-			}
-		}
-	}
 }

@@ -44,7 +44,7 @@ func TestTheWholeCheckFindsAMissedWriteInAnyPageAndFillsNoHole(t *testing.T) {
 				defer p.sender.Close()
 			}
 			must.Do(t, p.sender.CheckPaused(t.Context()))
-			if must.Get(Digest(t.Context(), region, testKeys.Check, 3)) != p.sender.Digest() {
+			if must.Get(DigestRegion(t.Context(), region, testKeys.Check, 3)) != p.sender.Digest() {
 				t.Error("the memory does not have the digest of what was sent")
 			}
 			if now := must.Get(region.Allocated()); now != allocated {

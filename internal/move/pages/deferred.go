@@ -2,8 +2,8 @@ package pages
 
 import (
 	"context"
+	"errors"
 	"iter"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 
@@ -21,62 +21,7 @@ type deferredPages struct {
 	// protecting is held from protecting a page until the page is in the set.
 	protecting sync.Mutex
 
-	words []atomic.Uint64
-	count atomic.Int64
-}
-
-func newDeferredPages(pages int) *deferredPages {
-	return &deferredPages{words: make([]atomic.Uint64, (pages+63)/64)}
-}
-
-func (d *deferredPages) has(index int) bool { return d.words[index/64].Load()>>(index%64)&1 == 1 }
-
-func (d *deferredPages) add(runs []memory.Span) {
-	var added int64
-	for index := range memory.PagesOf(runs) {
-		if bit := uint64(1) << (index % 64); d.words[index/64].Or(bit)&bit == 0 {
-			added++
-		}
-	}
-	d.count.Add(added)
-}
-
-func (d *deferredPages) remove(index int) {
-	if bit := uint64(1) << (index % 64); d.words[index/64].And(^bit)&bit != 0 {
-		d.count.Add(-1)
-	}
-}
-
-// within yields the deferred pages of a span in order. They may be removed meanwhile.
-func (d *deferredPages) within(span memory.Span) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for first := span.First &^ 63; first < span.End; first += 64 {
-			for word := d.words[first/64].Load(); word != 0; word &= word - 1 {
-				index := first + bits.TrailingZeros64(word)
-				if span.First <= index && index < span.End && !yield(index) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// take removes a span's deferred pages, and returns them merged with its written ones.
-func (d *deferredPages) take(span memory.Span, written []memory.Span) []memory.Span {
-	if d.count.Load() == 0 {
-		return written
-	}
-	d.add(written)
-	runs := written[:0]
-	for index := range d.within(span) {
-		d.remove(index)
-		if n := len(runs); n > 0 && runs[n-1].End == index {
-			runs[n-1].End++
-		} else {
-			runs = append(runs, memory.Span{First: index, End: index + 1})
-		}
-	}
-	return runs
+	*pageSet
 }
 
 // Defer protects a span's written pages again without sending them, and appends them
@@ -90,18 +35,18 @@ func (s *Sender) Defer(span memory.Span, runs []memory.Span) ([]memory.Span, err
 func (s *Sender) harvestDeferred(span memory.Span, runs []memory.Span) ([]memory.Span, error) {
 	before := len(runs)
 	runs, err := s.tracker.Harvest(span, runs)
-	s.deferred.add(runs[before:])
+	s.deferred.add(runs[before:]...)
 	return runs, err
 }
 
 // Deferred yields the pages that have been deferred and not yet sent.
-func (s *Sender) Deferred() iter.Seq[int] { return s.deferred.within(s.region.Whole()) }
+func (s *Sender) Deferred() iter.Seq[int] { return s.deferred.within(s.whole) }
 
 // protectAll starts tracking, before anything has been sent.
 func (s *Sender) protectAll() error {
 	s.deferred.protecting.Lock()
 	defer s.deferred.protecting.Unlock()
-	s.deferred.take(s.region.Whole(), nil) // what a profile has deferred, the first pass sends anyway
+	s.deferred.take(s.whole, nil) // what a profile has deferred, the first pass sends anyway
 	return s.eachChannel(func(c *channelSender) error { return c.eachStripe(s.tracker.Protect) })
 }
 
@@ -110,7 +55,11 @@ func (s *Sender) protectAll() error {
 func (s *Sender) Profile() (precopy.Profile, error) {
 	s.deferred.protecting.Lock()
 	defer s.deferred.protecting.Unlock()
-	return Profile(s.region, deferringTracker{s})
+	region, isRegion := s.source.(memory.Region)
+	if !isRegion {
+		return precopy.Profile{}, errors.New("only a VM's own memory can be profiled")
+	}
+	return Profile(region, deferringTracker{s})
 }
 
 type deferringTracker struct{ sender *Sender }
@@ -128,7 +77,7 @@ func (t deferringTracker) Written(span memory.Span, runs []memory.Span) ([]memor
 // been written since, unless the VM writes it again before its turn.
 func (s *Sender) CatchUp(ctx context.Context) error {
 	var runs []memory.Span
-	for piece := range s.region.Whole().Pieces(scanPiece) {
+	for piece := range s.whole.Pieces(scanPiece) {
 		var err error
 		if runs, err = s.Defer(piece, runs[:0]); err != nil {
 			return err
@@ -151,6 +100,7 @@ func (s *Sender) Resend(ctx context.Context, chosen func(page int) bool) (pages 
 	var resent atomic.Int64
 	s.passes++
 	err = s.eachChannelInBulk(func(c *channelSender) error {
+		c.skip = skipZeros
 		c.wait = func(n int) error {
 			_ = s.pace.Wait(ctx, n) // a batch that has been gathered must be sent, even after ctx has ended
 			return nil
@@ -177,7 +127,7 @@ func (s *Sender) Resend(ctx context.Context, chosen func(page int) bool) (pages 
 func (c *channelSender) quietGroups(ctx context.Context, chosen func(page int) bool) iter.Seq2[[]uint32, error] {
 	return func(yield func([]uint32, error) bool) {
 		var group []uint32
-		for stripe := range stripes(c.region.Pages(), c.number, len(c.channels)) {
+		for stripe := range c.stripesOf(c.whole) {
 			var written []memory.Span
 			scanned := false
 			for index := range c.deferred.within(stripe) {
@@ -216,7 +166,7 @@ func (c *channelSender) quietGroups(ctx context.Context, chosen func(page int) b
 func (s *Sender) Left() (left fleet.Bytes, err error) {
 	var dirty sample
 	var runs []memory.Span
-	for piece := range s.region.Whole().Pieces(scanPiece) {
+	for piece := range s.whole.Pieces(scanPiece) {
 		if runs, err = s.tracker.Written(piece, runs[:0]); err != nil {
 			return 0, err
 		}

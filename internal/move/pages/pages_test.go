@@ -18,6 +18,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/compress"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
@@ -70,7 +71,8 @@ func givenUp(vm *keeper.Copy, wire int) fleet.Bytes {
 
 type plain struct{ io.ReadWriter }
 
-func (plain) Flush() error { return nil }
+func (plain) Flush() error          { return nil }
+func (plain) Format() format.Format { return format.Known }
 
 // A pair is a running VM and a staged copy, joined by channels.
 type pair struct {
@@ -82,7 +84,7 @@ type pair struct {
 
 func join(t *testing.T, spec fleet.Spec) *pair {
 	p := &pair{from: launch(t, spec, false), to: launch(t, spec, true)}
-	p.connect(t, NewReceiver(p.to.Memory(), testKeys, usualChannels), testKeys)
+	p.connect(t, NewReceiver(NewMemorySink(p.to.Memory()), testKeys, usualChannels), testKeys)
 	return p
 }
 
@@ -91,10 +93,16 @@ func (p *pair) connect(t *testing.T, receiver *Receiver, keys keyed.Keys) {
 	p.tracker = must.Get(memory.Track(p.from.Memory()))
 	t.Cleanup(p.tracker.Close)
 	p.receiver = receiver
+	p.sender = NewSender(p.from.Memory(), p.tracker, keys, dial(t, receiver, usualChannels))
+	p.sender.Compress(compress.NewBudget(1))
+	p.sender.Limit(2 * fleet.Gbit)
+}
+
+// dial opens channels to a receiver over loopback.
+func dial(t testing.TB, receiver *Receiver, count int) (channels []Conn) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
-	var channels []Conn
-	for range usualChannels {
+	for range count {
 		near, far := must.Get(net.Dial("tcp", listener.Addr().String())), must.Get(listener.Accept())
 		t.Cleanup(func() { near.Close(); far.Close() })
 		go func() {
@@ -103,9 +111,7 @@ func (p *pair) connect(t *testing.T, receiver *Receiver, keys keyed.Keys) {
 		}()
 		channels = append(channels, plain{near})
 	}
-	p.sender = NewSender(p.from.Memory(), p.tracker, keys, channels)
-	p.sender.Compress(compress.NewBudget(1))
-	p.sender.Limit(2 * fleet.Gbit)
+	return channels
 }
 
 // move copies the VM, and leaves both copies stopped. It calls paused before the
@@ -250,7 +256,7 @@ func serve(r *Receiver, stream []byte) error {
 
 func TestASealedCopyTakesNoMorePages(t *testing.T) {
 	region := launch(t, standin(4*fleet.MiB, fleet.Workload{}), true).Memory()
-	r := NewReceiver(region, testKeys, 1)
+	r := NewReceiver(NewMemorySink(region), testKeys, 1)
 	near, far := net.Pipe()
 	served := make(chan error)
 	go func() { served <- r.Serve(plain{far}) }()
@@ -276,15 +282,16 @@ func FuzzReceiver(f *testing.F) {
 	f.Add(append(batchOf(7), 0, 0, 0, 1, 0, 0, 0, 7, 0, byte(patched), 0, 2, 0, 0))
 	f.Add(append(batchOf(7), requestOf(blockHashesRequest, 7, 8, 1024)...))
 	f.Add(append(requestOf(sumRequest, 0, 1024), requestOf(sumRequest, 9, 3)...))
+	f.Add(append(batchOf(7), requestOf(checkHashesRequest, 0, 1024)...))
 	region := launch(f, standin(4*fleet.MiB, fleet.Workload{}), true).Memory()
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		must.Do(t, region.Clear())
-		r := NewReceiver(region, testKeys, 1)
+		r := NewReceiver(NewMemorySink(region), testKeys, 1)
 		if serve(r, stream) == nil {
 			t.Error("the channel ended without an error")
 		}
-		if whole := must.Get(Digest(t.Context(), region, testKeys.Check, usualChannels)); whole != r.memory.digest.value() {
-			t.Errorf("the memory has digest %x, and the receiver says %x", whole, r.memory.digest.value())
+		if whole := must.Get(Digest(t.Context(), region, testKeys.Check, usualChannels)); whole != r.staged.digest.value() {
+			t.Errorf("the memory has digest %x, and the receiver says %x", whole, r.staged.digest.value())
 		}
 	})
 }

@@ -155,16 +155,17 @@ func (c *channelSender) sizeAsPatches(pages []uint32) (size fleet.Bytes, err err
 	if err != nil {
 		return 0, err
 	}
-	data := make([]byte, page)
 	for i, index := range pages {
 		if held[i] == nil {
 			size += page
 			continue
 		}
-		if err := c.region.Read(int(index), data); err != nil {
+		err := readPages(c.source, onePage(int(index)), func(_ int, data []byte) {
+			size += fleet.Bytes(min(patchSize(changedBlocks(c.blocks, index, data, held[i])), page))
+		})
+		if err != nil {
 			return 0, err
 		}
-		size += fleet.Bytes(min(patchSize(changedBlocks(c.blocks, index, data, held[i])), page))
 	}
 	return size, nil
 }

@@ -8,20 +8,16 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/system/priority"
-	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// A Receiver fills the memory of a staged copy, which must start as all holes.
+// A Receiver fills a Sink.
 type Receiver struct {
-	memory *stagedMemory
-
-	unmapping sync.Mutex
+	staged *stagedCopy
 
 	mu       sync.Mutex
 	changed  *sync.Cond
@@ -30,9 +26,9 @@ type Receiver struct {
 	err      error
 }
 
-// NewReceiver returns a receiver for so many channels.
-func NewReceiver(region memory.Region, keys keyed.Keys, channels int) *Receiver {
-	r := &Receiver{memory: newStagedMemory(region, keys), channels: channels}
+// NewReceiver returns a receiver for so many channels. The sink must hold only zeros.
+func NewReceiver(sink Sink, keys keyed.Keys, channels int) *Receiver {
+	r := &Receiver{staged: newStagedCopy(sink, keys), channels: channels}
 	r.changed = sync.NewCond(&r.mu)
 	return r
 }
@@ -66,20 +62,19 @@ func (r *Receiver) Fail(err error) {
 }
 
 // Seal waits until so many passes have arrived on every channel, accepts no more,
-// and returns the digest of the memory that the VM will run on.
+// and returns the digest of the sink.
 func (r *Receiver) Seal(passes int) (uint64, error) {
 	if err := r.await(passes); err != nil {
 		return 0, err
 	}
-	return r.memory.seal()
+	return r.staged.seal()
 }
 
-// Unseal accepts pages again after a Seal, for a copy that has not run. The region is
-// the same memory, which another process may map by now.
-func (r *Receiver) Unseal(region memory.Region) { r.memory.unseal(region) }
+// Unseal accepts pages again after a Seal, for a copy that has not run.
+func (r *Receiver) Unseal() { r.staged.unseal() }
 
 // Digest is the digest of the pages that have been stored.
-func (r *Receiver) Digest() uint64 { return r.memory.digest.value() }
+func (r *Receiver) Digest() uint64 { return r.staged.digest.value() }
 
 func (r *Receiver) await(passes int) error {
 	r.mu.Lock()
@@ -109,37 +104,37 @@ func (r *Receiver) endPass(channel int) (last bool) {
 }
 
 func (r *Receiver) serve(conn Conn, channel int) error {
-	view, err := r.memory.region.Map()
+	store, err := r.staged.sink.Open()
 	if err != nil {
 		return err
 	}
-	defer r.unmapLater(view)
+	defer store.Close()
 	b := batch{buf: make([]byte, maxBatch*page)}
 	batches := compress.NewReader(conn)
-	check := r.memory.keys.Check.Hasher()
+	check := r.staged.keys.Check.Hasher()
 	var bulk priority.Bulk
 	defer bulk.End()
 	for {
-		if err := b.read(batches, view); err != nil {
+		if err := b.read(batches, store, r.staged.sink.Pages()); err != nil {
 			return &PeerError{err}
 		}
 		if b.request != 0 {
 			bulk.Begin() // as the source has: no pause asks for hashes
-			if err := r.answer(conn, batches, b.request, view); err != nil {
+			if err := r.answer(conn, batches, b.request, store); err != nil {
 				return err
 			}
 			continue
 		}
 		if len(b.index) > 0 {
-			if err := r.memory.store(&b, view, check); err != nil {
+			if err := r.staged.store(&b, store, check); err != nil {
 				return err
 			}
 			continue
 		}
-		// Sealing checks the holes too. Checking after each pass as well means that a
+		// Sealing makes this check too. Checking after each pass as well means that a
 		// search for harmless changes is not left for the pause.
 		if r.endPass(channel) {
-			if err := r.memory.checkHoles(); err != nil {
+			if err := r.staged.checkUndisturbed(); err != nil {
 				return err
 			}
 		}
@@ -148,19 +143,6 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 			return &PeerError{err}
 		}
 	}
-}
-
-// unmapLater unmaps the channels' views after a delay, and one at a time. The
-// channels end just as the VM resumes, and unmapping would take its cores.
-func (r *Receiver) unmapLater(view memory.View) {
-	time.AfterFunc(unmapDelay, func() {
-		r.unmapping.Lock()
-		defer r.unmapping.Unlock()
-		var bulk priority.Bulk
-		bulk.Begin()
-		defer bulk.End()
-		view.Close()
-	})
 }
 
 type batch struct {
@@ -176,8 +158,8 @@ type batch struct {
 // page is the contents of the batch's ith page.
 func (b *batch) page(i int) []byte { return b.buf[i*page:][:page] }
 
-// read takes in one batch, and changes nothing in the region.
-func (b *batch) read(r io.Reader, view memory.View) error {
+// read takes in one batch, and changes nothing in the sink.
+func (b *batch) read(r io.Reader, sink Store, pages int) error {
 	b.index, b.request = b.index[:0], 0
 	if _, err := io.ReadFull(r, b.entries[:4]); err != nil {
 		return err
@@ -196,18 +178,25 @@ func (b *batch) read(r io.Reader, view memory.View) error {
 	for i := range count {
 		entry, into := b.entries[i*entrySize:], b.page(i)
 		index := binary.BigEndian.Uint32(entry)
-		if int(index) >= len(view)/page || i > 0 && index <= b.index[i-1] {
-			return fmt.Errorf("page %d is out of order, or outside a memory of %v", index, fleet.Bytes(len(view)))
+		if int(index) >= pages || i > 0 && index <= b.index[i-1] {
+			return fmt.Errorf("page %d is out of order, or outside a memory of %v", index, fleet.Bytes(pages)*page)
 		}
 		encoding, size := encoding(binary.BigEndian.Uint16(entry[4:])), int(binary.BigEndian.Uint16(entry[6:]))
+		var old []byte
+		if encoding != raw {
+			var err error
+			if old, err = sink.Get(int(index)); err != nil {
+				return err
+			}
+		}
 		if encoding == patched {
-			copy(into, view.Page(int(index)))
+			copy(into, old)
 		}
 		if err := b.readPage(r, encoding, size, into); err != nil {
 			return fmt.Errorf("page %d: %w", index, err)
 		}
 		if encoding == delta {
-			subtle.XORBytes(into, into, view.Page(int(index)))
+			subtle.XORBytes(into, into, old)
 		}
 		b.index = append(b.index, index)
 	}

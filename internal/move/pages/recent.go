@@ -34,7 +34,7 @@ func (s *Sender) CheckRecent(until time.Time) error {
 					continue
 				}
 				checked[piece] = true
-				if err := s.checkPiece(c.check, s.region.ReadCopies, piece, true); err != nil {
+				if err := s.checkPiece(c.check, s.source, piece, true); err != nil {
 					return err
 				}
 			}

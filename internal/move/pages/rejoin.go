@@ -3,6 +3,7 @@ package pages
 import (
 	"context"
 	"encoding/binary"
+	"io"
 
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -15,20 +16,38 @@ import (
 // key for patches.
 const pageHashesSize = 16
 
-// ReuseReceiver is NewReceiver for a staged copy that may hold anything. Nothing else may be
-// storing pages in it. Its source must begin with Rejoin, which has the memory read.
-func ReuseReceiver(region memory.Region, keys keyed.Keys, channels int) (*Receiver, error) {
-	spans, err := region.AllocatedSpans()
-	if err != nil {
-		return nil, err
+// ReuseReceiver is NewReceiver for a sink that may hold anything. Nothing else may be storing pages
+// in it. Its source must begin with Rejoin or Learn, which have the sink read.
+func ReuseReceiver(sink Sink, keys keyed.Keys, channels int) *Receiver {
+	r := NewReceiver(sink, keys, channels)
+	r.staged.adopted = newPageSet(sink.Pages())
+	return r
+}
+
+// Learn asks what the whole sink holds, so that Sync and Feed send only what differs. It does not
+// read the source.
+func (s *Sender) Learn(ctx context.Context) error {
+	if err := s.WaitAcked(0); err != nil {
+		return err
 	}
-	r := NewReceiver(region, keys, channels)
-	for _, span := range spans {
-		clear(r.memory.isHole[span.First:span.End])
-		r.memory.allocated.Add(int64(span.Len()) * page)
-		r.memory.unread.Add(int64(span.Len()))
+	return s.dealPieces(ctx, []memory.Span{s.whole}, (*channelSender).learn)
+}
+
+func (c *channelSender) learn(piece memory.Span) error {
+	var hasData [1]byte
+	if err := c.ask(checkHashesRequest, []uint32{uint32(piece.First), uint32(piece.End)}, hasData[:]); err != nil {
+		return err
 	}
-	return r, nil
+	held := c.data[:piece.Len()*8]
+	if hasData[0] == 0 {
+		clear(held)
+	} else if _, err := io.ReadFull(c.conn, held); err != nil {
+		return &PeerError{err}
+	}
+	for i := range piece.Len() {
+		c.digest.setOne(piece.First+i, binary.BigEndian.Uint64(held[i*8:]))
+	}
+	return nil
 }
 
 // Rejoin takes the place of Cold if the destination's receiver came from ReuseReceiver. It
@@ -38,19 +57,7 @@ func (s *Sender) Rejoin(ctx context.Context) error {
 	if err := s.protectAll(); err != nil {
 		return err
 	}
-	return s.eachChannelInBulk(func(c *channelSender) error {
-		return c.eachStripe(func(stripe memory.Span) error {
-			for piece := range stripe.Pieces(maxAsked) {
-				if err := ctx.Err(); err != nil {
-					return err
-				}
-				if err := c.rejoin(piece); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	})
+	return s.dealPieces(ctx, []memory.Span{s.whole}, (*channelSender).rejoin)
 }
 
 func (c *channelSender) rejoin(piece memory.Span) error {
@@ -58,27 +65,50 @@ func (c *channelSender) rejoin(piece memory.Span) error {
 	if err := c.ask(pageHashesRequest, []uint32{uint32(piece.First), uint32(piece.End)}, held); err != nil {
 		return err
 	}
-	return readPages(c.region, piece, func(index int, data []byte) {
+	return readPages(c.source, piece, func(index int, data []byte) {
 		theirs := held[(index-piece.First)*pageHashesSize:]
 		check, patch := binary.BigEndian.Uint64(theirs), binary.BigEndian.Uint64(theirs[8:])
-		c.digest.set([]uint32{uint32(index)}, []uint64{check})
+		c.digest.setOne(index, check)
 		if hashPage(c.blocks, uint32(index), data) != patch || hashPage(c.check, uint32(index), data) != check {
-			c.deferred.add([]memory.Span{{First: index, End: index + 1}})
+			c.deferred.add(onePage(index))
 		}
 	})
 }
 
 // adopt reads a span into the digest, and returns both hashes of each of its pages.
-func (m *stagedMemory) adopt(span memory.Span) (hashes []byte, err error) {
-	check, patch := m.keys.Check.Hasher(), m.keys.Patch.Hasher()
-	err = readPages(m.region, span, func(index int, data []byte) {
-		hash := hashPage(check, uint32(index), data)
-		m.digest.set([]uint32{uint32(index)}, []uint64{hash})
-		if !m.isHole[index] {
-			m.unread.Add(-1)
-		}
+func (m *stagedCopy) adopt(span memory.Span) (hashes []byte, err error) {
+	patch := m.keys.Patch.Hasher()
+	err = m.readIntoDigest(span, func(index int, hash uint64, data []byte) {
 		hashes = binary.BigEndian.AppendUint64(hashes, hash)
 		hashes = binary.BigEndian.AppendUint64(hashes, hashPage(patch, uint32(index), data))
 	})
 	return hashes, err
+}
+
+// adoptBriefly is adopt for Learn. It returns a zero byte for a span of zeros, and otherwise a one
+// and each page's hash under the checking key.
+func (m *stagedCopy) adoptBriefly(span memory.Span) ([]byte, error) {
+	answer := make([]byte, 1, 1+8*span.Len())
+	err := m.readIntoDigest(span, func(_ int, hash uint64, _ []byte) {
+		if answer = binary.BigEndian.AppendUint64(answer, hash); hash != 0 {
+			answer[0] = 1
+		}
+	})
+	if answer[0] == 0 {
+		return answer[:1], err
+	}
+	return answer, err
+}
+
+func (m *stagedCopy) readIntoDigest(span memory.Span, each func(index int, hash uint64, data []byte)) error {
+	check := m.keys.Check.Hasher()
+	err := visitPages(m.sink, span, func(index int, data []byte) {
+		hash := hashPage(check, uint32(index), data)
+		m.digest.setOne(index, hash)
+		each(index, hash, data)
+	})
+	if err == nil && m.adopted != nil {
+		m.adopted.add(span)
+	}
+	return err
 }

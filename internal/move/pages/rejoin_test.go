@@ -11,7 +11,9 @@ import (
 // reconnect begins another attempt, on the copy that the last one left.
 func (p *pair) reconnect(t *testing.T) {
 	keys := keyed.NewKeys()
-	p.connect(t, must.Get(ReuseReceiver(p.to.Memory(), keys, usualChannels)), keys)
+	sink := NewMemorySink(p.to.Memory())
+	must.Do(t, sink.Reuse())
+	p.connect(t, ReuseReceiver(sink, keys, usualChannels), keys)
 }
 
 func TestACopyOutlivesItsAttempt(t *testing.T) {

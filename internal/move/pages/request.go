@@ -26,6 +26,7 @@ const (
 	blockHashesRequest request = 1<<31 + iota // of the pages with those numbers
 	sumRequest                                // of the hashes of the pages from one number up to a second
 	pageHashesRequest                         // of each page from one number up to a second: see rejoin.go
+	checkHashesRequest                        // the same, under the checking key alone; only for a feature that needs Learn
 
 	// maxAsked is the most numbers in a request. The pages behind them make 4MiB, which
 	// takes far longer to send than the round trip of asking.
@@ -58,7 +59,7 @@ func (c *channelSender) ask(kind request, numbers []uint32, answer []byte) error
 func (c *channelSender) askBlockHashes(pages []uint32) ([][]byte, error) {
 	var asked []uint32
 	for _, index := range pages {
-		if c.digest.hashes[index] != 0 {
+		if c.digest.get(index) != 0 {
 			asked = append(asked, index)
 		}
 	}
@@ -67,7 +68,7 @@ func (c *channelSender) askBlockHashes(pages []uint32) ([][]byte, error) {
 		return nil, err
 	}
 	for i, index := range pages {
-		if c.digest.hashes[index] != 0 {
+		if c.digest.get(index) != 0 {
 			held[i], answer = answer[:blockHashesSize], answer[blockHashesSize:]
 		}
 	}
@@ -75,12 +76,12 @@ func (c *channelSender) askBlockHashes(pages []uint32) ([][]byte, error) {
 }
 
 // answer reads the rest of a request, and answers it.
-func (r *Receiver) answer(conn Conn, rest io.Reader, kind request, view memory.View) error {
-	numbers, err := readNumbers(rest, r.memory.region.Pages())
+func (r *Receiver) answer(conn Conn, rest io.Reader, kind request, store Store) error {
+	numbers, err := readNumbers(rest, r.staged.sink.Pages())
 	if err != nil {
 		return &PeerError{err}
 	}
-	hashes, err := r.memory.hash(kind, numbers, view)
+	hashes, err := r.staged.hash(kind, numbers, store)
 	if err != nil {
 		return err
 	}
@@ -111,33 +112,45 @@ func readNumbers(r io.Reader, most int) ([]uint32, error) {
 }
 
 // hash reads the memory itself, and not what was noted when its pages were stored.
-func (m *stagedMemory) hash(kind request, numbers []uint32, view memory.View) (hashes []byte, err error) {
+func (m *stagedCopy) hash(kind request, numbers []uint32, store Store) (hashes []byte, err error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if m.sealed {
 		return nil, errors.New("the source asked for hashes after its last pass")
 	}
 	err = m.unlessFailed(func() error {
-		if m.region.HypervisorExited() {
-			return errors.New("the hypervisor has exited")
+		if err := m.sink.Err(); err != nil {
+			return err
+		}
+		var span memory.Span
+		isSpan := len(numbers) == 2 && numbers[0] <= numbers[1]
+		if isSpan {
+			span = memory.Span{First: int(numbers[0]), End: int(numbers[1])}
 		}
 		switch {
 		case kind == blockHashesRequest:
 			hashes = make([]byte, 0, len(numbers)*blockHashesSize)
 			patch := m.keys.Patch.Hasher()
 			for _, index := range numbers {
-				if int(index) == m.region.Pages() {
+				if int(index) == m.sink.Pages() {
 					return fmt.Errorf("the source asked for page %d, which is outside the memory", index)
 				}
-				hashes = appendBlockHashes(hashes, patch, index, view.Page(int(index)))
+				held, err := store.Get(int(index))
+				if err != nil {
+					return err
+				}
+				hashes = appendBlockHashes(hashes, patch, index, held)
 			}
 			return nil
-		case kind == pageHashesRequest && len(numbers) == 2 && numbers[1]-numbers[0] <= maxAsked:
-			hashes, err = m.adopt(memory.Span{First: int(numbers[0]), End: int(numbers[1])})
+		case kind == pageHashesRequest && isSpan && span.Len() <= maxAsked:
+			hashes, err = m.adopt(span)
 			return err
-		case kind == sumRequest && len(numbers) == 2 && numbers[1]-numbers[0] <= maxSummed:
+		case kind == checkHashesRequest && isSpan && span.Len() <= maxAsked:
+			hashes, err = m.adoptBriefly(span)
+			return err
+		case kind == sumRequest && isSpan && span.Len() <= maxSummed:
 			var sum uint64
-			err := hashPages(m.keys.Check.Hasher(), m.region.ReadCopies, memory.Span{First: int(numbers[0]), End: int(numbers[1])}, func(_ int, hash uint64) { sum += hash })
+			err := hashPages(m.keys.Check.Hasher(), m.sink, span, func(_ int, hash uint64) { sum += hash })
 			hashes = binary.BigEndian.AppendUint64(nil, sum)
 			return err
 		}

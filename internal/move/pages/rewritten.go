@@ -1,15 +1,12 @@
 package pages
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/priority"
+	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -23,31 +20,20 @@ const maxRewritten = 1024
 // FindRewritten reads the whole of a sealed memory, and returns the pages that no longer hold what
 // was stored. The digest then covers what they do hold, so it matches the source's only after
 // SendAgain has had them replaced.
-func (r *Receiver) FindRewritten(ctx context.Context, region memory.Region) ([]uint32, error) {
-	found := make([][]uint32, Channels(region.Size, 0))
-	group, ctx := errgroup.WithContext(ctx)
-	for thread := range found {
-		group.Go(func() error {
-			var bulk priority.Bulk
-			bulk.Begin()
-			defer bulk.End()
-			check, stored := r.memory.keys.Check.Hasher(), r.memory.digest
-			compare := func(index int, hash uint64) {
-				if hash != stored.hashes[index] {
-					found[thread] = append(found[thread], uint32(index))
-					stored.set([]uint32{uint32(index)}, []uint64{hash})
-				}
+func (r *Receiver) FindRewritten(ctx context.Context) (rewritten []uint32, err error) {
+	var listing sync.Mutex
+	sink, stored := r.staged.sink, r.staged.digest
+	threads := Channels(fleet.Bytes(sink.Pages())*page, 0)
+	err = sweep(ctx, []memory.Span{{End: sink.Pages()}}, r.staged.keys.Check, threads, false, func(check *keyed.Hasher, piece memory.Span) error {
+		return hashPages(check, sink, piece, func(index int, hash uint64) {
+			if hash != stored.get(uint32(index)) {
+				stored.setOne(index, hash)
+				listing.Lock()
+				defer listing.Unlock()
+				rewritten = append(rewritten, uint32(index))
 			}
-			for stripe := range stripes(region.Pages(), thread, len(found)) {
-				if err := cmp.Or(ctx.Err(), hashPages(check, region.ReadCopies, stripe, compare)); err != nil {
-					return err
-				}
-			}
-			return nil
 		})
-	}
-	err := group.Wait()
-	rewritten := slices.Concat(found...)
+	})
 	if len(rewritten) > maxRewritten {
 		return nil, fmt.Errorf("the hypervisor changed %d pages of the VM's memory as it loaded the device state", len(rewritten))
 	}
@@ -62,9 +48,9 @@ func (s *Sender) SendAgain(rewritten []uint32) {
 	}
 	const unknown = 1 // any hash but that of zeros, so that a page of zeros is sent too
 	for _, index := range rewritten {
-		if int(index) < s.region.Pages() {
-			s.digest.set([]uint32{index}, []uint64{unknown})
-			s.deferred.add([]memory.Span{{First: int(index), End: int(index) + 1}})
+		if int(index) < s.whole.End {
+			s.digest.setOne(int(index), unknown)
+			s.deferred.add(onePage(int(index)))
 		}
 	}
 	for _, c := range s.channels {

@@ -26,11 +26,11 @@ func TestPagesThatAHypervisorHasRewrittenAreSentAgain(t *testing.T) {
 	for _, index := range want {
 		must.Get(p.to.Memory().File.WriteAt([]byte("clock"), int64(index)*page))
 	}
-	rewritten := must.Get(p.receiver.FindRewritten(t.Context(), p.to.Memory()))
+	rewritten := must.Get(p.receiver.FindRewritten(t.Context()))
 	if slices.Sort(rewritten); !slices.Equal(rewritten, want) {
 		t.Fatalf("found the pages %v, want %v", rewritten, want)
 	}
-	p.receiver.Unseal(p.to.Memory())
+	p.receiver.Unseal()
 	p.sender.SendAgain(append(rewritten, 1<<30)) // a destination may say anything
 	p.finish(t)
 }

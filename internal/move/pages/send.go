@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -16,12 +17,14 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// A Sender sends one VM's memory. Its passes must not overlap, and after an
+// A Sender sends one Source. Its passes must not overlap, and after an
 // error it is of no more use. Closing the connections interrupts a pass.
 type Sender struct {
-	region   memory.Region
+	source   Source
+	whole    memory.Span
+	stripe   int            // pages
 	mapped   *memory.Reader // nil until MapMemory
-	tracker  *memory.Tracker
+	tracker  DirtyLog
 	keys     keyed.Keys
 	channels []*channelSender
 	digest   *digest
@@ -35,9 +38,17 @@ type Sender struct {
 	acked  int // passes that the destination has acknowledged
 }
 
-// NewSender returns a sender that is not yet limited to any rate.
-func NewSender(region memory.Region, tracker *memory.Tracker, keys keyed.Keys, conns []Conn) *Sender {
-	s := &Sender{region: region, tracker: tracker, keys: keys, digest: newDigest(region.Pages()), deferred: newDeferredPages(region.Pages())}
+// NewSender returns a sender that is not yet limited to any rate. If the log is nil, its passes are
+// Sync and Feed.
+func NewSender(source Source, log DirtyLog, keys keyed.Keys, conns []Conn) *Sender {
+	pages := source.Pages()
+	s := &Sender{
+		source: source, whole: memory.Span{End: pages}, stripe: scannedStripe(pages), tracker: log, keys: keys,
+		digest: newDigest(pages), deferred: &deferredPages{pageSet: newPageSet(pages)},
+	}
+	if log == nil {
+		s.tracker, s.stripe = noLog{}, unscannedStripe
+	}
 	for i, conn := range conns {
 		s.channels = append(s.channels, &channelSender{
 			Sender: s, number: i, conn: conn, check: keys.Check.Hasher(), patcher: patcher{blocks: keys.Patch.Hasher()},
@@ -145,12 +156,7 @@ func (s *Sender) pass(ctx context.Context, paced bool, choose func(*channelSende
 	s.passes++
 	return s.eachChannel(func(c *channelSender) error {
 		c.recent.beginPass()
-		c.wait = func(n int) error {
-			if !paced {
-				return nil
-			}
-			return s.pace.Wait(ctx, n)
-		}
+		c.beginPass(ctx, paced, skipZeros)
 		if err := c.eachStripe(func(stripe memory.Span) error { return choose(c, stripe) }); err != nil {
 			return err
 		}
@@ -185,7 +191,8 @@ type channelSender struct {
 	conn   Conn
 	check  *keyed.Hasher
 	wait   func(bytes int) error // for this pass's pace
-	runs   []memory.Span         // scratch
+	skip   skipping
+	runs   []memory.Span // scratch
 	recent recentRuns
 
 	encoder
@@ -200,8 +207,32 @@ type channelSender struct {
 	compressible int // bytes of data that do not look random
 }
 
+// A skipping says which pages a pass leaves out, because the sink has them already.
+type skipping bool
+
+const (
+	skipZeros     skipping = false
+	skipUnchanged skipping = true
+)
+
+func (c *channelSender) beginPass(ctx context.Context, paced bool, skip skipping) {
+	c.skip = skip
+	c.wait = func(n int) error {
+		if !paced {
+			return nil
+		}
+		return c.pace.Wait(ctx, n)
+	}
+}
+
+func (s *Sender) channelOf(index int) int { return index / s.stripe % len(s.channels) }
+
+func (c *channelSender) stripesOf(span memory.Span) iter.Seq[memory.Span] {
+	return stripes(span, c.stripe, c.number, len(c.channels))
+}
+
 func (c *channelSender) eachStripe(do func(memory.Span) error) error {
-	for stripe := range stripes(c.region.Pages(), c.number, len(c.channels)) {
+	for stripe := range c.stripesOf(c.whole) {
 		if err := do(stripe); err != nil {
 			return err
 		}
@@ -223,17 +254,13 @@ func (c *channelSender) addWritten(stripe memory.Span) (err error) {
 	return nil
 }
 
-// add copies pages into the batch, and only then hashes them: the VM may be
-// writing to the originals.
+// add reads pages into batches, and sends each batch that is full.
 func (c *channelSender) add(run memory.Span) error {
 	for run.Len() > 0 {
 		n := min(run.Len(), maxBatch-len(c.index))
-		read := c.data[len(c.data):][:n*page]
-		if err := c.region.Read(run.First, read); err != nil {
+		err := visitPages(c.source, memory.Span{First: run.First, End: run.First + n}, func(index int, data []byte) { c.addPage(uint32(index), data) })
+		if err != nil {
 			return err
-		}
-		for i := range n {
-			c.addPage(uint32(run.First+i), read[i*page:][:page])
 		}
 		run.First += n
 		if len(c.index) == maxBatch {
@@ -245,10 +272,20 @@ func (c *channelSender) add(run memory.Span) error {
 	return nil
 }
 
-// addPage leaves out a page of zeros that the destination has as zeros too.
-func (c *channelSender) addPage(index uint32, data []byte) {
+// addPage copies a page into the batch, and only then hashes it: the VM may be writing to the
+// original, which is nil for zeros.
+func (c *channelSender) addPage(index uint32, original []byte) {
+	held := c.digest.get(index)
+	if original == nil {
+		if held == 0 {
+			return
+		}
+		original = zeros[:]
+	}
+	data := c.data[len(c.data):][:page]
+	copy(data, original)
 	hash := hashPage(c.check, index, data)
-	if hash == 0 && c.digest.hashes[index] == 0 {
+	if hash == held && (hash == 0 || c.skip == skipUnchanged) {
 		return
 	}
 	random := looksRandom(data)
@@ -257,7 +294,7 @@ func (c *channelSender) addPage(index uint32, data []byte) {
 	if !random && encoding != delta {
 		c.compressible += len(data)
 	}
-	c.data = append(c.data, data...) // copies nothing if every page so far was kept raw
+	c.data = append(c.data, data...) // copies nothing if the page is kept raw
 	c.entries = binary.BigEndian.AppendUint32(c.entries, index)
 	c.entries = binary.BigEndian.AppendUint16(c.entries, uint16(encoding))
 	c.entries = binary.BigEndian.AppendUint16(c.entries, uint16(len(data)))
@@ -288,7 +325,7 @@ func (c *channelSender) send(ended bool) error {
 // sendInFrame gathers batches until they fill a frame, because a batch of patches is too small
 // to compress well. A batch of random bytes goes at once, and is not even copied.
 func (c *channelSender) sendInFrame(batch [][]byte, ended bool) error {
-	link := compress.Link{Rate: c.pace.Rate(), Channels: len(c.channels)}
+	link := compress.Link{Rate: c.pace.Rate(), Channels: len(c.channels), Format: c.conn.Format()}
 	if float64(c.compressible) <= leastCompressibleShare*float64(len(c.data)) {
 		if err := c.frame.Pack(c.budget, link, c.write); err != nil {
 			return err

@@ -19,20 +19,25 @@ func pageOf(b byte) []byte { return bytes.Repeat([]byte{b}, page) }
 type stagedRig struct {
 	*testing.T
 	region memory.Region
-	view   memory.View
-	memory *stagedMemory
+	sink   *MemorySink
+	access Store
+	memory *stagedCopy
 }
 
 func newStagedRig(t *testing.T) *stagedRig {
-	region := launch(t, standin(4*fleet.MiB, fleet.Workload{}), true).Memory()
-	r := &stagedRig{t, region, must.Get(region.Map()), newStagedMemory(region, testKeys)}
-	t.Cleanup(r.view.Close)
+	return rigFor(t, launch(t, standin(4*fleet.MiB, fleet.Workload{}), true).Memory())
+}
+
+func rigFor(t *testing.T, region memory.Region) *stagedRig {
+	sink := NewMemorySink(region)
+	r := &stagedRig{t, region, sink, must.Get(sink.Open()), newStagedCopy(sink, testKeys)}
+	t.Cleanup(r.access.Close)
 	return r
 }
 
 // store leaves a failure for seal to report.
 func (r *stagedRig) store(index uint32, contents byte) {
-	_ = r.memory.store(&batch{index: []uint32{index}, buf: pageOf(contents)}, r.view, testKeys.Check.Hasher())
+	_ = r.memory.store(&batch{index: []uint32{index}, buf: pageOf(contents)}, r.access, testKeys.Check.Hasher())
 }
 
 func (r *stagedRig) writeAsHypervisor(index int, contents byte) {
@@ -55,19 +60,19 @@ func TestSealingGivesTheMemorysTrueDigestOrFails(t *testing.T) {
 		{"a page is resent unchanged", func(r *stagedRig) { r.store(5, 1); r.store(5, 1) }, true},
 		{"a page is resent as zeros", func(r *stagedRig) { r.store(5, 1); r.store(5, 0) }, true},
 		{"a page is resent as zeros, and then again", func(r *stagedRig) { r.store(5, 1); r.store(5, 0); r.store(5, 2) }, true},
-		{"a hole is read, which allocates it", func(r *stagedRig) { hashPage(testKeys.Check.Hasher(), 5, r.view.Page(5)); r.store(9, 1) }, true},
+		{"a hole is read, which allocates it", func(r *stagedRig) { hashPage(testKeys.Check.Hasher(), 5, must.Get(r.access.Get(5))); r.store(9, 1) }, true},
 		{"a page of zeros is allocated, and then sent", func(r *stagedRig) { r.writeAsHypervisor(5, 0); r.store(5, 1) }, true},
 		{"a stray page is replaced by the source's", func(r *stagedRig) { r.writeAsHypervisor(5, 7); r.store(5, 1) }, true},
 
 		{"the copy did not start empty", func(r *stagedRig) { r.writeAsHypervisor(5, 7); r.store(9, 1) }, false},
 		{"the hypervisor writes into a hole", func(r *stagedRig) { r.store(9, 1); r.writeAsHypervisor(1023, 7) }, false},
 		{"a stored page is freed", func(r *stagedRig) { r.store(5, 1); r.punchHole(5) }, false},
-		{"the hypervisor's mapping is not where it is thought to be", func(r *stagedRig) { r.memory.region.Base += page; r.store(5, 1) }, false},
+		{"the hypervisor's mapping is not where it is thought to be", func(r *stagedRig) { r.sink.region.Load().Base += page; r.store(5, 1) }, false},
 		{"a misplaced page is sent again, and stored well", func(r *stagedRig) {
 			r.store(6, 1)
-			r.memory.region.Base += page
+			r.sink.region.Load().Base += page
 			r.store(4, 1)
-			r.memory.region.Base -= page
+			r.sink.region.Load().Base -= page
 			r.store(4, 2)
 		}, false},
 	}
@@ -92,10 +97,9 @@ func TestSealingGivesTheMemorysTrueDigestOrFails(t *testing.T) {
 
 func TestADestroyedCopyIsNotReportedAsDamaged(t *testing.T) {
 	vm := launch(t, standin(4*fleet.MiB, fleet.Workload{}), true)
-	view := must.Get(vm.Memory().Map())
-	defer view.Close()
-	staged := newStagedMemory(vm.Memory(), testKeys)
-	must.Do(t, staged.store(&batch{index: []uint32{5}, buf: pageOf(1)}, view, testKeys.Check.Hasher()))
+	r := rigFor(t, vm.Memory())
+	staged := r.memory
+	must.Do(t, staged.store(&batch{index: []uint32{5}, buf: pageOf(1)}, r.access, testKeys.Check.Hasher()))
 	must.Do(t, vm.Destroy())
 	<-vm.Gone()
 	if _, err := staged.seal(); err == nil || errors.Is(err, ErrNotIdentical) {
@@ -109,7 +113,7 @@ func TestTheSourceLearnsWhyTheDestinationHungUp(t *testing.T) {
 	for name, size := range map[string]fleet.Bytes{"waiting": 4 * fleet.MiB, "writing": 128 * fleet.MiB} {
 		t.Run(name, func(t *testing.T) {
 			p := join(t, standin(size, fleet.Workload{}))
-			p.receiver.memory.failure.Store(&ErrNotIdentical)
+			p.receiver.staged.failure.Store(&ErrNotIdentical)
 			err := p.sender.Cold(t.Context(), func() {})
 			if err == nil {
 				err = p.sender.WaitAcked(0)

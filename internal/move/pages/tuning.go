@@ -120,8 +120,17 @@ const (
 	lastLongPoint  = 24 * time.Hour
 )
 
-// trackingCheckPages is how much CheckTracking reads for each scan of the page tables. It is one such table.
-const trackingCheckPages = 512
+// sweptPages is how much one thread of a check reads at a time. It is one page table.
+const sweptPages = 512
+
+// Sources without a DirtyLog. Both numbers are guesses.
+const (
+	// unscannedStripe is small, so that pages which are fed in order keep every channel busy.
+	unscannedStripe = 2 * maxBatch
+
+	// queuedParcels lets a Feed run two stripes ahead of each channel.
+	queuedParcels = 4
+)
 
 // Checking the most recently written pages. See journal/mapped-hash.md.
 const (

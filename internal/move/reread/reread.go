@@ -44,14 +44,14 @@ type answer struct {
 	Error  string
 }
 
-// Digest is pages.Digest. If the other process fails, the caller's does the work.
+// Digest is pages.DigestRegion. If the other process fails, the caller's does the work.
 func Digest(ctx context.Context, log *slog.Logger, vm string, region memory.Region, key keyed.Key, threads int) (uint64, error) {
 	digest, err := delegate(ctx, vm, region.File, order{region.Size, key, threads, region.HugePages})
 	if err == nil || ctx.Err() != nil {
 		return digest, errors.Join(err, ctx.Err())
 	}
 	log.Warn("cannot check the VM's memory in another process, so the agent does it", "error", err)
-	return pages.Digest(ctx, region, key, threads)
+	return pages.DigestRegion(ctx, region, key, threads)
 }
 
 func delegate(ctx context.Context, vm string, file *os.File, o order) (uint64, error) {
@@ -116,7 +116,7 @@ func serve(agent *ipc.Conn) {
 	}()
 	priority.YieldFor(o.Size)
 	var a answer
-	a.Digest, err = pages.Digest(context.Background(), memory.Region{File: files[0], Size: o.Size, HugePages: o.HugePages}, o.Key, o.Threads)
+	a.Digest, err = pages.DigestRegion(context.Background(), memory.Region{File: files[0], Size: o.Size, HugePages: o.HugePages}, o.Key, o.Threads)
 	if err != nil {
 		a.Error = err.Error()
 	}

@@ -19,6 +19,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"slices"
@@ -27,6 +28,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -39,6 +41,10 @@ type Hello struct {
 	VM       string  `json:"vm"`
 	Move     string  `json:"move"`
 	Channels int     `json:"channels,omitzero"` // in an Offer: how many will follow
+
+	// Format, in an Offer, is all that the source knows; Accept leaves only what this host knows too.
+	// For a connection that carries pages, it is what the hosts have agreed on.
+	Format format.Format `json:"format,omitzero"`
 
 	// OnTrial, for a Channel, means that either host may yet turn it down. See placement.go.
 	OnTrial bool `json:"on_trial,omitzero"`
@@ -89,6 +95,11 @@ type Conn struct {
 	socket *buffered
 	id     *pki.Identity
 
+	// records encrypts what is written into socket, and decrypts what is read from it. It is tls,
+	// unless the format names another cipher.
+	records io.ReadWriter
+	format  format.Format
+
 	takesDevices atomic.Bool
 
 	open context.Context // ends when the connection is closed, with the reason
@@ -131,6 +142,9 @@ func sendHello(ctx context.Context, socket net.Conn, id *pki.Identity, host stri
 	}
 	if err == nil && hello.OnTrial {
 		err = c.decideTrial(ctx)
+	}
+	if err == nil {
+		err = c.useFormat(hello)
 	}
 	if err != nil {
 		c.Close()
@@ -182,6 +196,10 @@ func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hell
 	case hello.OnTrial:
 		err = c.answerTrial()
 	}
+	if err == nil {
+		err = c.useFormat(hello)
+	}
+	hello.Format = format.Known.Common(hello.Format)
 	if err != nil {
 		c.Close()
 		return nil, "", hello, fmt.Errorf("refuse the connection from %v: %w", socket.RemoteAddr(), err)
@@ -197,23 +215,40 @@ func newConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config
 	config.DynamicRecordSizingDisabled = true
 	b := &buffered{Conn: socket, in: bufio.NewReaderSize(socket, readBufferSize)}
 	c := &Conn{tls: side(b, config), socket: b}
+	c.records = c.tls
 	c.open, c.end = context.WithCancelCause(context.Background())
 	c.outlastCuts()
 	return c
 }
+
+// useFormat switches a channel to its format, once the greetings have ended at this end. A link
+// opens before the hosts have agreed on one, and has none.
+func (c *Conn) useFormat(hello Hello) error {
+	if hello.Purpose == Offer || hello.Purpose == Ask {
+		return nil
+	}
+	if !format.Known.Includes(hello.Format) {
+		return fmt.Errorf("the channel's format is %q, and this agent knows only %q", hello.Format, format.Known)
+	}
+	c.format = hello.Format
+	return nil
+}
+
+// Format is what the hosts have agreed on for a channel.
+func (c *Conn) Format() format.Format { return c.format }
 
 // ExpectDevices lets the other host send device state, which is large. Only the source of a
 // move that has been staged may, or any host could fill this one's memory.
 func (c *Conn) ExpectDevices() { c.takesDevices.Store(true) }
 
 func (c *Conn) Read(p []byte) (int, error) {
-	n, err := c.tls.Read(p)
+	n, err := c.records.Read(p)
 	return n, c.explain(err)
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
 	c.socket.corked = true
-	return c.tls.Write(p)
+	return c.records.Write(p)
 }
 
 // Flush sends what was written.

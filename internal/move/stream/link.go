@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/peerclock"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -33,6 +34,9 @@ type Message struct {
 	// LoadFailure asks whether the destination's QEMU has failed to load a domain, or answers that.
 	// Reason is set if it has.
 	LoadFailure bool `json:"load_failure,omitzero"`
+
+	// Format, with Ready, is the part of the offer's that the destination knows too.
+	Format format.Format `json:"format,omitzero"`
 
 	// Reused, with Ready, means that the copy holds what an earlier move of the VM had sent.
 	Reused bool `json:"reused,omitzero"`

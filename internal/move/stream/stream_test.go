@@ -8,6 +8,7 @@ import (
 	"net"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,15 +16,17 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 type accepted struct {
-	conn *Conn
-	from string
-	err  error
+	conn  *Conn
+	from  string
+	hello Hello
+	err   error
 }
 
 // onOwnClock keeps the package's timeouts from running out on a machine that stalls.
@@ -35,15 +38,19 @@ func onOwnClock(t *testing.T, test func(*testing.T)) {
 // call has a caller of the given role dial r1h0, where a host of the given name
 // listens.
 func call(t *testing.T, role pki.Role, listening string) (*Conn, accepted, error) {
+	return callWith(t, role, listening, Hello{Purpose: Offer})
+}
+
+func callWith(t *testing.T, role pki.Role, listening string, hello Hello) (*Conn, accepted, error) {
 	authority := must.Get(pki.NewAuthority())
 	caller, called := must.Get(authority.Identity(role, "r0h0")), must.Get(authority.Identity(pki.Host, listening))
 	ours, theirs := net.Pipe()
 	far := make(chan accepted)
 	go func() {
-		conn, from, _, err := Accept(theirs, called)
-		far <- accepted{conn, from, err}
+		conn, from, heard, err := Accept(theirs, called)
+		far <- accepted{conn, from, heard, err}
 	}()
-	near, err := sendHello(t.Context(), ours, caller, "r1h0", Hello{Purpose: Offer})
+	near, err := sendHello(t.Context(), ours, caller, "r1h0", hello)
 	other := <-far
 	for _, conn := range []*Conn{near, other.conn} {
 		if conn != nil {
@@ -60,6 +67,24 @@ func TestOnlyHostsConnectAndOnlyToTheHostTheyMean(t *testing.T) {
 		}
 		if _, _, err := call(t, pki.Host, "r1h1"); err == nil {
 			t.Error("r1h1 passed for r1h0")
+		}
+	})
+}
+
+func TestAHostAgreesOnlyToFeaturesThatItKnows(t *testing.T) {
+	onOwnClock(t, func(t *testing.T) {
+		newer := append(format.Format{"from the future"}, format.Known...)
+		if _, far, _ := callWith(t, pki.Host, "r1h0", Hello{Purpose: Offer, Format: newer}); far.err != nil || !slices.Equal(far.hello.Format, format.Known) {
+			t.Errorf("a newer host's offer gave the format %q, and %v", far.hello.Format, far.err)
+		}
+		if _, far, _ := callWith(t, pki.Host, "r1h0", Hello{Purpose: Channel, Format: newer}); far.err == nil {
+			t.Error("a channel of an unknown format was accepted")
+		}
+		for _, agreed := range []format.Format{nil, format.Known} {
+			near, far, err := callWith(t, pki.Host, "r1h0", Hello{Purpose: Channel, Format: agreed})
+			if err != nil || far.err != nil || !slices.Equal(near.Format(), agreed) || !slices.Equal(far.conn.Format(), agreed) {
+				t.Errorf("a channel did not get the format %q: %v, %v", agreed, err, far.err)
+			}
 		}
 	})
 }

@@ -11,16 +11,12 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// A ReadFunc passes on the pages of a span in order, in runs, and leaves holes as they are. The
-// contents are valid during the call, and may change meanwhile if the VM writes. They may be nil for
-// a run of holes. A ReadFunc may be called concurrently.
-type ReadFunc func(s Span, each func(run Span, contents View)) error
-
 var copyBuffers = sync.Pool{New: func() any { return new([copiedPages * fleet.PageSize]byte) }}
 
-// ReadCopies is a ReadFunc that copies the pages out of the file. That is the cheapest way to read
-// small pages once.
-func (r Region) ReadCopies(s Span, each func(Span, View)) error {
+// Visit passes on copies of the pages of a span, in order and in runs, and leaves holes as they are.
+// That is the cheapest way to read small pages once. The contents are valid during the call, and may
+// be nil for a run of holes. Visit may be called concurrently.
+func (r Region) Visit(s Span, each func(Span, View)) error {
 	buffer := copyBuffers.Get().(*[copiedPages * fleet.PageSize]byte)
 	defer copyBuffers.Put(buffer)
 	for piece := range s.Pieces(blockPages) {
@@ -76,11 +72,15 @@ func reserveAligned(size fleet.Bytes) (room []byte, aligned View, err error) {
 	return room, room[toAlignment:][:size], nil
 }
 
-// Close must not be called during a Read.
+// Close must not be called during a Visit.
 func (r *Reader) Close() { View(r.room).Close() }
 
-// Read is a ReadFunc. A page that cannot be read, as in failing RAM, gives an error and no crash.
-func (r *Reader) Read(s Span, each func(Span, View)) (err error) {
+// Pages is the size of the region in pages.
+func (r *Reader) Pages() int { return r.region.Pages() }
+
+// Visit is [Region.Visit] in place, so the contents change if the VM writes. A page that cannot be
+// read, as in failing RAM, gives an error and no crash.
+func (r *Reader) Visit(s Span, each func(Span, View)) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		switch fault := recover().(type) {
@@ -99,9 +99,9 @@ func (r *Reader) Read(s Span, each func(Span, View)) (err error) {
 	return nil
 }
 
-// Populate maps the resident pages of a span, so that a later Read takes no page fault.
+// Populate maps the resident pages of a span, so that a later Visit takes no page fault.
 func (r *Reader) Populate(s Span) error {
-	return r.Read(s, func(run Span, contents View) {
+	return r.Visit(s, func(run Span, contents View) {
 		if contents != nil {
 			_ = unix.Madvise(contents, unix.MADV_POPULATE_READ) // only speed depends on it
 		}
@@ -122,7 +122,7 @@ func (r *Reader) readPiece(piece Span, each func(Span, View)) error {
 		return err
 	}
 	if count < piece.Len() && !r.region.holdsOnly(piece, count) {
-		return r.region.ReadCopies(piece, each) // some pages are swapped out, or have just been allocated
+		return r.region.Visit(piece, each) // some pages are swapped out, or have just been allocated
 	}
 	for first, end := 0, 0; first < len(resident); first = end {
 		for end < len(resident) && resident[end] == resident[first] {

@@ -28,7 +28,7 @@ func TestReadingGivesWhatTheFileHoldsAndAllocatesNoHole(t *testing.T) {
 		must.Work(g.Read(span.First, want))
 
 		must.Work(mapped.Populate(anySpan.Draw(t, "populated")))
-		for _, read := range []ReadFunc{g.ReadCopies, mapped.Read} {
+		for _, read := range []func(Span, func(Span, View)) error{g.Visit, mapped.Visit} {
 			got, next := make([]byte, len(want)), span.First
 			must.Work(read(span, func(run Span, contents View) {
 				if run.First != next {
@@ -52,7 +52,7 @@ func TestAPageThatFaultsIsAnErrorAndNoCrash(t *testing.T) {
 	g.ram[0] = 1
 	mapped := must.Get(g.NewReader())
 	defer mapped.Close()
-	err := mapped.Read(g.Whole(), func(_ Span, contents View) {
+	err := mapped.Visit(g.Whole(), func(_ Span, contents View) {
 		must.Work(g.File.Truncate(0)) // gives SIGBUS, as failing RAM does
 		t.Errorf("the page holds %d", contents[0])
 	})

@@ -20,7 +20,7 @@ const (
 	// comparePiecePages is how many pages a Comparer reads at a time.
 	comparePiecePages = 16
 
-	// copiedPages is how many pages ReadCopies reads at a time. They stay in a core's cache.
+	// copiedPages is how many pages Region.Visit reads at a time. They stay in a core's cache.
 	copiedPages = 64
 
 	// unmapPiece is how much of a View is unmapped at a time.

@@ -1,0 +1,36 @@
+// Package format lets the two hosts of a move agree on what their channels carry.
+//
+// The source's offer lists the features that its agent knows, and the destination answers with
+// those that it knows too. Each channel then names the same list. An agent that sends no list gets
+// the empty format, which every agent knows, so any two agents can move a VM.
+//
+// A feature's name and meaning never change once it is released. What a feature does is left to
+// the package that uses it.
+package format
+
+import "slices"
+
+// A Feature is something that a host may send only if the other host knows it.
+type Feature string
+
+// A Format is a set of features.
+type Format []Feature
+
+// Known lists the features that this program can both send and receive.
+var Known = Format{}
+
+// Has reports whether the format includes a feature.
+func (f Format) Has(feature Feature) bool { return slices.Contains(f, feature) }
+
+// Common returns the features that both formats have.
+func (f Format) Common(other Format) (both Format) {
+	for _, feature := range f {
+		if other.Has(feature) {
+			both = append(both, feature)
+		}
+	}
+	return both
+}
+
+// Includes reports whether the format has every feature of another.
+func (f Format) Includes(other Format) bool { return len(other.Common(f)) == len(other) }

@@ -1,0 +1,209 @@
+package pages
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// A slab is a block's bytes. It panics if it is used beyond its end.
+type slab struct {
+	bytes []byte
+	full  atomic.Bool // so writes fail
+	deaf  atomic.Bool // so writes do nothing
+}
+
+func (s *slab) ReadAt(into []byte, at int64) (int, error) {
+	return copy(into, s.bytes[at:][:len(into)]), nil
+}
+
+func (s *slab) WriteAt(data []byte, at int64) (int, error) {
+	if s.full.Load() {
+		return 0, unix.ENOSPC
+	}
+	if !s.deaf.Load() {
+		copy(s.bytes[at:][:len(data)], data)
+	}
+	return len(data), nil
+}
+
+func (s *slab) isHole(at, length int64) bool {
+	return !slices.ContainsFunc(s.bytes[at:][:length], func(b byte) bool { return b != 0 })
+}
+
+// A blockPair is the same blocks at both ends. The first is the largest, and some are not whole pages.
+type blockPair struct {
+	*testing.T
+	from, to     []*slab
+	source, sink *Blocks
+	sender       *Sender
+	receiver     *Receiver
+	whole        []memory.Span
+}
+
+func newSlabs() (slabs []*slab, _ *Blocks) {
+	var list []Block
+	for i, size := range []fleet.Bytes{6 * fleet.MiB, 0, 512, 70*page + 1, page} {
+		s := &slab{bytes: make([]byte, size)}
+		slabs, list = append(slabs, s), append(list, Block{Name: string(rune('a' + i)), Size: size, Reader: s, Writer: s, IsHole: s.isHole})
+	}
+	return slabs, must.Get(NewBlocks(list...))
+}
+
+func newBlockPair(t *testing.T) *blockPair {
+	p := &blockPair{T: t}
+	p.from, p.source = newSlabs()
+	p.to, p.sink = newSlabs()
+	p.whole = []memory.Span{p.source.Whole()}
+	for i, s := range p.from {
+		rand.NewChaCha8([32]byte{byte(i)}).Read(s.bytes[len(s.bytes)/2:])
+	}
+	p.connect(NewReceiver)
+	return p
+}
+
+func (p *blockPair) connect(receive func(Sink, keyed.Keys, int) *Receiver) {
+	keys := keyed.NewKeys()
+	p.receiver = receive(p.sink, keys, usualChannels)
+	p.sender = NewSender(p.source, nil, keys, dial(p, p.receiver, usualChannels))
+}
+
+// sync returns how many pages it sent.
+func (p *blockPair) sync(spans ...memory.Span) int {
+	before := p.sender.Sent()
+	must.Do(p, p.sender.Sync(p.Context(), spans, true))
+	must.Do(p, p.sender.WaitAcked(0))
+	return int((p.sender.Sent() - before) / page)
+}
+
+func (p *blockPair) wantIdentical() {
+	p.Helper()
+	must.Do(p, p.sender.CheckSink(p.Context(), p.whole))
+	if must.Get(p.receiver.Seal(p.sender.Passes())) != p.sender.Digest() || must.Get(Digest(p.Context(), p.source, p.sender.keys.Check, 2)) != p.sender.Digest() {
+		p.Error("the digests differ")
+	}
+	for i := range p.from {
+		if !bytes.Equal(p.from[i].bytes, p.to[i].bytes) {
+			p.Errorf("block %d differs", i)
+		}
+	}
+}
+
+func TestSyncSendsOnlyThePagesThatDiffer(t *testing.T) {
+	p := newBlockPair(t)
+	if sent := p.sync(p.whole...); sent != 768+1+36+1 {
+		t.Errorf("the first pass sent %d pages", sent)
+	}
+	p.from[0].bytes[5*page]++
+	clear(p.from[0].bytes[1024*page:][:64*page]) // which becomes a hole
+	p.from[3].bytes[70*page]++
+	last, _ := p.source.Span("d")
+	want := []memory.Span{onePage(5), {First: 1024, End: 1088}, onePage(last.End - 1)}
+	if changed := must.Get(p.sender.Changed(t.Context(), p.whole, false)); !slices.Equal(changed, want) {
+		t.Errorf("the changed pages are %v, want %v", changed, want)
+	}
+	if some, rest := p.sync(memory.Span{End: 16}, memory.Span{First: 1000, End: 1030}), p.sync(p.whole...); some != 7 || rest != 59 {
+		t.Errorf("the next passes sent %d and %d pages", some, rest)
+	}
+	p.wantIdentical()
+}
+
+func TestAnotherAttemptLearnsWhatTheSinkHolds(t *testing.T) {
+	p := newBlockPair(t)
+	p.sync(p.whole...)
+	p.to[0].bytes[0]++
+	p.to[2].bytes[511]++
+	p.from[4].bytes[9]++
+
+	p.connect(ReuseReceiver)
+	must.Do(t, p.sender.Learn(t.Context()))
+	if sent := p.sync(p.whole...); sent != 3 {
+		t.Errorf("the second attempt sent %d pages", sent)
+	}
+	p.wantIdentical()
+}
+
+func TestFedPagesArriveInTheirLastVersion(t *testing.T) {
+	p := newBlockPair(t)
+	p.sync(p.whole...)
+	ram, random := memory.View(p.from[0].bytes), rand.New(rand.NewPCG(1, 2))
+	for _, among := range []int{3, 200, len(ram) / page} {
+		feed := p.sender.Feed(t.Context())
+		for range 3000 {
+			index, data := random.IntN(among), pageOf(byte(random.IntN(3)))
+			if copy(ram.Page(index), data); data[0] == 0 && index%2 == 0 {
+				data = nil
+			}
+			must.Do(t, feed.Put(index, data))
+		}
+		must.Do(t, feed.End())
+	}
+	sent, feed := p.sender.Sent(), p.sender.Feed(t.Context())
+	must.Do(t, errors.Join(feed.Put(0, ram), feed.End()))
+	if again := p.sender.Sent() - sent; again != 0 {
+		t.Errorf("%v that the sink held was sent again", again)
+	}
+	p.wantIdentical()
+}
+
+func TestAHurriedFeedOutrunsItsRate(t *testing.T) {
+	p := newBlockPair(t)
+	p.sender.Limit(1000)
+	feed := p.sender.Feed(t.Context())
+	go feed.Hurry()
+	must.Do(t, errors.Join(feed.Put(0, p.from[0].bytes), feed.End(), p.sender.WaitAcked(0)))
+}
+
+func TestAFailingSinkEndsThePassWithItsReason(t *testing.T) {
+	for reason, sabotage := range map[string]func(*slab){
+		"write a at byte":       func(s *slab) { s.full.Store(true) },
+		ErrNotIdentical.Error(): func(s *slab) { s.deaf.Store(true) },
+	} {
+		p := newBlockPair(t)
+		sabotage(p.to[0])
+		feed := p.sender.Feed(t.Context())
+		err := errors.Join(feed.Put(0, p.from[0].bytes), feed.End())
+		if err == nil {
+			err = p.sender.WaitAcked(0)
+		}
+		if err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("the pass gave %v, want %q", err, reason)
+		}
+	}
+}
+
+func TestCheckSinkFindsALaterChange(t *testing.T) {
+	p := newBlockPair(t)
+	p.sync(p.whole...)
+	p.to[3].bytes[7]++
+	if err := p.sender.CheckSink(t.Context(), p.whole); !errors.Is(err, ErrNotIdentical) {
+		t.Errorf("the check gave %v", err)
+	}
+}
+
+func TestBlocksAndPassesRefuseWhatDoesNotFit(t *testing.T) {
+	p := newBlockPair(t)
+	_, twice := NewBlocks(Block{Name: "a"}, Block{Name: "a"})
+	_, huge := NewBlocks(Block{Name: "a", Size: 8 << 40}, Block{Name: "b", Size: 8 << 40})
+	_, negative := NewBlocks(Block{Size: -1})
+	beyond := p.sender.Sync(t.Context(), []memory.Span{onePage(p.source.Pages())}, true)
+	disorder := p.sender.Sync(t.Context(), []memory.Span{onePage(2), onePage(1)}, true)
+	feed := p.sender.Feed(t.Context())
+	for i, err := range []error{twice, huge, negative, beyond, disorder, feed.Put(-1, nil), feed.Put(p.source.Pages(), nil), feed.Put(0, zeros[:512])} {
+		if err == nil {
+			t.Errorf("case %d was accepted", i)
+		}
+	}
+	must.Do(t, feed.End())
+}
