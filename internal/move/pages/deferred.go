@@ -100,7 +100,6 @@ func (s *Sender) Resend(ctx context.Context, chosen func(page int) bool) (pages 
 	var resent atomic.Int64
 	s.passes++
 	err = s.eachChannelInBulk(func(c *channelSender) error {
-		c.skip = skipZeros
 		c.wait = func(n int) error {
 			_ = s.pace.Wait(ctx, n) // a batch that has been gathered must be sent, even after ctx has ended
 			return nil

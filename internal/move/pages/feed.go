@@ -42,7 +42,6 @@ func (s *Sender) Feed(ctx context.Context) *Feed {
 	for _, c := range s.channels {
 		queue := make(chan *parcel, queuedParcels)
 		f.queues = append(f.queues, queue)
-		c.skip = skipUnchanged
 		c.wait = func(n int) error {
 			_ = s.pace.Wait(pacing, n) // which fails at once after Hurry
 			return context.Cause(f.failed)

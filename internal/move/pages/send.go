@@ -32,6 +32,8 @@ type Sender struct {
 	pace     pace.Pacer
 	budget   *compress.Budget
 
+	skipsUnchanged bool
+
 	sent   atomic.Int64
 	wire   atomic.Int64
 	passes int
@@ -47,7 +49,7 @@ func NewSender(source Source, log DirtyLog, keys keyed.Keys, conns []Conn) *Send
 		digest: newDigest(pages), deferred: &deferredPages{pageSet: newPageSet(pages)},
 	}
 	if log == nil {
-		s.tracker, s.stripe = noLog{}, unscannedStripe
+		s.tracker, s.stripe, s.skipsUnchanged = noLog{}, unscannedStripe, true
 	}
 	for i, conn := range conns {
 		s.channels = append(s.channels, &channelSender{
@@ -63,6 +65,10 @@ func (s *Sender) Limit(r fleet.Rate) { s.pace.Set(r) }
 
 // Compress lets the sender spend a budget on compression. It must be called before the first pass.
 func (s *Sender) Compress(budget *compress.Budget) { s.budget = budget }
+
+// SkipUnchanged has every pass leave out a page whose hash is that of the sink's page, as it does
+// without a DirtyLog. That is for a log which names many clean pages. Call it before the first pass.
+func (s *Sender) SkipUnchanged() { s.skipsUnchanged = true }
 
 // UseDeltas keeps up to so much of the pages that are sent from now on, so that
 // next time only their changes travel. Close frees them.
@@ -156,7 +162,7 @@ func (s *Sender) pass(ctx context.Context, paced bool, choose func(*channelSende
 	s.passes++
 	return s.eachChannel(func(c *channelSender) error {
 		c.recent.beginPass()
-		c.beginPass(ctx, paced, skipZeros)
+		c.beginPass(ctx, paced)
 		if err := c.eachStripe(func(stripe memory.Span) error { return choose(c, stripe) }); err != nil {
 			return err
 		}
@@ -191,8 +197,7 @@ type channelSender struct {
 	conn   Conn
 	check  *keyed.Hasher
 	wait   func(bytes int) error // for this pass's pace
-	skip   skipping
-	runs   []memory.Span // scratch
+	runs   []memory.Span         // scratch
 	recent recentRuns
 
 	encoder
@@ -207,16 +212,7 @@ type channelSender struct {
 	compressible int // bytes of data that do not look random
 }
 
-// A skipping says which pages a pass leaves out, because the sink has them already.
-type skipping bool
-
-const (
-	skipZeros     skipping = false
-	skipUnchanged skipping = true
-)
-
-func (c *channelSender) beginPass(ctx context.Context, paced bool, skip skipping) {
-	c.skip = skip
+func (c *channelSender) beginPass(ctx context.Context, paced bool) {
 	c.wait = func(n int) error {
 		if !paced {
 			return nil
@@ -285,7 +281,7 @@ func (c *channelSender) addPage(index uint32, original []byte) {
 	data := c.data[len(c.data):][:page]
 	copy(data, original)
 	hash := hashPage(c.check, index, data)
-	if hash == held && (hash == 0 || c.skip == skipUnchanged) {
+	if hash == held && (hash == 0 || c.skipsUnchanged) {
 		return
 	}
 	random := looksRandom(data)

@@ -24,7 +24,7 @@ func (s *Sender) Sync(ctx context.Context, spans []memory.Span, paced bool) erro
 	}
 	s.passes++
 	return s.eachChannel(func(c *channelSender) error {
-		c.beginPass(ctx, paced, skipUnchanged)
+		c.beginPass(ctx, paced)
 		for _, span := range spans {
 			for part := range c.stripesOf(span) {
 				if err := cmp.Or(context.Cause(ctx), c.add(part)); err != nil {
