@@ -293,7 +293,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 152: `ferry vm adopt` of an adopted domain ignores a policy, and succeeds](bug-152-an-adoption-that-ignores-its-policy.md) | Fixed. |
 | [Bug 153: a missed write is not reported if the source is away at the commit](bug-153-missed-write-unreported.md) | Fixed. |
 | [Bug 154: a VM is paused while another of its spread group is in doubt](bug-154-spread-beside-a-doubt.md) | Fixed. |
-| [Bug 155: rebuilt control machines forget revocations](bug-155-revocations-and-rebuilt-machines.md) | Fixed in part. |
+| [Bug 155: rebuilt control machines forget revocations](bug-155-revocations-and-rebuilt-machines.md) | Fixed, up to a stated limit. |
 | [Bug 156: a backup from before the upgrade rolls back running VMs' settings](bug-156-a-backup-from-before-the-upgrade.md) | Fixed. |
 | [Bug 157: a device that a guest gives up in mid-copy comes back](bug-157-a-late-unplug.md) | Fixed. |
 | [Bug 158: after two restores, one sequence is given to two hosts](bug-158-sequence-after-two-restores.md) | Fixed. |

@@ -60,8 +60,17 @@ but no longer for one that is fenced. It used to need the host's removal.
 | 8 | 57, 41 and 28 ms | 40, 4 and 17 ms |
 | 4,000 | 691, 379 and 149 ms | 8, 7 and 3 ms |
 
-The heralds now hear of a later move up to about half a second after it has opened. If the control plane dies in that time, and all its disks then go back to after the last checkpoint, they know nothing of that move.
-So a restart no longer passes for intact on their word alone: the routes must agree (`TestAStoreIsNotTakenForIntactIfARouteContradictsIt`). What is left is a source that lies in that case, if the tables that are read have lost the move's route or never had it.
+The heralds then heard of a later move up to half a second after it had opened. If all the control plane's disks went back into that time, a lying source could have its stale copy moved.
+The routes gave that away in most cases (`TestAStoreIsNotTakenForIntactIfARouteContradictsIt`), but not if the tables lacked the move's route. `TestAMoveIsNotForgottenIfAllGoBackToJustBeforeItsPermit` showed it.
+
+So moves are now written ahead (`checkpoint/plans.go`). The order's checkpoint covers its plan: each VM's destination, in one document for each source. A permit for a planned move waits for no herald.
+A permit for any other waits for one checkpoint, and a running job has its changed destinations written ahead once a second. Every copy of the ledger thus has the plan, has the permit, or is older than what the heralds hold.
+The serials that the heralds know to be reserved had the same window, and a permit above them now waits too.
+
+This is the second option of the table, and its cost cannot be avoided. Suppose that a move can begin with no word to anybody outside the control plane. Then a restart just before the move, and a return to that moment
+after the move, look the same to everybody but the source, which lies, and the destination, which is silent. Either the VM waits in both cases, or it is moved in both.
+So one must accept a wait in each move, bug 34, or this: if the store and every controller restart together, a VM that was planned for a host which dies at that time waits until that host reports or is fenced.
+To keep that small, the leader withdraws a planned move within a second of finding its destination silent, and a job's plan a minute after its last move began.
 
 ### Bug 181
 

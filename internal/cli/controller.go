@@ -18,10 +18,12 @@ import (
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/ledger/relay"
 	"github.com/tallowmere/ferry/internal/network/reflector"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/pki/enroll"
+	"github.com/tallowmere/ferry/internal/pki/rebuilt"
 	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
@@ -52,7 +54,14 @@ func controllerCommand() *cobra.Command {
 		if err != nil {
 			return badInput(err)
 		}
-		store := ledger.Open(node.Identity, node.Store)
+		var store *ledger.Client
+		gate, err := rebuilt.NewGate(node.Identity, node.Certs, func(ctx context.Context, keys ...string) (*ledgerv1.ReadResponse, error) {
+			return store.Read(ctx, keys...)
+		})
+		if err != nil {
+			return err
+		}
+		store = ledger.Open(node.Identity, node.Store)
 		defer store.Close()
 		routes := reflector.NewClient(node.Identity, reflectors)
 		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store, controller.Agents(node.Identity), routes)
@@ -66,14 +75,18 @@ func controllerCommand() *cobra.Command {
 
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { c.Run(ctx); return nil })
+		g.Go(func() error { gate.Run(ctx); return nil })
 		pruner := reflector.Pruner{Ledger: store, Reflectors: routes, Check: c.CheckMayPrune, IsPoweredOff: c.IsPoweredOff}
 		g.Go(func() error { pruner.Run(ctx); return nil })
-		g.Go(func() error { return node.Serve(ctx, fleet.ControllerPort, relay.Serve(node.Store, c.Handler())) })
+		g.Go(func() error {
+			return node.Serve(ctx, fleet.ControllerPort, relay.Serve(node.Store, gate.Guard(c.Handler())))
+		})
 		server := enroll.Server{Authority: authority, Identity: node.Identity, Ledger: store, Store: node.Store, Reflectors: reflectors, Certs: node.Certs}
 		server.IsForgotten = c.IsForgotten
 		server.ForgottenHosts = c.ForgottenHosts
 		server.LedgerIsWhole = c.LedgerIsWhole
-		server.Checkpoint = c.CheckpointRevocations
+		server.Checkpoint = c.CheckpointRevocation
+		server.Guard = gate.Guard
 		server.Record = func(ctx context.Context, author, kind, subject string) error {
 			return events.Post(ctx, store, author, kind, subject)
 		}

@@ -1,14 +1,16 @@
 package cli
 
 import (
+	"bytes"
+	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -85,13 +87,78 @@ func TestAHostCannotRevokeByItsList(t *testing.T) {
 
 func TestARevocationHoldsBeforeAnyHostHasReportedToRebuiltMachines(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, 155, "is admitted")
-	defer bug.End()
-	r := revokeAndRebuild(t, func(r *rig) {
-		r.setDead("r0h1", true)
-		r.setDead("r1h0", true)
+	for name, c := range map[string]struct{ enrolled, restored bool }{
+		"one who joined, and no backup":    {enrolled: true},
+		"the first operator, and a backup": {restored: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var thiefs, danas *pki.Identity
+			r := revokeAndRebuild(t, func(r *rig) {
+				thiefs, danas = r.certify(thief.Name, c.enrolled), r.certify("dana", c.enrolled)
+				var saved bytes.Buffer
+				must.Get(r.ledger.Backup(t.Context(), &saved))
+				time.Sleep(time.Second) // a certificate's times are in seconds
+				if r.store.Replace(); c.restored {
+					r.store.Restore(saved.Bytes())
+				}
+				r.setDead("r0h1", true)
+				r.setDead("r1h0", true)
+			})
+			admits := func(id *pki.Identity) bool {
+				client := ledger.Open(id, r.store.Addrs)
+				defer client.Close()
+				_, err := client.Incarnation(t.Context())
+				return err == nil
+			}
+			if admits(thiefs) {
+				t.Error("the revoked operator is admitted")
+			}
+			if !admits(r.certify("dana", c.enrolled)) {
+				t.Error("an operator whose certificate has been reissued is refused")
+			}
+			r.setDead("r1h0", false)
+			r.await("the other operator's old certificate is admitted", func() bool { return admits(danas) })
+			if admits(thiefs) {
+				t.Error("the revoked operator is admitted once a host has reported")
+			}
+		})
+	}
+}
+
+func (r *rig) certify(operator string, enrolled bool) *pki.Identity {
+	dir, request := r.TempDir(), pki.NewRequest()
+	grant := pki.Grant{Peer: pki.Peer{Role: pki.Operator, Name: operator}, Enrolled: enrolled}
+	must.Do(r, request.Save(dir, must.Get(r.store.Authority.Sign(grant, request.PublicKey()))))
+	return must.Get(pki.Load(dir))
+}
+
+func TestARevocationThatNoHostHasStoredIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for _, host := range []string{"r0h0", "r0h1", "r1h0"} {
+		r.setDead(host, true)
+	}
+	r.expect(exitFailed, "revoke operator thief --force", "is revoked, but", "no host has stored")
+	r.setDead("r1h0", false)
+	r.await("the host gets the revocation by itself", func() bool { return r.listedRevocations("r1h0") > 0 })
+}
+
+func TestTheHostsKeepARevocationForEachHostOfTheLargestFleet(t *testing.T) {
+	t.Parallel()
+	revoked := pki.Revocations{}
+	for i := range 16000 {
+		revoked[fmt.Sprint("host r", i/40, "h", i%40)] = int(time.Now().UnixMilli()) + 977*i
+	}
+	r := newRigWith(t, func(r *rig) *ledger.Client {
+		id := r.store.Identity(pki.Controller, "controller")
+		id.Distrust(revoked)
+		client := ledger.Open(id, r.store.Addrs)
+		t.Cleanup(client.Close)
+		return client
 	})
-	if _, err := r.store.Client(thief.Role, thief.Name).Incarnation(t.Context()); err == nil {
-		bug.Error("the revoked operator is admitted")
+	r.await("a host keeps them all", func() bool { return r.listedRevocations("r1h0") == len(revoked) })
+	if size := len(listAgent{rig: r, host: "r1h0"}.hostList().Body); size > 512<<10 {
+		t.Errorf("the list takes %d bytes", size)
 	}
 }

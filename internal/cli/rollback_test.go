@@ -87,6 +87,36 @@ func TestAMoveIsNotForgottenIfTheControllersGoBackWithTheStore(t *testing.T) {
 	r.expect(0, "move web --to r1h0 --dry-run")
 }
 
+// The control plane goes back to after the order's checkpoint, and to before the move's permit, so no
+// herald knows better. The source lies, the destination is silent, and no table has the move's route.
+func TestAMoveIsNotForgottenIfAllGoBackToJustBeforeItsPermit(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "vm create web --at r0h1")
+	r.expect(0, "vm create other --at r0h1")
+	var rollBack func()
+	r.permitMove("web", "r0h0", func() { rollBack = r.snapshot("web") })
+	r.stopController()
+	r.afterPowerCut(func() {
+		r.hostLists.Clear()
+		rollBack()
+		must.Do(t, r.ledger.UpdateDocument(t.Context(), recovery.StateKey, func(old []byte) ([]byte, error) {
+			var state recovery.State
+			must.Do(t, json.Unmarshal(old, &state))
+			state.Permitted = nil
+			return json.Marshal(state)
+		}))
+		r.claim("web")
+		r.claim("other")
+	})
+	r.await("the other VM can be moved", func() bool { return r.run("move other --to r1h0 --dry-run").code == 0 })
+	r.expect(3, "move web --to r1h0 --dry-run --deadline 3s", "may be running on r0h0")
+
+	r.setDead("r0h0", false)
+	r.await("web can be moved", func() bool { return r.run("move web --to r1h0 --dry-run").code == 0 })
+	r.await("the plan has been dropped", func() bool { return len(must.Get(r.ledger.Documents(t.Context(), "planned/"))) == 0 })
+}
+
 // Any of the silent heralds may have heard of a move.
 func TestNoReclaimedVMMovesAfterAPowerCutUntilHalfOfTheHeraldsAnswer(t *testing.T) {
 	t.Parallel()

@@ -127,7 +127,7 @@ func (c *Controller) lead(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer resign()
-	c.taker.Store(checkpoint.New(ctx, c.backup, c.fleet, c.authority))
+	c.taker.Store(checkpoint.New(ctx, c.ledger, c.backup, c.fleet, c.authority))
 	c.fleet.ExpireReports()
 	c.confirmed.BeginTerm()
 	background.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
@@ -136,7 +136,7 @@ func (c *Controller) lead(ctx context.Context) {
 
 	// The last leader may have written a VM's record, and died before it raised the count.
 	inherited, err := c.backup.Update(ctx, (*recovery.State).Raise)
-	if err := cmp.Or(err, c.inheritVouched(ctx)); err != nil {
+	if err := cmp.Or(err, c.inheritVouched(ctx), c.checkpoints().InheritPlans(inherited.Count)); err != nil {
 		slog.Warn("this controller was elected, but could not read which hosts have reported", "error", err)
 		return
 	}

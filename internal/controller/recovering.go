@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/controller/checkpoint"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -45,21 +46,15 @@ func (c *Controller) advanceRecovery(ctx context.Context) (recovery.State, error
 	return c.backup.Complete(ctx, func() bool { return len(c.fleet.Unvouched()) == 0 })
 }
 
-// CheckpointRevocations returns once hosts keep a signed list with the latest revocations, or none
-// has taken that in time. A standby waits for the leader to give it to them.
-func (c *Controller) CheckpointRevocations(ctx context.Context) {
+// CheckpointRevocation returns once a host keeps a signed list with the holder's revocation. A
+// standby waits for the leader to give the hosts that list.
+func (c *Controller) CheckpointRevocation(ctx context.Context, holder pki.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, checkpointRevocationsTimeout)
 	defer cancel()
-	_, err := c.leading()
-	if err == nil {
-		err = c.checkpoints().Take(ctx, func(*recovery.State) {})
+	if _, err := c.leading(); err == nil {
+		_ = c.checkpoints().Take(ctx, func(*recovery.State) {}) // or else the next leader does that
 	}
-	if err != nil {
-		err = checkpoint.AwaitRevocations(ctx, c.fleet, c.authority, c.ledger.KnownRevocations())
-	}
-	if err != nil {
-		slog.Warn("the hosts have yet to be given a list with the revocation", "error", err)
-	}
+	return checkpoint.AwaitRevocation(ctx, c.fleet, c.authority, holder, c.ledger.KnownRevocations())
 }
 
 // proveIntact tells the inventory if the store has lost nothing: a controller's backup agrees with

@@ -80,7 +80,7 @@ const (
 	recoveryInterval = time.Second
 
 	// checkpointRevocationsTimeout is how long `ferry revoke` waits for the hosts' lists. It is a guess.
-	checkpointRevocationsTimeout = 3 * time.Second
+	checkpointRevocationsTimeout = 6 * time.Second
 
 	// endAbsencesInterval is how soon a host that is back hears of the VMs that it has lost meanwhile. It is a guess.
 	endAbsencesInterval = 5 * time.Second

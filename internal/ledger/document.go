@@ -109,3 +109,8 @@ func (c *Client) set(ctx context.Context, key string, value []byte) error {
 	}
 	return nil
 }
+
+// Read reads records of any kind at one instant.
+func (c *Client) Read(ctx context.Context, keys ...string) (*ledgerv1.ReadResponse, error) {
+	return c.read(ctx, hedgeOrdinary, keys...)
+}

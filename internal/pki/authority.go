@@ -31,6 +31,8 @@ const (
 
 	// backdate lets a machine whose clock is behind accept a new certificate.
 	backdate = 24 * time.Hour
+
+	enrolledMark = "enrolled" // see Grant.Enrolled
 )
 
 // An Authority issues a cluster's certificates.
@@ -161,6 +163,9 @@ func (a *Authority) Sign(grant Grant, publicKey []byte) (Certificate, error) {
 		NotAfter:    time.Now().Add(Lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	if grant.Enrolled {
+		template.Subject.Organization = []string{enrolledMark}
 	}
 	for _, addr := range grant.Addrs {
 		template.IPAddresses = append(template.IPAddresses, addr.AsSlice())

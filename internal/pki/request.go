@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -68,8 +69,13 @@ type Grant struct {
 	// Addrs are for curl and browsers, which check a server by its address.
 	Addrs []netip.Addr
 
-	// Issuer names the authority of the certificate from which the grant was read. Sign ignores it.
+	// Enrolled means that a running controller has issued the certificate, and not `ferry init`.
+	Enrolled bool
+
+	// Issuer names the authority of the certificate from which the grant was read, and Issued is
+	// when it signed. Sign ignores both.
 	Issuer string
+	Issued time.Time
 }
 
 // GrantOf is what the certificate at the other end of a connection says.
@@ -81,7 +87,8 @@ func GrantOf(state tls.ConnectionState) Grant {
 }
 
 func grantIn(cert *x509.Certificate) Grant {
-	grant := Grant{Peer: holder(cert), Generation: generationOf(cert), Issuer: cert.Issuer.CommonName}
+	grant := Grant{Peer: holder(cert), Generation: generationOf(cert), Issuer: cert.Issuer.CommonName, Issued: cert.NotBefore.Add(backdate)}
+	grant.Enrolled = slices.Contains(cert.Subject.Organization, enrolledMark)
 	for _, ip := range cert.IPAddresses {
 		addr, _ := netip.AddrFromSlice(ip)
 		grant.Addrs = append(grant.Addrs, addr.Unmap())

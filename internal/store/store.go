@@ -24,6 +24,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/pki/rebuilt"
 	"github.com/tallowmere/ferry/internal/store/replica"
 	"github.com/tallowmere/ferry/internal/store/roster"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -113,6 +114,14 @@ func Run(ctx context.Context, node *daemon.Node) error {
 	m.registerMetrics()
 	node.Check(m.health)
 
+	gate, err := rebuilt.NewGate(node.Identity, node.Certs, func(ctx context.Context, keys ...string) (*ledgerv1.ReadResponse, error) {
+		return service{m}.attempt(ctx, func(ctx context.Context, r *replica.Replica) (*ledgerv1.ReadResponse, error) {
+			return r.Read(ctx, keys)
+		})
+	})
+	if err != nil {
+		return err
+	}
 	listener, err := node.Listen(fleet.StorePort)
 	if err != nil {
 		return err
@@ -121,7 +130,7 @@ func Run(ctx context.Context, node *daemon.Node) error {
 	secure.GetConfigForClient = admission.paceHandshake
 
 	mux := http.NewServeMux()
-	ledger := newHandler(service{m}, admission)
+	ledger := gate.Guard(newHandler(service{m}, admission))
 	mux.HandleFunc("/"+ledgerv1.LedgerName+"/", func(w http.ResponseWriter, r *http.Request) {
 		m.metrics.calls.Inc()
 		ledger.ServeHTTP(w, r)
@@ -135,6 +144,7 @@ func Run(ctx context.Context, node *daemon.Node) error {
 	go m.watchProgress(ctx)
 	go m.watchDisk(ctx)
 	group.Go(func() error { return daemon.ServeTLS(ctx, listener, node.Identity, secure, mux) })
+	group.Go(func() error { gate.Run(ctx); return nil })
 	group.Go(func() error { return m.keepPlace(ctx) })
 	return group.Wait()
 }

@@ -127,10 +127,7 @@ func (b *Backup) Learn(ctx context.Context, l List) (recovery.State, error) {
 // Publish returns the list that the hosts are to keep. The ledger has its edition before any host does.
 func (b *Backup) Publish(ctx context.Context, authority *pki.Authority) (List, error) {
 	state, hosts, err := b.update(ctx, nil)
-	list := List{state.Checkpoint(hosts), b.ledger.KnownRevocations(), state.EditionSince}
-	if len(list.Revoked) > maxListedRevocations {
-		list.Revoked = nil
-	}
+	list := List{state.Checkpoint(hosts), Listable(b.ledger.KnownRevocations()), state.EditionSince}
 	digest := list.Digest(authority)
 	if err != nil || digest == state.EditionDigest {
 		return list, err

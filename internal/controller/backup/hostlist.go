@@ -2,11 +2,14 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"maps"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
@@ -14,9 +17,21 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
-// maxListedRevocations is one for each of 4,000 hosts, with room to spare. A thief with an operator's key
-// can write more, and must not make the list larger than the megabyte that an agent may answer with.
-const maxListedRevocations = 5000
+// maxRevocationBytes holds about 35,000 revocations, or 9,000 with the longest names. A thief with an
+// operator's key can write more, and must not make the list larger than an agent's answer may be.
+const maxRevocationBytes = 720 << 10
+
+// Listable returns the revocations for which a List has room. The earliest come first.
+func Listable(revoked pki.Revocations) pki.Revocations {
+	holders := slices.SortedFunc(maps.Keys(revoked), func(a, b string) int { return cmp.Or(cmp.Compare(revoked[a], revoked[b]), cmp.Compare(a, b)) })
+	listed, size := pki.Revocations{}, 0
+	for _, holder := range holders {
+		if size += len(holder) + 8; size <= maxRevocationBytes { // a generation is packed into 8 bytes
+			listed[holder] = revoked[holder]
+		}
+	}
+	return listed
+}
 
 // A List is a checkpoint, with its list of hosts. Every host keeps one, signed, so that
 // the hosts are known for as long as any machine has its disk.

@@ -4,9 +4,8 @@
 // and to the disks of a few hosts, the heralds. If the store then goes back to an earlier moment,
 // even together with every controller, whoever has the checkpoint gives that away.
 //
-// No VM boots before a checkpoint covers its record. An order for moves gets one checkpoint, while
-// its job is stored. The moves themselves wait for no disk but the store's: checkpoints follow
-// them in the background.
+// No VM boots before a checkpoint covers its record. A job's plan gets one checkpoint, while the
+// job is stored. Its moves then wait for no disk but the store's: see plans.go.
 package checkpoint
 
 import (
@@ -20,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -29,13 +29,14 @@ type Edit = func(*recovery.State)
 
 // A request asks for a checkpoint. The zero request needs one only if some record is not covered.
 type request struct {
-	edit    Edit
-	isOrder bool
+	edit   Edit
+	isPlan bool
 }
 
 // A Taker takes the checkpoints of one term. It is safe for concurrent use.
 type Taker struct {
 	term      context.Context
+	ledger    *ledger.Client
 	backup    *backup.Backup
 	fleet     *inventory.Inventory
 	authority *pki.Authority
@@ -43,8 +44,9 @@ type Taker struct {
 	checkpoints *wait.Batcher[request]
 	permits     *wait.Batcher[Edit]
 
-	covered atomic.Int64               // the inventory's Placements at the last checkpoint
-	ordered atomic.Pointer[wait.Batch] // the checkpoint of the latest order for moves
+	covered  atomic.Int64 // the inventory's Placements at the last checkpoint
+	reserved atomic.Int64 // the highest serial that the last checkpoint has reserved
+	plans    plans
 
 	shared  fleet.Edition // the last that the heralds were given; only take uses it
 	stalled sync.Map      // has the hosts that have failed to show their lists
@@ -52,8 +54,9 @@ type Taker struct {
 }
 
 // New returns a Taker that does nothing until Run. The context ends with the term.
-func New(term context.Context, b *backup.Backup, hosts *inventory.Inventory, authority *pki.Authority) *Taker {
-	t := &Taker{term: term, backup: b, fleet: hosts, authority: authority}
+func New(term context.Context, store *ledger.Client, b *backup.Backup, hosts *inventory.Inventory, authority *pki.Authority) *Taker {
+	t := &Taker{term: term, ledger: store, backup: b, fleet: hosts, authority: authority}
+	t.plans.bySource, t.plans.unstored = map[string]*sourcePlan{}, map[string]bool{}
 	t.checkpoints = wait.NewBatcher(term, t.take)
 	t.permits = wait.NewBatcher(term, func(edits []Edit) error { return b.Note(term, all(edits)) })
 	t.covered.Store(-1) // the last leader may have written a record, and died before its checkpoint
@@ -70,7 +73,7 @@ func all(edits []Edit) Edit {
 
 // Run returns when the term ends.
 func (t *Taker) Run() {
-	wait.Do([]func(){t.checkpoints.Run, t.permits.Run, t.keepCovering, t.keepSharing}, func(run func()) { run() })
+	wait.Do([]func(){t.checkpoints.Run, t.permits.Run, t.keepCovering, t.keepSharing, t.keepPlans}, func(run func()) { run() })
 }
 
 // Take applies edit to the State, and returns once a checkpoint covers that and every earlier write.
@@ -89,36 +92,33 @@ func (t *Taker) Cover(ctx context.Context) error {
 
 func (t *Taker) isCovered() bool { return t.covered.Load() == t.fleet.Placements() }
 
-// NoteOrder begins the checkpoint of an order for moves, and does not wait for it.
-func (t *Taker) NoteOrder() { t.ordered.Store(t.checkpoints.Add(request{isOrder: true})) }
-
 // NotePermit must succeed before a job's permit goes to the ledger or to a host.
 func (t *Taker) NotePermit(ctx context.Context, vm string, permit fleet.Permit) error {
 	if err := t.permits.Add(func(s *recovery.State) { s.NotePermit(vm, permit) }).Wait(ctx); err != nil {
 		return err
 	}
-	order := t.ordered.Load()
-	if order == nil {
+	if permit.To != "" {
+		if err := t.awaitPlan(ctx, vm, permit); err != nil {
+			return err
+		}
+	}
+	if permit.Serial <= t.reserved.Load() {
 		return nil
 	}
-	err := order.Wait(ctx)
-	if err != nil && ctx.Err() == nil {
-		t.NoteOrder()
-	}
-	return err
+	return t.checkpoints.Add(request{isPlan: true}).Wait(ctx)
 }
 
 func (t *Taker) take(requests []request) error {
 	var edits []Edit
-	var orders int
+	var plans int
 	for _, r := range requests {
-		if r.isOrder {
-			orders++
+		if r.isPlan {
+			plans++
 		} else if r.edit != nil {
 			edits = append(edits, r.edit)
 		}
 	}
-	if len(edits)+orders == 0 && t.isCovered() {
+	if len(edits)+plans == 0 && t.isCovered() {
 		return nil // only Cover has asked, and the last checkpoint has served it
 	}
 	ctx := t.term
@@ -126,6 +126,9 @@ func (t *Taker) take(requests []request) error {
 		if err := t.HearHeralds(ctx); err != nil {
 			return err
 		}
+	}
+	if err := t.storePlans(ctx); err != nil {
+		return err
 	}
 	placements := t.fleet.Placements()
 	state, err := t.backup.Update(ctx, func(s *recovery.State) {
@@ -138,10 +141,11 @@ func (t *Taker) take(requests []request) error {
 		return err
 	}
 	t.backup.SaveRecords(ctx, state)
-	if err := t.tellHeralds(ctx, orders == len(requests)); err != nil {
+	if err := t.tellHeralds(ctx, plans == len(requests)); err != nil {
 		return err
 	}
 	t.covered.Store(placements)
+	t.reserved.Store(state.Reserved)
 	return nil
 }
 

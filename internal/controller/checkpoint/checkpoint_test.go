@@ -55,7 +55,7 @@ func TestAStandbyCanWaitUntilAHeraldKeepsARevocation(t *testing.T) {
 	taker, client := start(t, h)
 	must.Do(t, taker.Cover(t.Context()))
 	must.Do(t, client.Revoke(t.Context(), pki.Peer{Role: pki.Operator, Name: "thief"}))
-	must.Do(t, AwaitRevocations(t.Context(), taker.fleet, taker.authority, client.KnownRevocations()))
+	must.Do(t, AwaitRevocation(t.Context(), taker.fleet, taker.authority, pki.Peer{Role: pki.Operator, Name: "thief"}, client.KnownRevocations()))
 	if list := must.Get(backup.OpenList(h.list.Load(), taker.authority)); len(list.Revoked) == 0 {
 		t.Error("the herald's list has no revocation")
 	}
@@ -69,7 +69,6 @@ func TestAnOrderDoesNotWaitForAFrozenHerald(t *testing.T) {
 	defer frozen.frozen.Unlock()
 	patient, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	taker.NoteOrder()
 	must.Do(t, taker.NotePermit(patient, "web", fleet.Permit{Serial: 1, To: "h1"}))
 }
 
@@ -87,11 +86,12 @@ func start(t testing.TB, agents ...*herald) (*Taker, *ledger.Client) {
 	hosts := inventory.New(client, func(h fleet.Host) agentv1.AgentServiceClient { return byName[h.Name] })
 	kept, dir := backup.New("controller", client, hosts), t.TempDir()
 	kept.UseDisk(backup.File(filepath.Join(dir, "hosts.json")), backup.File(filepath.Join(dir, "vms.jsonl")))
-	taker := New(ctx, kept, hosts, store.Authority)
+	taker := New(ctx, client, kept, hosts, store.Authority)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { hosts.Run(ctx) })
 	must.Get(kept.Update(ctx, nil))
+	must.Do(t, taker.InheritPlans(1))
 	running.Go(taker.Run)
 	return taker, client
 }
@@ -122,8 +122,10 @@ func BenchmarkWait(b *testing.B) {
 func TestCheckpointsFollowAnOrdersMovesAndDoNotHoldThemUp(t *testing.T) {
 	ctx, h := t.Context(), new(herald)
 	taker, client := start(t, h)
-	taker.NoteOrder()
-	must.Do(t, taker.NotePermit(ctx, "web", fleet.Permit{Serial: 1, To: "b"}))
+	must.Do(t, client.Create(ctx, fleet.VM{Spec: fleet.Spec{Name: "db"}, Host: "h0", Sequence: 1, Incarnation: taker.fleet.Incarnation()}))
+	must.Do(t, taker.fleet.Sync(ctx))
+	taker.NotePlan(map[string]string{"db": "c"})
+	must.Do(t, taker.NotePermit(ctx, "web", fleet.Permit{Serial: 1, Host: "h0", To: "b"}))
 	ordered := h.edition()
 	if ordered.Number == 0 {
 		t.Fatal("a permit may be used before the herald has heard of its order")
@@ -136,8 +138,8 @@ func TestCheckpointsFollowAnOrdersMovesAndDoNotHoldThemUp(t *testing.T) {
 	must.Do(t, client.Create(ctx, moving))
 	patient, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	must.Do(t, taker.NotePermit(patient, "web", fleet.Permit{Serial: 2, To: "c"}))
-	if named := must.Get(taker.backup.Update(ctx, nil)).Permitted; !slices.Contains(named, recovery.Permitted{VM: "web", To: "c", Serial: 2}) {
+	must.Do(t, taker.NotePermit(patient, "db", fleet.Permit{Serial: 2, Host: "h0", To: "c"}))
+	if named := must.Get(taker.backup.Update(ctx, nil)).Permitted; !slices.Contains(named, recovery.Permitted{VM: "db", To: "c", Serial: 2}) {
 		t.Errorf("the ledger names only the moves %v", named)
 	}
 

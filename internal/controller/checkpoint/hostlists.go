@@ -80,23 +80,29 @@ func (t *Taker) UnreadLists(current recovery.State) []inventory.Host {
 	})
 }
 
-// AwaitRevocations returns once a herald keeps a list with all of the revocations.
-func AwaitRevocations(ctx context.Context, hosts *inventory.Inventory, authority *pki.Authority, revoked pki.Revocations) error {
+// AwaitRevocation returns once some host, other than the holder, keeps a list with the holder's
+// revocation. It returns at once if every other host is declared down.
+func AwaitRevocation(ctx context.Context, hosts *inventory.Inventory, authority *pki.Authority, holder pki.Peer, revoked pki.Revocations) error {
+	if backup.Listable(revoked).Generation(holder) == 0 {
+		return errors.New("the hosts' list has no room for more revocations; rotate the authority, which ends every old certificate")
+	}
+	keepers := slices.DeleteFunc(hosts.Hosts(""), func(h inventory.Host) bool {
+		return !h.HasAgent() || h.Down || holder == pki.Peer{Role: pki.Host, Name: h.Name}
+	})
+	if len(keepers) == 0 {
+		return nil
+	}
 	return wait.Until(ctx, func() error {
-		few := heralds(hosts.Hosts(""))
 		var kept atomic.Bool
-		wait.Do(few, func(h inventory.Host) {
-			shown, _ := fetchHostList(ctx, hosts, h.Name) // a herald that fails keeps none
-			list, _ := backup.OpenList(shown, authority)
-			for holder, generation := range revoked { // any order
-				if list.Revoked[holder] < generation {
-					return
-				}
+		answering := slices.DeleteFunc(hosts.Hosts(""), func(h inventory.Host) bool { return h.Down || h.Report.Silent() })
+		wait.Do(slices.Concat(heralds(hosts.Hosts("")), heralds(answering)), func(h inventory.Host) {
+			shown, _ := fetchHostList(ctx, hosts, h.Name) // a host that fails keeps none
+			if list, _ := backup.OpenList(shown, authority); list.Revoked.Generation(holder) >= revoked.Generation(holder) {
+				kept.Store(true)
 			}
-			kept.Store(true)
 		})
-		if len(few) > 0 && !kept.Load() {
-			return errors.New("no herald has shown such a list")
+		if !kept.Load() {
+			return errors.New("no host has stored the revocation; start the hosts' agents, which then get it by themselves")
 		}
 		return nil
 	})
@@ -223,7 +229,8 @@ func (t *Taker) HearHeralds(ctx context.Context) error {
 	enough := answered && len(t.UnheardHeralds()) == 0 // before the reading, which then covers them
 	current, err := t.ReadLists(ctx)
 	unread := slices.ContainsFunc(t.UnreadLists(current), func(h inventory.Host) bool { return slices.Contains(inventory.Names(few), h.Name) })
-	if err == nil && enough && !unread {
+	// A list may name more hosts, and one of those may have a later list.
+	if err == nil && enough && !unread && slices.Equal(inventory.Names(few), inventory.Names(heralds(t.fleet.Hosts("")))) {
 		_, err = t.backup.Update(ctx, func(next *recovery.State) { next.Heard = next.Heard || next.Incarnation == current.Incarnation })
 	}
 	return err

@@ -20,4 +20,12 @@ const (
 	// a checkpoint that nobody waits for at most every unaskedInterval.
 	watchInterval   = 50 * time.Millisecond
 	unaskedInterval = 500 * time.Millisecond
+
+	// Every planInterval, the leader withdraws the plan of each source that has begun no move for
+	// planLifetime. While any is left, it reserves serials again renewReserveAt before they run out.
+	planInterval   = time.Second
+	planLifetime   = time.Minute
+	renewReserveAt = 4 * time.Second
+
+	documentsPerWrite = 500 // the most that PutDocuments takes
 )

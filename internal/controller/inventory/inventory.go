@@ -47,13 +47,14 @@ type Inventory struct {
 	handingOver map[*fleet.VM]bool
 	arrived     map[string]time.Time // by VM: when its host may last have gained a copy
 	hosts       map[string]*host
-	spread      map[string]spreadCount // by group
-	tenants     map[uint32]*tenant     // by VNI
-	trueAddrs   map[string]netip.Addr  // by host: see ExpectHosts
-	hostList    fleet.Edition          // the last list of hosts that the recovery has taken in
-	placements  int64                  // see Placements
-	serialFloor int64                  // see AboveForgottenPermits
-	changedVMs  map[string]bool        // since TakeChanges; nil stands for all
+	spread      map[string]spreadCount              // by group
+	tenants     map[uint32]*tenant                  // by VNI
+	trueAddrs   map[string]netip.Addr               // by host: see ExpectHosts
+	hostList    fleet.Edition                       // the last list of hosts that the recovery has taken in
+	placements  int64                               // see Placements
+	serialFloor int64                               // see AboveForgottenPermits
+	changedVMs  map[string]bool                     // since TakeChanges; nil stands for all
+	plans       map[string]map[string]recovery.Plan // by source, and then by key: see InheritPlans
 	history     history
 	departures  departures
 	quarantine  recovery.Quarantine

@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/controller/recovery"
@@ -59,5 +60,42 @@ func (inv *Inventory) unheardDestination(vm fleet.VM) string {
 	}); i >= 0 {
 		return all[i].To
 	}
+	for _, plan := range fleet.InOrder(inv.plans[vm.Host]) {
+		if to := plan.To[vm.Name]; unheard(to) {
+			return to
+		}
+	}
 	return ""
+}
+
+// InheritPlans takes in what earlier leaders had planned, by the key of each plan's document.
+func (inv *Inventory) InheritPlans(plans map[string]recovery.Plan) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	inv.plans = map[string]map[string]recovery.Plan{}
+	for key, plan := range plans { // any order
+		if inv.plans[plan.From] == nil {
+			inv.plans[plan.From] = map[string]recovery.Plan{}
+		}
+		inv.plans[plan.From][key] = plan
+	}
+}
+
+// TakeSpentPlans forgets the inherited plans that hold up no VM, and returns their keys in order.
+func (inv *Inventory) TakeSpentPlans() (keys []string) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	for source, plans := range inv.plans { // any order
+		isHeld := func(name string) bool {
+			return inv.vms[name].Host == source && inv.unheardDestination(inv.vms[name]) != ""
+		}
+		for key, plan := range plans { // any order
+			if !slices.ContainsFunc(slices.Sorted(maps.Keys(plan.To)), isHeld) {
+				keys = append(keys, key)
+				delete(plans, key)
+			}
+		}
+	}
+	slices.Sort(keys)
+	return keys
 }

@@ -106,7 +106,7 @@ func (r *Runner) admitNew(j *entry, draft *job.Job) (described *ferryv1.Job, err
 			j.Become(draft)
 			slog.Info("a job has been planned", "job", j.ID(), "user", j.User, "order", j.Order, "vms", len(j.Tasks), "estimate", trial.Estimate, "blockers", len(trial.Blockers), "refused", j.Outcome != "")
 			if j.Outcome == "" {
-				r.checkpoints.NoteOrder()
+				r.checkpoints.NotePlan(j.Destinations())
 				s.Accept(j.Job, now)
 				durable = r.records.save(j.Job, s.TakeChanged(), now)
 			}

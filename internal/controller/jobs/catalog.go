@@ -3,6 +3,7 @@ package jobs
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -14,6 +15,8 @@ type catalog map[string]*entry
 
 // An entry is a job, with channels on which to wait for it.
 type entry struct {
+	planNoted time.Time // see renewPlan
+
 	*job.Job
 	admitted chan struct{} // closed once the job is running, refused or forgotten
 	ended    chan struct{}

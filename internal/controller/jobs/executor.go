@@ -22,6 +22,7 @@ import (
 func (r *Runner) execute(action job.Action, now time.Time) {
 	switch a := action.(type) {
 	case job.StartMove:
+		r.renewPlan(a.Task.Parent, now)
 		record, _ := r.fleet.VM(a.Task.VM.Name) // if it has just been deleted, the source refuses
 		permit := r.permits.PermitToMove(r.fleet.AboveForgottenPermits(record), a.Attempt.Move)
 		a.Attempt.PermitSerial = permit.Serial
@@ -218,5 +219,13 @@ func (r *Runner) editHosts(edits map[string]job.HostEdit) {
 	}
 	for _, name := range hosts {
 		r.fleet.ForgetLostHolds(name, edits[name].Lost)
+	}
+}
+
+// renewPlan tells the checkpoints of the destinations that a job has chosen or changed since it was accepted.
+func (r *Runner) renewPlan(j *job.Job, now time.Time) {
+	if known := r.known[j.ID()]; known != nil && now.Sub(known.planNoted) > renewPlanInterval {
+		known.planNoted = now
+		r.checkpoints.NotePlan(j.Destinations())
 	}
 }

@@ -435,6 +435,6 @@ func (fastFabric) Pace(context.Context) float64 { return 1000 }
 
 type noCheckpoints struct{}
 
-func (noCheckpoints) NoteOrder() {}
+func (noCheckpoints) NotePlan(map[string]string) {}
 
 func (noCheckpoints) NotePermit(context.Context, string, fleet.Permit) error { return nil }

@@ -79,7 +79,9 @@ type Reassigner func(ctx context.Context, vm fleet.VM, to string) error
 
 // Checkpoints see to it that the store forgets no move unnoticed.
 type Checkpoints interface {
-	NoteOrder() // is for a job that has been accepted, and does not wait
+	// NotePlan takes the destinations of VMs that are going to move, and does not wait. The permit
+	// of a move that it has not been told of waits for a checkpoint.
+	NotePlan(destinations map[string]string)
 
 	// NotePermit must succeed before the permit is used.
 	NotePermit(ctx context.Context, vm string, permit fleet.Permit) error

@@ -80,3 +80,6 @@ const (
 // clockPatience is how long running jobs wait for more hosts, if the first that answer a new leader
 // do not agree on the time. It is a guess at how far apart hosts come back when a link does.
 const clockPatience = 2 * time.Second
+
+// renewPlanInterval is how often a job that starts moves has its destinations written ahead. It is a guess.
+const renewPlanInterval = time.Second

@@ -18,6 +18,15 @@ type Permitted struct {
 	Serial int64  `json:"serial"`
 }
 
+// PlanPrefix begins the keys of the ledger's documents that hold a Plan each.
+const PlanPrefix = "planned/"
+
+// A Plan has the moves from one host that a leader may permit with no further checkpoint.
+type Plan struct {
+	From string            `json:"from"`
+	To   map[string]string `json:"to"` // by VM
+}
+
 // Reserve sets aside the serials up to a little above this one. No later incarnation uses them.
 func (s *State) Reserve(serial int64) {
 	s.Reserved = max(s.Reserved, serial+reserveAhead.Microseconds())

@@ -68,8 +68,11 @@ type Server struct {
 	// LedgerIsWhole, unless it is nil, reports whether no VM's record is still to be put back.
 	LedgerIsWhole func(context.Context) bool
 
-	// Checkpoint, unless it is nil, has the hosts keep the revocations for control machines that are rebuilt.
-	Checkpoint func(context.Context)
+	// Checkpoint, unless it is nil, has the hosts keep a holder's revocation for control machines that are rebuilt.
+	Checkpoint func(context.Context, pki.Peer) error
+
+	// Guard, unless it is nil, stands before every call.
+	Guard func(http.Handler) http.Handler
 
 	// Record, unless it is nil, is told who has made a token or revoked a certificate, and for whom.
 	Record func(ctx context.Context, author, kind, subject string) error
@@ -92,7 +95,11 @@ func (s Server) Serve(ctx context.Context, node *daemon.Node) error {
 	mux.Handle(enrollv1.EnrollJoinProcedure, joins)
 	go s.keepPermitsCurrent(ctx)
 	go s.Ledger.KeepRevocations(ctx)
-	return daemon.ServeTLS(ctx, listener, s.Identity, s.Identity.WelcomeTLS(s.Authority), mux)
+	var guarded http.Handler = mux
+	if s.Guard != nil {
+		guarded = s.Guard(mux)
+	}
+	return daemon.ServeTLS(ctx, listener, s.Identity, s.Identity.WelcomeTLS(s.Authority), guarded)
 }
 
 // inTurns serves so many calls at once. Anybody may ask to join, and each try reads the store
@@ -242,6 +249,7 @@ func (s Server) hasOldCertificate(caller pki.Grant) bool {
 }
 
 func (s Server) sign(grant pki.Grant, publicKey []byte) (*enrollv1.Certificate, error) {
+	grant.Enrolled = true
 	certificate, err := s.Authority.Sign(grant, publicKey)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
@@ -281,12 +289,16 @@ func (s Server) Revoke(ctx context.Context, req *enrollv1.RevokeRequest) (*enrol
 			return nil, connect.NewError(connect.CodeInternal, fmt.Errorf("%s is revoked, but that may not outlast a restore of the store, because controller %s cannot %w", holder, s.Identity.Name, err))
 		}
 	}
+	var unkept error
 	if s.Checkpoint != nil {
-		s.Checkpoint(ctx)
+		unkept = s.Checkpoint(ctx, holder)
 	}
 	// A source that is cut off may hand a VM to the host until its lease has run out.
 	if holder.Role == pki.Host && !wait.For(ctx, ledger.RevocationLease) {
 		return nil, unavailable(ctx.Err())
+	}
+	if unkept != nil {
+		return nil, connect.NewError(connect.CodeAborted, fmt.Errorf("%s is revoked, but that would not outlast the loss of every control machine, because %w", holder, unkept))
 	}
 	return new(enrollv1.RevokeResponse), nil
 }

@@ -235,3 +235,12 @@ func CloneWithoutBackoffs(tasks []*Task) []*plan.Transfer {
 	}
 	return clones
 }
+
+// Destinations has, by VM, the host to which the job means to move it.
+func (j *Job) Destinations() map[string]string {
+	destinations := make(map[string]string, len(j.Tasks))
+	for _, t := range j.Tasks {
+		destinations[t.VM.Name] = t.To
+	}
+	return destinations
+}

@@ -1,0 +1,141 @@
+// Package rebuilt keeps a control machine that remembers no revocations from admitting people who
+// may have been revoked.
+//
+// A member of the store or a controller that starts without pki.RevokedFile may be a first
+// installation, or may have been rebuilt. Until the hosts have shown their signed lists, which hold
+// the revocations, it admits no operator or viewer whose certificate is older than its own first start.
+//
+// The certificates that `ferry init` made are exempt unless the store is known to have had a past,
+// because a first installation has no others. See journal/bug-155-revocations-and-rebuilt-machines.md.
+package rebuilt
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/controller/recovery"
+	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// sinceFile has the time of the machine's first start, for as long as its gate is closed.
+const sinceFile = "uninformed-since"
+
+// A call waits for patience before it is refused, and the ledger is read every checkInterval. Both are guesses.
+const (
+	patience      = 5 * time.Second
+	checkInterval = 250 * time.Millisecond
+)
+
+// A Read reads records of the ledger at one instant.
+type Read func(ctx context.Context, keys ...string) (*ledgerv1.ReadResponse, error)
+
+// A Gate stands before the handlers of one daemon. It is safe for concurrent use.
+type Gate struct {
+	id    *pki.Identity
+	dir   string
+	read  Read
+	since time.Time
+	open  atomic.Bool
+}
+
+// NewGate returns the gate of the daemon whose certificate is in dir. Call it before the daemon
+// can hear of any revocation.
+func NewGate(id *pki.Identity, dir string, read Read) (*Gate, error) {
+	g := &Gate{id: id, dir: dir, read: read, since: time.Now().Truncate(time.Second)} // as a certificate's times are
+	path := filepath.Join(dir, sinceFile)
+	text, err := os.ReadFile(path)
+	if _, errRevoked := os.Stat(filepath.Join(dir, pki.RevokedFile)); err == nil {
+		err = g.since.UnmarshalText(text)
+	} else if errors.Is(err, fs.ErrNotExist) && errRevoked == nil {
+		g.open.Store(true)
+		return g, nil
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = durable.WriteFile(path, []byte(g.since.Format(time.RFC3339)))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("note in %s when this machine first started: %w", path, err)
+	}
+	return g, nil
+}
+
+// Run opens the gate for good once the hosts have been heard. It returns then, or when ctx ends.
+func (g *Gate) Run(ctx context.Context) {
+	for !g.open.Load() && wait.For(ctx, checkInterval) {
+		if heard, _, err := g.look(ctx, ledgerv1.RevokedKey); err != nil || !heard {
+			continue
+		}
+		g.open.Store(true)
+		err := g.id.SaveRevocations(g.dir)
+		if err == nil {
+			err = os.Remove(filepath.Join(g.dir, sinceFile))
+		}
+		if err != nil {
+			slog.Warn("after a restart, this daemon will wait for the hosts' lists again", "error", err)
+		}
+	}
+}
+
+// look says whether the hosts' lists have been read, and whether the store is known to have had a
+// past. It has the daemon distrust what the records at those keys revoke.
+func (g *Gate) look(ctx context.Context, revoked ...string) (heard, hadPast bool, err error) {
+	found, err := g.read(ctx, append([]string{ledgerv1.DocumentPrefix + recovery.StateKey, ledgerv1.DocumentPrefix + ledgerv1.RestoreMark}, revoked...)...)
+	if err != nil {
+		return false, false, err
+	}
+	for _, record := range found.Records[2:] {
+		_ = ledger.Distrust(g.id, record.Value) // a damaged record revokes nobody
+	}
+	var state recovery.State
+	_ = json.Unmarshal(found.Records[0].Value, &state) // there may be none
+	return state.Heard && state.Incarnation == found.Incarnation, state.EverForgot() || len(found.Records[1].Value) > 0, nil
+}
+
+// Guard turns away the callers who may have been revoked.
+func (g *Gate) Guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := g.check(r); err != nil {
+			connect.NewErrorWriter().Write(w, r, err)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (g *Gate) check(r *http.Request) error {
+	caller := daemon.CallerGrant(r.Context())
+	if isPerson := caller.Role == pki.Operator || caller.Role == pki.Viewer; !isPerson || !caller.Issued.Before(g.since) {
+		return nil
+	}
+	for until := time.Now().Add(patience); !g.open.Load(); {
+		heard, hadPast, err := g.look(r.Context(), ledgerv1.RevokedKey, ledgerv1.RevokedPrefix+caller.Peer.String())
+		if err != nil {
+			return connect.NewError(connect.CodeUnavailable, err)
+		}
+		if heard || !hadPast && !caller.Enrolled {
+			break
+		}
+		if time.Now().After(until) || !wait.For(r.Context(), checkInterval) {
+			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s remembers no revocations, and the hosts have yet to say whether %s was revoked\n  try: start the controllers and the hosts' agents; or give this holder a new certificate with `ferry reissue`, on a controller's machine", g.id.Peer, caller.Peer))
+		}
+	}
+	if err := g.id.Trusts(*r.TLS); err != nil {
+		return connect.NewError(connect.CodePermissionDenied, err)
+	}
+	return nil
+}
