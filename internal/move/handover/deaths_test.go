@@ -24,6 +24,7 @@ func (w *world) openGate(i int) {
 	if other := w.hosts[1-i]; other.gate == fleet.Running || other.gate == fleet.Paused {
 		w.fail("two copies run")
 	}
+	w.labelDiskFor(i, h.todo[0].value(), h.move)
 	h.gate, h.label, h.starting = fleet.Running, intern(h.todo[0].value().(Resume).Label), true
 }
 

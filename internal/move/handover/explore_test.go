@@ -22,6 +22,7 @@ type bounds struct {
 	restores      bool
 	domain        bool // the VM is one of libvirt's; see libvirt_test.go
 	deaths        bool // a copy that has yet to run may stall or die under its agent; see deaths_test.go
+	localDisk     bool // see diskrunning_test.go
 	liar          bool // a former owner of the VM is hostile
 }
 
@@ -66,6 +67,8 @@ type bug struct {
 	hasty     bool // a new agent takes an open gate for proof that the guest has run
 	unsealed  bool // a domain's keeper lets go before it has stopped QEMU
 	closesJob bool // it closes libvirt's job instead of stopping QEMU
+
+	disk diskBug
 }
 
 // asIfOfPause makes a word about an earlier pause pass for one about this one.
@@ -157,7 +160,11 @@ func TestTheExplorationCanFail(t *testing.T) {
 // breaks a promise.
 func explore(b bounds, bug bug) (states int, problem string) {
 	clear(transitions)
-	g := newGraph(newWorld())
+	first := newWorld()
+	if plantedDiskBug = bug.disk; b.localDisk {
+		first.drives = intern(newDrives())
+	}
+	g := newGraph(first)
 	stepsFrom := func(n int32, yield func(next world, needs need, who int, step any)) {
 		(&stepper{from: *g.world(n), bounds: b, bug: bug, yield: yield}).all()
 	}
@@ -237,6 +244,10 @@ func (s *stepper) all() {
 			s.step(0, i, "the watchdog resumes", func(w *world) { w.hosts[i].gate = ""; w.run(i) })
 		}
 		s.libvirt(i)
+		s.localDisk(i)
+		if h.todo[0] != 0 && s.bounds.localDisk {
+			s.step(0, i, "labels its disk", func(w *world) { w.labelDiskFor(i, h.todo[0].value(), h.move) })
+		}
 		switch {
 		case s.awaitsSeal(h):
 		case s.gateOpensFirst(h):
@@ -340,6 +351,9 @@ func (s *stepper) copier(i int) {
 	opened := h.opened.value()
 	if r := s.from.ledger.value(); other.gate == "" && other.role == idle && !h.asked && Names(r, opened.VM.Move) {
 		s.step(0, 1-i, "stages a copy", func(w *world) {
+			if !w.offerDisk(i) {
+				return
+			}
 			d := NewDestination(r)
 			w.hosts[i].asked = true // it offers only once
 			w.hosts[1-i] = host{gate: fleet.Staged, label: intern(d.Label()), role: arriving, move: h.move, destination: intern(d), discarded: other.discarded}
@@ -357,6 +371,7 @@ func (s *stepper) copier(i int) {
 			}
 			if other.in(h.move) && other.gate != "" && other.destination.value().Stage() == DestinationCopying {
 				other.fresh = true // in any other stage the copy takes no pages
+				w.editDrives(func(d *drives) { d[1-i].cached.whole = d[i].cached.whole })
 			}
 			w.feed(i, Sent{}, s.bug)
 		})
@@ -393,7 +408,11 @@ func (s *stepper) handover(i int) {
 	}
 	switch {
 	case h.checking:
-		feed(Checked{}, func(h *host) { h.checking = false })
+		s.step(0, i, Checked{}, func(w *world) {
+			w.hosts[i].checking = false
+			w.flushDisk(i)
+			w.feed(i, Checked{}, s.bug)
+		})
 	case h.reopening && s.bounds.domain: // QEMU takes a guest only once
 		feed(Failed{}, nothing)
 	case h.reopening:
@@ -418,7 +437,7 @@ func (s *stepper) handover(i int) {
 func (s *stepper) operator(i int) {
 	source := s.from.hosts[i].source.value()
 	fenced := s.from.hosts[1-i].gate == ""
-	if actions, err := source.Recover(fenced); err == nil {
+	if actions, err := source.Recover(fenced); err == nil && s.from.mayRecover(i) {
 		s.step(anOperator, i, "an operator recovers it", func(w *world) { w.hosts[i].queue(actions) })
 	}
 }
@@ -429,7 +448,11 @@ func (s *stepper) answers(i int) {
 	if other.role == releasing && !h.in(other.move) && !h.starting && len(s.from.said[other.move].heardBy(arriving)) > 0 {
 		ran := h.gate == fleet.Running && moveNumber(h.label.value().Move.ID) == other.move
 		word := Answer(ran, h.discarded&(1<<other.move) != 0)
-		s.step(theLink, i, Tell{word}, func(w *world) { w.say(other.move, 0, word) })
+		s.step(theLink, i, Tell{word}, func(w *world) {
+			if w.labelDiskFor(i, Tell{word}, other.move) {
+				w.say(other.move, 0, word)
+			}
+		})
 	}
 }
 
@@ -450,6 +473,7 @@ func (s *stepper) faults() {
 		fault(i, "POWER LOSS", func(w *world) {
 			w.noteLoss(i)
 			w.hosts[i] = host{}
+			w.editDrives(func(d *drives) { d.cutPower(i) })
 			w.lostPower = true
 		})
 	}

@@ -58,6 +58,10 @@ var goals = []goal{
 		failure: "the pause cannot end while the store is away", without: anOperator | aBrokenLink | theStore,
 		reached: (*world).pauseIsOver, excused: func(w *world) bool { return w.lostPower || w.forgot },
 	},
+	{
+		failure: "the disk's labels can never settle without giving up writes",
+		reached: (*world).diskIsSettled, excused: func(*world) bool { return false },
+	},
 }
 
 // unreachableFrom returns the first state from which the goal cannot be reached, or -1. It

@@ -20,6 +20,7 @@ type world struct {
 	hosts  [2]host
 	ledger interned[Record]
 	backup interned[Record] // what a restore will bring back
+	drives interned[drives] // zero unless the VM has a local disk
 
 	// A word once said can arrive at any time, any number of times, or never.
 	// The same goes for a swap, which is dropped once it can no longer succeed.
@@ -205,6 +206,18 @@ func (w *world) act(i int) {
 	h := &w.hosts[i]
 	action := h.todo[0].value()
 	h.todo = [5]interned[Action]{h.todo[1], h.todo[2], h.todo[3], h.todo[4]}
+	if !w.labelDiskFor(i, action, h.move) {
+		switch action.(type) {
+		case LetGo:
+			w.feed(i, LetGoResult{false}, bug{})
+		case Resume:
+			if h.gate != "" {
+				w.fail("the label of %s's disk forbids it to resume", hostNames[i])
+			}
+			*h = host{discarded: h.discarded}
+		}
+		return
+	}
 	switch action := action.(type) {
 	case Tell:
 		w.say(h.move, max(h.source.value().Pause(), h.destination.value().Pause()), action.Word)
@@ -258,6 +271,7 @@ func (w *world) run(i int) {
 		w.fail("%s runs an old copy", hostNames[i])
 	}
 	h.gate, other.fresh = fleet.Running, false
+	w.writeDisk(i)
 	h.job = noJob
 }
 
@@ -423,7 +437,7 @@ func (w *world) atRest() bool {
 			return !r.stale() && r.VM.Host == hostNames[i] && !r.VM.Move.UnderWay() && label == label.Agree(r) && w.advertised == label.Sequence
 		}
 	}
-	return w.lost
+	return w.lost || w.diskHasLeft()
 }
 
 // interned is a number that stands for a value. Zero stands for the zero value.
