@@ -82,7 +82,7 @@ func (s *stoppedVMs) save(vm string) error {
 		return durable.Remove(s.path(vm))
 	}
 	text, err := json.Marshal(record)
-	if err := errors.Join(err, os.MkdirAll(s.dir, 0o700)); err != nil {
+	if err := errors.Join(err, durable.MkdirAll(s.dir, 0o700)); err != nil {
 		return err
 	}
 	return durable.WriteFile(s.path(vm), text)

@@ -35,6 +35,21 @@ func Remove(path string) error {
 	return syncDirOf(path)
 }
 
+// MkdirAll makes a directory and any missing parents, and returns once they are on the disk.
+func MkdirAll(path string, mode os.FileMode) error {
+	path = filepath.Clean(path)
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := MkdirAll(filepath.Dir(path), mode); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, mode); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return syncDirOf(path)
+}
+
 func syncDirOf(path string) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {

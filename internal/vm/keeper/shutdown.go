@@ -136,7 +136,7 @@ func (dir StopNotes) Write(note StopNote) error {
 	if err != nil || dir == "" {
 		return err
 	}
-	if err := os.MkdirAll(string(dir), 0o700); err != nil {
+	if err := durable.MkdirAll(string(dir), 0o700); err != nil {
 		return err
 	}
 	return durable.WriteFile(dir.path(note.Spec.Name), text)
@@ -164,5 +164,5 @@ func (dir StopNotes) Remove(vm string) error {
 	if _, err := os.Lstat(dir.path(vm)); err != nil || dir == "" {
 		return nil
 	}
-	return os.Remove(dir.path(vm))
+	return durable.Remove(dir.path(vm))
 }

@@ -69,13 +69,10 @@ func (m Markers) Write(marker Marker) error {
 }
 
 func (m Markers) create() error {
-	if _, err := os.Stat(string(m)); err == nil {
-		return nil
-	}
-	if err := os.MkdirAll(string(m), 0o700); err != nil {
+	if err := durable.MkdirAll(string(m), 0o700); err != nil {
 		return fmt.Errorf("make the directory of the markers of moving domains: %w", err)
 	}
-	return syncDirs(filepath.Dir(string(m)))
+	return nil
 }
 
 // Read reports false unless the domain has a marker.
@@ -100,10 +97,7 @@ func (m Markers) Remove(id string) error {
 	if m == "" {
 		return nil
 	}
-	if err := os.Remove(m.path(id)); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	return nil
+	return durable.Remove(m.path(id))
 }
 
 // Admitting calls start, and has the hook let the domain through meanwhile. That ends with this process, if not before.
