@@ -41,6 +41,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Stopped VMs](stopped-vms.md) | A keeper leaves a note when its guest shuts down, and the VM changes hosts only after its host has confirmed that. |
 | [Disks](disks.md) | The keeper serves a guest's disk to QEMU during a move, so that no host caches it and no pause waits for it. |
 | [Disks between moves](disks-between-moves.md) | QEMU uses the image directly while a VM stays put, a destination proves that it has the same disk, and a guest waits out its storage's errors. |
+| [Local disks](local-disks.md) | A durable label on each host says which copy of a disk is true, and the lab's drives lose unsynced writes. |
 | [A review of the storage](storage-review.md) | An independent review found that QEMU ruins a block that it has failed to read, and that a stopped VM can start from the wrong file. |
 | [A second review of the storage](lost-writes.md) | Full storage could cost a large qcow2 image a flushed write, a keeper's death could ruin a block, and a block device could be freed too early. |
 | [How the agent is divided](agent-structure.md) | Each side of a move has its own package, and both are tested together without root. |
@@ -321,6 +322,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 227: an aborted move loses the frames in its staged port](bug-227-an-aborted-copy-keeps-frames.md) | Fixed. |
 | [Bug 228: a new leader does not finish a deletion](bug-228-a-deletion-is-cut-short.md) | Fixed. |
 | [Bug 229: a late request puts the ledger's clock back](bug-229-a-late-request-puts-the-clock-back.md) | Fixed. |
+| [Bug 255: a power cut brings back removed notes](bug-255-removed-notes-come-back.md) | Fixed. |
 
 ## Writing an entry
 

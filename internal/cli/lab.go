@@ -27,7 +27,7 @@ joined by shaped links. It needs root and Linux 6.7, and touches none of the
 machine's own network. Its files go under $FERRY_LAB; labs with different
 directories can run side by side.`,
 	}
-	cmd.AddCommand(labRunCommand(), labJudgeCommand(), labUpCommand(), labDownCommand(), labExecCommand(), labSoakCommand())
+	cmd.AddCommand(labRunCommand(), labJudgeCommand(), labUpCommand(), labDownCommand(), labExecCommand(), labPowerCommand(), labSoakCommand())
 	return cmd
 }
 
@@ -140,6 +140,25 @@ func labDownCommand() *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+func labPowerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "power off|on NODE...",
+		Short:   "Cut or restore the power of nodes of the lab that is up",
+		Long:    "Cut or restore the power of nodes of the lab that is up. A cut is the fault `crash`.",
+		Example: "  ferry lab power off r0h0 r1h0",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			if args[0] != "off" && args[0] != "on" {
+				return badInput(fmt.Errorf("power can be turned off or on, and not %q", args[0]))
+			}
+			if err := lab.SetPower(client.LabDir(), args[1:], args[0] == "on"); err != nil {
+				return badInput(err)
+			}
+			return nil
+		},
+	}
 }
 
 func labExecCommand() *cobra.Command {

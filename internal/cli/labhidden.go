@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallowmere/ferry/internal/lab"
+	"github.com/tallowmere/ferry/internal/lab/drive"
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/lab/modelled"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
@@ -36,6 +37,8 @@ func init() {
 	})
 	// The argument names the rack, for whoever lists the processes.
 	hidden(modelled.Verb, 1, func(*cobra.Command, []string) error { return modelled.Serve(os.Stdin, os.Stdout) })
+	// The argument names the node.
+	hidden(drive.Verb, 1, func(*cobra.Command, []string) error { return drive.Serve(os.Stdin, os.Stdout) })
 	// The first process of a Linux guest.
 	hidden(linux.Verb, 1, func(_ *cobra.Command, args []string) error { return linux.Init(args[0]) })
 }

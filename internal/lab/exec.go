@@ -19,11 +19,17 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/testbed"
 )
 
-// execSocket is where a lab that is up lends ports. A port lasts for as long as
+// execSocket is where a lab that is up takes requests. A port lasts for as long as
 // the connection that asked for it.
 const execSocket = sandbox.RunDir + "/exec"
 
-type portRequest struct{ Tenant, Host string }
+// A request is for a port, unless it names nodes whose power is to be set.
+type request struct {
+	Tenant, Host string
+
+	Nodes []string
+	On    bool
+}
 
 type portReply struct {
 	Netns string // as the sandbox sees it
@@ -55,17 +61,25 @@ func stayUp(ctx context.Context, bed *testbed.Testbed, box *sandbox.Inside) erro
 		if err != nil {
 			return err
 		}
-		go lendPort(context.WithoutCancel(ctx), bed, conn)
+		go serve(context.WithoutCancel(ctx), bed, conn)
 	}
 }
 
-func lendPort(ctx context.Context, bed *testbed.Testbed, conn net.Conn) {
+func serve(ctx context.Context, bed *testbed.Testbed, conn net.Conn) {
 	defer conn.Close()
-	var request portRequest
+	var request request
 	if json.NewDecoder(conn).Decode(&request) != nil {
 		return
 	}
 	reply := func(r portReply) { _ = json.NewEncoder(conn).Encode(r) } // the borrower may have gone
+	if len(request.Nodes) > 0 {
+		var outcome portReply
+		if err := setPower(bed, request.Nodes, request.On); err != nil {
+			outcome.Error = err.Error()
+		}
+		reply(outcome)
+		return
+	}
 	opening, cancel := context.WithTimeout(ctx, portTimeout)
 	defer cancel()
 	p, err := bed.OpenPort(opening, request.Tenant, request.Host)
@@ -101,18 +115,12 @@ func Exec(dir, tenant, host string, argv []string) error {
 	if err != nil {
 		return err
 	}
-	box, err := sandbox.Find(dir)
+	box, conn, err := reach(dir)
 	if err != nil {
 		return err
-	} else if box == nil {
-		return fmt.Errorf("no lab is up in %s\n  try: ferry lab up FILE", dir)
-	}
-	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: box.Path(execSocket)})
-	if err != nil {
-		return fmt.Errorf("reach the lab in %s: %w (is it still starting, or playing a scenario?)", dir, err)
 	}
 	defer conn.Close()
-	netns, err := borrowPort(conn, portRequest{tenant, host})
+	netns, err := ask(conn, request{Tenant: tenant, Host: host})
 	if err != nil {
 		return err
 	}
@@ -138,13 +146,27 @@ func Exec(dir, tenant, host string, argv []string) error {
 	return fmt.Errorf("run %s: %w", program, unix.Exec(program, argv, os.Environ()))
 }
 
-func borrowPort(conn net.Conn, request portRequest) (netns string, err error) {
+func reach(dir string) (*sandbox.Sandbox, *net.UnixConn, error) {
+	box, err := sandbox.Find(dir)
+	if err != nil {
+		return nil, nil, err
+	} else if box == nil {
+		return nil, nil, fmt.Errorf("no lab is up in %s\n  try: ferry lab up FILE", dir)
+	}
+	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: box.Path(execSocket)})
+	if err != nil {
+		return nil, nil, fmt.Errorf("reach the lab in %s: %w (is it still starting, or playing a scenario?)", dir, err)
+	}
+	return box, conn, nil
+}
+
+func ask(conn net.Conn, request request) (netns string, err error) {
 	var reply portReply
 	if err = json.NewEncoder(conn).Encode(request); err == nil {
 		err = json.NewDecoder(conn).Decode(&reply)
 	}
 	if err != nil {
-		return "", fmt.Errorf("ask the lab for a port: %w", err)
+		return "", fmt.Errorf("ask the lab: %w", err)
 	}
 	if reply.Error != "" {
 		return "", errors.New(reply.Error)

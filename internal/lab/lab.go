@@ -23,6 +23,7 @@ import (
 	"path/filepath"
 
 	"github.com/tallowmere/ferry/internal/install/doctor"
+	"github.com/tallowmere/ferry/internal/lab/drive"
 	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/linux"
@@ -118,7 +119,13 @@ func prepare(c Config) (claim io.Closer, err error) {
 	if (c.Scenario.Fleet.Modelled || c.Scenario.HasDomains()) && len(c.Peers) > 1 {
 		return nil, UnfitError{errors.New("a scenario with modelled hosts or libvirt's domains runs on one machine; leave out --peers")}
 	}
-	if err := cmp.Or(doctor.Fit(), checkGuests(c.Scenario), c.layout().Needs().AwaitRoom()); err != nil {
+	if c.Scenario.Fleet.Drives {
+		if c.Scenario.LocalDiskBytes() > 0 && len(c.Peers) > 1 {
+			return nil, UnfitError{errors.New("a scenario with local disks runs on one machine; leave out --peers")}
+		}
+		err = drive.Check()
+	}
+	if err := cmp.Or(err, doctor.Fit(), checkGuests(c.Scenario), c.layout().Needs().AwaitRoom()); err != nil {
 		return nil, UnfitError{err}
 	}
 	if claim, err = claimDir(c.Dir); err != nil {

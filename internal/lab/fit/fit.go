@@ -73,6 +73,9 @@ func (need *Resources) add(g *scenario.Group) {
 	if g.Hypervisor.Abilities().Machine {
 		overhead, cores = perQEMU, 0.05+2*cores
 	}
+	if !g.LocalDisk {
+		overhead += g.DiskSize // the lab's shared storage is in memory
+	}
 	need.Memory += resident(g) + overhead
 	need.Cores += cores
 }

@@ -57,11 +57,20 @@ func (n Node) LagSocket() string { return filepath.Join(n.RunDir(), "lag") }
 // WitnessDir is the lab's evidence and not the host's, so it outlasts a power cut.
 func (n Node) WitnessDir() string { return filepath.Join(sandbox.RunDir, "witness", n.Name) }
 
-// GuestDisk is the image of a VM's disk, or empty if it has none. It stands for
-// shared storage: every host sees it, and no fault touches it.
-func GuestDisk(vm scenario.VM) string {
-	if !vm.Group.Disk {
+// LocalDisksOnDrive is the directory of a host's drive that the host sees as LocalDisksDir.
+const LocalDisksOnDrive = "guests"
+
+// LocalDisksDir is where each host that has a drive keeps its own VMs' disks.
+func (l *Layout) LocalDisksDir() string { return filepath.Join(l.Dir, NodesDir, "local") }
+
+// GuestDisk is the image of a VM's disk, or empty if it has none. Unless the disk is local, it stands
+// for shared storage: every host sees it, and no fault touches it.
+func (l *Layout) GuestDisk(vm scenario.VM) string {
+	switch {
+	case !vm.Group.Disk:
 		return ""
+	case vm.Group.LocalDisk:
+		return filepath.Join(l.LocalDisksDir(), vm.Name+".raw")
 	}
 	return filepath.Join(sandbox.RunDir, vm.Name+".disk")
 }

@@ -135,6 +135,13 @@ func (d Daemon) Boot(ctx context.Context, spec fleet.Spec) error {
 			}},
 		},
 	}
+	if g.Disk != "" {
+		domain.Devices.Disks = []libvirtxml.DomainDisk{{
+			Driver: &libvirtxml.DomainDiskDriver{Name: "qemu", Type: "raw", Cache: "none"},
+			Source: &libvirtxml.DomainDiskSource{File: &libvirtxml.DomainDiskSourceFile{File: g.Disk}},
+			Target: &libvirtxml.DomainDiskTarget{Dev: "vda", Bus: "virtio"},
+		}}
+	}
 	text, err := domain.Marshal()
 	path := filepath.Join(d.dir(), spec.Name+".xml")
 	if err := cmp.Or(err, os.WriteFile(path, []byte(text), 0o644)); err != nil {

@@ -83,7 +83,7 @@ func (m *Local) Build(authority *pki.Authority) error {
 		m.nodes[n.Name] = &node{Node: n, machine: m, faults: map[scenario.FaultKind]int{}, ports: map[string]*port{}, domains: libvirtd.Witness{Dir: n.WitnessDir()}}
 	}
 	m.addModelledHosts()
-	return cmp.Or(m.buildNetwork(), m.buildGuest(), m.issueCertificates())
+	return cmp.Or(m.buildNetwork(), m.buildGuest(), m.issueCertificates(), os.MkdirAll(m.layout.LocalDisksDir(), 0o755))
 }
 
 func (m *Local) buildNetwork() (err error) {
@@ -107,7 +107,7 @@ func (m *Local) buildNetwork() (err error) {
 	return netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}})
 }
 
-// buildGuest makes the image that every QEMU guest boots, and their disks.
+// buildGuest makes the image that every QEMU guest boots, and their shared disks.
 func (m *Local) buildGuest() (err error) {
 	if !m.layout.Scenario.HasLinuxGuests() {
 		return nil
@@ -115,8 +115,8 @@ func (m *Local) buildGuest() (err error) {
 	m.image, err = linux.Recipe{Ferry: fmt.Sprintf("/proc/%d/exe", os.Getpid())}.Build(filepath.Join(sandbox.RunDir, "initrd"))
 	m.image.Isolated = m.layout.IsolatedGuests
 	for _, vm := range m.layout.Scenario.VMs() {
-		if vm.Group.Disk {
-			err = cmp.Or(err, os.WriteFile(layout.GuestDisk(vm), make([]byte, fleet.MiB), 0o600))
+		if vm.Group.Disk && !vm.Group.LocalDisk {
+			err = cmp.Or(err, m.makeGuestDisk(m.layout.GuestDisk(vm), vm))
 		}
 	}
 	return err

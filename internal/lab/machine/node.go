@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/lab/drive"
 	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/record"
@@ -38,12 +40,11 @@ type node struct {
 	onBoot func()              // if not nil; must not block
 	lags   []io.Closer         // of a reflector
 	ports  map[string]*port    // of a host, by name
+	drive  *drive.Drive        // nil unless it has one, and power
+	cuts   *rand.Rand          // draws what each cut of the drive keeps
 
 	awaitLibvirt func(context.Context) error // nil unless the host has it
 }
-
-func (n *node) disk() string      { return n.machine.layout.DiskDir(n.Node) }
-func (n *node) savedDisk() string { return n.disk() + ".began" }
 
 func (n *node) SetPower(on bool) error {
 	n.mu.Lock()
@@ -79,17 +80,6 @@ func (n *node) BeginFault(kind scenario.FaultKind) error {
 	return n.spoilDisk(kind)
 }
 
-// spoilDisk does to the disk what a fault does, if anything.
-func (n *node) spoilDisk(kind scenario.FaultKind) error {
-	if kind != scenario.Wipe && kind != scenario.Rewind {
-		return nil
-	}
-	if err := os.RemoveAll(n.disk()); err != nil || kind == scenario.Wipe {
-		return err
-	}
-	return copyTree(n.disk(), n.savedDisk())
-}
-
 func (n *node) EndFault(kind scenario.FaultKind) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -118,7 +108,11 @@ func (n *node) Lag(by, jitter time.Duration) (end func() error, err error) {
 
 // SaveDisk stops the daemon while it copies, so that the copy is of one instant.
 func (n *node) SaveDisk() error {
-	return cmp.Or(n.StopDaemon(), copyTree(n.savedDisk(), n.disk()), n.SetPower(true))
+	err := n.StopDaemon()
+	n.mu.Lock()
+	err = cmp.Or(err, n.saveDisk())
+	n.mu.Unlock()
+	return cmp.Or(err, n.SetPower(true))
 }
 
 // The methods below need n.mu.
@@ -182,7 +176,7 @@ func (n *node) powerOff() error {
 		return nil
 	}
 	pids, err := signalAll(n.ns, unix.SIGSTOP)
-	err = cmp.Or(err, n.machine.net.PowerOff(n.Name))
+	err = cmp.Or(err, n.machine.net.PowerOff(n.Name), n.cutDrive())
 	if n.daemon != nil {
 		n.daemon.mayEnd.Store(true)
 	}
@@ -191,7 +185,9 @@ func (n *node) powerOff() error {
 		signal(pid, unix.SIGKILL)
 	}
 	n.killDaemon()
-	n.machine.log.Add(record.Entry{Blackout: &record.Blackout{Node: n.Name, At: time.Now(), Killed: alive}})
+	if n.machine.log != nil {
+		n.machine.log.Add(record.Entry{Blackout: &record.Blackout{Node: n.Name, At: time.Now(), Killed: alive}})
+	}
 	n.ns = nil
 	return cmp.Or(err, os.RemoveAll(n.RunDir()))
 }
@@ -200,7 +196,7 @@ func (n *node) powerOn() (err error) {
 	if n.ns != nil {
 		return nil
 	}
-	if err := cmp.Or(n.machine.net.PowerOn(n.Name), os.MkdirAll(n.RunDir(), 0o755), os.MkdirAll(n.WitnessDir(), 0o755)); err != nil {
+	if err := cmp.Or(n.mountDrive(), n.machine.net.PowerOn(n.Name), os.MkdirAll(n.RunDir(), 0o755), os.MkdirAll(n.WitnessDir(), 0o755)); err != nil {
 		return err
 	}
 	if n.ns, err = n.machine.net.Namespace(n.Name); err != nil {

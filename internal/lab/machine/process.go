@@ -49,6 +49,7 @@ func (n *node) start(cmd *exec.Cmd) error {
 	if launcher := n.machine.layout.Launchers[n.Rack]; launcher != "" {
 		sandbox.RunThrough(launcher, cmd)
 	}
+	n.withLocalDisks(cmd)
 	return n.ns.Start(cmd)
 }
 

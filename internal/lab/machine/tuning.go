@@ -1,12 +1,19 @@
 package machine
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
 
 // All of these are guesses. No verdict depends on them.
 const (
 	// BootTimeout bounds each stage of starting a lab. It is there to name what is
 	// stuck, so it is generous even for a busy machine.
 	BootTimeout = 5 * time.Minute
+
+	// leastDriveSize is a node's room for all but local disks. An image takes only what is written.
+	leastDriveSize = 16 * fleet.GiB
 
 	// statusTimeout bounds an agent's answer to Status.
 	statusTimeout = 3 * time.Second

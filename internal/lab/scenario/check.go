@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -21,6 +22,10 @@ func (s *Scenario) complete(fleetLine int) error {
 		if slices.Equal(g.At, []string{AllRacks}) {
 			s.Groups[i].At = s.Fleet.RackNames()
 		}
+		if g.Disk {
+			s.Groups[i].DiskSize = cmp.Or(g.DiskSize, fleet.MiB)
+		}
+		s.Fleet.Drives = s.Fleet.Drives || g.LocalDisk
 		if err := s.checkGroup(i); err != nil {
 			return strict.ErrorAt(g.Line, "%v", err)
 		}
@@ -66,6 +71,8 @@ func (f *Fleet) complete(vms int) error {
 	switch {
 	case !slices.Contains([]int{1, 3, 5}, f.StoreMembers):
 		return fmt.Errorf("a store has 1, 3 or 5 members, not %d", f.StoreMembers)
+	case f.Drives && f.Modelled:
+		return errors.New("modelled hosts have no drives")
 	case f.Endpoints < hosts:
 		return fmt.Errorf("endpoints counts the racks' %d hosts too, so it cannot be %d", hosts, f.Endpoints)
 	case f.Routes < vms:
@@ -98,8 +105,12 @@ func (s *Scenario) checkGroup(i int) error {
 		return fmt.Errorf("the memory of group %s is not a whole number of %d-byte pages", g.Name, fleet.PageSize)
 	case s.Fleet.Modelled && g.Hypervisor != fleet.Standin:
 		return fmt.Errorf("group %s has hypervisor: %s, and modelled hosts run no guests", g.Name, g.Hypervisor)
-	case g.Disk && g.Hypervisor != fleet.QEMU:
-		return fmt.Errorf("group %s has a disk, which needs hypervisor: qemu", g.Name)
+	case g.Disk && g.Hypervisor == fleet.Standin:
+		return fmt.Errorf("group %s has a disk, which needs hypervisor: qemu or libvirt", g.Name)
+	case g.DiskSize > 0 && !g.Disk:
+		return fmt.Errorf("group %s has a disk_size, which needs disk: true or local", g.Name)
+	case g.DiskSize%fleet.MiB != 0 || g.DiskSize > fleet.TiB:
+		return fmt.Errorf("the disk_size of group %s must be a whole number of MiB, up to 1TiB", g.Name)
 	case g.Fill.Zero+g.Fill.Text > 1+1e-9:
 		return fmt.Errorf("the shares in group %s's fill add up to more than 1", g.Name)
 	case g.Dirty.Burst.For > g.Dirty.Burst.Every:

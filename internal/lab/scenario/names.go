@@ -99,6 +99,16 @@ func (s *Scenario) HasDomains() bool {
 	return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Hypervisor == fleet.Libvirt })
 }
 
+// LocalDiskBytes is the size of all the local disks together.
+func (s *Scenario) LocalDiskBytes() (total fleet.Bytes) {
+	for _, g := range s.Groups {
+		if g.LocalDisk {
+			total += g.DiskSize * fleet.Bytes(g.Count)
+		}
+	}
+	return total
+}
+
 // VMs places each group's VMs on its hosts in turn.
 func (s *Scenario) VMs() []VM {
 	var vms []VM

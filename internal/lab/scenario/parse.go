@@ -87,6 +87,7 @@ func readFleet(f *Fleet) strict.Reader {
 		"endpoints":      strict.Number(&f.Endpoints, 0, maxEndpoints),
 		"routes":         strict.Number(&f.Routes, 0, maxRoutes),
 		"modelled":       strict.Bool(&f.Modelled),
+		"drives":         strict.Bool(&f.Drives),
 		"reflectors":     strict.Number(&f.Reflectors, 1, maxServices),
 		"controllers":    strict.Number(&f.Controllers, 1, maxServices),
 		"store_members":  strict.Number(&f.StoreMembers, 1, maxServices),
@@ -107,7 +108,8 @@ func readGroup(g *Group) strict.Reader {
 			"tenant":     strict.Text(&g.Tenant),
 			"tenants":    strict.Number(&g.Tenants, 1, maxVMs),
 			"hypervisor": strict.OneOf(&g.Hypervisor, fleet.Standin, fleet.QEMU, fleet.Libvirt),
-			"disk":       strict.Bool(&g.Disk),
+			"disk":       readDisk(g),
+			"disk_size":  size(&g.DiskSize),
 			"fill":       strict.Mapping(strict.Keys{"zero": share(&g.Fill.Zero), "text": share(&g.Fill.Text)}),
 			"dirty":      readDirty(&g.Dirty),
 			"policy": strict.Mapping(strict.Keys{
@@ -116,6 +118,19 @@ func readGroup(g *Group) strict.Reader {
 				"spread":       readSpread(&g.Policy),
 			}),
 		}, "group", "at", "memory")("a group of VMs", n)
+	}
+}
+
+func readDisk(g *Group) strict.Reader {
+	return func(key string, n *yaml.Node) error {
+		if n.Value == "local" {
+			g.Disk, g.LocalDisk = true, true
+			return nil
+		}
+		if strict.Bool(&g.Disk)(key, n) != nil {
+			return strict.ErrorAt(n.Line, "%s must be true, false or local", key)
+		}
+		return nil
 	}
 }
 

@@ -39,6 +39,7 @@ type Fleet struct {
 	Endpoints    int         `json:"endpoints"`         // in all, the racks' hosts included
 	Routes       int         `json:"routes"`            // in all, the groups' VMs included
 	Modelled     bool        `json:"modelled,omitzero"` // the hosts only count their VMs' bytes
+	Drives       bool        `json:"drives,omitzero"`   // a power cut loses the writes that were not synced
 	Reflectors   int         `json:"reflectors"`
 	Controllers  int         `json:"controllers"`
 	StoreMembers int         `json:"store_members"`
@@ -56,7 +57,9 @@ type Group struct {
 	Tenant     string           `json:"tenant"`
 	Tenants    int              `json:"tenants,omitzero"` // if not zero, the VMs are dealt over so many, in place of Tenant
 	Hypervisor fleet.Hypervisor `json:"hypervisor"`
-	Disk       bool             `json:"disk,omitzero"` // the guest keeps its clients' writes on one
+	Disk       bool             `json:"disk,omitzero"`       // the guest keeps its clients' writes on one
+	LocalDisk  bool             `json:"local_disk,omitzero"` // which is on its host's own drive
+	DiskSize   fleet.Bytes      `json:"disk_size,omitzero"`
 	Fill       fleet.Fill       `json:"fill,omitzero"`
 	Dirty      fleet.Dirty      `json:"dirty,omitzero"`
 	Policy     fleet.Policy     `json:"policy"`

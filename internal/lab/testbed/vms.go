@@ -62,7 +62,7 @@ func (b *Testbed) specOf(vm scenario.VM) fleet.Spec {
 	}
 	if g.Hypervisor.Abilities().Machine {
 		spec.Guest = b.Local.GuestImage().Guest(vm.Name, spec.Workload)
-		spec.Guest.Disk = layout.GuestDisk(vm)
+		spec.Guest.Disk = b.GuestDisk(vm)
 	}
 	return spec
 }

@@ -1,0 +1,28 @@
+package lab
+
+import (
+	"fmt"
+
+	"github.com/tallowmere/ferry/internal/lab/testbed"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// SetPower cuts or restores the power of some nodes of the lab that is up in dir.
+func SetPower(dir string, nodes []string, on bool) error {
+	_, conn, err := reach(dir)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, err = ask(conn, request{Nodes: nodes, On: on})
+	return err
+}
+
+func setPower(bed *testbed.Testbed, nodes []string, on bool) error {
+	for _, name := range nodes {
+		if bed.Node(name) == nil {
+			return fmt.Errorf("the lab has no node named %q; each node's log has its name", name)
+		}
+	}
+	return wait.Each(bed.Nodes(nodes...), func(n *testbed.Node) error { return n.SetPower(on) })
+}
