@@ -9,7 +9,9 @@ import (
 	"maps"
 	"os"
 	"reflect"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -93,10 +95,17 @@ func TestTheForwarderCanTakeOverTheTablesOfTheLastRelease(t *testing.T) {
 	}
 	for _, was := range released(t, "tables.txt", slices.Sorted(maps.Values(shapes))) {
 		name, _, _ := strings.Cut(was, " ")
-		if now, kept := shapes[name]; kept && now != was {
+		if now, kept := shapes[name]; kept && !isSameOrLarger(now, was) {
 			t.Errorf("an upgraded agent could not take over a table of the forwarder. Give the table a new name, and fill it from the old one.\nwas: %s\nnow: %s", was, now)
 		}
 	}
+}
+
+// isSameOrLarger compares the shapes of two tables. An agent enlarges one that is only too small.
+func isSameOrLarger(now, was string) bool {
+	entries := regexp.MustCompile(`(\d+) entries`)
+	size := func(shape string) int { return must.Get(strconv.Atoi(entries.FindStringSubmatch(shape)[1])) }
+	return entries.ReplaceAllString(now, "") == entries.ReplaceAllString(was, "") && size(now) >= size(was)
 }
 
 // layoutOf gives the offset of each field of a struct.

@@ -35,6 +35,9 @@ var TenantPrefix = netip.MustParsePrefix("100.64.0.0/10")
 // Making that many copies of one frame keeps a CPU for about 10ms.
 const MaxBroadcastVMs = 4096
 
+// MaxInterfaces is the most that all of a fleet's VMs may have. Every host's kernel holds a route for each.
+const MaxInterfaces = 1_000_000
+
 // The MTUs that a network may have. IPv6 needs the least.
 const (
 	MinMTU     = 1280

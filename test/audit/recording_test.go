@@ -175,6 +175,7 @@ func (s *shift) routesAt(n *node) map[string]record.Route {
 			return nil
 		}
 	}
+	t.open[n] = inUse(n, t.open[n])
 	current := map[string]record.Route{}
 	for _, v := range s.vms {
 		found, ok, err := t.open[n].Lookup(location.Key{VNI: s.vni, MAC: fleet.MAC(get(net.ParseMAC(v.mac)))})

@@ -278,6 +278,7 @@ func (w *watch) readTables() {
 			})
 			continue
 		}
+		w.tables[host].Table = inUse(host, w.tables[host].Table)
 		for _, route := range get(w.tables[host].Routes()) {
 			key, before := grant{route.Key, route.Sequence}, w.tables[host].routes[route.Key]
 			if other, known := w.issued[key]; known && other != route.Host || route.Sequence < before.Sequence {
@@ -289,6 +290,19 @@ func (w *watch) readTables() {
 			w.issued[key], w.tables[host].routes[route.Key] = route.Host, route
 		}
 	}
+}
+
+// inUse returns the table by which a host forwards now. An upgrade may have replaced the one that is open.
+func inUse(host *node, open *forwarder.Table) *forwarder.Table {
+	if open.Outgrown() {
+		inside(host.space, func() {
+			if current, err := forwarder.OpenTable(); err == nil {
+				open.Close()
+				open = current
+			}
+		})
+	}
+	return open
 }
 
 // rebooted is called under look, as a host's table is destroyed.

@@ -42,7 +42,7 @@ struct sender {
 
 // Only the tenants that have a port on this host are listed.
 TABLE(tenants, __u32, struct tenant, 1 << 12);
-TRIE(members, struct member, struct mac, 1 << 19);
+TRIE(members, struct member, struct mac, 1 << 20);
 TABLE(spent_until, struct sender, __u64, 1 << 13); // on the kernel's clock
 
 // charge takes the cost of a frame from its sender, and says whether it could.

@@ -137,7 +137,11 @@ func (f *Forwarder) load() error {
 	if err != nil {
 		return err
 	}
-	err = errors.Join(
+	return f.loadAround(tables, spec)
+}
+
+func (f *Forwarder) loadAround(tables tables, spec *ebpf.CollectionSpec) error {
+	err := errors.Join(
 		spec.Variables["self"].Set(hostNumber(f.self)),
 		spec.Variables["tunnel"].Set(uint32(f.tunnel.Attrs().Index)),
 		spec.Variables["max_mtu"].Set(uint32(fleet.MaxMTU)),
@@ -145,6 +149,10 @@ func (f *Forwarder) load() error {
 		spec.Variables["request_interval_ns"].Set(uint64(requestInterval)),
 		spec.Variables["request_burst"].Set(uint64(requestBurst)),
 	)
+	if err != nil {
+		return err
+	}
+	grown, err := tables.grow(spec.Maps)
 	if err != nil {
 		return err
 	}
@@ -158,6 +166,9 @@ func (f *Forwarder) load() error {
 		if err := f.kernel.FromTunnel.BindMap(table.Interface().(*ebpf.Map)); err != nil {
 			return err
 		}
+	}
+	if grown {
+		return f.reattachPorts()
 	}
 	return nil
 }

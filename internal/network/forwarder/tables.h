@@ -1,7 +1,8 @@
 // The tables that the programs share with the agent, and how to read and count safely.
 //
 // A new agent takes over the tables of the last, so the shape of a table never
-// changes. What is new goes in a new table, whose name has at most 15 letters.
+// changes, though its size may grow (grow.go). What is new goes in a new table, whose
+// name has at most 15 letters.
 
 #pragma once
 
@@ -124,18 +125,18 @@ enum counter {
 #define TABLE(...) MAP(BPF_MAP_TYPE_HASH, __VA_ARGS__)
 #define TRIE(...) MAP(BPF_MAP_TYPE_LPM_TRIE, __VA_ARGS__)
 
-// The sizes are four times a fleet of 120,000 VMs, and more than any has hosts
+// The sizes are a little over fleet.MaxInterfaces, and more than any fleet has hosts
 // or any host VMs.
-TABLE(routes, struct key, struct route, 1 << 19);
-TABLE(addresses, struct address, struct mac, 1 << 19);
+TABLE(routes, struct key, struct route, 1 << 20);
+TABLE(addresses, struct address, struct mac, 1 << 20);
 TABLE(hosts, __u32, __u8, 1 << 17);
 TABLE(ports, struct key, struct port, 1 << 12);
 TABLE(guests, __u32, struct guest, 1 << 12); // by interface index, as are the next two
 TABLE(guests6, __u32, struct ip6, 1 << 12);
 TABLE(networks, __u32, struct network, 1 << 12);
 TABLE(given, __u32, __u64, 1 << 12); // how many frames each port has been given, by interface index
-TRIE(routes6, struct key6, struct ip6, 1 << 19);
-TRIE(addresses6, struct address6, struct mac, 1 << 19);
+TRIE(routes6, struct key6, struct ip6, 1 << 20);
+TRIE(addresses6, struct address6, struct mac, 1 << 20);
 
 // No program reads the next two. They are what one agent must tell the next.
 
