@@ -79,6 +79,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [An adversary's review of networks](network-adversary.md) | A guest forged DHCP through segmentation offload, so the forwarder limits how a frame may be cut up. |
 | [The reflector](reflector.md) | Ferry has its own route reflector, which checks each route against the ledger. |
 | [The fabric's pace](fabric-pace.md) | Reflectors keep the network's queue short and measure its speed, and VMs are handed over no faster. |
+| [The base round trip](base-round-trip.md) | A slow way back no longer passes for a thin link, and control traffic is marked. |
 | [Catching up](catching-up.md) | An endpoint that reconnects compares checksums, and downloads only what differs. |
 | [Moving a VM under FRR](third-parties.md) | Other EVPN speakers get the old route's withdrawal a second after the new route. |
 
@@ -311,7 +312,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 173: a control plane that is short of CPU loses its leader for good](bug-173-a-slow-control-plane.md) | Fixed. |
 | [Bug 176: after a plain restart of the store, one dead host blocks every start](recovery.md#bug-176) | Fixed. |
 | [Bug 179: ten racks stall the controller](bug-179-ten-racks-stall.md) | Open. |
-| [Bug 180: route 524,289 cannot be installed](bug-180-half-a-million-routes.md) | Open. |
+| [Bug 180: route 524,289 cannot be installed](bug-180-half-a-million-routes.md) | Fixed. |
 | [Bug 181: a move begins after it was cancelled](recovery.md#bug-181) | Fixed. |
 | [Bug 191: a dry run passes a domain that no host has checked](bug-191-a-late-host-passes-the-dry-run.md) | Fixed. |
 | [Bug 216: a damaged VM is not marked if its new host is away for 5 s](bug-216-an-unmarked-damaged-vm.md) | Fixed. |

@@ -12,7 +12,7 @@ Independent reviews found five ways in which a route took longer than 500 ms, an
 | Routes took up to 610 ms while a rack's way *to* the reflectors had a queue of 600 ms. | TCP holds each write until the last is acknowledged: by Nagle's algorithm, and after a timeout by its window too. With a still longer queue, no new session could open within 250 ms. | Fixed. Routes that a session has held for 100 to 200 ms are also sent in sealed datagrams, which need no answer. A knock spares a session that has missed nothing. One attempt to connect lasts 3 s, and timeouts allow for the round trip. The worst route took 118 ms behind that queue, and 153 ms behind one of 2 s. With the datagrams taken out, its test fails. |
 | On a very thin link, routes waited behind each other. | A turn was given at least every 2 s, however low the pace, and at once while the pace was not known. Turns were spaced, but a pause can come long after its turn. A route also waited behind a probe. | Fixed. Below 3 moves a second, a turn waits until the last VM has resumed and its route has had its time. An unknown pace is awaited for 2 s. Peers skip a probe that a route is waiting behind. That still left worst routes of 590 to 855 ms, for two reasons. A shaper lets one sweep through at once, which made the link seem fast; a reflector now keeps to a very low pace that a lasting queue has proved, and lets it double in 20 s. And the first route waited behind the probe, so the first turn now waits as if that were a route. In four runs of `very-thin-link` the worst route then took 197 to 288 ms. |
 | `TestRoutesKeepThePromiseWhileAReflectorHasFewEndpoints` failed in CI, with six routes of up to 751 ms, and then in one run of 12 on 32 cores. | A probe read the pace as 2.4 to 19 where it is 5.6, and one reading stands for a second. A worker that was held up after a write put it in the window behind later ones. Its acknowledgement then vouched for writes that were still queued. | Fixed. Writes take their place by when they began. The next 120 probes read 5.4 to 5.8. |
-| With a queue of 250 ms on *every* rack's way back, routes to 200 endpoints took up to 3.2 s. | The reflector's window opens on acknowledgements, and cannot tell a queue on the way back from one on its own link. | **Open,** and not attempted. Measure the delay of a write that enters an empty window, and widen the window by what the link carries in that time. A wrong measurement would flood a thin link, so that needs a quiet machine to test. |
+| With a queue of 250 ms on *every* rack's way back, routes to 200 endpoints took up to 3.2 s. | The reflector's window opens on acknowledgements, and cannot tell a queue on the way back from one on its own link. | Fixed. The window [subtracts the base round trip](base-round-trip.md). |
 
 A reflector sends a peer at most 16 KiB of those datagrams every 100 ms. An independent review found that it passed over the rest, which then waited for TCP. The rest now goes next (`TestWhatIsTooMuchForOneBypassGoesInTheNext`).
 
@@ -37,7 +37,7 @@ endpoints of release 0.1 ignore those and the datagrams.
 For the way back: `TestRoutesDoNotWaitForASlowWayBack`, `TestASessionOpensOverASlowWayBack`, `session.TestOnlyTheSessionsPeerCanBypassIt` and `session.TestAKnockSparesASessionThatHasMissedNothing`.
 For a very thin link: `TestMovesAreNoCloserThanAVeryLowPaceAllows`, `TestAtAVeryLowPaceAHandoverWaitsForTheLastRoute`, `TestTurnsWaitOnlyAWhileForAPaceThatIsNotKnown`,
 `TestAVeryLowPaceDoesNotOutlastItsReflectors`, `TestARouteDoesNotWaitForTheRestOfAProbe`, `TestASweepThatFitsInAShapersBurstLetsNoRouteWait` and `TestTheFirstRouteOnAVeryThinLinkDoesNotWaitBehindTheProbe`. To time them, play [very-thin-link](../scenarios/very-thin-link.yaml) and
-[thin-reflectors-killed](../scenarios/thin-reflectors-killed.yaml). In `reflector`, `TestASweepDoesNotWaitWhileEveryWayBackIsSlow`, `TestARouteDoesNotWaitForAReflectorsThinLink` and
+[thin-reflectors-killed](../scenarios/thin-reflectors-killed.yaml). In `reflector`, `TestARouteDoesNotWaitForAReflectorsThinLink` and
 `TestARouteDoesNotWaitForItsHostsWayToTheReflectors` are expected to fail.
 The tests on real sockets take off the time for which the machine stopped their process, if that was over 100 ms.
 

@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/dscp"
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
@@ -104,7 +105,11 @@ func (n *Node) Check(check func() error) {
 
 // Listen opens one of the node's ports.
 func (n *Node) Listen(port uint16) (net.Listener, error) {
-	listener, err := net.Listen("tcp", netip.AddrPortFrom(n.Addr, port).String())
+	var config net.ListenConfig
+	if port != fleet.CopyPort { // whose connections mark each pass themselves
+		config.Control = dscp.Mark
+	}
+	listener, err := config.Listen(context.Background(), "tcp", netip.AddrPortFrom(n.Addr, port).String())
 	if err != nil {
 		return nil, fmt.Errorf("%w (--addr must be an address of this machine; is this daemon already running, or another with the same --metrics-port?)", err)
 	}

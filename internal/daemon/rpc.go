@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tallowmere/ferry/internal/network/dscp"
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
@@ -218,7 +219,7 @@ func ClientTLS(dial Dial, config *tls.Config) *http.Client {
 
 func newClient(dial Dial, config *tls.Config, awaitRevocation func(context.Context, tls.ConnectionState) error) *http.Client {
 	if dial == nil {
-		dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
+		dial = (&net.Dialer{Timeout: dialTimeout, Control: dscp.Mark}).DialContext
 	}
 	config = config.Clone()
 	config.NextProtos = append([]string{"h2"}, config.NextProtos...)

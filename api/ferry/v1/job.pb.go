@@ -1049,7 +1049,9 @@ type Plan struct {
 	DrainBytes    int64                `protobuf:"varint,8,opt,name=drain_bytes,json=drainBytes,proto3" json:"drain_bytes,omitempty"`
 	// The domains that libvirt ran in the place without Ferry. They do not stop a drain, but
 	// the place is not safe to power off while they run.
-	Unmanaged     []*Blocker `protobuf:"bytes,30,rep,name=unmanaged,proto3" json:"unmanaged,omitempty"`
+	Unmanaged []*Blocker `protobuf:"bytes,30,rep,name=unmanaged,proto3" json:"unmanaged,omitempty"`
+	// The most that the reflectors' links need to tell every host of one move. Left out: not measured.
+	RouteTime     *durationpb.Duration `protobuf:"bytes,45,opt,name=route_time,json=routeTime,proto3" json:"route_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1143,6 +1145,13 @@ func (x *Plan) GetDrainBytes() int64 {
 func (x *Plan) GetUnmanaged() []*Blocker {
 	if x != nil {
 		return x.Unmanaged
+	}
+	return nil
+}
+
+func (x *Plan) GetRouteTime() *durationpb.Duration {
+	if x != nil {
+		return x.RouteTime
 	}
 	return nil
 }
@@ -2148,7 +2157,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04what\x18\x03 \x01(\tR\x04what\"M\n" +
 	"\x06Sample\x12)\n" +
 	"\x02at\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x02at\x12\x18\n" +
-	"\acarried\x18\x02 \x01(\x03R\acarried\"\x99\x03\n" +
+	"\acarried\x18\x02 \x01(\x03R\acarried\"\xd3\x03\n" +
 	"\x04Plan\x125\n" +
 	"\bestimate\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bestimate\x128\n" +
 	"\n" +
@@ -2162,7 +2171,9 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x0edrain_estimate\x18\a \x01(\v2\x19.google.protobuf.DurationR\rdrainEstimate\x12\x1f\n" +
 	"\vdrain_bytes\x18\b \x01(\x03R\n" +
 	"drainBytes\x12/\n" +
-	"\tunmanaged\x18\x1e \x03(\v2\x11.ferry.v1.BlockerR\tunmanaged\"{\n" +
+	"\tunmanaged\x18\x1e \x03(\v2\x11.ferry.v1.BlockerR\tunmanaged\x128\n" +
+	"\n" +
+	"route_time\x18- \x01(\v2\x19.google.protobuf.DurationR\trouteTime\"{\n" +
 	"\aBlocker\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
@@ -2319,34 +2330,35 @@ var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	8,  // 35: ferry.v1.Plan.blockers:type_name -> ferry.v1.Blocker
 	17, // 36: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
 	8,  // 37: ferry.v1.Plan.unmanaged:type_name -> ferry.v1.Blocker
-	17, // 38: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	11, // 39: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
-	12, // 40: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
-	18, // 41: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
-	19, // 42: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
-	20, // 43: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
-	17, // 44: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	17, // 45: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	13, // 46: ferry.v1.Forecast.behind:type_name -> ferry.v1.Frames
-	18, // 47: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	17, // 48: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	17, // 49: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	14, // 50: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	15, // 51: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	15, // 52: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
-	14, // 53: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
-	13, // 54: ferry.v1.Attempt.frames:type_name -> ferry.v1.Frames
-	17, // 55: ferry.v1.Frames.longest_wait:type_name -> google.protobuf.Duration
-	17, // 56: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	17, // 57: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	17, // 58: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	17, // 59: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	17, // 60: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	17, // 38: ferry.v1.Plan.route_time:type_name -> google.protobuf.Duration
+	17, // 39: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	11, // 40: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
+	12, // 41: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
+	18, // 42: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
+	19, // 43: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
+	20, // 44: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
+	17, // 45: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	17, // 46: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	13, // 47: ferry.v1.Forecast.behind:type_name -> ferry.v1.Frames
+	18, // 48: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	17, // 49: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	17, // 50: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	14, // 51: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	15, // 52: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	15, // 53: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
+	14, // 54: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
+	13, // 55: ferry.v1.Attempt.frames:type_name -> ferry.v1.Frames
+	17, // 56: ferry.v1.Frames.longest_wait:type_name -> google.protobuf.Duration
+	17, // 57: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	17, // 58: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	17, // 59: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	17, // 60: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	17, // 61: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }

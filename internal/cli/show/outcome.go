@@ -356,6 +356,7 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 	replaced(w, job)
 	plannedDrain(w, job)
 	alreadyBehind(w, job)
+	lateRoutes(w, job.Plan)
 	if job.Order.At == nil { // a schedule's is part of its plan
 		atRisk(w, job)
 	}

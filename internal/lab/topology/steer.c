@@ -17,6 +17,7 @@
 #define VXLAN_PORT 4789
 #define VXLAN_HLEN 8
 #define DSCP_BITS 0xfc
+#define NETWORK_CONTROL 0xc0
 #define DETOUR_MARK 0x4c414201
 
 volatile const __u32 cpus; // how many the lab may use
@@ -151,7 +152,7 @@ static __always_inline int leave(struct __sk_buff *skb, int may_detour)
 	struct iphdr ip;
 	if (bpf_skb_load_bytes(skb, ETH_HLEN, &ip, sizeof(ip)))
 		return TC_ACT_UNSPEC;
-	if (ip.tos & DSCP_BITS)
+	if ((ip.tos & DSCP_BITS) && (ip.tos & DSCP_BITS) != NETWORK_CONTROL)
 		return steer_pages(skb, ip.daddr);
 	__u32 here = place_of_cpu[bpf_get_smp_processor_id() % MAX_CPUS];
 	struct ethhdr frame;

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/network/dscp"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/session"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -89,11 +90,12 @@ func (r *Reflector) checkRegistered(s *session.Session) error {
 // sendKnocks asks the peers that have been cut off to open new sessions, and sends routes past
 // the sessions that are held up, until ctx ends.
 func (r *Reflector) sendKnocks(ctx context.Context) error {
-	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(r.config.Addr, 0)))
+	socket, err := (&net.ListenConfig{Control: dscp.Mark}).ListenPacket(ctx, "udp4", netip.AddrPortFrom(r.config.Addr, 0).String())
 	if err != nil {
 		return fmt.Errorf("open a socket for knocks: %w", err)
 	}
-	defer conn.Close()
+	defer socket.Close()
+	conn := socket.(*net.UDPConn)
 	r.announce(ctx, conn)
 	for tick := time.Tick(session.KnockEvery); ; {
 		select {

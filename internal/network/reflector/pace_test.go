@@ -102,8 +102,6 @@ func TestAWindowDoesNotFloodALinkWhoseAcknowledgementsAreLate(t *testing.T) {
 
 // The link is fast. A route spends as long on its way to the reflector as the acknowledgements do.
 func TestASweepDoesNotWaitWhileEveryWayBackIsSlow(t *testing.T) {
-	bug := knownbug.Expect(t, 56, "a route takes")
-	defer bug.End()
 	const peers, wayBack = 4000, 250 * time.Millisecond
 	var w window
 	now := time.Unix(1e9, 0)
@@ -122,7 +120,38 @@ func TestASweepDoesNotWaitWhileEveryWayBackIsSlow(t *testing.T) {
 		}
 	}
 	if took > promised {
-		bug.Errorf("a route takes %v to reach the last peer", took)
+		t.Errorf("a route takes %v to reach the last peer", took)
+	}
+}
+
+func TestASlowWayBackNeitherFloodsAThinLinkNorLeavesItIdle(t *testing.T) {
+	const peers, bytes, wayBack = 4000, 1000, 100 * time.Millisecond
+	for _, link := range []fleet.Rate{20 * fleet.Mbit, 50 * fleet.Mbit, 200 * fleet.Mbit} {
+		var w window
+		now := time.Unix(1e9, 0)
+		for sweep := range 5 {
+			began, linkFree := now, now
+			for range peers {
+				for !w.hasRoom(now) {
+					now = now.Add(windowPoll)
+				}
+				if queue := linkFree.Sub(now); queue > wayBack {
+					t.Fatalf("%s, sweep %d: the queue has grown to %v", link.Bits(), sweep, queue)
+				}
+				linkFree = now.Add(max(linkFree.Sub(now), 0) + link.Time(bytes))
+				w.add(arrival{linkFree.Add(wayBack), &now}, bytes, now)
+			}
+			if idle := linkFree.Sub(began) - peers*link.Time(bytes); sweep > 0 && idle > wayBack/10 {
+				t.Errorf("%s, sweep %d: the link was idle for %v", link.Bits(), sweep, idle)
+			}
+			for w.hasTail(now) {
+				now = now.Add(windowPoll)
+			}
+			if got := w.speed.rate(); got < 0.9*link || usableSpeed*got > link {
+				t.Errorf("%s, sweep %d: the link was measured at %s", link.Bits(), sweep, got.Bits())
+			}
+			now = now.Add(time.Second)
+		}
 	}
 }
 

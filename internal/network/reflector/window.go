@@ -18,10 +18,13 @@ type window struct {
 	inFlight []write // oldest first
 	speed    speedometer
 	limit    provenLimit
+	trip     roundTrip
 	arrived  []write // within the last targetQueue, by when that was noticed
 
 	inFlightBytes, arrivedBytes fleet.Bytes
-	lastQueued                  time.Time // when writes last arrived with a long queue behind them
+	peak, lastPeak              fleet.Bytes // of arrivedBytes, since the window was last empty and in the run before
+	backlog                     fleet.Bytes // backlogAt the last write
+	lastQueued                  time.Time   // when writes last arrived with a long queue behind them
 	lastWrite                   time.Time
 	lastProgress                time.Time
 	lastLook                    time.Time // at the writes in flight, which takes a system call for each
@@ -38,6 +41,10 @@ type write struct {
 // add takes in a write by when it began. Its worker may have been held up since, and a write
 // that was put behind later ones would vouch for all of them as soon as it had arrived.
 func (w *window) add(to interface{ Delivered() bool }, bytes fleet.Bytes, began time.Time) {
+	if len(w.inFlight) == 0 {
+		w.trip.begin(to, began)
+		w.peak, w.lastPeak = 0, w.peak
+	}
 	place := len(w.inFlight)
 	for place > 0 && w.inFlight[place-1].at.After(began) {
 		place--
@@ -45,6 +52,7 @@ func (w *window) add(to interface{ Delivered() bool }, bytes fleet.Bytes, began 
 	took := min(max(began.Sub(w.lastWrite), 0), maxWriteTime)
 	w.inFlight = slices.Insert(w.inFlight, place, write{to, bytes, began, took})
 	w.inFlightBytes += bytes
+	w.backlog = min(w.backlogAt(began)+bytes, w.inFlightBytes)
 	if began.After(w.lastWrite) {
 		w.lastWrite, w.lastProgress = began, began
 	}
@@ -52,28 +60,48 @@ func (w *window) add(to interface{ Delivered() bool }, bytes fleet.Bytes, began 
 
 // hasRoom reports whether another write may follow those in flight.
 func (w *window) hasRoom(now time.Time) bool {
+	w.forgetArrivals(now)
+	if w.isFull(now) || now.Sub(w.lastWrite) > targetQueue {
+		w.look(now)
+	}
+	return !w.isFull(now)
+}
+
+func (w *window) forgetArrivals(now time.Time) {
 	for len(w.arrived) > 0 && now.Sub(w.arrived[0].at) > targetQueue {
 		w.arrivedBytes -= w.arrived[0].bytes
 		w.arrived = w.arrived[1:]
 	}
-	if w.isFull() {
-		w.look(now)
-	}
-	return !w.isFull()
 }
 
 // hasTail reports whether enough is still on its way to say anything about the link.
 func (w *window) hasTail(now time.Time) bool {
+	w.forgetArrivals(now)
 	w.look(now)
 	return len(w.inFlight) >= minWindowWrites
 }
 
-func (w *window) isFull() bool {
+// isFull lets what the link carries in one round trip be in flight on top of the queue, provided that
+// it is sent no faster than the link carries it.
+func (w *window) isFull(now time.Time) bool {
 	headroom := maxHeadroom
 	if speed := w.speed.rate(); speed > 0 {
 		headroom = min(speed.In(headroomTime), maxHeadroom)
 	}
+	if w.backlogAt(now) < headroom {
+		headroom += w.seenSpeed().In(w.trip.base)
+	}
 	return len(w.inFlight) >= minWindowWrites && w.inFlightBytes >= w.arrivedBytes+headroom
+}
+
+// seenSpeed is the link's speed, as far as the latest acknowledgements have borne it out.
+func (w *window) seenSpeed() fleet.Rate {
+	return min(w.speed.rate(), fleet.Rate(float64(max(w.peak, w.lastPeak))/targetQueue.Seconds()))
+}
+
+// backlogAt is what would wait in the link's queue, if the link worked at its measured speed.
+func (w *window) backlogAt(now time.Time) fleet.Bytes {
+	return max(w.backlog-w.speed.rate().In(max(now.Sub(w.lastWrite), 0)), 0)
 }
 
 // look takes the writes that have arrived out of the window. If none does for a long while,
@@ -83,23 +111,26 @@ func (w *window) look(now time.Time) {
 	if now.Sub(w.lastLook) < windowPoll/4 || len(w.inFlight) == 0 {
 		return
 	}
+	looked := w.lastLook
 	w.lastLook = now
 	arrived := w.countArrived()
 	switch {
 	case arrived > 0:
+		w.trip.end(looked, now.Sub(w.inFlight[arrived-1].at))
 		w.measure(w.retire(arrived, now), now)
-	case now.Sub(w.lastProgress) > windowTimeout:
+		w.peak = max(w.peak, w.arrivedBytes)
+	case now.Sub(w.lastProgress) > w.trip.base+windowTimeout:
 		w.retire(min(len(w.inFlight), writesPerTimeout), now)
 	}
 }
 
 // measure takes in writes that have just been found to have arrived.
 func (w *window) measure(arrived write, now time.Time) {
-	queued := len(w.inFlight) >= minWindowWrites/2 && now.Sub(w.inFlight[0].at) >= minQueue
+	queued := len(w.inFlight) >= minWindowWrites/2 && now.Sub(w.inFlight[0].at) >= w.trip.base+minQueue
 	if queued {
-		arrived.took = min(now.Sub(w.inFlight[0].at), now.Sub(w.speed.at))
+		arrived.took = min(now.Sub(w.inFlight[0].at)-w.trip.base, now.Sub(w.speed.at))
 	}
-	if queued && now.Sub(w.inFlight[0].at) >= longQueue {
+	if queued && now.Sub(w.inFlight[0].at) >= w.trip.base+longQueue {
 		w.lastQueued = now
 	}
 	w.speed.add(arrived.bytes, arrived.took, queued, now)

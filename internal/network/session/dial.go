@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/network/dscp"
 	"github.com/tallowmere/ferry/internal/network/evpn"
 )
 
@@ -22,7 +23,7 @@ func Dial(ctx context.Context, local evpn.Speaker, to netip.AddrPort, secure *tl
 }
 
 func connect(ctx context.Context, from netip.Addr, to netip.AddrPort, timeout time.Duration) (*net.TCPConn, error) {
-	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1}
+	dialer := net.Dialer{Timeout: timeout, KeepAlive: -1, Control: dscp.Mark}
 	dialer.SetMultipathTCP(false)
 	tcp, err := dialer.DialTCP(ctx, "tcp4", netip.AddrPortFrom(from, 0), to)
 	if err != nil {

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/network/dscp"
 )
 
 // A wire is a TCP connection whose writes, once gather is called, only collect
@@ -153,8 +155,8 @@ func (w *wire) delivered() (all bool) {
 func Listen(ctx context.Context, addr netip.AddrPort, keys map[netip.Addr]string) (*net.TCPListener, error) {
 	config := net.ListenConfig{KeepAlive: -1}
 	config.SetMultipathTCP(false)
-	config.Control = func(_, _ string, raw syscall.RawConn) (err error) {
-		return errors.Join(raw.Control(func(fd uintptr) {
+	config.Control = func(network, address string, raw syscall.RawConn) (err error) {
+		return errors.Join(dscp.Mark(network, address, raw), raw.Control(func(fd uintptr) {
 			for peer, key := range keys {
 				err = errors.Join(err, sign(int(fd), peer, key))
 			}

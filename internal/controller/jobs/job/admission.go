@@ -176,6 +176,9 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 		Estimate: durationpb.New(j.age(j.Expected)), WireBound: durationpb.New(t.WireBound),
 		Bottleneck: t.Bottleneck, BottleneckRate: float64(t.BottleneckRate), Bytes: int64(t.Bytes),
 	}
+	if j.Pace > 0 {
+		j.Plan.RouteTime = durationpb.New(time.Duration(float64(time.Second) / j.Pace))
+	}
 	for host, domains := range fleet.InOrder(t.view.Unmanaged) {
 		if j.HasPlace() && j.Has(host) {
 			j.Plan.Unmanaged = append(j.Plan.Unmanaged, domains...)
