@@ -67,3 +67,17 @@ The keeper now reads QEMU's last lines in the domain's log. The source sees a br
 `TestAConsoleOnTheSourcesOwnAddressGetsTheDestinations`, `TestNoDomainIsPinnedToAnothersCPU`,
 `TestADomainThatCannotStartOrLoadIsTriedOnceAndHoldsNoOtherUp`, `TestEachAutostartFlagFollowsItsDomain`, `TestAnIncompatibleHostIsTriedOnceAndCountsAgainstOneVM`, `TestAVMThatNoHostLoadsIsNotCopiedToEveryHost`,
 and those of `vm/libvirt/reception_test.go`.
+
+## Bugs 261 and 262: what the first list missed
+
+An independent review moved 29 kinds of domain, and found five differences that the dry run and the move passed. Both now refuse them.
+
+| The destination had | Harm |
+| --- | --- |
+| An old `managedsave` file of the domain (262) | The next `virsh start` there restored old memory over a newer disk. |
+| A bridge whose uplink was down | The guest was cut off. |
+| A network of the same name with another subnet | The guest lost its gateway. |
+| A secret with no value | The move aborted, or the next boot failed. libvirt does not say whether a private secret has one. |
+| No backing file for a disk of the next boot | That boot failed. |
+
+Ferry does not delete the saved memory itself, since the file may be another domain's of the same name.

@@ -22,7 +22,7 @@ func TestTheDryRunChecksWhatBothDefinitionsTakeFromTheHost(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	for _, h := range l.hosts {
 		h.sh(`head -c 1M /dev/zero | tee /var/lib/install.iso >/var/lib/scratch.raw; mkdir /var/log/instance
-			ip link add uplink mtu 9000 master tenant type vxlan id 1 dstport 4790; ip link set tenant mtu 9000`)
+			ip link add uplink up mtu 9000 master tenant type vxlan id 1 dstport 4790; ip link set tenant mtu 9000`)
 	}
 	here.adoptNamed("db", `<disk type='file' device='cdrom'><source file='/var/lib/install.iso'/><target dev='hdc'/><readonly/></disk>
 		<parallel type='pty'><log file='/var/log/instance/console.log'/></parallel><graphics type='vnc' port='5905' autoport='no'/>`,
@@ -32,6 +32,8 @@ func TestTheDryRunChecksWhatBothDefinitionsTakeFromTheHost(t *testing.T) {
 		{"ip link set tenant mtu 1500", "ip link set tenant mtu 9000", "bridge tenant has an MTU of 1500"},
 		{"ip link set tenant down", "ip link set tenant up", "bridge tenant is down"},
 		{"ip link set uplink nomaster", "ip link set uplink master tenant", "no port that leads off the host"},
+		{"ip link set uplink down", "ip link set uplink up", "no port that leads off the host"},
+		{"install -D /dev/null /var/lib/libvirt/qemu/save/db.save", "rm /var/lib/libvirt/qemu/save/db.save", "saved memory of db"},
 		{"mv /var/lib/install.iso /var/lib/away", "mv /var/lib/away /var/lib/install.iso", "next boot, it has no read-only disk /var/lib/install.iso"},
 		{"rmdir /var/log/instance", "mkdir /var/log/instance", "no directory /var/log/instance"},
 		{"ip tuntap add dbtap mode tap", "ip link delete dbtap", "interface named dbtap"},
@@ -41,6 +43,10 @@ func TestTheDryRunChecksWhatBothDefinitionsTakeFromTheHost(t *testing.T) {
 		there.awaitRefusal(obstacle.want)
 		there.sh("%s", obstacle.remove)
 	}
+	here.sh("qemu-img create -q -f qcow2 -F raw -b /var/lib/scratch.raw %s/top.qcow2; virsh attach-disk db %[1]s/top.qcow2 vdc --subdriver qcow2 --config", l.shared)
+	there.sh("mv /var/lib/scratch.raw /var/lib/away")
+	there.awaitRefusal("top.qcow2 lacks a backing file")
+	there.sh("mv /var/lib/away /var/lib/scratch.raw")
 	here.sh("virsh attach-disk db /var/lib/scratch.raw vdb --config")
 	there.awaitRefusal("next boot, its disk /var/lib/scratch.raw is not the one")
 
@@ -74,9 +80,23 @@ func TestTheDryRunChecksLibvirtsOwnNetworksAndSecrets(t *testing.T) {
 	there.awaitRefusal("no port group lan/web")
 	there.sh("virsh net-destroy lan; "+network, group)
 	there.awaitRefusal("no secret " + key)
+	there.sh(`echo "<secret><uuid>%s</uuid></secret>" | virsh secret-define /dev/stdin`, key)
+	there.awaitRefusal(key + " has no value")
 	there.sh(secret, key)
 	l.ferry("move", "db", "--to", there.name)
 	there.awaitTicks("db")
+}
+
+func TestADomainKeepsTheGatewayOfItsNetwork(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	const network = `mkdir -p /var/lib/libvirt/dnsmasq
+		echo "<network><name>lan</name><forward mode='open'/><dns enable='no'/><ip address='%s' prefix='24'/></network>" | virsh net-create /dev/stdin`
+	here.sh(network, "198.51.100.1")
+	there.sh(network, "203.0.113.1")
+	here.adoptNamed("db", "", "type='bridge'", "type='network'", "bridge='tenant'", "network='lan'")
+	there.awaitRefusal("network lan lacks", "198.51.100.1")
+	there.sh("virsh net-destroy lan; "+network, "198.51.100.1")
+	l.ferry("move", "db", "--to", there.name)
 }
 
 func TestAConsoleOnTheSourcesOwnAddressGetsTheDestinations(t *testing.T) {

@@ -17,7 +17,8 @@ type dependency struct {
 	kind dependencyKind
 	name string
 
-	mtu int // of an interface that sets its own
+	mtu    int    // of an interface that sets its own
+	format string // of a disk
 }
 
 func (d dependency) String() string { return string(d.kind) + " " + d.name }
@@ -140,7 +141,9 @@ func dependenciesOf(definition string, running bool) (all []dependency, err erro
 				if p.Child("readonly").Exists() {
 					kind = readOnlyDisk
 				}
-				add(kind, cmp.Or(source.Get("file"), source.Get("dev")))
+				if path := cmp.Or(source.Get("file"), source.Get("dev")); path != "" {
+					all = append(all, dependency{kind: kind, name: path, format: p.Child("driver").Get("type")})
+				}
 			}
 		case "devices/tpm/backend/encryption":
 			add(secret, p.Get("secret"))
@@ -158,11 +161,11 @@ func linkOf(card vet.Part) []dependency {
 	mtu, _ := strconv.Atoi(card.Child("mtu").Get("size")) // most set none
 	switch card.Get("type") {
 	case "bridge":
-		return []dependency{{bridge, source.Get("bridge"), mtu}}
+		return []dependency{{kind: bridge, name: source.Get("bridge"), mtu: mtu}}
 	case "direct":
-		return []dependency{{hostInterface, source.Get("dev"), mtu}}
+		return []dependency{{kind: hostInterface, name: source.Get("dev"), mtu: mtu}}
 	case "network":
-		links := []dependency{{virtualNetwork, source.Get("network"), mtu}}
+		links := []dependency{{kind: virtualNetwork, name: source.Get("network"), mtu: mtu}}
 		if group := source.Get("portgroup"); group != "" {
 			links = append(links, dependency{kind: portGroup, name: source.Get("network") + "/" + group})
 		}

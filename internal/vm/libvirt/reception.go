@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 
 	virt "github.com/digitalocean/go-libvirt"
@@ -61,7 +62,7 @@ func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks 
 	var runningErr, persistentErr error
 	offer.Running, runningErr = offer.Origin.Listeners.rewrite(r.Agent, offer.Running)
 	offer.Persistent, persistentErr = offer.Origin.Listeners.rewrite(r.Agent, offer.Persistent)
-	if err := cmp.Or(runningErr, persistentErr, c.checkCPU(platform), c.checkAutostartOnce(offer.Origin)); err != nil {
+	if err := cmp.Or(runningErr, persistentErr, c.checkCPU(platform), c.checkAutostartOnce(offer.Origin), checkNoSavedMemory(offer)); err != nil {
 		return offer, disks, err
 	}
 	if disks, err = c.CheckFiles(offer.AllFiles()); err != nil {
@@ -76,6 +77,26 @@ func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks 
 	}
 	r.planned = append(r.planned, claimed)
 	return offer, disks, nil
+}
+
+// savedMemories has the files of `virsh managedsave`, by their domains' names.
+const savedMemories = "/var/lib/libvirt/qemu/save/"
+
+// checkNoSavedMemory refuses a host that once saved the domain. libvirt keeps that file without a
+// definition, and the domain's next start there would restore old memory over newer disks.
+func checkNoSavedMemory(offer Offer) error {
+	if offer.Persistent == "" {
+		return nil // libvirt will never start it again
+	}
+	definition, err := Parse(offer.Persistent)
+	if err != nil {
+		return err
+	}
+	path := savedMemories + filepath.Base(definition.xml.Name) + ".save"
+	if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("it has saved memory of %s, which its next start would restore over newer disks; delete %s", definition.xml.Name, path))
+	}
+	return nil
 }
 
 // MarkIfLasting marks this host's refusal of a domain as [fleet.Incompatible], unless it may pass by

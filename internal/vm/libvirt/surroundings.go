@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -38,6 +39,10 @@ type Properties struct {
 	Up       bool   `json:"up,omitzero"`
 	Uplink   bool   `json:"uplink,omitzero"` // a bridge has a port that leads off the host
 	VLANs    bool   `json:"vlans,omitzero"`  // a bridge keeps VLANs apart
+
+	Gateways []string `json:"gateways,omitzero"`  // the host's addresses in a network
+	Backed   bool     `json:"backed,omitzero"`    // a disk has all its backing files
+	HasValue bool     `json:"has_value,omitzero"` // a secret has one, or is private and will not say
 }
 
 var errMissing = errors.New("this host has no such thing")
@@ -111,9 +116,15 @@ func (d dependency) compare(ours, theirs Properties) (flaw string) {
 	case theirs.Up && !ours.Up:
 		return "is down"
 	case theirs.Uplink && !ours.Uplink:
-		return "has no port that leads off the host, so the guest would be cut off"
+		return "has no port that leads off the host and is up, so the guest would be cut off"
 	case theirs.VLANs && !ours.VLANs:
 		return "does not filter VLANs, and the domain's does"
+	case slices.ContainsFunc(theirs.Gateways, func(gateway string) bool { return !slices.Contains(ours.Gateways, gateway) }):
+		return fmt.Sprintf("lacks the guest's gateway; give it the addresses %.200q", strings.Join(theirs.Gateways, " "))
+	case theirs.Backed && !ours.Backed:
+		return "lacks a backing file; see `qemu-img info --backing-chain`"
+	case theirs.HasValue && !ours.HasValue:
+		return "has no value; run `virsh secret-set-value`"
 	}
 	return ""
 }
@@ -163,6 +174,8 @@ func (s surveyor) lookUp(d dependency) (none Properties, err error) {
 		return s.networkProperties(d.name)
 	case plainFile, directory, firmware, optionROM, readOnlyDisk, writableDisk:
 		return s.fileProperties(d)
+	case secret:
+		return s.secretProperties(d.name)
 	}
 	has, err := s.has(d)
 	if err == nil && !has {
@@ -191,11 +204,6 @@ func (s surveyor) has(d dependency) (bool, error) {
 		return true, err
 	case portGroup:
 		return s.hasPortGroup(d.name)
-	case secret:
-		secrets, _, err := s.ConnectListAllSecrets(1, 0)
-		return slices.ContainsFunc(secrets, func(known virt.Secret) bool {
-			return known.UsageID == d.name || uuid.UUID(known.UUID).String() == d.name
-		}), err
 	}
 	return false, fmt.Errorf("cannot look for the %v", d)
 }
@@ -241,7 +249,33 @@ func (s surveyor) fileProperties(d dependency) (p Properties, err error) {
 	case d.kind == writableDisk:
 		p.Inode = stat.Ino
 	}
+	p.Backed = err == nil && d.format == "qcow2" && s.hasBackingFiles(d.name)
 	return p, err
+}
+
+// hasBackingFiles reports whether this host has every file under a qcow2 image.
+func (s surveyor) hasBackingFiles(image string) bool {
+	for range vet.MaxLayers {
+		backing, err := thisHost{conn: s.Conn, user: s.user}.BackingFile(image)
+		if err != nil || backing.Format != "qcow2" {
+			return err == nil
+		}
+		image = backing.Path
+	}
+	return false
+}
+
+func (s surveyor) secretProperties(name string) (p Properties, err error) {
+	secrets, _, err := s.ConnectListAllSecrets(1, 0)
+	i := slices.IndexFunc(secrets, func(known virt.Secret) bool {
+		return known.UsageID == name || uuid.UUID(known.UUID).String() == name
+	})
+	if i < 0 {
+		return p, cmp.Or(err, errMissing)
+	}
+	value, err := s.SecretGetValue(secrets[i], 0) // libvirt has no other way to ask
+	clear(value)
+	return Properties{HasValue: !hasCode(err, virt.ErrNoSecret)}, nil
 }
 
 func (s surveyor) networkProperties(name string) (p Properties, err error) {
@@ -263,7 +297,20 @@ func (s surveyor) networkProperties(name string) (p Properties, err error) {
 	}
 	p, err = linkProperties(device, true)
 	p.LinkType = "" // which a network is there to hide
-	return p, err
+	unread := s.walkNetwork(network, func(part vet.Part) {
+		if part.Kind == "ip" {
+			p.Gateways = append(p.Gateways, part.Get("address"))
+		}
+	})
+	return p, cmp.Or(err, unread)
+}
+
+func (s surveyor) walkNetwork(network virt.Network, visit func(vet.Part)) error {
+	text, err := s.NetworkGetXMLDesc(network, 0)
+	if err == nil {
+		_, err = vet.Walk(text, visit)
+	}
+	return err
 }
 
 func (s surveyor) hasPortGroup(path string) (has bool, err error) {
@@ -272,11 +319,7 @@ func (s surveyor) hasPortGroup(path string) (has bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	text, err := s.NetworkGetXMLDesc(network, 0)
-	if err != nil {
-		return false, err
-	}
-	_, err = vet.Walk(text, func(p vet.Part) { has = has || p.Kind == "portgroup" && p.Get("name") == group })
+	err = s.walkNetwork(network, func(p vet.Part) { has = has || p.Kind == "portgroup" && p.Get("name") == group })
 	return has, err
 }
 
@@ -299,7 +342,8 @@ func linkProperties(name string, asBridge bool) (p Properties, err error) {
 		links, err = netlink.LinkList()
 	}
 	p.Uplink = slices.ContainsFunc(links, func(port netlink.Link) bool {
-		return port.Attrs().MasterIndex == device.Index && port.Type() != "tuntap" && port.Type() != "veth"
+		works := port.Attrs().RawFlags&unix.IFF_RUNNING != 0
+		return works && port.Attrs().MasterIndex == device.Index && port.Type() != "tuntap" && port.Type() != "veth"
 	})
 	return p, err
 }

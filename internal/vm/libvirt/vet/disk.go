@@ -6,8 +6,8 @@ import (
 	"strings"
 )
 
-// maxLayers is the longest chain of backing files that libvirt takes.
-const maxLayers = 200
+// MaxLayers is the longest chain of backing files that libvirt takes.
+const MaxLayers = 200
 
 // A Backing is the file under an image.
 type Backing struct {
@@ -21,7 +21,7 @@ func (c *checker) disk(disk *element) error {
 		return nil
 	}
 	layer, format := disk, disk.child("driver").get("type")
-	for range maxLayers {
+	for range MaxLayers {
 		if err := layer.checkSingle(); err != nil {
 			return err
 		}

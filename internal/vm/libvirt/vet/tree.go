@@ -10,7 +10,7 @@ import (
 )
 
 // maxDepth leaves room for the longest chain of backing files.
-const maxDepth = maxLayers + 10
+const maxDepth = MaxLayers + 10
 
 // An element is a piece of XML without any of the forms that two parsers could read in two
 // ways: comments, entities, declarations, and text that is broken into pieces.
