@@ -318,7 +318,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 216: a damaged VM is not marked if its new host is away for 5 s](bug-216-an-unmarked-damaged-vm.md) | Fixed. |
 | [Bug 217: uncounted frames are reported as none dropped](bug-217-uncounted-frames.md) | Fixed. |
 | [Bug 218: a damaged VM moves on before its new host has heard](bug-218-a-damaged-vm-moves-on.md) | Fixed. |
-| [Bug 219: a guest with neither keeper nor agent stalls](bug-219-a-guest-without-keeper-or-agent.md) | Open. |
+| [Bug 219: a guest with neither keeper nor agent stalls](bug-219-a-guest-without-keeper-or-agent.md) | Fixed. |
 | [Bug 226: an idle stand-in is silent while one CPU is held](bug-226-idle-stand-in-waits-for-one-cpu.md) | Fixed. |
 | [Bug 227: an aborted move loses the frames in its staged port](bug-227-an-aborted-copy-keeps-frames.md) | Fixed. |
 | [Bug 228: a new leader does not finish a deletion](bug-228-a-deletion-is-cut-short.md) | Fixed. |

@@ -106,8 +106,8 @@ An independent review proposed to recover each descriptor by itself instead. We 
 It can already hide writes from tracking, through the memfd. What it must not have is the gate, the label and the keeper's listening socket, and those are not in the store. It could refill the store with other descriptors, so a keeper believes only
 a message that the kernel says came from the keeper's own user. It can write to the page through which its delegated calls come, so the keeper now checks the mode of `fallocate` itself.
 
-**What it costs.** There is no deputy, so a guest whose keeper dies while its agent is down has none until the agent is back. It runs meanwhile, unless it was paused or stalled, or needs the keeper for its disk.
-If it powers itself off just then, it is listed as lost and not as stopped, unless a shutdown had been ordered. A release costs two small writes to the run directory, and a first resume those and one message. Each copy has a state file of 64 KiB.
+**What it costs.** There is no deputy, so at first a guest whose keeper died while its agent was down had none until the agent was back. That was [bug 219](bug-219-a-guest-without-keeper-or-agent.md).
+If a guest powers itself off between two keepers, it is listed as lost and not as stopped, unless a shutdown had been ordered. A release costs two small writes to the run directory, and a first resume those and one message. Each copy has a state file of 64 KiB.
 In three alternating runs of `BenchmarkPause`, on a crowded machine, the median release took 455, 480 and 338 µs, against 388, 409 and 328 µs at 85a756e2. The pause, which writes nothing, differed as much.
 A lab must now find a QEMU that has no keeper, to cut its power. It goes by the namespace of QEMU's console.
 

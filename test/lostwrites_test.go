@@ -1,8 +1,10 @@
 package test
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +15,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
@@ -237,17 +238,18 @@ func TestAGuestLosesNoWriteToKeepersThatDieWithTheirAgents(t *testing.T) {
 
 func TestAGuestsDiskWorksWhileItHasNeitherKeeperNorAgent(t *testing.T) {
 	g := newDiskGuest(t, "qcow2", checkDisk, 0o600)
-	bug := knownbug.Expect(t, 219, "has stalled")
-	defer bug.End()
+	agent, agentEnds := context.WithCancel(t.Context())
+	go keeper.Supervise(agent, g.dir, slog.Default())
 	vm := g.launch(g.image, false)
 	g.awaitLines(vm, "checked", 4)
 	g.prepare(vm) // so that the keeper serves the disk
+	agentEnds()
 	g.killKeeperAndAgent(vm)
 	defer unix.Kill(vm.Memory().Pid, unix.SIGKILL)
 	for range 10 {
 		before := must.Get(os.Stat(g.image)).ModTime()
 		if time.Sleep(time.Second); must.Get(os.Stat(g.image)).ModTime().Equal(before) {
-			bug.Fatal("the guest's disk has stalled")
+			t.Fatal("the guest's disk has stalled")
 		}
 	}
 }

@@ -127,6 +127,9 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 		Arrivals: vet.Rules{GuestDirs: config.GuestDirs, Allowed: config.DomainsMayUse}, Addr: node.Addr,
 	}
 	moveBegins := make(chan struct{}, 1)
+	if platform.Keepers == nil {
+		go keeper.Supervise(ctx, keepersDir, node.Log)
+	}
 	mover, err := startMover(ctx, node.Identity, platform.Dial, storeDialer.HeardFrom, localvm.Config{
 		Self: self, Records: localvm.Records{Ledger: store}, Network: kernel, Routes: routes, Log: node.Log, Compression: compression,
 		Keepers: keeper.Config{Dir: keepersDir, StopNotes: stopNotes, Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,

@@ -273,7 +273,10 @@ func killAGuestsKeepersInItsMoves(s *shift) {
 	}
 	host := s.hostOf(v)
 	restart := s.inflict(blow{kind: "kill", on: host})
-	s.inflict(blow{kind: "kill-keeper", on: host, vm: v.name})()
+	for range 2 {
+		sleep(4)
+		s.inflict(blow{kind: "kill-keeper", on: host, vm: v.name})()
+	}
 	sleep(3)
 	restart()
 	outlives("while its agent was dead")

@@ -89,22 +89,30 @@ func (o Orphan) dial() (*ipc.Conn, error) {
 // ErrGone means that the copy has ended. After any other
 // error the copy may still exist, and Adopt may be called again.
 func (o Orphan) Adopt() (*Copy, error) {
-	conn, err := o.dial()
-	if errors.Is(err, unix.ECONNREFUSED) || errors.Is(err, os.ErrNotExist) {
+	t, g, shared, err := o.join(context.Background())
+	switch {
+	case errors.Is(err, unix.ECONNREFUSED), errors.Is(err, os.ErrNotExist):
 		return o.replaceKeeper()
-	} else if err != nil {
-		return nil, err
-	}
-	t, g, shared, err := receiveGreeting(conn)
-	if err != nil {
-		conn.Close()
-	}
-	if errors.Is(err, ErrGone) {
-		return nil, fmt.Errorf("the keeper at %s hung up", o.Socket) // which does not prove that it has ended
-	} else if err != nil {
+	case err != nil:
 		return nil, err
 	}
 	return newCopy(t, g, shared), nil
+}
+
+// join connects to a keeper that runs, and waits for its greeting until ctx ends.
+func (o Orphan) join(ctx context.Context) (t tie, g greeting, shared []*os.File, err error) {
+	conn, err := o.dial()
+	if err != nil {
+		return t, g, nil, err
+	}
+	defer context.AfterFunc(ctx, conn.Shutdown)()
+	if t, g, shared, err = receiveGreeting(conn); err != nil {
+		conn.Close()
+	}
+	if errors.Is(err, ErrGone) {
+		err = fmt.Errorf("the keeper at %s hung up", o.Socket) // which does not prove that it has ended
+	}
+	return t, g, shared, err
 }
 
 // replaceKeeper is Adopt for a copy whose socket has no keeper.

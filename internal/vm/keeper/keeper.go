@@ -27,6 +27,8 @@ type keeper struct {
 	agent    *ipc.Conn // nil while there is none
 	agents   int       // that the copy has had, so the latest has this number
 
+	unattended bool // the supervisor has started this keeper, and no agent has made a request yet
+
 	hostShutdown int // an eventfd
 
 	gate          gate
@@ -115,9 +117,12 @@ func (k *keeper) acceptAgent() {
 }
 
 // greetNew saves the new agent's number first, so that the last agent does not replace this keeper
-// for hanging up.
+// for hanging up. An unattended keeper's caller may be that last agent, and keeps the number:
+// otherwise it would take its copy for gone if this keeper died before the greeting.
 func (k *keeper) greetNew(agent *ipc.Conn) {
-	k.agents++
+	if !k.unattended || k.agents == 0 {
+		k.agents++
+	}
 	k.save()
 	k.dropAgent()
 	k.greet(agent)
@@ -150,6 +155,7 @@ func (k *keeper) handleRequest() {
 		k.dropAgent()
 		return
 	}
+	k.unattended = false
 	defer ipc.CloseAll(given)
 	result, err := k.do(q, given)
 	defer ipc.CloseAll(result)

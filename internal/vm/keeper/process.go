@@ -39,7 +39,7 @@ func keep() {
 			_ = orders.Send(greeting{Error: err.Error()}) // the agent may have gone
 			return
 		}
-		if o.Agent == 0 {
+		if k.unattended = o.Agent == noAgent; o.Agent <= 0 {
 			k.greetNew(orders)
 		} else {
 			k.greet(orders)

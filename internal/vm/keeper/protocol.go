@@ -31,8 +31,11 @@ type order struct {
 
 	// Reattach comes only with Agent and the state file. The keeper then greets on the same connection.
 	Reattach bool `json:"Inherit,omitempty"`
-	Agent    int  `json:",omitempty"` // as the last keeper has numbered it; zero for a new agent
+	Agent    int  `json:",omitempty"` // as the last keeper has numbered it; zero for a new agent, or noAgent
 }
+
+// noAgent is the Agent of an order that the supervisor gives.
+const noAgent = -1
 
 type greeting struct {
 	Spec      fleet.Spec

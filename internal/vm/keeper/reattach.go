@@ -24,9 +24,9 @@ import (
 //     and its disk's locks never lapse.
 //   - A keeper locks the state file for its whole life, so a copy never has two keepers.
 //
-// Any agent can therefore start another keeper (successor.go), which reattaches. A staged copy has
-// no state and an empty store, and dies with its keeper: its source still has the VM.
-// See journal/bug-14-keeper-kills-vm.md.
+// Any agent can therefore start another keeper (successor.go), which reattaches, and so can the
+// host's supervisor (supervisor.go). A staged copy has no state and an empty store, and dies with
+// its keeper: its source still has the VM. See journal/bug-14-keeper-kills-vm.md.
 
 // A state is read by a keeper that may be newer, so fields may be added but never changed.
 type state struct {
@@ -151,8 +151,8 @@ func (a storeAddress) kill() {
 	}
 }
 
-// reattach is the start of a keeper that replaces another, for the agent with that number, or for a
-// new agent if that is zero. After an error the guest is as it was, unless the state file is clear.
+// reattach is the start of a keeper that replaces another, for the agent that its order
+// names. After an error the guest is as it was, unless the state file is clear.
 func (k *keeper) reattach(file stateFile, agent int, orders *ipc.Conn) error {
 	if err := file.lock(); err != nil {
 		return err
@@ -163,7 +163,7 @@ func (k *keeper) reattach(file stateFile, agent int, orders *ipc.Conn) error {
 		return fmt.Errorf("read the copy's state: %w", err)
 	case !found:
 		return errors.New("the copy has ended")
-	case agent != 0 && agent != s.Agent, ipc.Await(orders.Fd(), time.Now()): // the latter is a hang-up
+	case agent > 0 && agent != s.Agent, ipc.Await(orders.Fd(), time.Now()): // the latter is a hang-up
 		return errors.New("the agent no longer holds the copy")
 	}
 	k.order, k.machine = s.Order, s.Order.Machine

@@ -34,15 +34,28 @@ func openStateFile(path string) (stateFile, error) {
 
 // lock fails if another process has the lock, and otherwise takes it until this process ends.
 func (f stateFile) lock() error {
-	// A lock belongs to an open file, and agents share f.
-	own, err := unix.Open(fmt.Sprint("/proc/self/fd/", f.Fd()), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err == nil {
-		err = unix.Flock(own, unix.LOCK_EX|unix.LOCK_NB)
-	}
-	if err != nil {
+	if err := lockForLife(f.Fd()); err != nil {
 		return fmt.Errorf("lock the copy's state, which another keeper may have: %w", err)
 	}
 	return nil
+}
+
+// keeperPid is zero if the copy has no keeper.
+func (f stateFile) keeperPid() int { return lockHolder(f.Fd()) }
+
+// lockForLife takes a POSIX lock, which belongs to the process and not to an open file that others
+// share. So the caller must never close a descriptor of that file.
+func lockForLife(file uintptr) error {
+	return unix.FcntlFlock(file, unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+}
+
+// lockHolder is the process that has that lock, or zero.
+func lockHolder(file uintptr) int {
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	if unix.FcntlFlock(file, unix.F_GETLK, &lock) != nil || lock.Type == unix.F_UNLCK {
+		return 0
+	}
+	return int(lock.Pid)
 }
 
 func (f stateFile) slot() (byte, error) {

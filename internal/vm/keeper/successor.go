@@ -105,7 +105,7 @@ func (c *Copy) replaceKeeper() (err error) {
 	if !ipc.AwaitFor(ipc.Descriptor(c.keeper), exitTimeout) {
 		return errors.New("the last keeper has yet to end")
 	}
-	next, _, shared, err := c.startSuccessor(c.open, c.spec.Name, c.Memory().Pid)
+	next, _, shared, err := c.findSuccessor(c.open, c.spec.Name, c.Memory().Pid)
 	if err != nil {
 		return err
 	}
@@ -113,6 +113,29 @@ func (c *Copy) replaceKeeper() (err error) {
 	c.tie.Close()
 	c.tieTo(next)
 	return nil
+}
+
+// findSuccessor is startSuccessor, but joins the supervisor's keeper if that has come first.
+func (t tie) findSuccessor(ctx context.Context, vm string, hypervisorPid int) (next tie, g greeting, shared []*os.File, err error) {
+	ctx, cancel := context.WithTimeout(ctx, successorTimeout)
+	defer cancel()
+	for started := false; ; {
+		s, found, _ := t.state.read() // a successor reports the error
+		if found && t.agent == s.Agent && t.state.keeperPid() != 0 {
+			next, g, shared, err = Orphan{Socket: s.Order.Socket}.join(ctx)
+			if err == nil || !wait.For(ctx, joinRetryInterval) { // it may not be listening yet
+				return next, g, shared, err
+			}
+			continue
+		}
+		if !started {
+			next, g, shared, err = t.startSuccessor(ctx, vm, hypervisorPid)
+		}
+		if started || err == nil {
+			return next, g, shared, err
+		}
+		started = true
+	}
 }
 
 // startSuccessor starts a keeper in place of t's, which has ended.

@@ -46,6 +46,13 @@ const (
 	// started after successorRetryInterval. Both are guesses.
 	successorTimeout, successorRetryInterval = 30 * time.Second, time.Second
 
+	// agentsHeadStart is how long the supervisor leaves a dead keeper to the agent, so that they seldom
+	// both start one. An agent that comes second dials the other's every joinRetryInterval. Both are guesses.
+	agentsHeadStart, joinRetryInterval = 50 * time.Millisecond, 5 * time.Millisecond
+
+	// findCopiesInterval is how often the supervisor lists the host's copies. It is a guess.
+	findCopiesInterval = 250 * time.Millisecond
+
 	// stackDumpTime is how long a keeper has to write its stacks. It is a guess.
 	stackDumpTime = 200 * time.Millisecond
 
