@@ -19,5 +19,7 @@ Independent reviews found all three.
 - **Blockers are grouped by their text,** without their subjects and figures. They were grouped by kind, so "the same is true of" hid a Ceph domain's real blocker behind another's local disk.
 - **Advice follows the host's state.** Nothing tells an operator to declare down a host that is down, or to run `virsh` on a dead one. A job's cures leave out the VMs that have moved.
   A test checks each flag that a message gives to a `ferry` command. It cannot see a flag that is advised without its command, as `--spread` was to `ferry vm start`; that message was rewritten by hand.
+- **Only a source that knew its move is said to have restarted.** On hosts starved of CPU, leaders lost their terms before their orders had arrived, and the aborts blamed a restart.
+  A source knew its move if it has reported on it, or if the ledger showed the move before the source was asked. The same guess could call an open move `aborted` just as a late order began it.
 
 The two false reasons that blamed the network are in the entries on QEMU's and libvirt's failed loads, and on hosts' health.

@@ -18,7 +18,7 @@ import (
 )
 
 // ErrUnknownMove means that the source's agent answers, but does not know the
-// move. The agent has restarted since the move began.
+// move. The agent has restarted since the move began, or has not had its order.
 var ErrUnknownMove = errors.New("the source does not know the move")
 
 // Progress is one report from the source on a move that is under way.
@@ -65,6 +65,10 @@ type Attempt struct {
 	report   *trace.Report
 	lostWith error
 
+	// A source that does not know the move has restarted only if it knew the move before it was
+	// asked. Otherwise its order may still be on its way.
+	sourceKnew, sourceRestarted bool
+
 	// lastWord is the source's final report, even if the ledger cannot be read to bear it out.
 	lastWord *trace.Report
 
@@ -101,6 +105,7 @@ func (a *Attempt) RecordProgress(p Progress, now time.Time) (sentPages, instruct
 	a.heardAt = now
 	a.undelivered = false
 	a.lostWith = nil
+	a.sourceKnew, a.sourceRestarted = true, false
 	return sentPages, instruct
 }
 
@@ -114,6 +119,8 @@ func (a *Attempt) RecordEnd(report *trace.Report, err error) {
 	a.report = report
 	a.lastWord = report
 	a.lostWith = err
+	a.sourceRestarted = a.sourceKnew && errors.Is(err, ErrUnknownMove)
+	a.sourceKnew = a.sourceKnew || a.recorded != "" // only the source opens a move
 }
 
 // SentForJob is what has been sent since the attempt's present job has had it.

@@ -141,7 +141,7 @@ func (a *Attempt) Outcome(e Evidence) Outcome {
 // A copy that is merely missing shows nothing: it may have run, and died since.
 func (a *Attempt) cannotGoOn(e Evidence) bool {
 	to := e.Destination
-	sourceHasRestarted := a.recorded == fleet.Open && errors.Is(a.lostWith, ErrUnknownMove) && e.RunsOnHost
+	sourceHasRestarted := a.recorded == fleet.Open && a.sourceRestarted && e.RunsOnHost
 	notArrivedInTime := to.Gate == fleet.Staged && to.answeredAfter(e.Cutoff)
 	notPausedInTime := a.heardAt.After(e.Cutoff)
 	return e.Ahead || sourceHasRestarted || a.discarded || a.Progress.Stage < control.Paused && (notArrivedInTime || notPausedInTime)
@@ -163,8 +163,12 @@ func (a *Attempt) FinalReport(e Evidence, now time.Time) trace.Report {
 	switch {
 	case a.report != nil:
 		report = *a.report
+	case a.sourceRestarted:
+		report.Reason = "the agent on " + a.From + " has restarted"
+	case errors.Is(a.lostWith, ErrUnknownMove) && a.recorded == "":
+		report.Reason = a.From + " has not acknowledged the order for the move"
 	case errors.Is(a.lostWith, ErrUnknownMove):
-		report.Reason = "the agent on " + a.From + " has restarted, or did not get its order"
+		report.Reason = a.From + " has not said how the move ended"
 	default:
 		report.Reason = fmt.Sprintf("%s does not answer: %v", a.From, a.lostWith)
 	}
