@@ -7,6 +7,21 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
+// openPort gives the frames that the source is about to redirect somewhere to wait until the resume.
+// No source redirects before the commit. A port that opened sooner could only catch frames that were
+// delayed from the VM's last stay here, and would lose them if the move were aborted.
+func (m *move) openPort() {
+	var err error
+	if m.sourceAddr.IsValid() {
+		err = m.vm.Port().Expect(m.sourceAddr)
+	} else {
+		err = m.vm.Port().Deliver()
+	}
+	if err != nil {
+		m.log.Error("cannot hold the frames that the source redirects", "error", err)
+	}
+}
+
 // tellOfFrames tells the source how the frames that waited through the pause have fared at this host's port.
 func (m *move) tellOfFrames(link *stream.Link) {
 	if link == nil { // the move was adopted, and its source has yet to call

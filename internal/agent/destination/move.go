@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,8 @@ type move struct {
 	storing  sync.RWMutex // held for reading by each connection that may store pages
 
 	transfer transfer // nil if the copy was adopted
+
+	sourceAddr netip.Addr // not known if the copy was adopted
 
 	noteDiscarded func(id string)
 
@@ -187,6 +190,9 @@ func (m *move) do(action handover.Action) error {
 	case handover.Destroy:
 		return m.discard()
 	case handover.Tell:
+		if action.Word == handover.Committed {
+			m.openPort()
+		}
 		m.tell(action.Word)
 		if action.Word == handover.Resumed {
 			go m.tellOfFrames(m.link)

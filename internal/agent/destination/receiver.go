@@ -214,10 +214,9 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 	}
 	received, err := receive(vm, reused, offer)
 	m := r.add(vm, machine, received)
-	m.reused = reused
+	m.reused, m.sourceAddr = reused, fromAddr
 	m.reached(trace.Event{Phase: trace.Staging})
-	// Packets that the source redirects must have somewhere to wait until the resume.
-	err = errors.Join(err, vm.Port().Expect(fromAddr), vm.RehearseCommit(), r.config.VMs.Start(vm, m.run))
+	err = errors.Join(err, vm.RehearseCommit(), r.config.VMs.Start(vm, m.run))
 	if err != nil {
 		m.sourceHungUp()
 	}

@@ -178,7 +178,6 @@ type domainPorts struct {
 	mu      sync.Mutex
 	ports   []Port
 	first   Port        // of the first interface, unless that is not connected
-	source  netip.Addr  // that Expect was given
 	virtual fleet.Addrs // that Allow was given
 	closed  bool
 }
@@ -197,9 +196,6 @@ func (d *domainPorts) connect() (failures error) {
 			continue
 		}
 		d.ports = append(d.ports, port)
-		if d.source.IsValid() {
-			failures = errors.Join(failures, port.Expect(d.source))
-		}
 		if i == 0 {
 			d.first = port
 			failures = errors.Join(failures, port.Allow(d.virtual))
@@ -218,9 +214,6 @@ func (d *domainPorts) each(do func(Port) error) (err error) {
 }
 
 func (d *domainPorts) Expect(source netip.Addr) error {
-	d.mu.Lock()
-	d.source = source
-	d.mu.Unlock()
 	return d.each(func(port Port) error { return port.Expect(source) })
 }
 

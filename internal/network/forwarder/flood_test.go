@@ -173,7 +173,6 @@ func TestMovesNeitherLoseNorDoubleAMulticast(t *testing.T) {
 	route := location.At(vm, from.addr, 1)
 	for move := range moves {
 		staged := to.stage(vm)
-		must.Do(t, staged.Expect(from.addr))
 		heard.run(running, 5*time.Millisecond)
 		announce(route, c) // c hears of each move late
 		heard.run(running, 5*time.Millisecond)
@@ -184,6 +183,7 @@ func TestMovesNeitherLoseNorDoubleAMulticast(t *testing.T) {
 			must.Do(t, running.Deliver())
 			continue
 		}
+		must.Do(t, staged.Expect(from.addr)) // the commit
 		route = location.At(vm, to.addr, route.Sequence+1)
 		steps := []func(){
 			func() { announce(route, from); must.Do(t, running.Redirect()) },

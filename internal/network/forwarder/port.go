@@ -34,7 +34,6 @@ type Port struct {
 
 	mu       sync.Mutex
 	tap      int           // the port's own descriptor, or noTAP
-	staged   bool          // from Expect until Deliver
 	sweeping chan struct{} // closed to stop the sweeper; nil if there is none
 }
 
@@ -158,8 +157,8 @@ func withFD(file *os.File, f func(fd int) error) error {
 	return errors.Join(closed, err)
 }
 
-// Expect queues for a staged copy the frames that source redirects here, which
-// it does only once the VM has left it. All others follow the route.
+// Expect queues the frames that source redirects here. All others follow the route. Only a copy
+// that is committed may expect frames, since they are lost if it never runs.
 func (p *Port) Expect(source netip.Addr) error {
 	if err := p.f.Admit(source); err != nil {
 		return err
@@ -180,15 +179,14 @@ func (p *Port) receive(onlyFrom uint32) error {
 	defer p.mu.Unlock()
 	p.stopSweeping()
 	p.redirected.Store(false)
-	p.staged = onlyFrom != 0
 	if err := errors.Join(p.setGuest(false), p.claim(onlyFrom)); err != nil {
 		return fmt.Errorf("open the port of %s: %w", p.nic.MAC, err)
 	}
 	return nil
 }
 
-// Close disconnects the port, and sends a staged copy's frames on to the VM. It does not wait for
-// the kernel to remove a TAP, which takes tens of milliseconds.
+// Close disconnects the port. It does not wait for the kernel to remove a TAP, which takes tens of
+// milliseconds.
 func (p *Port) Close() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -196,8 +194,6 @@ func (p *Port) Close() error {
 	if p.sweeping != nil {
 		err = errors.Join(err, p.handOver())
 		p.stopSweeping()
-	} else if p.staged && p.tap != noTAP {
-		err = errors.Join(err, p.giveBack())
 	}
 	if p.tap != noTAP {
 		go unix.Close(p.tap)

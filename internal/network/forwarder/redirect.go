@@ -55,15 +55,6 @@ func (p *Port) handOver() error {
 	return nil
 }
 
-// giveBack hands over the frames of a staged copy that will never run. Its port has been released.
-// A port cannot tell which move a frame is from, so it may have queued frames that the source
-// sent here while the VM last ran here, and that the network has delayed.
-func (p *Port) giveBack() error {
-	err := p.setGuest(true)
-	time.Sleep(firstSweep) // for stragglers
-	return errors.Join(err, p.handOver())
-}
-
 // sweep hands over stragglers: frames that a CPU had already matched to the port
 // when it was released. They come within microseconds, unless that CPU stalls.
 func (p *Port) sweep(stop <-chan struct{}) {
