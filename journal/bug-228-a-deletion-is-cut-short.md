@@ -1,6 +1,6 @@
 # Bug 228: a new leader does not finish a deletion
 
-Fixed. The leader stores what it needs to finish a deletion before it removes the VM's record, and a repeated call goes on from that.
+Fixed. The write that removes a VM's record also stores what remains to be done, and any leader finishes that by itself.
 
 ## The problem
 
@@ -18,8 +18,10 @@ The tests in `cli/deletions_test.go` end the term at that instant, and both fail
 | --- | --- |
 | Take a tombstone with the VM's name as proof | A restored backup may have the tombstone of an earlier VM of that name. |
 | Note the absence first | If the deletion then failed, a wipe would bury a VM that exists. |
-| **Store the deletion first, under `deleting/`** | It holds under one incarnation of the store, so no backup can supply it. |
+| Store the deletion first, under `deleting/` | This was the first fix. The note did not prove that the record had gone, so only a repeated call could finish it, and only under the same incarnation of the store. |
+| **Store the deletion in the write that removes the record** | The note is then proof, even in a restored backup. |
 
-Only the last was built. It costs two more writes, and only if the store is recovering, the record is unproven, or one of its hosts is away.
+A new leader finishes the stored deletions at once, and looks again every 5 s. The note has the absent hosts and the tombstones as they were at the removal, so finishing it late cannot bury a later VM.
+Each call costs one more read and one more write. `TestADeletionThatNobodyRepeatsOutlastsAWipe` failed under the first fix, with and without a restart of the store.
 
-A deletion is finished only by a client that repeats its call under the same incarnation. If the store restarts at that same instant, the absence is still not noted.
+A wipe that comes before any leader has finished a deletion still undoes it. No command has then said that it succeeded.

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -39,14 +40,18 @@ func (s *muteStore) Write(ctx context.Context, req *connect.Request[ledgerv1.Wri
 	return nil, ctx.Err()
 }
 
-// newRigWithMuteStore also returns what deletes db, and restarts the leader once the record is gone.
-func newRigWithMuteStore(t *testing.T) (r *rig, deleteDB func()) {
+func newMuteRig(t *testing.T) (*rig, *muteStore) {
 	mute := &muteStore{removed: make(chan struct{}, 1)}
-	r = newRigWith(t, func(r *rig) *ledger.Client {
+	return newRigWith(t, func(r *rig) *ledger.Client {
 		id := r.store.Identity(pki.Controller, "controller")
 		mute.LedgerClient = ledgerv1.NewLedgerClient(daemon.Client(id, pki.Store, ""), daemon.URL(r.store.Addrs[0], fleet.StorePort))
 		return ledger.Over(id, mute)
-	})
+	}), mute
+}
+
+// newRigWithMuteStore also returns what deletes db, and restarts the leader once the record is gone.
+func newRigWithMuteStore(t *testing.T) (r *rig, deleteDB func()) {
+	r, mute := newMuteRig(t)
 	return r, func() {
 		deleted := make(chan result, 1)
 		go func() { deleted <- r.run("vm delete db") }()
@@ -94,8 +99,35 @@ func TestADeletionThatANewLeaderFinishesOutlastsAWipe(t *testing.T) {
 	r.setDead("r0h0", true)
 	r.expect(0, "host down r0h0")
 	deleteDB()
+	r.wantDBToStayDeletedAfterAWipe()
+}
+
+func (r *rig) wantDBToStayDeletedAfterAWipe() {
 	r.afterPowerCut(r.store.Wipe)
-	if !slices.ContainsFunc(must.Get(r.ledger.Tombstones(t.Context())), func(t ledger.Tombstone) bool { return t.Name == "db" }) {
-		t.Error("no tombstone keeps r0h0 from putting the deleted VM back")
+	if !slices.ContainsFunc(must.Get(r.ledger.Tombstones(r.Context())), func(t ledger.Tombstone) bool { return t.Name == "db" }) {
+		r.Error("no tombstone keeps r0h0 from putting the deleted VM back")
+	}
+}
+
+func TestADeletionThatNobodyRepeatsOutlastsAWipe(t *testing.T) {
+	t.Parallel()
+	for name, storeRestarts := range map[string]bool{"the leader changes": false, "the store restarts too": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, mute := newMuteRig(t)
+			r.expect(0, "vm create db --at r0h0")
+			r.setDead("r0h0", true)
+			r.expect(0, "host down r0h0")
+			ctx, giveUp := context.WithCancel(t.Context())
+			go r.api(pki.Operator).DeleteVMs(ctx, &ferryv1.DeleteVMsRequest{Names: []string{"db"}})
+			<-mute.removed
+			r.afterPowerCut(func() {
+				if giveUp(); storeRestarts {
+					r.store.Restart()
+				}
+			})
+			r.await("nothing is left of the deletion", func() bool { return len(must.Get(r.ledger.Documents(t.Context(), "deleting/"))) == 0 })
+			r.wantDBToStayDeletedAfterAWipe()
+		})
 	}
 }

@@ -10,43 +10,8 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
-
-// noteDeletion notes the hosts that are away, and may keep a record of the VM, which has been deleted.
-// The caller must then call checkpointDeletions. See backup.Absence.
-//
-// If the record was unproven, any host that has not reported may keep a later one. The tombstones
-// then cover every permit that has been issued so far.
-func (c *Controller) noteDeletion(ctx context.Context, vm fleet.VM, wasUnproven bool) error {
-	if !vm.Hypervisor.Abilities().Boots {
-		return nil
-	}
-	absence := backup.Absence{VM: vm.Name, Hosts: c.hostsAway(vm)}
-	var unheard []string
-	if wasUnproven && c.fleet.StoreHasEverForgotten() {
-		for _, h := range c.fleet.Hosts("") {
-			if h.HasAgent() && !h.Vouched { // even a fenced one keeps its disk
-				unheard = append(unheard, h.Name)
-			}
-		}
-	}
-	serial := vm.Permit.Serial
-	if len(unheard) > 0 {
-		serial = max(serial, c.fleet.HighestSerial())
-	}
-	for _, nic := range vm.Identities() {
-		absence.Tombstones = append(absence.Tombstones, ledger.Tombstone{Name: vm.Name, NIC: nic, Sequence: vm.Sequence + 1, PermitSerial: serial})
-	}
-	if len(unheard) > 0 {
-		absence.Hosts = append(absence.Hosts, unheard...)
-		if err := c.ledger.Bury(ctx, absence.Tombstones...); err != nil {
-			return err
-		}
-	}
-	return backup.NoteAbsence(ctx, c.ledger, absence)
-}
 
 // hostsAway names the hosts in a VM's record that are declared down, or do not answer.
 func (c *Controller) hostsAway(vm fleet.VM) []string {
@@ -69,9 +34,6 @@ func (c *Controller) checkpointDeletions(vms ...string) error {
 // keepEndingAbsences has the hosts that are back read what they have missed. It returns when the term ends.
 func (c *Controller) keepEndingAbsences(ctx context.Context) {
 	for wait.For(ctx, endAbsencesInterval) {
-		if err := c.dropFinishedDeletions(ctx); err != nil {
-			slog.Debug("cannot drop the finished deletions yet", "error", err)
-		}
 		absences, err := backup.Absences(ctx, c.ledger)
 		for _, a := range absences {
 			for _, host := range a.Hosts {

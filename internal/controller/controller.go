@@ -147,6 +147,7 @@ func (c *Controller) lead(ctx context.Context) {
 	background.Go(c.checkpoints().Run)
 	background.Go(func() { c.keepRecovering(ctx) })
 	background.Go(func() { c.keepEndingAbsences(ctx) })
+	background.Go(func() { c.keepFinishingDeletions(ctx) })
 
 	eventLog, err := events.Open(ctx, c.ledger, c.self.Name)
 	if err != nil {

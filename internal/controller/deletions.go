@@ -3,93 +3,167 @@ package controller
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"log/slog"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/controller/backup"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 const (
 	deletingPrefix    = "deleting/"
-	deletionsPerWrite = 500 // the most that PutDocuments takes
+	deletionsPerWrite = 100 // of about 1.5 KiB each
 )
 
-// A deletion is what a leader stores before it removes a VM's record. If the leader then fails,
-// the client repeats its call, and the next leader finishes the deletion from this.
+// A deletion is what remains to be done once a VM's record has gone, so that no wipe brings the VM
+// back. It is stored in the write that removes the record. So it is proof of that removal under any
+// incarnation of the store, and any leader finishes it, whether or not the client asks again.
 type deletion struct {
-	Incarnation string   `json:"incarnation"`
-	VM          fleet.VM `json:"vm,omitzero"` // zero once the deletion has been noted
-	Unproven    bool     `json:"unproven,omitzero"`
+	Incarnation string         `json:"incarnation"`
+	VM          fleet.VM       `json:"vm"`
+	Absence     backup.Absence `json:"absence"`
+	Bury        bool           `json:"bury,omitzero"` // the absence's tombstones replace the record's own
 
-	plain bool // the removal leaves nothing to finish, so the deletion is not stored
+	// Finished deletions are kept while the store recovers. They show a repeated call that its
+	// VM was deleted, and not forgotten.
+	Finished bool `json:"finished,omitzero"`
 }
 
-func (c *Controller) deletionOf(vm fleet.VM) deletion {
-	d := deletion{Incarnation: c.fleet.Incarnation(), VM: vm, Unproven: c.fleet.IsUnproven(vm)}
-	d.plain = !d.Unproven && len(c.hostsAway(vm)) == 0 && !c.fleet.Recovery().Recovering()
+// deletionOf notes the hosts that are away, and may keep a record of the VM. See backup.Absence.
+//
+// If the record is unproven, any host that has not reported may keep a later one. The tombstones
+// then cover every permit that has been issued so far.
+func (c *Controller) deletionOf(entry ledger.Entry, unproven bool) deletion {
+	vm := entry.VM
+	d := deletion{Incarnation: entry.Incarnation, VM: vm}
+	if !vm.Hypervisor.Abilities().Boots {
+		return d
+	}
+	d.Absence = backup.Absence{VM: vm.Name, Hosts: c.hostsAway(vm)}
+	if unproven && c.fleet.StoreHasEverForgotten() {
+		for _, h := range c.fleet.Hosts("") {
+			if h.HasAgent() && !h.Vouched { // even a fenced one keeps its disk
+				d.Absence.Hosts, d.Bury = append(d.Absence.Hosts, h.Name), true
+			}
+		}
+	}
+	serial := vm.Permit.Serial
+	if d.Bury {
+		serial = max(serial, c.fleet.HighestSerial())
+	}
+	for _, nic := range vm.Identities() {
+		d.Absence.Tombstones = append(d.Absence.Tombstones, ledger.Tombstone{Name: vm.Name, NIC: nic, Sequence: vm.Sequence + 1, PermitSerial: serial})
+	}
 	return d
 }
 
-// begunDeletions returns, by name, the deletions whose records an earlier try of this call has removed.
-func (c *Controller) begunDeletions(ctx context.Context, names []string) (map[string]deletion, error) {
-	begun := map[string]deletion{}
-	for _, name := range names {
-		if _, known := c.fleet.VM(name); known || !isRepeated(ctx) {
-			continue
-		}
-		document, err := c.ledger.Document(ctx, deletingPrefix+name)
-		if err != nil {
-			return nil, err
-		}
-		var d deletion
-		if json.Unmarshal(document, &d) == nil && d.Incarnation == c.fleet.Incarnation() {
-			begun[name] = d
-		}
-	}
-	return begun, nil
+// document has a key of its own, so that a later VM of the same name cannot displace it.
+func (d deletion) document() ledger.Document {
+	value, _ := json.Marshal(d) // of plain fields, so it cannot fail
+	return ledger.Document{Key: fmt.Sprintf("%s%s/%d", deletingPrefix, d.VM.Name, d.VM.Permit.Serial), Value: value}
 }
 
-func (c *Controller) storeDeletion(ctx context.Context, name string, d deletion) error {
-	if d.plain {
-		return nil
+func (c *Controller) storedDeletions(ctx context.Context) (all []deletion, err error) {
+	documents, err := c.ledger.Documents(ctx, deletingPrefix)
+	for _, document := range documents {
+		var d deletion
+		if json.Unmarshal(document.Value, &d) == nil && d.document().Key == document.Key {
+			all = append(all, d)
+		}
 	}
-	document, err := json.Marshal(d)
+	return all, err
+}
+
+// begunDeletions returns, by name, the deletions whose records an earlier try of this call has removed.
+// One from another incarnation does not count: the store may have forgotten a later VM of that name.
+func (c *Controller) begunDeletions(ctx context.Context, names []string) (map[string]deletion, error) {
+	if !isRepeated(ctx) {
+		return nil, nil
+	}
+	stored, err := c.storedDeletions(ctx)
+	begun := map[string]deletion{}
+	for _, d := range stored {
+		if _, known := c.fleet.VM(d.VM.Name); !known && d.Incarnation == c.fleet.Incarnation() && slices.Contains(names, d.VM.Name) {
+			begun[d.VM.Name] = d
+		}
+	}
+	return begun, err
+}
+
+// keepFinishingDeletions takes up those that an earlier leader or a failed call has left. It returns when the term ends.
+func (c *Controller) keepFinishingDeletions(ctx context.Context) {
+	for leads := true; leads; leads = wait.For(ctx, endAbsencesInterval) {
+		if err := c.finishStoredDeletions(ctx); err != nil {
+			slog.Debug("cannot finish the deletions yet", "error", err)
+		}
+	}
+}
+
+// finishStoredDeletions returns once a checkpoint covers every deletion in the ledger, and those of
+// the named VMs, which a leader of the previous release may have removed. It may be repeated.
+func (c *Controller) finishStoredDeletions(ctx context.Context, names ...string) error {
+	stored, err := c.storedDeletions(ctx)
 	if err != nil {
 		return err
 	}
-	return c.ledger.PutDocument(ctx, deletingPrefix+name, document)
-}
-
-// finishDeletion follows the removal of a VM's record. It leaves proof that the VM was deleted, and
-// not forgotten, which a repeated call needs while the store recovers.
-func (c *Controller) finishDeletion(ctx context.Context, d deletion) error {
-	if d.VM.Name == "" {
-		return nil
-	}
-	if err := c.noteDeletion(ctx, d.VM, d.Unproven); err != nil {
-		return err
-	}
-	return c.storeDeletion(ctx, d.VM.Name, deletion{Incarnation: d.Incarnation, plain: d.plain})
-}
-
-// dropFinishedDeletions removes those proofs once the store has recovered, and any deletion from
-// an earlier incarnation.
-func (c *Controller) dropFinishedDeletions(ctx context.Context) error {
-	if c.fleet.Recovery().Recovering() {
-		return nil
-	}
-	documents, err := c.ledger.Documents(ctx, deletingPrefix)
-	var finished []ledger.Document
-	for _, document := range documents {
-		var d deletion
-		if json.Unmarshal(document.Value, &d) != nil || d.VM.Name == "" || d.Incarnation != c.fleet.Incarnation() {
-			finished = append(finished, ledger.Document{Key: document.Key})
+	unfinished := slices.DeleteFunc(slices.Clone(stored), func(d deletion) bool { return d.Finished })
+	var noting errgroup.Group
+	noting.SetLimit(maxParallelVMs)
+	for _, d := range unfinished {
+		noting.Go(func() error { return c.noteAbsence(ctx, d) })
+		// In a restored store, the name may since have gone to a VM that must still be put back.
+		if d.Incarnation == c.fleet.Incarnation() && !slices.Contains(names, d.VM.Name) {
+			names = append(slices.Clip(names), d.VM.Name)
 		}
 	}
-	for some := range slices.Chunk(finished, deletionsPerWrite) {
+	if err = noting.Wait(); err == nil && len(names)+len(unfinished) > 0 {
+		err = c.checkpoints().Take(ctx, func(next *recovery.State) {
+			if len(names) == 0 && next.Recovering() {
+				next.Raise() // which takes the absences to the controllers' disks
+			} else {
+				next.NoteDeletion(names)
+			}
+		})
+	}
+	if err != nil {
+		return err
+	}
+	return c.storeAsFinished(ctx, stored)
+}
+
+func (c *Controller) noteAbsence(ctx context.Context, d deletion) error {
+	if d.Bury {
+		if err := c.ledger.Bury(ctx, d.Absence.Tombstones...); err != nil {
+			return err
+		}
+	}
+	if d.Absence.VM == "" {
+		return nil
+	}
+	return backup.NoteAbsence(ctx, c.ledger, d.Absence) // even with no hosts, since an earlier absence needs the tombstones
+}
+
+func (c *Controller) storeAsFinished(ctx context.Context, deletions []deletion) error {
+	var documents []ledger.Document
+	for _, d := range deletions {
+		switch {
+		case !c.fleet.Recovery().Recovering():
+			documents = append(documents, ledger.Document{Key: d.document().Key})
+		case !d.Finished:
+			d.Finished = true
+			documents = append(documents, d.document())
+		}
+	}
+	for some := range slices.Chunk(documents, deletionsPerWrite) {
 		if err := c.ledger.PutDocuments(ctx, some); err != nil {
 			return err
 		}
 	}
-	return err
+	return nil
 }

@@ -86,29 +86,27 @@ func (c *Controller) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsReques
 	var deletes errgroup.Group
 	deletes.SetLimit(maxParallelVMs)
 	for _, name := range req.Names {
-		d := begun[name]
-		if vm, known := c.fleet.VM(name); known {
-			d = c.deletionOf(vm)
+		vm, known := c.fleet.VM(name)
+		unproven := known && c.fleet.IsUnproven(vm)
+		if !known {
+			vm = begun[name].VM
 		}
-		if d.VM.Name != "" {
-			addresses.Add(d.VM)
+		if vm.Name != "" {
+			addresses.Add(vm)
 		}
 		deletes.Go(func() error {
 			defer t.jobs.Unprepare(ctx, name, "the VM is being deleted")()
-			err := c.delete(ctx, name, req.Fenced, func() error { return c.storeDeletion(ctx, name, d) })
+			err := c.delete(ctx, name, req.Fenced, unproven)
 			someMayBeGone.CompareAndSwap(false, !isRefusal(err))
-			if err == nil {
-				err = c.finishDeletion(ctx, d)
-			}
 			if err != nil {
 				return err
 			}
-			return cmp.Or(c.forgetReboots(ctx, name), c.announceRelease(ctx, d.VM))
+			return cmp.Or(c.forgetReboots(ctx, name), c.announceRelease(ctx, vm))
 		})
 	}
 	err = deletes.Wait()
-	if someMayBeGone.Load() {
-		err = cmp.Or(err, c.checkpointDeletions(req.Names...))
+	if someMayBeGone.Load() { // even if the caller has given up
+		err = cmp.Or(err, c.finishStoredDeletions(t.ctx, req.Names...))
 	}
 	c.raiseSurvivors(ctx, &addresses)
 	return &ferryv1.DeleteVMsResponse{}, err
@@ -141,7 +139,7 @@ func (c *Controller) checkDeletionsReachTheVMs(ctx context.Context, names []stri
 //
 // A boot may be on its way to the host. So a record that allows one is marked as stopped, and the
 // host is then told to stop the VM once more.
-func (c *Controller) delete(ctx context.Context, name string, fenced bool, beforeRemoval func() error) error {
+func (c *Controller) delete(ctx context.Context, name string, fenced, unproven bool) error {
 	defer c.fleet.Booting(name)()
 	entry, err := c.ledger.VM(ctx, name)
 	for deleted := false; err == nil && entry.Exists && !deleted; {
@@ -151,9 +149,7 @@ func (c *Controller) delete(ctx context.Context, name string, fenced bool, befor
 			continue
 		}
 		if errStop == nil {
-			if err = beforeRemoval(); err == nil {
-				entry, deleted, err = c.ledger.Delete(ctx, entry)
-			}
+			entry, deleted, err = c.ledger.Delete(ctx, entry, c.deletionOf(entry, unproven).document())
 			continue
 		}
 		// A host stops a VM only once its move has ended, and by then the VM may have left.

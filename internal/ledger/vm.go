@@ -126,12 +126,16 @@ func (c *Client) create(ctx context.Context, vms []fleet.VM) error {
 }
 
 // Delete replaces a VM's record by a tombstone for each of its NICs, if it is still as in old.
-func (c *Client) Delete(ctx context.Context, old Entry) (now Entry, deleted bool, err error) {
+// It puts the documents in the same write.
+func (c *Client) Delete(ctx context.Context, old Entry, documents ...Document) (now Entry, deleted bool, err error) {
 	vm := old.VM
 	nics := vm.Identities()
 	keys := []string{ledgerv1.VMPrefix + vm.Name, ledgerv1.FloorKey}
 	for _, nic := range nics {
 		keys = append(keys, ledgerv1.TombstoneKey(nic))
+	}
+	for _, document := range documents {
+		keys = append(keys, ledgerv1.DocumentPrefix+document.Key)
 	}
 	// The swap compares the stored bytes, so it works however they were encoded.
 	found, err := c.read(ctx, hedgeOrdinary, keys...)
@@ -141,9 +145,12 @@ func (c *Client) Delete(ctx context.Context, old Entry) (now Entry, deleted bool
 		}
 		next := min(max(vm.Sequence, floorIn(found.Records[1].Value).Sequence), math.MaxUint32-1) + 1
 		changes := []*ledgerv1.Change{change(found.Records[0], nil), {Old: found.Records[1]}}
-		for i, record := range found.Records[2:] {
+		for i, record := range found.Records[2:][:len(nics)] {
 			earlier, _ := decode[Tombstone]("", record.Value) // a damaged one is replaced
 			changes = append(changes, change(record, encode(Tombstone{vm.Name, nics[i], max(next, earlier.Sequence), vm.Permit.Serial})))
+		}
+		for i, record := range found.Records[2+len(nics):] {
+			changes = append(changes, change(record, documents[i].Value))
 		}
 		found, err = c.write(ctx, hedgeOrdinary, old.Incarnation, changes...)
 	}
