@@ -72,4 +72,4 @@ Two things were considered and not built. **Sharing fleets between tests** would
 Both were seen on 1026bc8a, with cores to spare. Neither test was changed.
 
 - **The audit's story `rounds-restarts` broke P57 seven times.** Each VM was paused 1.4 to 3 s before the start of its job's window. That was [bug 229](bug-229-a-late-request-puts-the-clock-back.md).
-- **`TestBetweenVersionsARackDrains` lost 1 request of 10,696.** It had passed twice. A control run on one version had also lost one request, in a domain's move.
+- **`TestBetweenVersionsARackDrains` lost 1 request of 10,696.** It had passed twice. A control run on one version had also lost one request, in a domain's move. That was [bug 260](bug-260-a-domain-swallows-two-frames.md).

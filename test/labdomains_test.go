@@ -64,3 +64,13 @@ faults: [{when: {phase: copying}, do: wipe, target: source, for: 1s}]`},
 		})
 	}
 }
+
+// Bug 260. Without vhost-net, a third of these moves lost the frame that came while QEMU was stopping its vCPUs.
+func TestMovesOfADomainLoseNoRequest(t *testing.T) {
+	report := newLab(t, oneDomain+`
+traffic: [{to: db, from: [r0, r1], rate: 2000}]
+steps: [{bounce: db-0, via: [r1h0, r0h0], moves: 12, deadline: 6m}]`).run()
+	if p := report.Packets; committed(report) != 12 || p.Lost != 0 || p.Duplicated != 0 {
+		t.Errorf("%d moves lost %d of %d requests, and duplicated %d", committed(report), p.Lost, p.Sent, p.Duplicated)
+	}
+}

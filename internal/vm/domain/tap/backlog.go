@@ -22,10 +22,11 @@ type Backlog struct {
 	queues     []int // QEMU's own descriptors of it
 	numbers    []int // that they have in QEMU
 	headerSize int   // of the virtio header before each frame there
+	vhost      bool  // vhost-net serves the guest while it runs
 
 	mu       sync.Mutex
-	captures []*capture     // one for each queue, until the swallowed frames have been found
-	reads    []*readCounter // likewise, in the order of queues
+	captures []*capture    // one for each queue, until the swallowed frames have been found
+	reads    []readWatcher // likewise, in the order of queues
 }
 
 // Borrow takes a share in the queues of the TAP, which the process pid has open.
@@ -73,6 +74,7 @@ func (t TAP) Watch(pid int) (*Backlog, error) {
 	if err != nil {
 		return nil, err
 	}
+	b.vhost = usesVhost(pid)
 	for queue := range b.queues {
 		c, err := startCapture(t.Index, queue)
 		if err != nil {
@@ -80,7 +82,7 @@ func (t TAP) Watch(pid int) (*Backlog, error) {
 			return nil, fmt.Errorf("watch the frames of %s: %w", t.Name, err)
 		}
 		b.captures = append(b.captures, c)
-		b.reads = append(b.reads, countReads(pid, b.numbers[queue]))
+		b.reads = append(b.reads, watchReads(pid, b.numbers[queue], b.vhost))
 	}
 	return b, nil
 }
@@ -91,7 +93,7 @@ func (b *Backlog) HandOver() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var errs []error
-	for _, frame := range b.takeFrames() {
+	for _, frame := range b.takeFrames(0) {
 		_, err := unix.Write(b.queues[0], frame)
 		errs = append(errs, err)
 	}
@@ -99,11 +101,15 @@ func (b *Backlog) HandOver() error {
 }
 
 // PutBack is HandOver for a guest that is to run on here: it queues the swallowed frames again, ahead of those
-// that wait. It does nothing unless QEMU is known to have read some, and will drop them as it starts vhost-net.
+// that wait. It does nothing unless QEMU is known to have read some that the guest will not get.
 func (b *Backlog) PutBack() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !slices.ContainsFunc(b.reads, (*readCounter).hasSwallowed) {
+	kept := 1 // QEMU gives the guest the last one, unless it drops that as it starts vhost-net
+	if b.vhost {
+		kept = 0
+	}
+	if !slices.ContainsFunc(b.reads, func(w readWatcher) bool { return w.readsSinceStop() > kept }) {
 		return nil
 	}
 	fd, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
@@ -115,7 +121,7 @@ func (b *Backlog) PutBack() error {
 		return err
 	}
 	var errs []error
-	for _, frame := range b.takeFrames() {
+	for _, frame := range b.takeFrames(kept) {
 		header := make([]byte, captureHeader)
 		copy(header, frame[:b.headerSize])
 		errs = append(errs, unix.Sendto(fd, append(header, frame[b.headerSize:]...), unix.MSG_DONTWAIT, &unix.SockaddrLinklayer{Ifindex: b.index}))
@@ -123,15 +129,16 @@ func (b *Backlog) PutBack() error {
 	return errors.Join(errs...)
 }
 
-// takeFrames empties the queues. The first time, it also returns what QEMU has swallowed. The caller holds the lock.
-func (b *Backlog) takeFrames() [][]byte {
+// takeFrames empties the queues. The first time, it also returns what QEMU has swallowed, but for
+// the last kept frames of each queue. The caller holds the lock.
+func (b *Backlog) takeFrames(kept int) [][]byte {
 	counts := make([]int, len(b.reads))
-	for i, counter := range b.reads {
-		counts[i] = counter.swallowed()
+	for i, watcher := range b.reads {
+		counts[i] = max(watcher.readsSinceStop(), 1)
 	}
 	histories := b.endCaptures()
 	waiting := b.readQueues()
-	frames := append(swallowed(histories, waiting, counts, b.headerSize), slices.Concat(waiting...)...)
+	frames := append(swallowed(histories, waiting, counts, kept, b.headerSize), slices.Concat(waiting...)...)
 	return slices.DeleteFunc(frames, func(frame []byte) bool { return isDecoy(frame[b.headerSize:]) })
 }
 
@@ -156,8 +163,8 @@ func (b *Backlog) endCaptures() (histories [][][]byte) {
 	for _, c := range b.captures {
 		histories = append(histories, c.end())
 	}
-	for _, counter := range b.reads {
-		counter.close()
+	for _, watcher := range b.reads {
+		watcher.close()
 	}
 	b.captures = nil
 	b.reads = nil
@@ -166,7 +173,7 @@ func (b *Backlog) endCaptures() (histories [][][]byte) {
 
 // swallowed returns the frames that QEMU read after its guest had stopped, with the TAP's header. A queue is read
 // in order, so they are the last before those that still wait. counts says how many, in the order of waiting.
-func swallowed(histories, waiting [][][]byte, counts []int, headerSize int) (frames [][]byte) {
+func swallowed(histories, waiting [][][]byte, counts []int, kept, headerSize int) (frames [][]byte) {
 	unread, queueOf := map[string]int{}, map[string]int{}
 	for queue, queued := range waiting {
 		for _, frame := range queued {
@@ -204,7 +211,7 @@ func swallowed(histories, waiting [][][]byte, counts []int, headerSize int) (fra
 				break
 			}
 		}
-		frames = append(frames, found...)
+		frames = append(frames, found[:max(len(found)-kept, 0)]...)
 	}
 	return frames
 }

@@ -114,6 +114,7 @@ func pause(queues, beforeDecoys int, calledOff bool) error {
 	send(40)
 
 	if calledOff {
+		backlog.vhost = true
 		for i := range backlog.reads {
 			backlog.reads[i] = oneRead()
 		}

@@ -13,35 +13,73 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A readCounter counts how often QEMU's main thread reads one descriptor. While vhost-net serves the guest
-// QEMU reads no frame itself, so each read is a frame that it has swallowed.
-type readCounter struct{ event *os.File }
-
-// countReads returns nil if QEMU does without vhost-net, or the kernel cannot count.
-func countReads(pid, fd int) *readCounter {
-	open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // the pattern is well formed
-	isVhost := func(path string) bool {
-		target, _ := os.Readlink(path) // the descriptor may have been closed
-		return strings.HasSuffix(target, "/vhost-net")
-	}
-	if !slices.ContainsFunc(open, isVhost) {
-		return nil
-	}
-	counter, _ := openCounter(pid, fd) // without it, one frame may be lost
-	return counter
+// A readWatcher learns how many frames QEMU has read from one queue since its guest stopped. That is
+// one, unless a frame came in the midst of the stop: QEMU throws that one away, and reads another.
+type readWatcher interface {
+	// readsSinceStop is zero if that is not known.
+	readsSinceStop() int
+	close()
 }
 
-func openCounter(pid, fd int) (*readCounter, error) {
-	id, err := tracepoint("syscalls/sys_enter_read")
+// unwatched is the readWatcher of a kernel that cannot trace system calls. One frame may be lost there.
+type unwatched struct{}
+
+func (unwatched) readsSinceStop() int { return 0 }
+func (unwatched) close()              {}
+
+func usesVhost(pid int) bool {
+	open, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid)) // the pattern is well formed
+	return slices.ContainsFunc(open, func(path string) bool {
+		target, _ := os.Readlink(path) // the descriptor may have been closed
+		return strings.HasSuffix(target, "/vhost-net")
+	})
+}
+
+// watchReads follows what QEMU's main thread reads from one descriptor.
+func watchReads(pid, fd int, vhost bool) readWatcher {
+	open := openReadLog
+	if vhost {
+		open = openReadCounter
+	}
+	if watcher, err := open(pid, fd); err == nil {
+		return watcher
+	}
+	return unwatched{}
+}
+
+// A readCounter is for a guest that vhost-net serves. QEMU then reads no frame itself, so each read
+// is a frame that it has swallowed.
+type readCounter struct{ event *os.File }
+
+func openReadCounter(pid, fd int) (readWatcher, error) {
+	event, err := trace(pid, "sys_enter_read", fmt.Sprint("fd == ", fd), unix.PerfEventAttr{})
+	return &readCounter{event}, err
+}
+
+func (c *readCounter) readsSinceStop() int {
+	var count uint64
+	// More reads than two mean that vhost-net has not been serving the guest.
+	if binary.Read(c.event, binary.NativeEndian, &count) != nil || count > 2 {
+		return 0
+	}
+	return int(count)
+}
+
+func (c *readCounter) close() { go c.event.Close() } // which takes milliseconds
+
+// trace opens a perf event for those system calls of a thread that pass a filter.
+func trace(pid int, call, condition string, attr unix.PerfEventAttr) (*os.File, error) {
+	id, err := tracepoint("syscalls/" + call)
 	if err != nil {
 		return nil, err
 	}
-	attr := unix.PerfEventAttr{Type: unix.PERF_TYPE_TRACEPOINT, Size: uint32(unsafe.Sizeof(unix.PerfEventAttr{})), Config: id, Bits: unix.PerfBitDisabled}
+	attr.Type, attr.Size, attr.Config = unix.PERF_TYPE_TRACEPOINT, uint32(unsafe.Sizeof(attr)), id
+	attr.Bits |= unix.PerfBitDisabled
 	event, err := unix.PerfEventOpen(&attr, pid, -1, -1, unix.PERF_FLAG_FD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	filter := fmt.Appendf(nil, "fd == %d\x00", fd)
+	filter := []byte(condition + "\x00")
 	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(event), unix.PERF_EVENT_IOC_SET_FILTER, uintptr(unsafe.Pointer(&filter[0]))); errno != 0 {
 		err = errno
 	} else {
@@ -51,7 +89,7 @@ func openCounter(pid, fd int) (*readCounter, error) {
 		unix.Close(event)
 		return nil, err
 	}
-	return &readCounter{os.NewFile(uintptr(event), "read counter")}, nil
+	return os.NewFile(uintptr(event), call), nil
 }
 
 // tracepoint finds an event's number in a tracefs that is mounted nowhere, since the host may have none.
@@ -74,37 +112,4 @@ func tracepoint(name string) (uint64, error) {
 		return 0, err
 	}
 	return strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
-}
-
-// swallowed is how many frames QEMU has read since its guest stopped. That is one, unless a frame came in
-// the midst of the stop: QEMU throws that one away, and reads another. If in doubt it says one.
-func (c *readCounter) swallowed() int {
-	if c.count() == 2 {
-		return 2
-	}
-	return 1
-}
-
-// hasSwallowed has no doubt. More reads than two mean that vhost-net has not been serving the guest.
-func (c *readCounter) hasSwallowed() bool {
-	count := c.count()
-	return count == 1 || count == 2
-}
-
-// count is zero if that is not known.
-func (c *readCounter) count() uint64 {
-	var count [8]byte
-	if c == nil {
-		return 0
-	}
-	if _, err := c.event.Read(count[:]); err != nil {
-		return 0
-	}
-	return binary.NativeEndian.Uint64(count[:])
-}
-
-func (c *readCounter) close() {
-	if c != nil {
-		go c.event.Close() // which takes milliseconds
-	}
 }

@@ -13,9 +13,13 @@ func TestEveryFrameThatQEMUHasSwallowedIsFound(t *testing.T) {
 	}
 	waiting := history[3:]
 	for count := 1; count <= 2; count++ {
-		got := swallowed([][][]byte{history}, [][][]byte{waiting}, []int{count}, captureHeader)
+		got := swallowed([][][]byte{history}, [][][]byte{waiting}, []int{count}, 0, captureHeader)
 		if want := history[3-count : 3]; !slices.EqualFunc(got, want, slices.Equal) {
 			t.Errorf("QEMU has read %d frames since the stop, and these were found: %x", count, got)
+		}
+		got = swallowed([][][]byte{history}, [][][]byte{waiting}, []int{count}, 1, captureHeader)
+		if want := history[3-count : 2]; !slices.EqualFunc(got, want, slices.Equal) {
+			t.Errorf("QEMU has read %d frames and keeps the last, and these were found: %x", count, got)
 		}
 	}
 }

@@ -18,6 +18,9 @@ const (
 	// maxHistory must hold all that arrives in a pause: 50 ms at 10 Gb/s. If it does not, one frame may be lost.
 	maxHistory = 64 << 20
 
+	// readLogSize holds QEMU's last 2,700 reads of a queue, which is more than fill a guest's ring.
+	readLogSize = 256 << 10
+
 	// captureBuffer lets the reader of the capture fall behind by 10 ms at 10 Gb/s.
 	captureBuffer = 12 << 20
 )
