@@ -25,7 +25,7 @@ func (j *judge) checkAnswers() {
 		j.checkJob(c, job)
 		if id := c.jobID(); id == "" || job.Outcome == "refused" || job.Order.Prepare || c.Has("--dry-run") || c.Has("--detach") {
 			continue
-		} else if first := firstAnswers[id]; first == nil {
+		} else if first := firstAnswers[id]; first == nil || first.Job().hasUnknownMove() {
 			firstAnswers[id] = c
 		} else if said := first.Job().Outcome; (said != job.Outcome || first.Exit != c.Exit && said != "drained" && !first.Job().hasPendingCheck()) && !j.Forgot(first.From, c.To) {
 			j.broken("P48", c.To, "%v said %s, and %v said %s", first, said, c, job.Outcome)
@@ -128,6 +128,11 @@ func (j *judge) checkRefusal(c *Command) {
 
 func (job Job) hasPendingCheck() bool {
 	return slices.ContainsFunc(job.Moves, func(task Task) bool { return task.MemoryCheck == "pending" })
+}
+
+// hasUnknownMove reports whether the answer leaves a move's outcome to a later one.
+func (job Job) hasUnknownMove() bool {
+	return slices.ContainsFunc(job.Moves, func(task Task) bool { return task.State == "unknown" })
 }
 
 func (j *judge) checkJob(c *Command, job Job) {

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -85,6 +86,13 @@ func (r *Record) cordons(shown string) {
 	r.answers(140, "host list", 0, shown)
 }
 
+// attaches has one job give these outcomes in turn.
+func (r *Record) attaches(outcomes ...string) {
+	for i, outcome := range outcomes {
+		r.answers(Time(130+i), "attach k", 1, fmt.Sprintf(`{"order": {"id": "k"}, "outcome": %q, "moves": [{"vm": "db", "state": %[1]q}]}`, outcome))
+	}
+}
+
 func TestEachCheckCanFail(t *testing.T) {
 	for _, story := range []struct {
 		name, broken string
@@ -129,6 +137,9 @@ func TestEachCheckCanFail(t *testing.T) {
 			r.answers(130, "attach j", 1, `{"outcome": "aborted", "moves": [{"vm": "db", "attempts": [{"id": "m", "outcome": "aborted"}]}]}`)
 		}},
 		{"or is on record so", "P69", func(r *Record) { r.Events[1].Outcome = "aborted" }},
+		{"an unknown outcome becomes known", "", func(r *Record) { r.attaches("unknown", "aborted") }},
+		{"and then changes", "P48", func(r *Record) { r.attaches("unknown", "aborted", "lost") }},
+		{"or becomes unknown again", "P48", func(r *Record) { r.attaches("unknown", "aborted", "unknown") }},
 		{"a VM is paused after a cancel", "P58", func(r *Record) { r.answers(105, "cancel j", 0, "") }},
 		{"a VM that has come back is paused in its window", "", func(r *Record) { r.pausesAgain(118) }},
 		{"or before it", "P57", func(r *Record) { r.pausesAgain(121) }},
