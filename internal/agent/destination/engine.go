@@ -57,5 +57,9 @@ func (c *checker) serve(conn *stream.Conn) error {
 	return nil
 }
 
-func (c *checker) digest() uint64 { return c.pages.Digest() }
-func (c *checker) fail(err error) { c.pages.Fail(err) }
+// A storer is a transfer that counts the memory that it has stored. Its move then reports its CPU time.
+type storer interface{ stored() fleet.Bytes }
+
+func (c *checker) stored() fleet.Bytes { return c.pages.Stored() }
+func (c *checker) digest() uint64      { return c.pages.Digest() }
+func (c *checker) fail(err error)      { c.pages.Fail(err) }

@@ -31,5 +31,9 @@ func (m *move) tellOfFrames(link *stream.Link) {
 	defer cancel()
 	end := m.vm.WatchFrames()
 	wait.For(ctx, redirectTime)
-	link.Send(stream.Message{Frames: new(end(ctx))})
+	figures := stream.Message{Frames: new(end(ctx))}
+	if m.cpu != nil {
+		figures.CPU = m.cpu.Spent()
+	}
+	link.Send(figures)
 }

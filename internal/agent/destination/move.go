@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/cputime"
 )
 
 // A move is one attempt to receive a VM. It feeds a handover.Destination its
@@ -34,6 +35,8 @@ type move struct {
 	transfer transfer // nil if the copy was adopted
 
 	sourceAddr netip.Addr // not known if the copy was adopted
+
+	cpu *cputime.Account // nil unless the transfer is a storer
 
 	noteDiscarded func(id string)
 
@@ -73,6 +76,10 @@ func newMove(ctx context.Context, vm *localvm.Copy, machine handover.Destination
 func (m *move) run() {
 	defer m.endConnections()
 	defer m.overdue.Stop()
+	if counted, ok := m.transfer.(storer); ok {
+		m.cpu = cputime.Open(counted.stored)
+		defer m.cpu.Close()
+	}
 	for m.machine.Stage() < handover.DestinationResumed {
 		for _, phase := range []func() error{m.receivePages, m.verifyMemory, m.commitOnRelease, m.reopenAfterLatePause, m.decideAfterRestart, m.recordAbort} {
 			if err := phase(); err != nil {

@@ -166,7 +166,8 @@ func (c memoryCheck) runSoon() {
 }
 
 func (m *Outbound) checkMemory(ctx context.Context, sent uint64) (uint64, error) {
-	frozen, err := reread.Digest(ctx, m.log, m.spec.Name, m.vm.Keeper().Memory(), m.peer.hello.Keys.Check, m.peer.hello.Channels)
+	frozen, cpu, err := reread.Digest(ctx, m.log, m.spec.Name, m.vm.Keeper().Memory(), m.peer.hello.Keys.Check, m.peer.hello.Channels)
+	m.cpu.verifying.Add(int64(cpu))
 	if err != nil {
 		if ctx.Err() == nil {
 			m.log.Error("cannot make the whole-memory check", "error", err)

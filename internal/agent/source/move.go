@@ -49,7 +49,8 @@ type Outbound struct {
 	frames     localvm.FrameWatch // nil until the move runs
 	requests   chan operatorRequest
 	stats      trace.Report // filled in as the move goes
-	redirected time.Time    // when the VM's packets began to follow it
+	cpu        cpuAccount
+	redirected time.Time // when the VM's packets began to follow it
 	reported   sync.Once
 }
 
@@ -103,6 +104,7 @@ func (m *Outbound) run() (trace.Outcome, error) {
 	if err := transfer.copyColdPages(); err != nil {
 		return m.abort(err)
 	}
+	m.cpu.endFirstPass()
 	for {
 		last, err := transfer.convergeAndPause()
 		if err != nil {
@@ -297,6 +299,7 @@ func (m *Outbound) report(outcome trace.Outcome, reason error) {
 		report := m.stats
 		report.Outcome, report.Took = outcome, time.Since(report.Started)
 		report.Frames = m.countFrames(outcome)
+		report.CPU = m.cpu.report(m.peer.countsFramesOn)
 		now, _ := m.progress.read()
 		report.Ahead = now.Ahead
 		report.Comparisons = now.Comparisons
@@ -309,7 +312,8 @@ func (m *Outbound) report(outcome trace.Outcome, reason error) {
 			report.DestinationFailed = errors.As(reason, new(destinationError))
 			report.Incompatible = fleet.IsIncompatible(reason)
 		}
-		m.log.Info("move ended", "to", m.move.To, "outcome", outcome, "reason", report.Reason, "took", report.Took, "pause", report.Pause.Total)
+		m.log.Info("move ended", "to", m.move.To, "outcome", outcome, "reason", report.Reason, "took", report.Took, "pause", report.Pause.Total,
+			"cpu_per_gib", report.CPU.PerGiB(report.Sent).Total())
 		m.reached(trace.Event{Phase: trace.Ended, Sequence: report.Sequence, Report: &report})
 		m.progress.update(func(p *Progress) {
 			p.Stage = control.Ended

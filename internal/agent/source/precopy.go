@@ -98,6 +98,7 @@ func (m *Outbound) newCopier(conns []*stream.Conn) (_ transfer, err error) {
 	}
 	sender := pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns)
 	sender.Compress(m.host.Compression)
+	m.cpu.checks = sender.CheckTime
 	c := m.copierOf(m.vm.Keeper(), region, tracker, sender, conns)
 	c.disk, c.endTracking, c.hugePages = disk, m.endDiskTracking, region.HugePages
 	return c, nil

@@ -44,6 +44,7 @@ type supervisor struct {
 // supervise returns a supervisor that is at work until the move is given up.
 func (m *Outbound) supervise(sender pacedSender, conns []*stream.Conn) *supervisor {
 	s := &supervisor{ctx: m.copying, giveUp: m.giveUp, policy: m.spec.Policy, started: m.started, sender: sender, link: m.peer.link, conns: conns, progress: &m.progress}
+	m.cpu.open(sender)
 	go s.run(m.vm.Gone())
 	return s
 }

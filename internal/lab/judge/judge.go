@@ -139,6 +139,7 @@ func (c *checker) checkFaultsFired() {
 // summarize lists the moves, and holds their percentiles to the scenario's limits.
 func (c *checker) summarize() {
 	r := c.report
+	r.CPU = c.cpuPerGiB()
 	var silences, controls, convergences, unexcused []Millis
 	for _, m := range c.moves {
 		r.Moves = append(r.Moves, m.summary(c.judged.from))

@@ -75,6 +75,8 @@ type Report struct {
 	Slowdown       float64 `json:"slowdown_max"`    // unexcused
 	LongestWait    Millis  `json:"longest_wait_ms"` // of any request that no fault held up
 
+	CPU CPU `json:"cpu_seconds_per_gib,omitzero"`
+
 	// ClockError is how far times from two machines may disagree. It is zero on one.
 	ClockError Millis `json:"clock_error_ms,omitzero"`
 	Paths      *Paths `json:"paths,omitzero"` // nil on one machine

@@ -1,16 +1,20 @@
 package pages
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -44,10 +48,72 @@ func BenchmarkFirstPass(b *testing.B) {
 	}
 }
 
+// BenchmarkWholeMove is BenchmarkFirstPass on the usual channels, with the checks and the freeing of
+// the source. It reports each step's CPU time for a GiB that is sent. The VM moves on from each copy,
+// so only the first move, which is not counted, reads memory as the VM's boot left it.
+func BenchmarkWholeMove(b *testing.B) {
+	for _, vm := range []struct {
+		name  string
+		size  fleet.Bytes
+		holes float64
+	}{{"small", 64 * fleet.MiB, 0}, {"full", 2 * fleet.GiB, 0}, {"scattered", 2 * fleet.GiB, 0.25}, {"sparse", 8 * fleet.GiB, 0.95}} {
+		b.Run(vm.name, func(b *testing.B) {
+			spec := standin(vm.size, fleet.Workload{Fill: fleet.Fill{Zero: vm.holes}})
+			from := timeMove(b, launch(b, spec, false), map[string]time.Duration{})
+			steps := map[string]time.Duration{}
+			for b.Loop() {
+				from = timeMove(b, from, steps)
+			}
+			sent := float64(b.N) * (1 - vm.holes) * float64(vm.size) / float64(fleet.GiB)
+			b.ReportMetric(0, "ns/op")
+			for step, took := range steps {
+				b.ReportMetric(1e3*took.Seconds()/sent, step+"-ms/GiB")
+			}
+		})
+	}
+}
+
+func timeMove(b *testing.B, from *keeper.Copy, steps map[string]time.Duration) (to *keeper.Copy) {
+	step := func(name string, do func() error) {
+		before, began := cpuTime(), time.Now()
+		must.Do(b, do())
+		took := cpuTime() - before
+		steps[name] += took
+		steps["all"] += took
+		if name == "pass" {
+			steps["clock"] += time.Since(began)
+		}
+	}
+	to = launch(b, from.Spec(), true)
+	tracker := must.Get(memory.Track(from.Memory()))
+	defer tracker.Close()
+	conns := dialOverTLS(b, NewReceiver(NewMemorySink(to.Memory()), testKeys, usualChannels), usualChannels)
+	sender := NewSender(from.Memory(), tracker, testKeys, conns)
+	step("pass", func() error { return errors.Join(sender.Cold(b.Context(), func() {}), sender.WaitAcked(0)) })
+	step("check", func() error { return sender.CheckTracking(b.Context()) })
+	step("verify", func() error {
+		_, err := DigestRegion(b.Context(), from.Memory(), testKeys.Check, usualChannels)
+		return err
+	})
+	step("unmap", func() error {
+		sender.Close()
+		for _, conn := range conns {
+			conn.(*stream.Conn).Close()
+		}
+		for before := time.Duration(0); cpuTime()-before > time.Millisecond; time.Sleep(2 * unmapDelay) {
+			before = cpuTime()
+		}
+		return nil
+	})
+	step("free", from.Memory().Clear)
+	from.Destroy()
+	return to
+}
+
 func dialOverTLS(b *testing.B, receiver *Receiver, channels int) (conns []Conn) {
 	authority := must.Get(pki.NewAuthority())
 	source, destination := must.Get(authority.Identity(pki.Host, "r0h0")), must.Get(authority.Identity(pki.Host, "r1h0"))
-	host := fleet.Host{Name: "r1h0", Addr: netip.MustParseAddr("127.0.74.1")}
+	host := fleet.Host{Name: "r1h0", Addr: netip.AddrFrom4([4]byte{127, 74, byte(os.Getpid() >> 8), byte(os.Getpid())})}
 	listener := must.Get(net.Listen("tcp", netip.AddrPortFrom(host.Addr, fleet.CopyPort).String()))
 	defer listener.Close()
 	for range channels {
@@ -57,7 +123,7 @@ func dialOverTLS(b *testing.B, receiver *Receiver, channels int) (conns []Conn) 
 			defer conn.Close()
 			receiver.Serve(conn)
 		}()
-		conn := must.Get(stream.Dial(b.Context(), source, host, stream.Hello{Purpose: stream.Channel}))
+		conn := must.Get(stream.Dial(b.Context(), source, host, stream.Hello{Purpose: stream.Channel, Format: format.Known}))
 		b.Cleanup(func() { conn.Close() })
 		conns = append(conns, conn)
 	}

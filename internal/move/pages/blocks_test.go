@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -134,37 +135,6 @@ func TestAnotherAttemptLearnsWhatTheSinkHolds(t *testing.T) {
 	p.wantIdentical()
 }
 
-func TestFedPagesArriveInTheirLastVersion(t *testing.T) {
-	p := newBlockPair(t)
-	p.sync(p.whole...)
-	ram, random := memory.View(p.from[0].bytes), rand.New(rand.NewPCG(1, 2))
-	for _, among := range []int{3, 200, len(ram) / page} {
-		feed := p.sender.Feed(t.Context())
-		for range 3000 {
-			index, data := random.IntN(among), pageOf(byte(random.IntN(3)))
-			if copy(ram.Page(index), data); data[0] == 0 && index%2 == 0 {
-				data = nil
-			}
-			must.Do(t, feed.Put(index, data))
-		}
-		must.Do(t, feed.End())
-	}
-	sent, feed := p.sender.Sent(), p.sender.Feed(t.Context())
-	must.Do(t, errors.Join(feed.Put(0, ram), feed.End()))
-	if again := p.sender.Sent() - sent; again != 0 {
-		t.Errorf("%v that the sink held was sent again", again)
-	}
-	p.wantIdentical()
-}
-
-func TestAHurriedFeedOutrunsItsRate(t *testing.T) {
-	p := newBlockPair(t)
-	p.sender.Limit(1000)
-	feed := p.sender.Feed(t.Context())
-	go feed.Hurry()
-	must.Do(t, errors.Join(feed.Put(0, p.from[0].bytes), feed.End(), p.sender.WaitAcked(0)))
-}
-
 func TestAFailingSinkEndsThePassWithItsReason(t *testing.T) {
 	for reason, sabotage := range map[string]func(*slab){
 		"write a at byte":       func(s *slab) { s.full.Store(true) },
@@ -172,8 +142,7 @@ func TestAFailingSinkEndsThePassWithItsReason(t *testing.T) {
 	} {
 		p := newBlockPair(t)
 		sabotage(p.to[0])
-		feed := p.sender.Feed(t.Context())
-		err := errors.Join(feed.Put(0, p.from[0].bytes), feed.End())
+		err := p.sender.Sync(t.Context(), p.whole, true)
 		if err == nil {
 			err = p.sender.WaitAcked(0)
 		}
@@ -199,11 +168,29 @@ func TestBlocksAndPassesRefuseWhatDoesNotFit(t *testing.T) {
 	_, negative := NewBlocks(Block{Size: -1})
 	beyond := p.sender.Sync(t.Context(), []memory.Span{onePage(p.source.Pages())}, true)
 	disorder := p.sender.Sync(t.Context(), []memory.Span{onePage(2), onePage(1)}, true)
-	feed := p.sender.Feed(t.Context())
-	for i, err := range []error{twice, huge, negative, beyond, disorder, feed.Put(-1, nil), feed.Put(p.source.Pages(), nil), feed.Put(0, zeros[:512])} {
+	for i, err := range []error{twice, huge, negative, beyond, disorder} {
 		if err == nil {
 			t.Errorf("case %d was accepted", i)
 		}
 	}
-	must.Do(t, feed.End())
+}
+
+// FuzzReceiver fuzzes the batches inside one frame. This fuzzes the frames too, into blocks that end within a page.
+func FuzzFramesIntoBlocks(f *testing.F) {
+	packed := s2.Encode(nil, batchOf(0, 1))
+	f.Add(append([]byte{1, 0, 0, byte(len(packed))}, packed...))
+	f.Add(slices.Concat(framed(batchOf(1, 2, 3)), framed(requestOf(checkHashesRequest, 0, 5))))
+	f.Add(framed(append(batchOf(3), 0, 0, 0, 1, 0, 0, 0, 3, 0, byte(patched), 0, 2, 0, 0)))
+	f.Add(framed(slices.Concat(requestOf(pageHashesRequest, 2, 5), requestOf(blockHashesRequest, 4, 5), batchOf())))
+	f.Fuzz(func(t *testing.T, frames []byte) {
+		a, b := &slab{bytes: make([]byte, 2*page+1)}, &slab{bytes: make([]byte, 2*page)}
+		sink := must.Get(NewBlocks(Block{Name: "a", Size: 2*page + 1, Reader: a, Writer: a}, Block{Name: "b", Size: 2 * page, Reader: b, Writer: b}))
+		r := NewReceiver(sink, testKeys, 1)
+		if serveFrames(r, frames) == nil {
+			t.Error("the channel ended without an error")
+		}
+		if sealed, err := r.staged.seal(); err == nil && sealed != must.Get(Digest(t.Context(), sink, testKeys.Check, 1)) {
+			t.Error("the sink was sealed with a false digest")
+		}
+	})
 }

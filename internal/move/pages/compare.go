@@ -64,7 +64,7 @@ func (s *Sender) checkTracking(ctx context.Context, paused bool) error {
 		from = s.mapped
 	}
 	return sweep(ctx, []memory.Span{s.whole}, s.keys.Check, len(s.channels), paused, func(check *keyed.Hasher, piece memory.Span) error {
-		return s.checkPiece(check, from, piece, paused)
+		return s.checking.Time(func() error { return s.checkPiece(check, from, piece, paused) })
 	})
 }
 

@@ -71,7 +71,7 @@ func writeAndFlush(conn Conn, parts ...[]byte) error {
 	return conn.Flush()
 }
 
-// noLog is the DirtyLog of a source whose sender is told what to send, by Sync and Feed.
+// noLog is the DirtyLog of a source whose sender is told what to send, by Sync.
 type noLog struct{}
 
 func (noLog) Protect(memory.Span) error                                        { return nil }

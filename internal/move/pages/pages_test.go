@@ -247,11 +247,13 @@ func batchOf(index ...uint32) []byte {
 
 func framed(batches []byte) []byte { return slices.Concat(compress.Plain(batches)...) }
 
-func serve(r *Receiver, stream []byte) error {
+func serve(r *Receiver, stream []byte) error { return serveFrames(r, framed(stream)) }
+
+func serveFrames(r *Receiver, frames []byte) error {
 	return r.Serve(plain{struct {
 		io.Reader
 		io.Writer
-	}{bytes.NewReader(framed(stream)), io.Discard}})
+	}{bytes.NewReader(frames), io.Discard}})
 }
 
 func TestASealedCopyTakesNoMorePages(t *testing.T) {

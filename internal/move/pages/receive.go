@@ -73,6 +73,9 @@ func (r *Receiver) Seal(passes int) (uint64, error) {
 // Unseal accepts pages again after a Seal, for a copy that has not run.
 func (r *Receiver) Unseal() { r.staged.unseal() }
 
+// Stored counts the pages that have been stored, in bytes. It may be called at any time.
+func (r *Receiver) Stored() fleet.Bytes { return fleet.Bytes(r.staged.stored.Load()) * page }
+
 // Digest is the digest of the pages that have been stored.
 func (r *Receiver) Digest() uint64 { return r.staged.digest.value() }
 

@@ -24,7 +24,7 @@ func ReuseReceiver(sink Sink, keys keyed.Keys, channels int) *Receiver {
 	return r
 }
 
-// Learn asks what the whole sink holds, so that Sync and Feed send only what differs. It does not
+// Learn asks what the whole sink holds, so that Sync sends only what differs. It does not
 // read the source.
 func (s *Sender) Learn(ctx context.Context) error {
 	if err := s.WaitAcked(0); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pace"
+	"github.com/tallowmere/ferry/internal/system/cputime"
 	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
@@ -34,14 +36,15 @@ type Sender struct {
 
 	skipsUnchanged bool
 
-	sent   atomic.Int64
-	wire   atomic.Int64
-	passes int
-	acked  int // passes that the destination has acknowledged
+	checking cputime.Timer
+	sent     atomic.Int64
+	wire     atomic.Int64
+	passes   int
+	acked    int // passes that the destination has acknowledged
 }
 
-// NewSender returns a sender that is not yet limited to any rate. If the log is nil, its passes are
-// Sync and Feed.
+// NewSender returns a sender that is not yet limited to any rate. If the log is nil, its only pass
+// is Sync.
 func NewSender(source Source, log DirtyLog, keys keyed.Keys, conns []Conn) *Sender {
 	pages := source.Pages()
 	s := &Sender{
@@ -65,10 +68,6 @@ func (s *Sender) Limit(r fleet.Rate) { s.pace.Set(r) }
 
 // Compress lets the sender spend a budget on compression. It must be called before the first pass.
 func (s *Sender) Compress(budget *compress.Budget) { s.budget = budget }
-
-// SkipUnchanged has every pass leave out a page whose hash is that of the sink's page, as it does
-// without a DirtyLog. That is for a log which names many clean pages. Call it before the first pass.
-func (s *Sender) SkipUnchanged() { s.skipsUnchanged = true }
 
 // UseDeltas keeps up to so much of the pages that are sent from now on, so that
 // next time only their changes travel. Close frees them.
@@ -95,6 +94,9 @@ func (s *Sender) Sent() fleet.Bytes { return fleet.Bytes(s.sent.Load()) }
 
 // Wire counts the bytes that the passes have put on the connections. It may be called at any time.
 func (s *Sender) Wire() fleet.Bytes { return fleet.Bytes(s.wire.Load()) }
+
+// CheckTime is the CPU time that the checks for missed writes have taken.
+func (s *Sender) CheckTime() time.Duration { return s.checking.Spent() }
 
 // Passes counts the passes sent so far.
 func (s *Sender) Passes() int { return s.passes }
@@ -220,8 +222,6 @@ func (c *channelSender) beginPass(ctx context.Context, paced bool) {
 		return c.pace.Wait(ctx, n)
 	}
 }
-
-func (s *Sender) channelOf(index int) int { return index / s.stripe % len(s.channels) }
 
 func (c *channelSender) stripesOf(span memory.Span) iter.Seq[memory.Span] {
 	return stripes(span, c.stripe, c.number, len(c.channels))

@@ -32,6 +32,8 @@ type stagedCopy struct {
 	adopted *pageSet // of a reused sink, the pages that the digest covers so far; otherwise nil
 	sealed  bool     // the sink may belong to a running VM, so nothing may change it
 
+	stored atomic.Int64 // pages
+
 	// failure is the first failure to store or to check. It ends every channel, and
 	// a later version of the page cannot make up for it.
 	failure atomic.Pointer[error]
@@ -66,6 +68,7 @@ func (m *stagedCopy) store(b *batch, into Store, check *keyed.Hasher) error {
 			}
 		}
 		m.digest.set(b.index, hashes[:len(b.index)])
+		m.stored.Add(int64(len(b.index)))
 		return nil
 	})
 }

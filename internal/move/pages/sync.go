@@ -12,7 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// This file and feed.go send a source that has no DirtyLog, by comparing hashes. The sender's digest
+// This file sends a source that has no DirtyLog, by comparing hashes. The sender's digest
 // says what the sink holds, so a page whose hash is already there is not sent. A change goes unsent
 // with a probability of 2^-64, whatever the tenant writes.
 

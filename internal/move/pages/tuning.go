@@ -123,14 +123,9 @@ const (
 // sweptPages is how much one thread of a check reads at a time. It is one page table.
 const sweptPages = 512
 
-// Sources without a DirtyLog. Both numbers are guesses.
-const (
-	// unscannedStripe is small, so that pages which are fed in order keep every channel busy.
-	unscannedStripe = 2 * maxBatch
-
-	// queuedParcels lets a Feed run two stripes ahead of each channel.
-	queuedParcels = 4
-)
+// unscannedStripe is the stripe of a source without a DirtyLog. It is small, so that a Sync of a
+// few MiB keeps every channel busy. It is a guess.
+const unscannedStripe = 2 * maxBatch
 
 // Checking the most recently written pages. See journal/mapped-hash.md.
 const (

@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/system/cgroup"
+	"github.com/tallowmere/ferry/internal/system/cputime"
 	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
@@ -41,23 +42,26 @@ type order struct {
 
 type answer struct {
 	Digest uint64
+	CPU    time.Duration
 	Error  string
 }
 
-// Digest is pages.DigestRegion. If the other process fails, the caller's does the work.
-func Digest(ctx context.Context, log *slog.Logger, vm string, region memory.Region, key keyed.Key, threads int) (uint64, error) {
-	digest, err := delegate(ctx, vm, region.File, order{region.Size, key, threads, region.HugePages})
+// Digest is pages.DigestRegion, and also returns the other process's CPU time. If that process fails,
+// the caller's does the work.
+func Digest(ctx context.Context, log *slog.Logger, vm string, region memory.Region, key keyed.Key, threads int) (digest uint64, cpu time.Duration, err error) {
+	a, err := delegate(ctx, vm, region.File, order{region.Size, key, threads, region.HugePages})
 	if err == nil || ctx.Err() != nil {
-		return digest, errors.Join(err, ctx.Err())
+		return a.Digest, a.CPU, errors.Join(err, ctx.Err())
 	}
 	log.Warn("cannot check the VM's memory in another process, so the agent does it", "error", err)
-	return pages.DigestRegion(ctx, region, key, threads)
+	digest, err = pages.DigestRegion(ctx, region, key, threads)
+	return digest, 0, err
 }
 
-func delegate(ctx context.Context, vm string, file *os.File, o order) (uint64, error) {
+func delegate(ctx context.Context, vm string, file *os.File, o order) (a answer, err error) {
 	conn, theirs, err := ipc.Pair()
 	if err != nil {
-		return 0, err
+		return a, err
 	}
 	defer conn.Close()
 	cmd := hypervisor.Self(processName, vm)
@@ -66,7 +70,7 @@ func delegate(ctx context.Context, vm string, file *os.File, o order) (uint64, e
 	err = cmd.Start()
 	theirs.Close()
 	if err != nil {
-		return 0, err
+		return a, err
 	}
 	defer func() {
 		cmd.Process.Kill()
@@ -81,19 +85,18 @@ func delegate(ctx context.Context, vm string, file *os.File, o order) (uint64, e
 		Stop: cgroup.Stop{Signal: unix.SIGKILL, Timeout: detachTimeout},
 	}
 	if err := cgroup.Detach(detaching, group); err != nil {
-		return 0, err
+		return a, err
 	}
 	if err := conn.Send(o, file); err != nil {
-		return 0, err
+		return a, err
 	}
-	var a answer
 	if _, err := conn.Receive(&a); err != nil {
-		return 0, err
+		return a, err
 	}
 	if a.Error != "" {
-		return 0, errors.New(a.Error)
+		return a, errors.New(a.Error)
 	}
-	return a.Digest, nil
+	return a, nil
 }
 
 // Any program that can call Digest can be its other process, as with a keeper.
@@ -120,5 +123,6 @@ func serve(agent *ipc.Conn) {
 	if err != nil {
 		a.Error = err.Error()
 	}
+	a.CPU = cputime.OfProcess()
 	_ = agent.Send(a) // the agent may have gone
 }

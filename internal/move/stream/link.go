@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -48,6 +49,9 @@ type Message struct {
 	// CountsFrames, with Ready, promises a message with Frames on this link once the VM has resumed.
 	CountsFrames bool          `json:"counts_frames,omitzero"`
 	Frames       *fleet.Frames `json:"frames,omitzero"`
+
+	// CPU, with Frames, is the processor time that the destination has spent on the move.
+	CPU time.Duration `json:"cpu,omitzero"`
 
 	// SparesCores, with Ready, says whether the destination wants channels to be on trial. It is nil from an
 	// agent that cannot try them.
@@ -97,6 +101,8 @@ type Link struct {
 
 	// Frames delivers the first Message.Frames, which In does not, and is closed with In.
 	Frames chan fleet.Frames
+
+	peerCPU atomic.Int64
 
 	made   time.Time
 	out    chan Message
@@ -166,6 +172,9 @@ func (l *Link) expectHeartbeat(c *Conn) (timeout, interval time.Duration) {
 	return timeout, interval
 }
 
+// PeerCPU is the Message.CPU that came with the figures in Frames.
+func (l *Link) PeerCPU() time.Duration { return time.Duration(l.peerCPU.Load()) }
+
 // Broken is done once the link is, and its cause says why.
 func (l *Link) Broken() context.Context { return l.broken }
 
@@ -217,6 +226,7 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 			l.retime(*m.Patient)
 			continue
 		case m.Frames != nil:
+			l.peerCPU.Store(int64(min(max(m.CPU, 0), 24*time.Hour)))
 			if len(l.Frames) == 0 {
 				// The controller would refuse this host's whole report for an absurd figure from the other host.
 				l.Frames <- fleet.Frames{Dropped: min(m.Frames.Dropped, math.MaxUint32), LongestWait: min(m.Frames.LongestWait, time.Hour)}

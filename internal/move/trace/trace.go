@@ -88,6 +88,8 @@ type Report struct {
 	CalledOff Pause         `json:"called_off,omitzero"` // the longest of those
 	Throttle  float64       `json:"throttle,omitzero"`   // the largest share of time that the VM was stalled
 
+	CPU CPU `json:"cpu,omitzero"`
+
 	// Frames is of the ports on both hosts. It is nil if the source's agent did not follow the whole
 	// move, or if the source dropped no frame and the destination gave no count.
 	Frames *fleet.Frames `json:"frames,omitzero"`
