@@ -24,6 +24,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [The destination's digest](destination-digest.md) | The destination hashes each page where it has stored it, and aborts the move at the first difference. |
 | [Keyed hashes](keyed-hashes.md) | Memory is hashed as in UMAC, with secret keys for each move, so that no tenant can make hashes collide. |
 | [Checking memory in a pause](mapped-hash.md) | A pause hashes the whole memory in place with AVX-512, or else the most recently written pages. |
+| [One engine](one-engine.md) | Memfds, domains and disks share one copy engine, and two hosts agree on its format as they meet. |
 | [The stop rule](stop-rule.md) | The duration of the latest passes decides when to pause, and when to throttle. |
 | [One throttle for every VM](one-throttle.md) | A VM is stalled past its policy's share only on evidence that holds for any pattern of writes. |
 | [VMs that write in bursts](bursts.md) | A cheap history finds a VM's rhythm, and its move waits for a quiet spell without holding the link. |
