@@ -113,7 +113,7 @@ func (l *link) dial(ctx context.Context) (*session.Session, error) {
 	if l.config.Identity == nil {
 		return l.dialer.Dial(ctx, evpn.Speaker{ID: l.config.Addr, Hold: plainHold}, netip.AddrPortFrom(l.reflector, evpn.Port), nil)
 	}
-	local := evpn.Speaker{ID: l.config.Addr, Ferry: true, Standby: l.standby, Recompares: true}
+	local := evpn.Speaker{ID: l.config.Addr, Ferry: true, Standby: l.standby}
 	return l.dialer.Dial(ctx, local, netip.AddrPortFrom(l.reflector, fleet.RoutePort), l.config.Identity.ClientTLS(pki.Reflector, ""))
 }
 

@@ -33,7 +33,7 @@ func (e *Endpoint) inherit() error {
 		routes = append(routes, tombstones...)
 		if e.filledUnder = incarnation; filled {
 			e.markWhole()
-		} else if len(routes) > 0 { // as an agent of release 0.1 leaves them
+		} else if len(routes) > 0 { // the last agent died while it was catching up
 			e.filledUnder = anEarlierIncarnation
 		}
 	}

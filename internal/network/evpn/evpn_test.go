@@ -228,7 +228,7 @@ func FuzzStream(f *testing.F) {
 }
 
 func TestOpen(t *testing.T) {
-	for _, want := range []Speaker{{cluster, time.Minute, false, false, false}, {cluster, 9 * time.Second, true, true, true}} {
+	for _, want := range []Speaker{{cluster, time.Minute, false, false}, {cluster, 9 * time.Second, true, true}} {
 		open, _ := AppendOpen(nil, want)
 		if got, err := DecodeOpen(open[HeaderSize:]); got != want || err != nil {
 			t.Errorf("%v came back as %v, %v", want, got, err)

@@ -13,7 +13,7 @@ import (
 //	endpoint                      reflector
 //	Catchup(digest)           →
 //	                          ←   UPDATEs for the buckets that differ, End-of-RIB
-//	                              or, once, to an endpoint that says Recompares:
+//	                              or, once:
 //	                          ←   UPDATEs for the latest routes in those buckets, Recompare
 //	Catchup(digest)           →
 //
@@ -27,7 +27,7 @@ import (
 //	Audited                   →
 //
 //	                          ←   Hosts(added, removed)…, from an empty list at first
-//	                          ←   Rights(added, removed)…, likewise; older versions ignore these
+//	                          ←   Rights(added, removed)…, likewise
 //	                          ←   Outlived, if the store has begun again since the reflector started; likewise
 //	                          ←   Dropped(sequence): no route will follow that a tombstone up to it has ended; likewise
 const (

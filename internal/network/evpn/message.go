@@ -100,14 +100,11 @@ type Speaker struct {
 	// Standby means that an endpoint counts on another reflector for the first
 	// copy of each route, so this one should serve others before it.
 	Standby bool
-
-	// Recompares means that an endpoint answers Recompare, which older versions ignore.
-	Recompares bool
 }
 
 // ferryCapability is from the range that RFC 8810 sets aside for experiments.
-// Its value is ferryMagic, which names the version, and then a byte each for Standby
-// and Recompares.
+// Its value is ferryMagic, which names the version, a byte for Standby, and a 1. That
+// tells a reflector of the previous release that the endpoint answers Recompare.
 const (
 	ferryCapability = 239
 	ferryMagic      = "ferry1"
@@ -121,12 +118,9 @@ func AppendOpen(b []byte, s Speaker) ([]byte, error) {
 		bgp.NewCapGracefulRestart(false, false, 0, nil), // with no families, it only asks for End-of-RIB
 	}
 	if s.Ferry {
-		value := append([]byte(ferryMagic), 0, 0)
+		value := append([]byte(ferryMagic), 0, 1)
 		if s.Standby {
 			value[len(ferryMagic)] = 1
-		}
-		if s.Recompares {
-			value[len(ferryMagic)+1] = 1
 		}
 		capabilities = append(capabilities, bgp.NewCapUnknown(ferryCapability, value))
 	}
@@ -157,7 +151,6 @@ func DecodeOpen(body []byte) (Speaker, error) {
 		case *bgp.CapUnknown:
 			if n := len(ferryMagic); c.CapCode == ferryCapability && len(c.CapValue) > n && string(c.CapValue[:n]) == ferryMagic {
 				s.Ferry, s.Standby = true, c.CapValue[n] != 0
-				s.Recompares = len(c.CapValue) > n+1 && c.CapValue[n+1] != 0
 			}
 		}
 	}

@@ -147,7 +147,7 @@ static __noinline int is_last_host(const struct key *to, __u32 host)
 }
 
 // is_waived says whether a third party has sent the frame, behind which the operator's own routers
-// and servers may stand. A reflector of release 0.1 lists none, and then any host may be one.
+// and servers may stand. Until a reflector has listed them, any host may be one.
 static __noinline int is_waived(int objection, __u32 host)
 {
 	struct right right = {.bits = ALL_BITS(right), .kind = RIGHTS_LISTED};

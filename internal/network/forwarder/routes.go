@@ -14,7 +14,7 @@ import (
 // A Table reads the routes that the kernel forwards by.
 type Table struct {
 	routes  *ebpf.Map
-	routes6 *ebpf.Map // nil if the last agent knew no IPv6
+	routes6 *ebpf.Map
 }
 
 // OpenTable opens the routes of this network namespace's host, whether or not

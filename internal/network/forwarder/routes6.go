@@ -14,9 +14,6 @@ import (
 
 // ip6Of returns the IPv6 address of key's route, if it has one.
 func (t *Table) ip6Of(key location.Key) (netip.Addr, error) {
-	if t.routes6 == nil {
-		return netip.Addr{}, nil
-	}
 	var ip kernelIp6
 	err := t.routes6.Lookup(key6Of(key), &ip)
 	if errors.Is(err, ebpf.ErrKeyNotExist) {
@@ -30,7 +27,7 @@ func (t *Table) ip6Of(key location.Key) (netip.Addr, error) {
 
 // addIP6s fills in the IPv6 addresses of routes.
 func (t *Table) addIP6s(routes []location.Route) (err error) {
-	if t.routes6 == nil || errors.Is(t.routes6.NextKey(nil, new(kernelKey6)), ebpf.ErrKeyNotExist) {
+	if errors.Is(t.routes6.NextKey(nil, new(kernelKey6)), ebpf.ErrKeyNotExist) {
 		return nil
 	}
 	for i, route := range routes {

@@ -24,7 +24,7 @@ func (p *peer) catchUp(has *location.Digest) error {
 	digest := p.r.routes.table.Digest()
 	p.r.mu.Unlock()
 	buckets := digest.Differs(has)
-	if p.Speaker.Recompares && !p.recompared && len(buckets) > fewBuckets && hasMostOf(has, buckets) {
+	if p.Speaker.Ferry && !p.recompared && len(buckets) > fewBuckets && hasMostOf(has, buckets) {
 		p.recompared = true
 		go p.sendLatest(buckets)
 		return nil

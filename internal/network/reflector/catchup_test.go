@@ -35,7 +35,7 @@ func TestAnEndpointThatMissedSomeMovesIsNotSentTheirWholeBuckets(t *testing.T) {
 	want := s.routes.table.Digest()
 	s.mu.Unlock()
 
-	conn, err := r.dial(s, evpn.Speaker{ID: r.register("a"), Ferry: true, Recompares: true}, r.store.Identity(pki.Host, "a"))
+	conn, err := r.dial(s, evpn.Speaker{ID: r.register("a"), Ferry: true}, r.store.Identity(pki.Host, "a"))
 	must.Do(r, err)
 	compare := func() error { return conn.Send(evpn.AppendDigest(nil, evpn.Catchup, new(has.Digest()))) }
 	must.Do(r, compare())

@@ -229,7 +229,7 @@ func (p *peer) sendLog(send sendFunc) bool {
 // skipTo has a peer that is further behind than the log goes compare its table again. Only
 // a peer that cannot do so within its session loses the session. The caller holds sending.
 func (p *peer) skipTo(place uint64, send sendFunc) bool {
-	if !p.Speaker.Recompares || !p.caughtUp.Load() {
+	if !p.caughtUp.Load() {
 		p.End(errBehind)
 		return false
 	}

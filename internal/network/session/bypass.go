@@ -28,7 +28,7 @@ type bypass struct {
 }
 
 const (
-	// No session has bypassPort, so an endpoint of release 0.1 takes the datagram for a knock that is not about it.
+	// No session has bypassPort, which tells these datagrams from knocks.
 	bypassPort = 1
 	nonceSize  = 12
 
