@@ -326,8 +326,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 229: a late request puts the ledger's clock back](bug-229-a-late-request-puts-the-clock-back.md) | Fixed. |
 | [Bug 255: a power cut brings back removed notes](bug-255-removed-notes-come-back.md) | Fixed. |
 | [Bug 260: a domain without vhost-net loses a frame in its move](bug-260-a-domain-swallows-two-frames.md) | Fixed. |
-| [Bug 261: the dry run passes a destination whose network, secret or disk cannot be used](bug-261-a-dry-run-passes-unusable-things.md) | Open. |
-| [Bug 262: a domain moves to a host that has an old saved image of it](bug-262-an-old-saved-image.md) | Open. |
+| [Bug 261: the dry run passes a destination whose network, secret or disk cannot be used](bug-261-a-dry-run-passes-unusable-things.md) | Fixed. |
+| [Bug 262: a domain moves to a host that has an old saved image of it](bug-262-an-old-saved-image.md) | Fixed. |
 | [Bug 275: a host that was passed over comes back without its agent](bug-275-a-link-returns-without-its-agent.md) | Open. |
 | [Bug 278: a move is called aborted after its VM has died](bug-278-aborted-and-then-lost.md) | Open. |
 

@@ -3,8 +3,6 @@ package test
 import (
 	"fmt"
 	"testing"
-
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 // In these tests the destination has all that a domain names, but in a state that the domain cannot use.
@@ -19,10 +17,9 @@ func (h *libvirtHost) passesDryRun() bool {
 	return false
 }
 
+// Bug 261.
 func TestTheDryRunChecksThatWhatADomainNamesWorks(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
-	bug := knownbug.Expect(t, 261, "the dry run passes")
-	defer bug.End()
 	const (
 		key       = "0a81f5b2-8403-7b23-c8d6-21ccc2f80d6f"
 		secret    = `echo "<secret><uuid>` + key + `</uuid></secret>" | virsh secret-define /dev/stdin`
@@ -53,27 +50,20 @@ func TestTheDryRunChecksThatWhatADomainNamesWorks(t *testing.T) {
 		l.eventually("the dry run passes a fit host", there.passesDryRun)
 		there.sh("%s", obstacle.make)
 		if there.passesDryRun() {
-			bug.Errorf("the dry run passes %s", obstacle.name)
+			t.Errorf("the dry run passes %s", obstacle.name)
 		}
 		there.sh("%s", obstacle.remove)
 	}
 	l.ferry("move", "db", "--to", there.name)
 }
 
-// libvirt-guests leaves such an image if its host shuts down, and the domain is then started elsewhere.
+// Bug 262. libvirt-guests leaves such an image if a host shuts down, and its domain starts elsewhere.
 func TestNoDomainMovesToAHostThatWouldRestoreItsOldMemory(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
-	bug := knownbug.Expect(t, 262, "restored")
-	defer bug.End()
 	here.start("db", domainXML("db", diskXML(l.image("db.raw", 'A'), "raw", "vda", "")))
 	here.sh("virsh managedsave db; install -D /var/lib/libvirt/qemu/save/db.save -t %s/lib/libvirt/qemu/save; virsh start db", there.disk)
 	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
 
-	l.moveUntilRefused("save")
-	if l.vm("db").Host == there.name {
-		there.sh("virsh destroy db; virsh start db")
-		if state := there.state("db"); state != "running (booted)" {
-			bug.Errorf("after its next start, the domain is %s", state)
-		}
-	}
+	l.eventuallySays("move db --to r1h0", "saved memory of db")
+	here.awaitTicks("db")
 }
