@@ -191,6 +191,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		return
 	}
 	inv.reportPoll(h, asked, response)
+	inv.feed.noteHost(name, true)
 	h.report.Asked = asked
 	h.report.Err = err
 	if err == nil {

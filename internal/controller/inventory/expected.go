@@ -33,6 +33,7 @@ func (inv *Inventory) ExpectHosts(incarnation string, edition fleet.Edition, mis
 			h.Host = record
 			h.forgotten = true
 			h.outlived = true
+			inv.feed.noteHost(h.Name, true)
 			inv.notify()
 		}
 	}

@@ -55,6 +55,7 @@ type Inventory struct {
 	serialFloor int64                               // see AboveForgottenPermits
 	changedVMs  map[string]bool                     // since TakeChanges; nil stands for all
 	plans       map[string]map[string]recovery.Plan // by source, and then by key: see InheritPlans
+	feed        feed
 	history     history
 	departures  departures
 	quarantine  recovery.Quarantine
@@ -133,6 +134,7 @@ func (inv *Inventory) apply(u ledger.Update) {
 	inv.revision = u.Revision
 	for _, record := range u.Hosts {
 		h := inv.host(record.Name)
+		inv.feed.noteHost(record.Name, true)
 		if h.Addr != record.Addr {
 			h.agent = nil
 		}
@@ -147,6 +149,7 @@ func (inv *Inventory) apply(u ledger.Update) {
 	for _, name := range u.RemovedHosts {
 		inv.host(name).Host = fleet.Host{}
 		inv.host(name).removed = true
+		inv.feed.noteHost(name, true)
 	}
 	for _, name := range u.DeletedVMs {
 		inv.noteDeparture(name, fleet.VM{}, u.Reset)
@@ -195,7 +198,7 @@ func (inv *Inventory) reset(incarnation string) {
 		inv.rememberRecords()
 	}
 	inv.incarnation = incarnation
-	inv.changedVMs = nil
+	inv.changedVMs, inv.feed = nil, feed{}
 	clear(inv.vms)
 	clear(inv.spread)
 	clear(inv.tenants)
@@ -228,6 +231,7 @@ func (inv *Inventory) host(name string) *host {
 
 func (inv *Inventory) add(vm fleet.VM, changed time.Time) {
 	inv.vms[vm.Name] = vm
+	inv.feed.noteVM(vm)
 	if vm.Move.UnderWay() {
 		inv.underWay[vm.Name] = true
 	}
@@ -245,6 +249,7 @@ func (inv *Inventory) remove(name string) {
 	inv.noteChanged(name) // every new record comes this way too
 	if vm, known := inv.vms[name]; known {
 		h := inv.host(vm.Host)
+		inv.feed.noteVM(vm)
 		h.count(vm, -1)
 		inv.countSpread(vm, -1)
 		inv.leaveTenants(vm)

@@ -41,3 +41,6 @@ const (
 	// learn from another. It is a guess, and is about two seconds of a rack's drain.
 	latestRecalled = 64
 )
+
+// maxFeed is how many changed VMs are worth listing for the jobs, which otherwise look at everything.
+const maxFeed = 50_000

@@ -4,9 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
-	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
@@ -18,50 +16,141 @@ import (
 func (inv *Inventory) View(scope job.Scope) *job.View {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
-	v := &job.View{
-		Fleet: plan.Fleet{}, VMs: make(map[string]VM, len(scope.VMs)), Destinations: map[string]attempt.Destination{},
-		Unmanaged:   map[string][]*ferryv1.Blocker{},
-		SilentSince: map[string]time.Time{}, Unsure: map[string]*ferryv1.Blocker{}, Forgotten: map[string]bool{}, LostHolds: map[string][]fleet.Hold{},
+	v := job.NewView()
+	vms := inv.showPlaces(v, scope.Places)
+	for name := range inv.hosts {
+		inv.showHost(v, name, nil)
+	}
+	inv.showVMs(v, slices.AppendSeq(append(vms, scope.VMs...), maps.Keys(inv.underWay)), scope.Destinations)
+	return v
+}
+
+// A feed is what has changed since the jobs last looked.
+type feed struct {
+	hosts map[string]bool // true if what is known of the host's VMs may have changed too; nil stands for everything
+	vms   map[string]bool
+	trust trust
+}
+
+// trust is all that bears on the state of every host and VM at once.
+type trust struct {
+	someAreStale, intact, recovering, everForgot bool
+	missingHosts                                 int
+}
+
+func (f *feed) noteHost(name string, withVMs bool) {
+	if f.hosts != nil {
+		f.hosts[name] = f.hosts[name] || withVMs
+	}
+}
+
+// noteVM is for a record that has come or gone. A controller that no longer leads stops collecting them.
+func (f *feed) noteVM(vm fleet.VM) {
+	if f.hosts == nil || len(f.vms) >= maxFeed {
+		*f = feed{}
+		return
+	}
+	f.vms[vm.Name] = true
+	f.noteHost(vm.Host, false)
+}
+
+// ChangeAll makes the next call of Changes show everything.
+func (inv *Inventory) ChangeAll() {
+	defer inv.notify()
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	inv.feed = feed{}
+}
+
+// Changes is View, for what has changed since its last call and for what is asked for besides. It is for one caller.
+func (inv *Inventory) Changes(in job.Interest) *job.View {
+	inv.mu.RLock() // no other reader uses the feed
+	defer inv.mu.RUnlock()
+	changed := inv.feed
+	inv.feed = feed{map[string]bool{}, map[string]bool{}, trust{len(inv.stale) > 0, inv.isIntact(), inv.history.Recovering(), inv.history.EverForgot(), len(inv.trueAddrs)}}
+	v := job.NewView()
+	if v.Partial = changed.hosts != nil && changed.trust == inv.feed.trust; !v.Partial {
+		changed = feed{hosts: map[string]bool{}, vms: inv.underWay}
+	}
+	if in.AllHosts || !v.Partial {
+		in.Hosts = slices.Collect(maps.Keys(inv.hosts))
+	}
+	for _, name := range in.Hosts {
+		changed.noteHost(name, !v.Partial)
+	}
+	vms := slices.AppendSeq(append(inv.showPlaces(v, in.Places), in.VMs...), maps.Keys(changed.vms))
+	for name, withVMs := range changed.hosts {
+		inv.showHost(v, name, in.Watches)
+		if h := inv.hosts[name]; h != nil && withVMs {
+			watched := in.Watches(name, h.Rack)
+			for vm := range h.vms {
+				if watched || in.Follows(vm) {
+					vms = append(vms, vm)
+				}
+			}
+		}
+	}
+	inv.showVMs(v, vms, in.Destinations)
+	return v
+}
+
+// showPlaces shows the hosts of some places, and names their VMs.
+func (inv *Inventory) showPlaces(v *job.View, places []string) (vms []string) {
+	if len(places) == 0 {
+		return nil
 	}
 	wanted := map[string]bool{}
-	for _, place := range scope.Places {
+	for _, place := range places {
 		wanted[place] = true
 	}
-	vms := slices.Clone(scope.VMs)
 	for name, h := range inv.hosts {
-		inPlace := wanted[name] || wanted[h.Rack]
-		if !h.HasAgent() || !inPlace && h.Memory == 0 && !h.heldVMs && !h.Cordoned && len(h.lostHolds) == 0 {
-			continue
-		}
-		inv.show(h, v)
-		if inPlace {
+		if (wanted[name] || wanted[h.Rack]) && h.HasAgent() {
+			inv.show(h, v)
 			vms = slices.AppendSeq(vms, maps.Keys(h.vms))
 			v.Unmanaged[name] = inv.unmanaged(h)
 		}
 	}
+	return vms
+}
+
+// showHost shows a host, unless no job could have a use for it. watches may be nil.
+func (inv *Inventory) showHost(v *job.View, name string, watches func(host, rack string) bool) {
+	switch h := inv.hosts[name]; {
+	case v.Fleet[name] != nil:
+	case h != nil && h.HasAgent() && (h.Memory > 0 || h.heldVMs || h.Cordoned || len(h.lostHolds) > 0 || watches != nil && watches(name, h.Rack)):
+		inv.show(h, v)
+	default:
+		v.GoneHosts = append(v.GoneHosts, name)
+	}
+}
+
+func (inv *Inventory) showVMs(v *job.View, names []string, destinations map[string]string) {
 	unheard := sync.OnceValue(inv.firstUnvouched)
-	for _, name := range slices.AppendSeq(vms, maps.Keys(inv.underWay)) {
+	for _, name := range names {
+		if _, shown := v.VMs[name]; shown {
+			continue
+		}
+		if to, moves := destinations[name]; moves && inv.hosts[to] != nil {
+			report := &inv.hosts[to].report
+			held := report.CopyOf(name)
+			v.Destinations[name] = attempt.Destination{
+				Silent: report.Silent(), HasCopy: held != nil, Gate: fleet.Gate(held.GetGate()), Discarded: report.Discarded, PolledAt: report.Asked,
+			}
+		}
 		vm, known := inv.vms[name]
-		if _, shown := v.VMs[name]; known && !shown && vm.Hypervisor != fleet.External {
-			described := inv.describe(vm)
-			if inv.needsEveryReport(vm) {
-				described.MayRunOn = unheard().Name
-			} else {
-				described.MayRunOn = inv.unheardDestination(vm)
-			}
-			described.PoweredOff = inv.isFenced(vm.Host) && !vm.Move.UnderWay()
-			v.VMs[name] = described
+		if !known || vm.Hypervisor == fleet.External {
+			v.GoneVMs = append(v.GoneVMs, name)
+			continue
 		}
-	}
-	for vm, name := range scope.Destinations {
-		if h := inv.hosts[name]; h != nil {
-			held := h.report.CopyOf(vm)
-			v.Destinations[vm] = attempt.Destination{
-				Silent: h.report.Silent(), HasCopy: held != nil, Gate: fleet.Gate(held.GetGate()), Discarded: h.report.Discarded, PolledAt: h.report.Asked,
-			}
+		described := inv.describe(vm)
+		if inv.needsEveryReport(vm) {
+			described.MayRunOn = unheard().Name
+		} else {
+			described.MayRunOn = inv.unheardDestination(vm)
 		}
+		described.PoweredOff = inv.isFenced(vm.Host) && !vm.Move.UnderWay()
+		v.VMs[name] = described
 	}
-	return v
 }
 
 func (inv *Inventory) show(h *host, v *job.View) {

@@ -64,6 +64,13 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 		r.profiler.forget(a.VM)
 	case job.ForecastNow:
 		r.startOnce("forecast", r.forecast)
+	case job.TurnAgain:
+		r.wakeLoop()
+	case *job.Placement:
+		r.work.Go(func() {
+			a.Plan()
+			r.update(func(s *job.State, now time.Time) { s.ApplyPlacement(a, now) })
+		})
 	case job.Survey:
 		places := a.Job.Places()
 		r.startOnce("survey "+a.Job.ID(), func() { r.survey(a.Job, places) })

@@ -89,10 +89,7 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 		if !inDoubt {
 			f.runner.pacer.loseContact(f.ticket)
 		}
-		f.runner.update(func(*job.State, time.Time) {
-			job.ReleaseLinks(f.task, f.attempt)
-			f.attempt.RecordLastWord(report)
-		})
+		f.runner.update(func(s *job.State, _ time.Time) { s.LoseContact(f.task, f.attempt, report, err) })
 
 		// The outcome is judged against the ledger, so the inventory must show all that the source wrote.
 		for f.runner.fleet.Sync(ctx) != nil {
@@ -103,7 +100,10 @@ func (f *follower) receiveReports(ctx context.Context, first *start) {
 		if inDoubt {
 			f.runner.events.NoteDoubt(f.vm, f.attempt.ID, *report)
 		}
-		f.runner.update(func(*job.State, time.Time) { f.attempt.RecordEnd(report, err) })
+		f.runner.update(func(s *job.State, _ time.Time) {
+			f.attempt.RecordEnd(report, err)
+			s.Touch(f.vm)
+		})
 		if inDoubt {
 			f.leavePaused(ctx)
 		}
@@ -129,10 +129,7 @@ func (f *follower) listenUnlessCancelled(ctx context.Context, first *start, prog
 // the source's status does.
 func (f *follower) leavePaused(ctx context.Context) {
 	f.runner.fleet.Ask(ctx, f.attempt.From)
-	f.runner.with(func(s *job.State, _ time.Time) {
-		s.NoteLeftPaused(f.runner.fleet.View(s.Scope()))
-		f.runner.pacer.setLeftPaused(s.LeftPaused())
-	})
+	f.runner.turn(false)
 	f.runner.pacer.loseContact(f.ticket)
 }
 
@@ -146,10 +143,8 @@ func (f *follower) notice() events.Announcement {
 func (f *follower) recordProgress(message *agentv1.Progress) {
 	f.runner.with(func(s *job.State, now time.Time) {
 		f.runner.pacer.report(f.ticket, f.task.VM, message.Stage.Control())
-		newStage := s.RecordProgress(f.task, f.attempt, progressOf(message), now)
-		if newStage {
-			f.runner.wakeLoop()
-		}
+		s.RecordProgress(f.task, f.attempt, progressOf(message), now)
+		f.runner.wakeLoop()
 	})
 }
 

@@ -224,26 +224,27 @@ func (r *Runner) Run() {
 	r.work.Go(func() { r.every(saveHealthInterval, r.saveHealth) })
 	r.work.Go(func() { r.every(pruneInterval, r.prune) })
 
+	r.fleet.ChangeAll()
 	for ticks := time.Tick(tick); r.term.Err() == nil; {
-		var rest time.Duration
-		r.with(func(s *job.State, now time.Time) {
-			view := r.fleet.View(s.Scope())
-			if placed := s.Reconcile(view, now); placed {
-				s.PacePlacement(time.Since(now))
-			} else if len(view.Fleet) >= largeFleet {
-				rest = min(time.Since(now), tick)
-			}
-			r.pacer.setLeftPaused(s.LeftPaused())
-		}) // which ends by executing the actions that Reconcile asked for
-		time.Sleep(rest)
-
+		var routine bool
 		select {
 		case <-r.changed:
 		case <-r.fleet.Changed():
 		case <-ticks:
+			routine = true
 		case <-r.term.Done():
+			return
 		}
+		r.turn(routine)
 	}
+}
+
+// turn reviews what has changed, and executes the actions that come of it.
+func (r *Runner) turn(routine bool) {
+	r.with(func(s *job.State, now time.Time) {
+		s.Reconcile(r.fleet.Changes(s.BeginTurn(routine, now)), now)
+		r.pacer.setLeftPaused(s.LeftPaused())
+	})
 }
 
 // learnTime asks until the hosts' answers suffice. Unless two agree, it gives others a moment to come back too.

@@ -84,7 +84,7 @@ func blocksEarlierJob(b Blocker) Blocker {
 
 // dropClosedPlaces takes out the moves that name a place which takes no VMs.
 func dropClosedPlaces(f Fleet, wanted []*Transfer) (blockers []Blocker, rest []*Transfer) {
-	p := newPlacer(f)
+	p := newNetwork(f).placer()
 	for _, m := range wanted {
 		if hosts := p.candidates(m); !slices.ContainsFunc(hosts, (*node).Open) {
 			blockers = append(blockers, noneOpen(m, hosts))
@@ -105,7 +105,7 @@ func forecast(f Fleet, booked, wanted []*Transfer) (v Verdict) {
 	if len(wanted) == 0 {
 		return v
 	}
-	v.Estimate = Rank(f, slices.Concat(placed(booked), wanted))[wanted[0].Job]
+	v.Estimate = rank(f, slices.Concat(placed(booked), wanted), wanted[0].Job)
 	v.WireBound = wireBound(f, wanted)
 	n := newNetwork(f)
 	for _, m := range slices.DeleteFunc(slices.Clone(wanted), (*Transfer).OnlyHoldsRoom) {
@@ -130,12 +130,12 @@ func forecast(f Fleet, booked, wanted []*Transfer) (v Verdict) {
 	return v
 }
 
-// Rank orders the moves' jobs, and says how long each will then take.
+// rank orders the moves' jobs, and says how long the new one will then take.
 //
 // The smallest goes first, so that one move does not wait behind a whole drain.
 // If that makes a job late, the nearest deadline goes first; and if that does,
 // the oldest job, which was promised its time before the others came.
-func Rank(f Fleet, moves []*Transfer) (takes map[*Job]time.Duration) {
+func rank(f Fleet, moves []*Transfer, newJob *Job) (takes time.Duration) {
 	jobs := byJob(moves)
 	orders := []func(a, b []*Transfer) int{
 		func(a, b []*Transfer) int { return cmp.Compare(size(a), size(b)) },
@@ -146,11 +146,13 @@ func Rank(f Fleet, moves []*Transfer) (takes map[*Job]time.Duration) {
 		for rank, job := range slices.SortedStableFunc(slices.Values(jobs), order) {
 			job[0].Job.Rank = rank
 		}
-		takes = map[*Job]time.Duration{}
+		takes = 0
 		onTime := true
-		for i, end := range Simulate(f, moves) {
+		for i, end := range simulate(f, moves, newJob).ends {
 			job := moves[i].Job
-			takes[job] = max(takes[job], end)
+			if job == newJob {
+				takes = max(takes, end)
+			}
 			onTime = onTime && (end <= job.Deadline || job.Paused || job.Ahead)
 		}
 		if onTime || len(jobs) == 1 {
@@ -252,8 +254,8 @@ func trimToDeadline(f Fleet, booked, wanted []*Transfer, whole Verdict) (blocker
 	}
 	// The sums above ignore other jobs and gaps in the schedule, so simulate too.
 	moves := placed(slices.Concat(booked, wanted))
-	Rank(f, moves)
-	for i, end := range Simulate(f, moves) {
+	rank(f, moves, job)
+	for i, end := range simulate(f, moves, job).ends {
 		if moves[i].Job == job && end > job.Deadline {
 			leaveOut(moves[i])
 		}

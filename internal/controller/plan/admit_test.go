@@ -286,7 +286,7 @@ func TestEveryPlanCanBeCarriedOut(t *testing.T) {
 			}
 		}
 		Place(w.Fleet, w.moves)
-		sim := newSimulation(w.Fleet, placed(w.moves))
+		sim := newSimulation(NewBook(w.Fleet, w.moves))
 		for sim.step() {
 			sure := map[*link]fleet.Rate{}
 			for _, r := range sim.active {
@@ -305,7 +305,7 @@ func TestEveryPlanCanBeCarriedOut(t *testing.T) {
 				}
 			}
 		}
-		for _, f := range sim.flows {
+		for _, f := range sim.byMove {
 			t.Fatalf("%s from %s never gets to %s", f.VM.Name, f.From, f.To)
 		}
 	})
@@ -337,7 +337,7 @@ func TestASimulationOfAHostsLiesEndsSoon(t *testing.T) {
 				lie(w, m)
 				m.Stage = Copying
 			}
-			sim := newSimulation(w.Fleet, Clone(w.moves))
+			sim := newSimulation(NewBook(w.Fleet, Clone(w.moves)))
 			for steps := 0; sim.step(); steps++ {
 				if steps > 5000 {
 					t.Fatalf("the simulation has only reached %v", sim.now)

@@ -26,7 +26,7 @@ func (m *Transfer) SetPrepared(left fleet.Bytes) {
 	if change := max(left-m.stale, m.stale-left); !m.prepared || change > scale(m.stale, staleTolerance) {
 		m.prepared = true
 		m.stale = left
-		m.costs.last = Cost{}
+		m.costs.outdated = true
 	}
 }
 
@@ -44,6 +44,7 @@ func (m *Transfer) Requeue() {
 	m.Evicted = false
 	m.Displaced = false
 	m.Bursting = false
+	m.OutOfTouch = false
 }
 
 // TakeOver makes the move go on from where another move of the same VM has come to.
@@ -123,7 +124,7 @@ func evictCopies(f Fleet, moves []*Transfer, blockers []Blocker) []Blocker {
 		fewer[i].Transfer = urgent[slices.Index(trial, b.Transfer)]
 	}
 
-	p := newPlacer(f)
+	p := newNetwork(f).placer()
 	for _, m := range placed(urgent) {
 		p.node(m.To).book(&m.VM, 1)
 	}
@@ -149,7 +150,7 @@ func evictCopies(f Fleet, moves []*Transfer, blockers []Blocker) []Blocker {
 // shareAhead gives the flows that copy ahead what all other flows leave of the links. A fixed
 // part of each link is for refreshing prepared copies, and the rest is for first passes. Just
 // before a window, the copies also get what the first passes leave.
-func (s *schedule) shareAhead(flows []*flow) {
+func (n *network) shareAhead(flows []*flow) {
 	var refreshing, copying []*flow
 	for _, f := range flows {
 		if f.prepared {
@@ -161,39 +162,39 @@ func (s *schedule) shareAhead(flows []*flow) {
 	forRefresh := map[*link]fleet.Rate{}
 	forCopying := map[*link]fleet.Rate{}
 	for _, f := range flows {
-		for _, l := range s.cappedPath(f.Transfer) {
+		for _, l := range n.capped(f) {
 			free := max(l.rate-l.given, 0)
 			forRefresh[l] = min(free, refreshFraction*l.rate)
 			forCopying[l] = free * (1 - refreshFraction)
 		}
 	}
-	for _, f := range refreshing {
-		if limit := s.limit(f.Job); !slices.ContainsFunc(copying, func(other *flow) bool { return other.Job == f.Job }) {
+	for _, job := range groupBy(flows, func(f *flow) *Job { return f.Job }) {
+		if limit := n.limit(job[0].Job); !slices.ContainsFunc(job, func(f *flow) bool { return !f.prepared }) {
 			forRefresh[limit] = limit.rate // the job has no other use for its cap
 		}
 	}
-	s.shareFirstPasses(copying, forCopying)
+	n.shareFirstPasses(copying, forCopying)
 
-	due := s.sweepsDue(refreshing)
+	due := n.sweepsDue(refreshing)
 	for _, f := range refreshing {
 		f.next.Sweep = due[f.Job]
 	}
 	sweeping := filter(refreshing, func(f *flow) bool { return f.next.Sweep })
-	s.shareRefresh(filter(refreshing, func(f *flow) bool { return !f.next.Sweep }), forRefresh)
+	n.shareRefresh(filter(refreshing, func(f *flow) bool { return !f.next.Sweep }), forRefresh)
 	forSweeping := map[*link]fleet.Rate{}
 	for _, f := range sweeping {
-		for _, l := range s.cappedPath(f.Transfer) {
+		for _, l := range n.capped(f) {
 			forSweeping[l] = max(forCopying[l], 0)
 		}
-		limit := s.limit(f.Job)
+		limit := n.limit(f.Job)
 		forSweeping[limit] = max(forCopying[limit], forRefresh[limit])
 	}
-	s.shareRefresh(sweeping, forSweeping)
+	n.shareRefresh(sweeping, forSweeping)
 }
 
 // sweepsDue finds the jobs whose window is near enough to refresh their copies at full rate. A sweep
 // that has begun goes on, although it shrinks the backlog that made it due.
-func (s *schedule) sweepsDue(prepared []*flow) map[*Job]bool {
+func (n *network) sweepsDue(prepared []*flow) map[*Job]bool {
 	due := map[*Job]bool{}
 	near := map[*Job][]*Transfer{}
 	for _, f := range prepared {
@@ -203,7 +204,7 @@ func (s *schedule) sweepsDue(prepared []*flow) map[*Job]bool {
 		}
 	}
 	for job, moves := range near { // any order
-		due[job] = due[job] || job.UntilWindow <= s.sweepTime(moves)
+		due[job] = due[job] || job.UntilWindow <= n.sweepTime(moves)
 	}
 	return due
 }
@@ -222,17 +223,17 @@ func (n *network) sweepTime(moves []*Transfer) time.Duration {
 }
 
 // shareRefresh divides each link's budget among the prepared flows, by how stale they are.
-func (s *schedule) shareRefresh(flows []*flow, budget map[*link]fleet.Rate) {
+func (n *network) shareRefresh(flows []*flow, budget map[*link]fleet.Rate) {
 	weight := func(f *flow) fleet.Rate { return fleet.Rate(f.stale + scale(f.VM.Memory, minRefreshWeight) + 1) }
 	total := map[*link]fleet.Rate{}
 	for _, f := range flows {
-		for _, l := range s.cappedPath(f.Transfer) {
+		for _, l := range n.capped(f) {
 			total[l] += weight(f)
 		}
 	}
 	for _, f := range flows {
 		allowed := f.rate
-		for _, l := range s.cappedPath(f.Transfer) {
+		for _, l := range n.capped(f) {
 			allowed = min(allowed, budget[l]*weight(f)/total[l])
 		}
 		// Weights change all the time, and a thousand sources should not hear of each change.
@@ -244,7 +245,7 @@ func (s *schedule) shareRefresh(flows []*flow, budget map[*link]fleet.Rate) {
 }
 
 // shareFirstPasses gives each link's budget to as few flows as can use it, and compress it.
-func (s *schedule) shareFirstPasses(flows []*flow, budget map[*link]fleet.Rate) {
+func (n *network) shareFirstPasses(flows []*flow, budget map[*link]fleet.Rate) {
 	slices.SortStableFunc(flows, func(a, b *flow) int {
 		return cmp.Or(
 			trueFirst(a.begun(), b.begun()),
@@ -256,7 +257,7 @@ func (s *schedule) shareFirstPasses(flows []*flow, budget map[*link]fleet.Rate) 
 	_, part := spreadParts(flows)
 	atSource := map[*node]fleet.Rate{}
 	for _, f := range flows {
-		path := s.cappedPath(f.Transfer)
+		path := n.capped(f)
 		offer := f.rate
 		if f.spreads() {
 			offer = min(offer, part(f)-atSource[f.from])

@@ -25,6 +25,7 @@ func (c Cost) Bytes() fleet.Bytes { return c.Cold + c.Hot }
 // placing a rack compares millions of paths.
 type costs struct {
 	last        Cost
+	outdated    bool       // a prepared move has more or less to send than last supposes
 	fits, fails fleet.Rate // the lowest rate known to keep its policy, and the highest known not to
 }
 
@@ -60,9 +61,9 @@ func (m *Transfer) fitsAt(rate fleet.Rate) bool {
 func (m *Transfer) TooSlowAt() fleet.Rate { return m.costs.fails }
 
 // costAt is the move's cost on a path of that rate. Tenants' traffic keeps changing
-// the rate a little, which is not worth a new forecast.
+// the rate a little, which is not worth a new forecast. Nor is a change to a copy that only waits.
 func (m *Transfer) costAt(rate fleet.Rate) Cost {
-	if math.Abs(float64(m.costs.last.Path/rate)-1) < forecastTolerance {
+	if math.Abs(float64(m.costs.last.Path/rate)-1) < forecastTolerance && (!m.costs.outdated || m.idle()) {
 		return m.costs.last
 	}
 	c := Cost{Forecast: precopy.Estimate(m.unsent(), m.VM.Policy, rate), Path: rate, need: rate}
@@ -72,7 +73,10 @@ func (m *Transfer) costAt(rate fleet.Rate) Cost {
 			c.need = needFractions[least] * rate
 		}
 	}
-	m.costs.last = c
+	if c.Fits && !m.prepared && (m.costs.fits == 0 || rate < m.costs.fits) {
+		m.costs.fits = rate
+	}
+	m.costs.last, m.costs.outdated = c, false
 	return c
 }
 

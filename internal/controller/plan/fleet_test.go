@@ -48,3 +48,44 @@ func TestADrainCountsVCPUs(t *testing.T) {
 		t.Errorf("the guests go to %v, and the blockers are %v", arrivals, blockers)
 	}
 }
+
+// tenRacks is scenarios/ten-racks.yaml, with a drain of the first so many racks.
+func tenRacks(racks int) *world {
+	w := newWorld(100, 40, 30*gib, 100*fleet.Gbit)
+	for _, h := range w.Fleet {
+		h.Link, h.Used = 25*fleet.Gbit, 24*gib
+	}
+	for rack := range racks {
+		hosts := hostsOf(fmt.Sprint("r", rack), 40)
+		for _, name := range hosts {
+			w.Fleet[name].Used, w.Fleet[name].Cordoned = 0, true
+		}
+		for size, perHost := range []int{12, 10, 4, 2, 2} {
+			for i := range perHost * 40 { // no two write alike, so that no two end together
+				writes := []fleet.Rate{1, 5, 20, 60, 200}[size] * fleet.MBps * (1 + fleet.Rate(i%97)/500)
+				k := kind{fmt.Sprint("g", rack, "-", size, "-", i), 256 * fleet.MiB << size, writes, 0.3, fleet.DefaultPolicy}
+				w.move(w.run(k, 1, hosts[i%40]), "")
+			}
+		}
+	}
+	return w
+}
+
+func BenchmarkTenRacks(b *testing.B) {
+	for _, racks := range []int{1, 10} {
+		w := tenRacks(racks)
+		b.Run(fmt.Sprint("drain ", racks), func(b *testing.B) {
+			for b.Loop() {
+				b.ReportMetric(Admit(w.Fleet, nil, Clone(w.moves)).Estimate.Seconds(), "estimate-s")
+			}
+		})
+		w.job.Ahead = true
+		b.Run(fmt.Sprint("prepare ", racks), func(b *testing.B) {
+			for b.Loop() {
+				moves := Clone(w.moves)
+				copying := Admit(w.Fleet, nil, moves).Estimate
+				b.ReportMetric(DrainOncePrepared(w.Fleet, moves, copying/2).Time.Seconds(), "estimate-s")
+			}
+		})
+	}
+}

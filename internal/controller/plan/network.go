@@ -1,8 +1,10 @@
 package plan
 
 import (
+	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -17,11 +19,14 @@ type link struct {
 	wire        fleet.Rate // as configured; zero if there is no limit
 	rate        fleet.Rate // what is left for pages, after tenants' traffic and framing
 	measured    fleet.Rate // the part of that rate which the link has lately carried
+	isCap       bool       // of a job
+	load        float64    // the part of its measured rate that the racks would use: see addLoad
 	spent       bool       // it carries less than its rate, and earlier flows can use all of that
 	overdue     bool       // it cannot carry all its moves by their deadlines
 
 	backlog fleet.Bytes // what moves have yet to send over it
-	given   fleet.Rate  // the sum of the shares in the schedule that is being made
+	given   fleet.Rate  // the sum of what the flows have taken
+	carried fleet.Rate  // in a simulation: the sum of the flows' speeds
 	limit   fleet.Rate  // the most that may be given
 	copies  int         // in flight over it
 }
@@ -102,8 +107,15 @@ type node struct {
 	freeVCPUs int            // likewise
 	joined    map[string]int // how many VMs of each spread group are booked to arrive or leave
 
-	sender *node // the source that sends to the host, or the host itself if several do
+	arrivals []*flow // in a Book: the flows that are bound for the host
+
+	// For a placer.
+	sender  *node   // the source that sends to the host, or the host itself if several do
+	targets []*node // the hosts to which it sends
 }
+
+// isIn is In, without a copy of the host's record.
+func (n *node) isIn(place string) bool { return place == "" || n.Name == place || n.Rack == place }
 
 // holds reports whether a VM of the group is on the host, or is booked to be.
 func (n *node) holds(group string) bool { return n.Groups[group]+n.joined[group] > 0 }
@@ -140,22 +152,41 @@ func (n *node) fullness() float64 {
 	return 1 - free
 }
 
+// A room is what a VM takes of a host.
+type room struct {
+	memory fleet.Bytes
+	vcpus  int
+	group  string // empty unless the group is to be spread
+}
+
+func roomFor(vm *fleet.Spec) room {
+	if vm.MustSpread() {
+		return room{vm.Memory, vm.Guest.CPUs, vm.Group}
+	}
+	return room{vm.Memory, vm.Guest.CPUs, ""}
+}
+
 // book adds the VM to the host's bookings, or with a count of -1 takes it away.
-func (n *node) book(vm *fleet.Spec, count int) {
-	n.free -= fleet.Bytes(count) * vm.Memory
-	n.freeVCPUs -= count * vm.Guest.CPUs
-	if !vm.MustSpread() {
+func (n *node) book(vm *fleet.Spec, count int) { n.take(roomFor(vm), count) }
+
+func (n *node) take(r room, count int) {
+	n.free -= fleet.Bytes(count) * r.memory
+	n.freeVCPUs -= count * r.vcpus
+	if r.group == "" {
 		return
 	}
 	if n.joined == nil {
 		n.joined = map[string]int{}
 	}
-	n.joined[vm.Group] += count
-	n.rack.groups[vm.Group] = n.rack.count(vm.Group) + count
+	n.joined[r.group] += count
+	n.rack.groups[r.group] = n.rack.count(r.group) + count
 }
 
 // addSender notes that a source sends to the host.
 func (n *node) addSender(from *node) {
+	if n.sender == nil {
+		from.targets = append(from.targets, n)
+	}
 	if n.sender != nil && n.sender != from {
 		from = n
 	}
@@ -213,6 +244,7 @@ type traffic struct{ in, out fleet.Rate }
 // schedules touch only a few of 4,000 hosts.
 type network struct {
 	fleet   Fleet
+	names   []string // of the hosts, in order
 	nodes   map[string]*node
 	racks   map[string]*rack
 	limits  map[*Job]*link
@@ -222,9 +254,10 @@ type network struct {
 }
 
 func newNetwork(f Fleet) *network {
-	n := &network{fleet: f, nodes: map[string]*node{}, racks: map[string]*rack{}, limits: map[*Job]*link{}}
+	n := &network{fleet: f, names: slices.Sorted(maps.Keys(f)), nodes: map[string]*node{}, racks: map[string]*rack{}, limits: map[*Job]*link{}}
 	n.none = n.link("", "", 0, 0, 0)
-	for _, h := range fleet.InOrder(f) {
+	for _, name := range n.names {
+		h := f[name]
 		r := n.racks[h.Rack]
 		if r == nil {
 			r = &rack{hosts: Fleet{}, groups: map[string]int{}}
@@ -236,6 +269,16 @@ func newNetwork(f Fleet) *network {
 		n.tenants = traffic{n.tenants.in + h.In, n.tenants.out + h.Out}
 	}
 	return n
+}
+
+// fork returns a network of the same fleet, on which nothing is booked. Several may be used at once.
+func (n *network) fork() *network {
+	empty := &network{fleet: n.fleet, names: n.names, tenants: n.tenants, nodes: map[string]*node{}, racks: map[string]*rack{}, limits: map[*Job]*link{}}
+	empty.none = empty.link("", "", 0, 0, 0)
+	for name, r := range n.racks { // any order
+		empty.racks[name] = &rack{tenants: r.tenants, shortIn: r.shortIn, shortOut: r.shortOut, hosts: r.hosts, groups: map[string]int{}}
+	}
+	return empty
 }
 
 func (n *network) link(owner, kind string, wire, tenants fleet.Rate, shortfall float64) *link {
@@ -277,6 +320,7 @@ func (n *network) limit(job *Job) *link {
 			rate = job.AheadLimit
 		}
 		n.limits[job] = n.link("the job", "bandwidth cap", rate, 0, 0)
+		n.limits[job].isCap = true
 	}
 	return n.limits[job]
 }
@@ -299,14 +343,15 @@ func (n *network) path(from, to *node, limit *link) path {
 
 // Crosses returns a test of whether a move of the job, between two hosts, uses
 // the link that a Verdict names as its bottleneck.
-func Crosses(f Fleet, job *Job, bottleneck string) func(from, to string) bool {
-	n := newNetwork(f)
+func (b *Book) Crosses(job *Job, bottleneck string) func(from, to string) bool {
+	owner, kind, _ := strings.Cut(bottleneck, "'s ")
+	limit := b.limit(job)
 	return func(from, to string) bool {
-		if f[from] == nil || f[to] == nil {
+		if b.fleet[from] == nil || b.fleet[to] == nil {
 			return false
 		}
-		p := n.path(n.node(from), n.node(to), n.limit(job))
-		return slices.ContainsFunc(p[:], func(l *link) bool { return l.String() == bottleneck })
+		p := b.path(b.node(from), b.node(to), limit)
+		return slices.ContainsFunc(p[:], func(l *link) bool { return l.owner == owner && l.kind == kind && l != b.none })
 	}
 }
 
@@ -318,4 +363,13 @@ func (n *network) pathOf(m *Transfer) path {
 // cappedPath is pathOf, but under the job's cap even if the move copies ahead.
 func (n *network) cappedPath(m *Transfer) path {
 	return n.path(n.node(m.From), n.node(m.To), n.limit(m.Job))
+}
+
+// capped is the cappedPath of a flow.
+func (n *network) capped(f *flow) path {
+	p := f.path
+	if f.Job.Ahead {
+		p[jobLimit] = n.limit(f.Job)
+	}
+	return p
 }

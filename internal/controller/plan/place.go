@@ -2,7 +2,7 @@ package plan
 
 import (
 	"cmp"
-	"maps"
+	"iter"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -17,7 +17,8 @@ func Place(f Fleet, moves []*Transfer) []Blocker {
 }
 
 func place(f Fleet, moves []*Transfer) []Blocker {
-	p := newPlacer(f)
+	p := newNetwork(f).placer()
+	p.forecastAll(moves)
 	open := p.keepPlaced(moves, true)
 	p.leaveSickHosts(moves)
 	var left []*Transfer
@@ -38,7 +39,7 @@ func place(f Fleet, moves []*Transfer) []Blocker {
 		return blockers
 	}
 	trial := Clone(moves)
-	p = newPlacer(f)
+	p = newNetwork(f).placer()
 	if len(p.placeInWaves(p.keepPlaced(trial, false))) > len(unplaceable) {
 		return blockers
 	}
@@ -51,12 +52,14 @@ func place(f Fleet, moves []*Transfer) []Blocker {
 // Clone copies moves and their jobs, so that a plan can be tried on them.
 func Clone(moves []*Transfer) []*Transfer {
 	clones := make([]*Transfer, len(moves))
+	copies := make([]Transfer, len(moves))
 	jobs := map[*Job]*Job{}
 	for i, m := range moves {
 		if jobs[m.Job] == nil {
 			jobs[m.Job] = new(*m.Job)
 		}
-		clones[i] = new(*m)
+		copies[i] = *m
+		clones[i] = &copies[i]
 		clones[i].Job = jobs[m.Job]
 	}
 	return clones
@@ -77,18 +80,8 @@ func (m *Transfer) TakePlanOf(clone *Transfer) {
 }
 
 // byJob groups moves by their job, in order of first appearance.
-func byJob(moves []*Transfer) (jobs [][]*Transfer) {
-	index := map[*Job]int{}
-	for _, m := range moves {
-		i, known := index[m.Job]
-		if !known {
-			i = len(jobs)
-			index[m.Job] = len(jobs)
-			jobs = append(jobs, nil)
-		}
-		jobs[i] = append(jobs[i], m)
-	}
-	return jobs
+func byJob(moves []*Transfer) [][]*Transfer {
+	return groupBy(moves, func(m *Transfer) *Job { return m.Job })
 }
 
 // A placer books memory and link time for moves, one after another.
@@ -98,18 +91,34 @@ type placer struct {
 	within  map[string][]*node // the hosts of a place
 	leaving []*Transfer        // booked, and still counted at their sources
 	wave    int
+	sampled int // how many hosts sample has drawn
 
 	someAreSick bool // of the hosts that take VMs
 	onlySound   bool // no other host is allowed for now
 }
 
-func newPlacer(f Fleet) *placer {
-	p := &placer{network: newNetwork(f), within: map[string][]*node{}}
-	for _, name := range slices.Sorted(maps.Keys(f)) {
-		p.hosts = append(p.hosts, p.node(name))
-		p.someAreSick = p.someAreSick || f[name].Health != Sound && f[name].Open()
+func (n *network) placer() *placer {
+	p := &placer{network: n, within: map[string][]*node{}}
+	for _, name := range n.names {
+		h := n.node(name)
+		p.hosts = append(p.hosts, h)
+		p.someAreSick = p.someAreSick || h.Health != Sound && h.Open()
 	}
+	p.within[""] = p.hosts
 	return p
+}
+
+// forecastAll works out on all cores the costs that booking the moves is likely to need.
+func (p *placer) forecastAll(moves []*Transfer) {
+	if len(moves) <= forecastsPerThread {
+		return
+	}
+	var likely []flow
+	for _, m := range filter(moves, func(m *Transfer) bool { return m.Cost().Path == 0 }) {
+		from := p.node(m.From)
+		likely = append(likely, flow{Transfer: m, rate: min(from.out.rate, from.rack.out.rate, p.finishingLimit(m.Job).rate)})
+	}
+	inParallel(likely, forecastsPerThread, func(f flow) { f.costAt(f.rate) })
 }
 
 // keepPlaced books the moves that have begun and, with alsoQueued, the queued moves whose
@@ -143,7 +152,7 @@ func (p *placer) stillGood(m *Transfer, to *node) bool {
 // allows reports whether the host is one that the move could go to, if it had
 // room.
 func (p *placer) allows(m *Transfer, to *node) bool {
-	if to.Name == m.From || !In(to.Host.Host, m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" {
+	if to.Name == m.From || !to.isIn(m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" {
 		return false
 	}
 	return p.mayGoTo(m, to) && (!p.onlySound || to.Health == Sound)
@@ -163,11 +172,13 @@ func (p *placer) fastEnough(m *Transfer, to *node) bool {
 }
 
 // candidates are the hosts in the place that the move must go to.
-func (p *placer) candidates(m *Transfer) []*node {
-	if _, known := p.within[m.Within]; !known {
-		p.within[m.Within] = filter(p.hosts, func(n *node) bool { return In(n.Host.Host, m.Within) })
+func (p *placer) candidates(m *Transfer) []*node { return p.hostsIn(m.Within) }
+
+func (p *placer) hostsIn(place string) []*node {
+	if _, known := p.within[place]; !known {
+		p.within[place] = filter(p.hosts, func(n *node) bool { return n.isIn(place) })
 	}
-	return p.within[m.Within]
+	return p.within[place]
 }
 
 func (p *placer) book(m *Transfer, to *node) {
@@ -298,7 +309,7 @@ func (p *placer) balance(moves []*Transfer) (left []*Transfer) {
 	}
 	for _, m := range moves {
 		p.node(m.From).out.backlog -= m.profile.NonZero
-		if to := p.bestHost(m, len(sources)); to != nil {
+		if to := p.bestHost(m, len(sources), (*node).canBook); to != nil {
 			p.book(m, to)
 		} else {
 			left = append(left, m)
@@ -307,23 +318,31 @@ func (p *placer) balance(moves []*Transfer) (left []*Transfer) {
 	return left
 }
 
-// bestHost is, of the healthiest hosts, the one at which the move adds least to the time of the whole plan.
-func (p *placer) bestHost(m *Transfer, sources int) (best *node) {
+// bestHost is, of the healthiest hosts, the one at which the move adds least to the time of the whole
+// plan. In a large fleet, it stops looking once it has compared enough hosts that would do well.
+func (p *placer) bestHost(m *Transfer, sources int, hasRoom func(*node, *Transfer) bool) (best *node) {
 	var (
 		from, limit = p.node(m.From), p.finishingLimit(m.Job)
 		bytes       = max(m.profile.NonZero, 1)
 		hosts       = p.candidates(m)
 		least       float64
 		healthiest  Health
+		good        int
 	)
-	for _, to := range hosts {
-		if !to.canBook(m) || !p.allows(m, to) {
+	for to := range p.sample(hosts, from) {
+		if good >= hostsCompared && best != nil && len(hosts) > smallFleet {
+			break
+		}
+		if !hasRoom(to, m) || !p.allows(m, to) {
 			continue
 		}
 		path := p.path(from, to, limit)
 		busy := path.busyFor(bytes)
 		alone := float64(bytes) / float64(path.measured())
 		reluctance := p.reluctance(m, to, &path, bytes, busy)
+		if reluctance == Sound && !to.DrainPrepared && !to.CutOff {
+			good++
+		}
 		if best != nil && (reluctance > healthiest || reluctance == healthiest && busy+alone >= least) {
 			continue
 		}
@@ -335,6 +354,30 @@ func (p *placer) bestHost(m *Transfer, sources int) (best *node) {
 		}
 	}
 	return best
+}
+
+// sample yields every one of the hosts. If they are many, it begins with those that the source
+// already sends to and those in the source's own rack. It then goes on where the last sample
+// stopped, in long strides, since hosts that are neighbours by name share an uplink.
+func (p *placer) sample(hosts []*node, from *node) iter.Seq[*node] {
+	if len(hosts) <= smallFleet {
+		return slices.Values(hosts)
+	}
+	return func(yield func(*node) bool) {
+		for _, likely := range [][]*node{from.targets[max(len(from.targets)-hostsCompared/2, 0):], p.hostsIn(from.Rack)} {
+			for _, to := range likely {
+				if !yield(to) {
+					return
+				}
+			}
+		}
+		const stride = 2654435761 // a prime, so that every host has its turn
+		for range hosts {
+			if p.sampled++; !yield(hosts[p.sampled*stride%len(hosts)]) {
+				return
+			}
+		}
+	}
 }
 
 // penalty chooses among hosts with which the plan would take equally long. It prefers an

@@ -1,9 +1,9 @@
 // Package plan decides where VMs go and when they may use the links.
 //
-// Place finds each move a destination. Schedule shares the links among the moves of all
-// jobs. Admit plays that schedule in a simulator, to say what a new job will cost or why it
-// must be refused. The controller obeys the same Schedule that the simulator plays, so an
-// estimate describes what will really be done.
+// Place finds each move a destination. A Book holds what the moves of all jobs have booked, and
+// its Schedule shares the links among them, one lane at a time. Admit plays that schedule in a
+// simulator, to say what a new job will cost or why it must be refused. The controller obeys the
+// same schedule that the simulator plays, so an estimate describes what will really be done.
 //
 // No plan overfills a host, puts two VMs of a spread group on one host or in one rack, or
 // sends a VM over a path that is too slow for its policy. The package does no I/O and reads no
@@ -102,7 +102,7 @@ type Job struct {
 	Deadline time.Duration // from now
 	Spent    time.Duration // of the deadline that was ordered, by when the job is admitted
 	Partial  bool          // if some VMs cannot move, move the others
-	Rank     int           // a job of lower rank gets the links first; set by Rank
+	Rank     int           // a job of lower rank gets the links first; set by Admit
 	Limit    fleet.Rate    // the bandwidth cap on all its moves together; zero for none
 	Pace     float64       // how many handovers a second the reflectors can tell of; zero for any number
 	Paused   bool          // no more of its moves begin to copy
@@ -154,6 +154,9 @@ type Transfer struct {
 
 	// Bursting means that the VM is in a burst of writes, and the move cannot finish meanwhile.
 	Bursting bool
+
+	// OutOfTouch means that the controller cannot reach the move's source.
+	OutOfTouch bool
 
 	// Evicted is set by Place on a move that copies ahead, when another job needs its room.
 	// The move must be aborted.

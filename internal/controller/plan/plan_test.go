@@ -103,3 +103,6 @@ func (w *world) rackOfAll(hosts int, scale fleet.Bytes) {
 	w.drain(w.run(kind{"db", scale * 2 * fleet.GiB, 80 * fleet.MBps, 0.5, spread}, hosts, r0...))
 	w.drain(w.run(kind{"cache", scale * 256 * fleet.MiB, 900 * fleet.MBps, 0.8, fleet.DefaultPolicy}, hosts, r0...))
 }
+
+// Schedule is the first decision of a new book.
+func Schedule(f Fleet, moves []*Transfer) []Grant { return NewBook(f, moves).Schedule(true) }

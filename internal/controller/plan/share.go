@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -12,30 +13,37 @@ import (
 // Equal shares would let no hot VM converge, and one move at a time would leave
 // a wide uplink part empty. So a flow is first made sure of what it needs, and
 // then what is left goes to as few flows as can use it.
-func (s *schedule) share() {
-	var flows, bursting, ahead []*flow
-	for _, f := range s.flows {
+func (l *lane) share() {
+	flows := make([]*flow, 0, len(l.started))
+	var bursting, ahead []*flow
+	for _, q := range l.queues {
+		q.offered = offers{}
+	}
+	for _, f := range l.started {
 		switch {
 		case f.Stage == Paused:
 		case f.Job.Ahead:
-			if f.starts || f.Stage != Queued {
-				ahead = append(ahead, f)
-			}
+			ahead = append(ahead, f)
 		case f.Bursting:
 			bursting = append(bursting, f)
-		case f.begun():
-			if f.standing == inTurn { // the others must not keep such a flow from beginning
-				f.countCopy()
+		case f.begun() || !f.Job.Paused:
+			if f.last = f.goesLast(); f.begun() || f.queue.offered.admits(f) {
+				flows = append(flows, f)
 			}
-			flows = append(flows, f)
-		case f.starts || f.Stage != Queued && !f.Job.Paused:
-			flows = append(flows, f)
+		}
+	}
+	open(flows)
+	open(bursting)
+	open(ahead)
+	for _, f := range flows {
+		if f.begun() && f.standing == inTurn { // the others must not keep such a flow from beginning
+			f.countCopy()
 		}
 	}
 	// Converging passes are not interrupted for any job: they are nearly done, and
 	// waiting would undo them. Those that have shown that they are not nearly done take their turn.
 	converging := filter(flows, func(f *flow) bool { return f.Stage == Converging && !f.givesWay })
-	slices.SortStableFunc(converging, byClaim)
+	sortBy(converging, claim)
 	for _, f := range converging {
 		if !f.demanding() || f.path.free() >= f.need() {
 			f.reserve()
@@ -47,13 +55,24 @@ func (s *schedule) share() {
 		for n < len(flows) && byTurn(flows[n], flows[0]) == 0 {
 			n++
 		}
-		slices.SortStableFunc(flows[:n], byClaim)
-		s.shareAmong(filter(flows[:n], (*flow).mayHaveLeftovers))
+		sortBy(flows[:n], claim)
+		shareAmong(filter(flows[:n], (*flow).mayHaveLeftovers))
 		closeShortLinks(flows[:n])
 		flows = flows[n:]
 	}
 	shareAmongBursting(bursting)
-	s.shareAhead(ahead)
+	l.shareAhead(ahead)
+}
+
+// offers counts the waiting flows of one source that a decision has looked at, by their kind.
+type offers [hopeless + 1][4]uint8
+
+// admits reports whether a flow that has not begun is among the first of its kind. Every move of a
+// prepared drain waits from the start, and no source could begin more than a few at once.
+func (o *offers) admits(f *flow) bool {
+	count := &o[f.standing][bits(f.last, f.demanding())]
+	*count = min(*count+1, maxStaged+1)
+	return *count <= maxStaged
 }
 
 // byTurn orders flows into groups, each of which gets what the earlier ones leave of the links.
@@ -62,24 +81,42 @@ func byTurn(a, b *flow) int {
 		trueFirst(a.standing != hopeless, b.standing != hopeless),
 		cmp.Compare(a.Job.Rank, b.Job.Rank),
 		cmp.Compare(a.standing, b.standing),
-		trueFirst(!a.goesLast(), !b.goesLast()),
+		trueFirst(!a.last, !b.last),
 	)
 }
 
-// byClaim orders flows by their claim to what they need. A demanding flow comes
-// before others that have begun: a cold pass loses next to nothing by waiting.
-func byClaim(a, b *flow) int {
-	return cmp.Or(
-		trueFirst(a.demanding(), b.demanding()),
-		trueFirst(a.Share.Finish, b.Share.Finish),
-		trueFirst(a.begun(), b.begun()),
-		trueFirst(a.Stage == Staged, b.Stage == Staged),
-		cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)),
-	)
+// claim is the flow's claim to what it needs. A demanding flow comes before others that have
+// begun: a cold pass loses next to nothing by waiting.
+func claim(f *flow) int { return bits(f.demanding(), f.Share.Finish, f.begun(), f.Stage == Staged) }
+
+// bits reads conditions as a binary number, so that each outweighs all that follow it.
+func bits(conditions ...bool) (n int) {
+	for _, holds := range conditions {
+		if n *= 2; holds {
+			n++
+		}
+	}
+	return n
+}
+
+// sortBy puts the flows of the highest priority first, and among equals those whose sources have
+// the most left to send. It is stable.
+func sortBy(flows []*flow, priority func(*flow) int) {
+	const indexBits = 24
+	keys := make([]uint64, len(flows)) // since sorting integers is five times as fast as calling a comparison
+	for i, f := range flows {
+		busy := math.Float32bits(float32(max(f.from.out.busyFor(0), 0))) // which rises with the number
+		keys[i] = ^(uint64(priority(f))<<32|uint64(busy))<<indexBits | uint64(i)
+	}
+	slices.Sort(keys)
+	unsorted := slices.Clone(flows)
+	for i, key := range keys {
+		flows[i] = unsorted[key&(1<<indexBits-1)]
+	}
 }
 
 // shareAmong gives what is left of the links to the flows of one turn.
-func (s *schedule) shareAmong(flows []*flow) {
+func shareAmong(flows []*flow) {
 	for _, f := range flows {
 		if f.standing != inTurn && f.begun() {
 			f.countCopy()
@@ -92,7 +129,7 @@ func (s *schedule) shareAmong(flows []*flow) {
 	}
 
 	classify(flows)
-	slices.SortStableFunc(flows, byUrgency)
+	sortBy(flows, urgency)
 	spreading, part := spreadParts(flows)
 	for _, f := range spreading {
 		f.topUpTo(part(f), f.path.free())
@@ -145,16 +182,9 @@ func classify(flows []*flow) {
 	}
 }
 
-// byUrgency orders flows by their claim to more than they need.
-func byUrgency(a, b *flow) int {
-	return cmp.Or(
-		trueFirst(a.next.Finish && a.demanding(), b.next.Finish && b.demanding()),
-		trueFirst(a.Stage == Converging, b.Stage == Converging),
-		trueFirst(a.critical, b.critical),
-		trueFirst(a.begun(), b.begun()),
-		trueFirst(a.Stage == Staged, b.Stage == Staged),
-		cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)),
-	)
+// urgency is the flow's claim to more than it needs.
+func urgency(f *flow) int {
+	return bits(f.next.Finish && f.demanding(), f.Stage == Converging, f.critical, f.begun(), f.Stage == Staged)
 }
 
 // reserve makes the flow sure of what it needs.
@@ -232,7 +262,9 @@ func (f *flow) staysClean(rate fleet.Rate) bool {
 func (p *path) free() fleet.Rate {
 	free := unlimited
 	for _, l := range p {
-		free = min(free, l.rate*1.001-l.given)
+		if left := l.rate*1.001 - l.given; left < free {
+			free = left
+		}
 	}
 	return free
 }
@@ -241,7 +273,9 @@ func (p *path) free() fleet.Rate {
 func (p *path) spare() fleet.Rate {
 	spare := unlimited
 	for _, l := range p {
-		spare = min(spare, l.limit-l.given)
+		if left := l.limit - l.given; left < spare {
+			spare = left
+		}
 	}
 	return spare
 }

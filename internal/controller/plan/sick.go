@@ -46,7 +46,7 @@ func (p *placer) leaveSickHosts(moves []*Transfer) {
 	for _, m := range moves {
 		if to := p.nodes[m.To]; to != nil && to.Health != Sound && m.Stage == Queued && !p.mayUseSpare(m, to) {
 			p.unbook(m)
-			if best := p.bestHost(m, 1); best != nil && best.Health != to.Health {
+			if best := p.bestHost(m, 1, (*node).canBook); best != nil && best.Health != to.Health {
 				to = best
 			}
 			p.book(m, to)

@@ -7,54 +7,32 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// Simulate plays the schedule, and says how long from now each move will end.
-// One that copies ahead ends when it is prepared. One that never can, such as one of a paused job, ends at fleet.Forever.
-func Simulate(f Fleet, moves []*Transfer) []time.Duration {
-	clones := Clone(moves)
-	sim := newSimulation(f, clones)
-	for sim.step() {
-	}
-	ends := make([]time.Duration, len(moves))
-	for i, m := range clones {
-		ends[i] = sim.ends[m]
-		if ends[i] == 0 {
-			ends[i] = fleet.Forever
-		}
-	}
-	return ends
-}
-
 // A simulation treats pages as a fluid, and jumps from one change of stage to
 // the next. Each step ends a stage or a burst, and a move has only so many of either. So no
 // size or rate that a host invents can keep a simulation going.
 type simulation struct {
-	*schedule
+	*Book
 	now    time.Duration
 	wire   fleet.Bytes // that all the moves have sent
-	active []*run
-	runs   map[*flow]*run
+	active []*run      // without those that only wait for a share
 	ends   map[*Transfer]time.Duration
 
 	nextTurn time.Duration // when the reflectors can take another handover
 }
 
-func newSimulation(hosts Fleet, moves []*Transfer) *simulation {
-	sim := &simulation{schedule: newSchedule(hosts, moves), runs: map[*flow]*run{}, ends: map[*Transfer]time.Duration{}}
+func newSimulation(b *Book) *simulation {
+	sim := &simulation{Book: b, ends: map[*Transfer]time.Duration{}}
 	for _, n := range sim.nodes { // any order
-		// Hosts that are silent now are expected back.
-		n.Host = new(*n.Host)
-		n.Silent = false
+		if n.Silent { // but it is expected back
+			n.Host = new(*n.Host)
+			n.Silent = false
+		}
 	}
-	for _, f := range slices.Clone(sim.flows) {
-		f.Held = false
+	for _, f := range sim.flows {
 		if f.idle() || f.Evicted || f.OnlyHoldsRoom() {
-			sim.ends[f.Transfer] = simulationStep
-			sim.remove(f)
+			sim.end(f, simulationStep)
 		} else if f.Stage != Queued {
 			sim.enter(f, f.Stage)
-		}
-		if f.Evicted {
-			f.to.book(&f.VM, -1)
 		}
 	}
 	return sim
@@ -70,24 +48,23 @@ type run struct {
 	wire  fleet.Rate
 	began time.Duration // when its first pass began
 
-	burstsEnded int // while it was sending
+	burstsEnded int  // while it was sending
+	isActive    bool // see simulation.active
 }
 
 // step goes on to the next change of stage, and reports whether there was one.
 func (s *simulation) step() bool {
 	for _, r := range s.active {
 		r.Bursting = r.burstLeft(s.now) > 0 && r.burstsEnded < maxSimulatedBursts
+		r.refresh()
 	}
-	s.decide()
-	for _, f := range s.flows {
-		f.Share = f.next
-		if f.starts {
-			s.enter(f, Staging)
-		}
-	}
-	for _, r := range s.active {
-		if r.Stage == Staged && r.Share.Rate > 0 || r.Stage == Copied && r.Share.Finish {
-			s.enter(r.flow, r.Stage+1)
+	for _, l := range filter(s.lanes, func(l *lane) bool { return l.due }) {
+		l.decide()
+		for _, f := range l.started {
+			f.Share = f.next
+			if f.Stage == Queued || f.Stage == Staged && f.Share.Rate > 0 || f.Stage == Copied && f.Share.Finish {
+				s.enter(f, f.Stage+1)
+			}
 		}
 	}
 	s.setSpeeds()
@@ -121,19 +98,19 @@ func (s *simulation) setSpeeds() {
 	sum := func(rate func(*run) fleet.Rate) {
 		for _, r := range sending {
 			for _, l := range r.path {
-				l.given = 0
+				l.carried = 0
 			}
 		}
 		for _, r := range sending {
-			r.path.give(rate(r))
+			r.path.carry(rate(r))
 		}
 	}
 	sum(func(r *run) fleet.Rate { return r.Share.Rate })
 	for _, r := range sending {
 		r.speed = r.Share.Rate
 		for _, l := range r.path {
-			if l.given > l.rate {
-				r.speed = min(r.speed, r.Share.Rate*l.rate/l.given)
+			if l.carried > l.rate {
+				r.speed = min(r.speed, r.Share.Rate*l.rate/l.carried)
 			}
 		}
 	}
@@ -141,13 +118,19 @@ func (s *simulation) setSpeeds() {
 	for _, r := range sending {
 		more := r.Share.Rate - r.speed
 		for _, l := range r.path {
-			more = max(min(more, l.rate-l.given), 0)
+			more = max(min(more, l.rate-l.carried), 0)
 		}
 		r.speed += more
 		r.wire = r.speed
-		r.path.give(more)
+		r.path.carry(more)
 	}
 	compressSpeeds(sending)
+}
+
+func (p *path) carry(r fleet.Rate) {
+	for _, l := range p {
+		l.carried += r
+	}
 }
 
 // timeLeft is how long the run's stage will last, if nothing else changes.
@@ -175,9 +158,11 @@ func (s *simulation) advance(r *run, span time.Duration) {
 	case !done:
 	case r.Stage == Paused:
 		r.from.book(&r.VM, -1)
-		s.end(r)
+		r.lane.due = r.lane.due || r.VM.MustSpread() // it may have kept its group out of the whole rack
+		r.from.wakeArrivals()
+		s.end(r.flow, s.now)
 	case r.Job.Ahead && r.Stage >= Copying:
-		s.end(r)
+		s.end(r.flow, s.now)
 	case r.Stage == Copying && r.Share.Finish && r.burstLeft(s.now) == 0:
 		s.enter(r.flow, Converging)
 	default:
@@ -186,12 +171,12 @@ func (s *simulation) advance(r *run, span time.Duration) {
 }
 
 func (s *simulation) enter(f *flow, stage Stage) {
-	r := s.runs[f]
-	if r == nil {
-		r = &run{flow: f, began: s.now}
-		s.runs[f] = r
-		s.active = append(s.active, r)
+	if f.run == nil {
+		f.run = &run{flow: f, began: s.now}
 	}
+	r := f.run
+	defer r.refresh()
+	s.setActive(r, stage != Staged || f.cost.WaitsOutBursts || f.Bursting)
 	switch f.Stage = stage; stage {
 	case Staging:
 		r.wait = stagingTime
@@ -221,8 +206,23 @@ func (s *simulation) waitForTurn(job *Job) time.Duration {
 	return turn - s.now
 }
 
-func (s *simulation) end(r *run) {
-	s.ends[r.Transfer] = s.now
-	s.active = slices.DeleteFunc(s.active, func(other *run) bool { return other == r })
-	s.remove(r.flow)
+func (s *simulation) setActive(r *run, active bool) {
+	if active && !r.isActive {
+		s.active = append(s.active, r)
+	} else if !active && r.isActive {
+		s.active = slices.DeleteFunc(s.active, func(other *run) bool { return other == r })
+	}
+	r.isActive = active
+}
+
+// end takes a flow out of the simulation. Its VM, or its copy, keeps its room at the destination.
+func (s *simulation) end(f *flow, at time.Duration) {
+	if f.started && !f.Evicted {
+		f.to.take(f.room, 1)
+	}
+	if f.run != nil {
+		s.setActive(f.run, false)
+	}
+	s.ends[f.Transfer] = at
+	s.Remove(f.Transfer)
 }

@@ -7,32 +7,43 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// pickStarts picks the queued flows to start.
-func (s *schedule) pickStarts() {
-	// The sources take turns, and those with the most left to send go first.
-	queues := filter(s.queues, func(q *sourceQueue) bool { return !q.job.Paused && q.from.CanSend() })
+// pickStarts starts queued flows. The sources take turns, and those with the most left to send go first.
+//
+// Only so many moves are being set up at a time. So if the store, the controller or the hosts
+// are overloaded, and take longer over each, fewer moves start.
+func (l *lane) pickStarts() {
+	allowed := l.maxStaging
+	for _, f := range l.started {
+		if f.Stage == Staging {
+			allowed--
+		}
+	}
+	queues := filter(l.queues, func(q *sourceQueue) bool {
+		return len(q.queued) > 0 && !q.job.Paused && q.from.CanSend() && !q.hasEnoughStaged(inTurn)
+	})
 	slices.SortStableFunc(queues, func(a, b *sourceQueue) int {
 		return cmp.Or(cmp.Compare(a.job.Rank, b.job.Rank), cmp.Compare(b.from.out.busyFor(0), a.from.out.busyFor(0)))
 	})
 	for len(queues) > 0 {
 		queues = slices.DeleteFunc(queues, func(q *sourceQueue) bool {
-			f := s.nextOf(q)
-			if f != nil {
-				f.starts = true
-				f.to.book(&f.VM, 1)
+			f := q.next()
+			if f == nil || allowed <= 0 {
+				return true
 			}
-			return f == nil
+			f.setStarted(true)
+			allowed--
+			return false
 		})
 	}
 }
 
-// nextOf is the flow that the queue should stage now, or nil.
-func (s *schedule) nextOf(q *sourceQueue) *flow {
+// next is the flow that the queue should stage now, or nil.
+func (q *sourceQueue) next() *flow {
 	if q.hasEnoughStaged(inTurn) {
 		return nil
 	}
-	for _, f := range q.flows {
-		if f.Stage == Queued && !f.starts && s.mayStart(f) {
+	for _, f := range q.queued {
+		if f.mayStart() {
 			if f.standing != inTurn && q.hasEnoughStaged(f.standing) {
 				return nil
 			}
@@ -49,9 +60,11 @@ func (q *sourceQueue) hasEnoughStaged(worst standing) bool {
 		bursting int // staged, but of no use for now
 		bytes    fleet.Bytes
 	)
-	for _, f := range q.flows {
-		staged := f.starts || f.Stage != Queued && !f.begun() && !f.prepared
+	for _, f := range q.started {
+		staged := !f.begun() && !f.prepared
 		switch {
+		case f.OutOfTouch: // another order would fare no better
+			return true
 		case f.standing > worst:
 		case staged && f.Bursting:
 			bursting++
@@ -66,11 +79,11 @@ func (q *sourceQueue) hasEnoughStaged(worst standing) bool {
 
 // mayStart reports whether a queued move's destination is ready for it. It may
 // not take the room that a move of an earlier wave is counting on.
-func (s *schedule) mayStart(f *flow) bool {
-	if f.Held || f.to.Silent || !f.to.canBook(f.Transfer) {
+func (f *flow) mayStart() bool {
+	if f.Held {
 		return false
 	}
-	return f.wave == 0 || !slices.ContainsFunc(s.flows, func(other *flow) bool {
-		return other.to == f.to && other.Stage == Queued && !other.starts && other.wave < f.wave
-	})
+	comesFirst := func(other *flow) bool { return !other.started && other.wave < f.wave }
+	f.lacksRoom = f.to.Silent || !f.to.canBook(f.Transfer) || slices.ContainsFunc(f.to.arrivals, comesFirst)
+	return !f.lacksRoom
 }

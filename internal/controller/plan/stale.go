@@ -28,13 +28,13 @@ func DrainNow(f Fleet, moves []*Transfer) (d Drain) {
 		m.LagRate = 0
 		m.WholePath = false
 	}
-	sim := newSimulation(f, moves)
-	for sim.step() {
+	played := simulate(f, moves, nil)
+	for _, end := range played.ends {
+		if end < fleet.Forever {
+			d.Time = max(d.Time, end)
+		}
 	}
-	for _, m := range moves {
-		d.Time = max(d.Time, sim.ends[m])
-	}
-	d.Bytes = sim.wire
+	d.Bytes = played.wire
 	return d
 }
 
@@ -46,33 +46,34 @@ func DrainOncePrepared(f Fleet, moves []*Transfer, age time.Duration) Drain {
 	if len(moves) == 0 {
 		return DrainNow(f, all)
 	}
+	n := newNetwork(f)
 	untilWindow := moves[0].Job.UntilWindow
 	oldest := age
 	if slices.ContainsFunc(moves, (*Transfer).Prepared) {
 		oldest = max(age, untilWindow)
 	}
 	shared := leastLag(refresh.SteadyLag, oldest, func(lag time.Duration) bool {
-		return linksCarry(f, moves, refreshFraction, func(m *Transfer) fleet.Rate { return m.refreshRate(lag) })
+		return n.linksCarry(moves, refreshFraction, func(m *Transfer) fleet.Rate { return m.refreshRate(lag) })
 	})
-	for _, m := range moves {
+	inParallel(moves, forecastsPerThread, func(m *Transfer) {
 		own := leastLag(refresh.SteadyLag, oldest, func(lag time.Duration) bool { return m.refreshRate(lag) <= refresh.SteadyRate(m.VM.Memory) })
 		if lag := max(shared, own); m.prepared {
 			m.SetPrepared(max(m.stale, m.profile.Stale(min(lag, untilWindow))))
 		} else {
 			m.SetPrepared(m.profile.Stale(min(lag, age)))
 		}
-	}
+	})
 	if untilWindow > 0 {
-		sweep(f, moves, oldest)
+		n.sweep(moves, oldest)
 	}
 	return DrainNow(f, all)
 }
 
 // sweep takes off what the moves of a job lack what their sweep will send.
-func sweep(f Fleet, moves []*Transfer, age time.Duration) {
-	lasts := max(min(newNetwork(f).sweepTime(moves), age), time.Second)
+func (n *network) sweep(moves []*Transfer, age time.Duration) {
+	lasts := max(min(n.sweepTime(moves), age), time.Second)
 	lag := leastLag(refresh.SweptLag, age, func(lag time.Duration) bool {
-		return linksCarry(f, moves, 1-refreshFraction, func(m *Transfer) fleet.Rate {
+		return n.linksCarry(moves, 1-refreshFraction, func(m *Transfer) fleet.Rate {
 			return m.refreshRate(lag) + m.compressed(max(m.stale-m.profile.Stale(lag), 0)).Per(lasts)
 		})
 	})
@@ -97,8 +98,10 @@ func (m *Transfer) refreshRate(lag time.Duration) fleet.Rate {
 }
 
 // linksCarry reports whether a part of every link, and all of the job's cap, allows each move its rate.
-func linksCarry(f Fleet, moves []*Transfer, part fleet.Rate, rate func(*Transfer) fleet.Rate) bool {
-	n := newNetwork(f)
+func (n *network) linksCarry(moves []*Transfer, part fleet.Rate, rate func(*Transfer) fleet.Rate) bool {
+	for _, l := range n.links {
+		l.given = 0
+	}
 	for _, m := range moves {
 		path := n.cappedPath(m)
 		path.give(rate(m))

@@ -23,9 +23,9 @@ const (
 )
 
 // triage sets each flow's standing, and finds the links that cannot carry all their moves in time.
-func (s *schedule) triage() {
+func (b *Book) triage() {
 	var racing []*flow
-	for _, f := range s.flows {
+	for _, f := range b.flows {
 		if f.Job.Ahead || f.Stage == Paused {
 			continue
 		}
@@ -41,7 +41,7 @@ func (s *schedule) triage() {
 	}
 
 	// With one deadline for all, taking the smallest first finishes the most.
-	for _, l := range s.links {
+	for _, l := range b.links {
 		l.backlog = 0
 	}
 	slices.SortStableFunc(racing, func(a, b *flow) int {
@@ -124,15 +124,15 @@ func byStart(a, b *flow) int {
 
 // setExpectations says what each move should achieve with its next share, if the links carry what
 // they are configured to. Nothing is expected of hot passes that leave their path part empty.
-func (s *schedule) setExpectations() {
-	sending := filter(s.flows, func(f *flow) bool { return f.next.Rate > 0 && (f.Stage != Converging || f.demanding()) })
+func (l *lane) setExpectations() {
+	sending := filter(l.started, func(f *flow) bool { return f.next.Rate > 0 && (f.Stage != Converging || f.demanding()) })
 	offered := map[*link]fleet.Rate{}
 	for _, f := range sending {
 		for _, l := range f.path {
 			offered[l] += f.next.Rate
 		}
 	}
-	for _, f := range s.flows {
+	for _, f := range l.started {
 		f.Expected = Expectation{FromRack: f.from.Rack, ToRack: f.to.Rack}
 		f.Displaced = f.givesWay && !f.next.Finish && !f.Bursting
 	}

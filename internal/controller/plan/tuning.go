@@ -92,6 +92,27 @@ const (
 	stagedWork = 200 * time.Millisecond
 )
 
+// Large fleets (journal/work-follows-changes.md).
+const (
+	// At most maxStaging moves are being set up at a time, which lasts for 200 handovers a second
+	// even if each takes a second. Each lane has its part of that, and at least minStagingPerLane.
+	maxStaging        = 256
+	minStagingPerLane = 16
+
+	// Racks share a lane if they would keep one link busy for contendedLoad of the time.
+	contendedLoad = 0.5
+
+	// A lane of more moves than this is simulated one rack at a time.
+	maxSimulatedTogether = 1500
+
+	// Among more than smallFleet hosts, a VM gets the best of hostsCompared that would do well.
+	smallFleet    = 256
+	hostsCompared = 64
+
+	// forecastsPerThread is about 20 ms of work.
+	forecastsPerThread = 128
+)
+
 // Copying ahead.
 const (
 	// refreshFraction is the part of each link that is for keeping prepared copies fresh. It

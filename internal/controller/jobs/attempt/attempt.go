@@ -21,6 +21,9 @@ import (
 // move. The agent has restarted since the move began, or has not had its order.
 var ErrUnknownMove = errors.New("the source does not know the move")
 
+// ErrOutOfTouch means that the controller has no connection to the source, or hears nothing on it.
+var ErrOutOfTouch = errors.New("contact was lost")
+
 // Progress is one report from the source on a move that is under way.
 type Progress struct {
 	Stage control.Stage

@@ -93,13 +93,17 @@ func (t *Tracker) BackoffReason(path Path, now time.Time) string {
 	return ""
 }
 
-// Avoided returns the destinations that a source should keep away from now, and why.
-func (t *Tracker) Avoided(from string, now time.Time) map[string]string {
-	avoided := map[string]string{}
+// Avoided returns, by source, the destinations that it should keep away from now, and why.
+func (t *Tracker) Avoided(now time.Time) map[string]map[string]string {
+	avoided := map[string]map[string]string{}
 	for path, b := range t.backoffs { // any order
-		if path.From == from && now.Before(b.until) {
-			avoided[path.To] = b.reason
+		if !now.Before(b.until) {
+			continue
 		}
+		if avoided[path.From] == nil {
+			avoided[path.From] = map[string]string{}
+		}
+		avoided[path.From][path.To] = b.reason
 	}
 	return avoided
 }

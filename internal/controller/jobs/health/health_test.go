@@ -58,7 +58,7 @@ func TestWhoIsBlamedForACrawl(t *testing.T) {
 				tracker.Suspect(path, rates[speed], "slow", start)
 			}
 		}
-		slow, avoided := strings.Join(slices.Sorted(maps.Keys(tracker.records)), " "), strings.Join(slices.Sorted(maps.Keys(tracker.Avoided("src", start))), " ")
+		slow, avoided := strings.Join(slices.Sorted(maps.Keys(tracker.records)), " "), strings.Join(slices.Sorted(maps.Keys(tracker.Avoided(start)["src"])), " ")
 		if slow != test.slow || avoided != test.avoided {
 			t.Errorf("%s: %q is slow and %q avoided, want %q and %q", test.name, slow, avoided, test.slow, test.avoided)
 		}

@@ -221,13 +221,15 @@ func (t *Tracker) Health(host string, now time.Time) plan.Health {
 	return plan.Sound
 }
 
-// ShowHealth sets the health of the fleet's hosts.
-func (t *Tracker) ShowHealth(f plan.Fleet, now time.Time) {
+// ShowHealth sets the health of the fleet's hosts, and names those that had another.
+func (t *Tracker) ShowHealth(f plan.Fleet, now time.Time) (changed []string) {
 	for name := range t.records { // any order
-		if h := f[name]; h != nil {
-			h.Health = t.Health(name, now)
+		if h, health := f[name], t.Health(name, now); h != nil && h.Health != health {
+			h.Health, changed = health, append(changed, name)
 		}
 	}
+	slices.Sort(changed)
+	return changed
 }
 
 // Version changes whenever a host's health may have become worse.

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -60,12 +61,12 @@ func (t *Tracker) MayBegin(from *plan.Host, to string, path fleet.Rate, now time
 	if own, slow := t.slowRacks[from.Rack]; slow {
 		path = min(path, own.rate)
 	}
-	wanted := min(slowFraction*path, maxProbeRate)
+	wanted := fleet.Rate(math.Floor(float64(min(slowFraction*path, maxProbeRate))))
 	if wanted < minProbeRate || t.IsSlow(to) || now.Sub(t.provenAt[to]) < probeLifetime {
 		return true, nil
 	}
-	var fromHost, fromRack fleet.Rate // so that probes do not slow each other down
-	for _, other := range fleet.InOrder(t.inquiries) {
+	var fromHost, fromRack fleet.Rate   // so that probes do not slow each other down
+	for _, other := range t.inquiries { // any order: the rates are whole numbers
 		if other.stage == sourceProbes && other.rack == from.Rack {
 			fromRack += other.Wanted
 			if other.From == from.Name {

@@ -54,6 +54,9 @@ func (g gauge) shortfall(now time.Time) float64 {
 
 // ShowRates sets the shortfalls of the fleet's links.
 func (t *Tracker) ShowRates(f plan.Fleet, now time.Time) {
+	for _, h := range f { // any order
+		h.ShortIn, h.ShortOut = plan.Shortfall{}, plan.Shortfall{}
+	}
 	for id, g := range t.gauges { // any order
 		h := f[id.owner]
 		if h == nil || id.uplink {

@@ -8,7 +8,7 @@ import (
 )
 
 // An Action is something for the caller to do. FetchProfiles, Survey, OpenWindow, RevokePermit,
-// PollHost and EditHosts are repeated at every turn until they have had their effect.
+// PollHost and EditHosts are repeated until they have had their effect.
 type Action interface{ action() }
 
 type (
@@ -64,6 +64,9 @@ type (
 	// ForecastNow asks for a Forecast, ahead of the routine one.
 	ForecastNow struct{}
 
+	// TurnAgain asks for another turn at once.
+	TurnAgain struct{}
+
 	// Survey searches a drain's place for VMs that the ledger does not show: see Job.NoteSurvey.
 	Survey struct{ Job *Job }
 
@@ -99,6 +102,7 @@ func (MoveEnded) action()      {}
 func (FetchProfiles) action()  {}
 func (ForgetProfile) action()  {}
 func (ForecastNow) action()    {}
+func (TurnAgain) action()      {}
 func (Survey) action()         {}
 func (OpenWindow) action()     {}
 func (EditHosts) action()      {}

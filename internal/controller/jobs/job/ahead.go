@@ -14,10 +14,9 @@ import (
 // takeOverCopies passes each attempt of a preparation to the job that now has the best claim on
 // its VM. An attempt that such a job cannot use is cancelled by reviewAttempts.
 func (s *State) takeOverCopies(t turn) {
-	next := s.nextTasks()
 	var changed []*Job
-	for name, earlier := range fleet.InOrder(s.moving) {
-		task := next[name]
+	for _, name := range t.vms {
+		task, earlier := s.next(name), s.moving[name]
 		if task == nil || !task.CanTakeOver(earlier, t.view) {
 			continue
 		}
@@ -45,7 +44,7 @@ func (s *State) reviewPreparations(t turn) {
 		}
 		if ending, reason := endingOf(j, s.running, i, t); ending != "" {
 			s.windUp(j, ending, reason)
-		} else {
+		} else if s.routine || j.isShown {
 			s.answerIfDue(j, t.now)
 		}
 	}
@@ -80,6 +79,7 @@ func endingOf(j *Job, running []*Job, i int, t turn) (outcome Outcome, reason st
 
 // windUp ends a preparation's tasks, and frees the copies that no other job has taken over.
 func (s *State) windUp(j *Job, outcome Outcome, reason string) {
+	s.mustRebook = s.mustRebook || j.Preparation.Ending == ""
 	j.Preparation.Ending = outcome
 	for _, task := range j.Tasks {
 		switch {
@@ -170,6 +170,7 @@ func (s *State) Unprepare(vm, reason string) {
 
 // PrepareAgain undoes one call of Unprepare.
 func (s *State) PrepareAgain(vm string) {
+	s.Touch(vm)
 	s.unprepared[vm]--
 	if s.unprepared[vm] == 0 {
 		delete(s.unprepared, vm)

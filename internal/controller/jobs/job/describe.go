@@ -191,17 +191,17 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 
 // SampleIfDue calls Sample if enough time has passed. The older the job, the further
 // apart its samples are.
-func (j *Job) SampleIfDue(f plan.Fleet, now time.Time) {
+func (j *Job) SampleIfDue(links *plan.Book, now time.Time) {
 	age := j.age(now)
 	n := len(j.samples)
 	if n == 0 || age-j.samples[n-1].At.AsDuration() >= max(minSampleInterval, 2*age/maxSamples) {
-		j.Sample(f, now)
+		j.Sample(links, now)
 	}
 }
 
 // Sample notes how much the job has sent over its bottleneck so far, for its report.
-func (j *Job) Sample(f plan.Fleet, now time.Time) {
-	crosses := plan.Crosses(f, &j.Job, j.Plan.GetBottleneck())
+func (j *Job) Sample(links *plan.Book, now time.Time) {
+	crosses := links.Crosses(&j.Job, j.Plan.GetBottleneck())
 	var carried int64
 	for _, t := range j.Tasks {
 		for _, a := range t.attempts {

@@ -13,20 +13,20 @@ import (
 // the VM came there. It leaves out those of which the place holds no copy, unless they are
 // stopped. A stopped VM's task is skipped, and only tells the operator what becomes of the VM.
 func (j *Job) AddVMsToDrain(v *View) {
-	if !j.HasPlace() || j.Preparation.Ending != "" {
-		return
+	for _, vm := range fleet.InOrder(v.VMs) {
+		if j.HasPlace() && j.Has(vm.Host) {
+			j.addToDrain(vm)
+		}
 	}
-	var found []string
-	for name, vm := range v.VMs { // any order
-		hasNoCopy := vm.Absent || vm.Stopped
-		if !j.Has(vm.Host) || hasNoCopy && !canReassign(vm) && !mustStayStopped(vm) {
-			continue
-		}
-		t := j.ByVM[name]
-		if t == nil {
-			found = append(found, name)
-			continue
-		}
+}
+
+// addToDrain is AddVMsToDrain for one VM in the job's place. It reports whether the task is new.
+func (j *Job) addToDrain(vm VM) (added bool) {
+	hasNoCopy := vm.Absent || vm.Stopped
+	if j.Preparation.Ending != "" || hasNoCopy && !canReassign(vm) && !mustStayStopped(vm) {
+		return false
+	}
+	if t := j.ByVM[vm.Name]; t != nil {
 		givenUp := t.State == TaskRefused || t.State == TaskAborted
 		if t.Over() && !givenUp && t.Attempt == nil && ferryv1.Runs(vm.State) {
 			t.SetState(TaskQueued, "") // the VM has been recovered there, or was moved back
@@ -34,19 +34,17 @@ func (j *Job) AddVMsToDrain(v *View) {
 			t.Profiled = t.Profiled && t.VM == vm.Spec
 			t.ClearBlocked()
 		}
+		return false
 	}
-	slices.Sort(found)
-	for _, name := range found {
-		vm := v.VMs[name]
-		t := j.Add(vm.Spec, vm.Host)
-		if canReassign(vm) {
-			t.SetState(TaskSkipped, ferryv1.ToReassign)
-		} else if mustStayStopped(vm) {
-			t.SetState(TaskSkipped, staysStopped)
-		} else if vm.PoweredOff {
-			t.SetState(TaskSkipped, vm.poweredOffReason())
-		}
+	t := j.Add(vm.Spec, vm.Host)
+	if canReassign(vm) {
+		t.SetState(TaskSkipped, ferryv1.ToReassign)
+	} else if mustStayStopped(vm) {
+		t.SetState(TaskSkipped, staysStopped)
+	} else if vm.PoweredOff {
+		t.SetState(TaskSkipped, vm.poweredOffReason())
 	}
+	return true
 }
 
 // skipVMsThatHaveLeft keeps a drain from ending partial for a VM that it gave up, and that has
@@ -77,9 +75,9 @@ func (j *Job) NoteSurvey(unaccounted []*ferryv1.Blocker, inSync bool) {
 	j.Surveyed = len(unaccounted) == 0 && inSync
 }
 
-// FindHoldup is for a drain whose tasks are all over. It says why the drain's place
-// may still not be empty and cordoned, or returns nil. booked is Bookings.Tasks.
-func (j *Job) FindHoldup(booked []*Task, v *View) *ferryv1.Blocker {
+// findHoldup is for a drain whose tasks are all over. It says why the drain's place
+// may still not be empty and cordoned, or returns nil.
+func (s *State) findHoldup(j *Job, v *View) *ferryv1.Blocker {
 	place := strings.Join(j.Places(), ", ")
 	holdup := func(format string, args ...any) *ferryv1.Blocker {
 		return &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: fmt.Sprintf(format, args...)}
@@ -92,11 +90,13 @@ func (j *Job) FindHoldup(booked []*Task, v *View) *ferryv1.Blocker {
 			return blocker
 		}
 	}
-	for _, t := range booked {
-		if j.Has(t.To) && !t.Blocked() {
+	for _, t := range s.arrivals(j.hosts) {
+		if !t.Blocked() {
 			return holdup("%s is on its way to %s", t.VM.Name, t.To)
 		}
-		if j.ByVM[t.VM.Name] == t && t.State == TaskCommitted {
+	}
+	for _, t := range j.Tasks {
+		if t.Attempt != nil && t.State == TaskCommitted && s.needsRoom(t, v) {
 			return holdup("%s", t.UnsettledReason())
 		}
 	}

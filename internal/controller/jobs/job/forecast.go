@@ -1,7 +1,6 @@
 package job
 
 import (
-	"maps"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/plan"
@@ -26,7 +25,7 @@ func (s *State) Forecast(v *View, pace float64, now time.Time) Forecast {
 		j.Pace = pace
 	}
 	s.showHolds(v)
-	booked := s.Bookings(v).Tasks
+	booked := s.booked(v)
 	f := Forecast{hosts: v.Fleet, moves: plan.Clone(Moves(booked)), asOf: now}
 	for _, t := range booked {
 		f.jobs = append(f.jobs, t.Parent)
@@ -80,31 +79,4 @@ func (j *Job) Expect(left time.Duration, asOf time.Time) {
 		left = time.Duration(float64(left) * float64(elapsed) / float64(gained))
 	}
 	j.Expected = latest(asOf, j.Preparation.Begins).Add(left)
-}
-
-// Reserved returns, by host, the memory that is set aside for moves. The view must be of Scope.
-func (s *State) Reserved(v *View) map[string]fleet.Bytes {
-	reserved := map[string]fleet.Bytes{}
-	for _, t := range s.Bookings(v).Tasks {
-		reserved[t.To] += t.VM.Memory
-	}
-	return reserved
-}
-
-// Room returns the view's fleet as it will be once every booked move has arrived and none
-// has left. The view must be of Scope, and is changed.
-func (s *State) Room(v *View, now time.Time) plan.Fleet {
-	s.health.ShowHealth(v.Fleet, now)
-	s.showHolds(v)
-	for _, t := range s.Bookings(v).Tasks {
-		if h := v.Fleet[t.To]; h != nil {
-			groups := map[string]int{} // a copy, since the inventory shares the host's own
-			maps.Copy(groups, h.Groups)
-			groups[t.VM.Group]++
-			h.Used += t.VM.Memory
-			h.Groups = groups
-			h.UsedVCPUs += t.VM.Guest.CPUs
-		}
-	}
-	return v.Fleet
 }

@@ -7,6 +7,8 @@
 //
 //	draft.go, admission.go, trial.go  from an order to a job, or a refusal
 //	reconcile.go                      one turn of the loop, for the jobs that run
+//	changes.go                        which VMs a turn has to review
+//	bookings.go, place.go             their room and their links, and their destinations
 //	schedule.go, rivals.go            the jobs that wait for their window
 //	holds.go, stage.go                what the jobs make of hosts and maintenances
 //	racks.go                          the hosts that join a rack which is held or excluded
@@ -54,12 +56,18 @@ type Job struct {
 	replaces     []string                   // the schedules and returns that it drops, by id
 	isRedraft    bool                       // it stands for an order that was accepted earlier
 	excluded     []string                   // hosts to which no VM may go
+	excludedAs   map[string]string          // see exclusions
 
 	refusedStopped map[string][]string // by stopped VM, the hosts that have said that they could not run it
 	staying        map[string]string   // for each stopped VM that no host may be given, why not
 
 	Tasks []*Task
 	ByVM  map[string]*Task
+
+	unfinished   int    // see hasWorkLeft
+	course       course // when the last turn began; zero before the job's first
+	isShown      bool   // the present turn has been shown all of its VMs and hosts
+	wantsShowing bool   // the next turn is to be
 
 	Outcome  Outcome // empty until it has ended
 	Ended    time.Time

@@ -19,13 +19,13 @@ type MissedMove struct {
 
 // MissedMoves is for a new leader. known is every job that the ledger has. The view must be of Scope.
 func (s *State) MissedMoves(known []*Job, v *View) (missed []MissedMove) {
-	for name, task := range fleet.InOrder(s.nextTasks()) {
-		move := v.VMs[name].Move
+	for name := range fleet.InOrder(s.taskIndex()) {
+		task, move := s.next(name), v.VMs[name].Move
 		recorded := func(j *Job) bool {
 			t := j.ByVM[name]
 			return t != nil && t.hasRecorded(move.ID)
 		}
-		if move.ID != "" && !move.UnderWay() && task.mayCarryOn(move, v) && !slices.ContainsFunc(known, recorded) {
+		if task != nil && move.ID != "" && !move.UnderWay() && task.mayCarryOn(move, v) && !slices.ContainsFunc(known, recorded) {
 			missed = append(missed, MissedMove{move, task})
 		}
 	}
@@ -75,7 +75,7 @@ func (s *State) FollowOwedMove(m OwedMove, v *View, now time.Time) {
 	}
 	task := m.taskThatEndedFirst()
 	if task == nil && !recorded && vm.Permit.Serial < m.PermitSerial {
-		task = taskToCarryOn(s.nextTasks()[m.VM], vm, m.Move, v, now)
+		task = taskToCarryOn(s.next(m.VM), vm, m.Move, v, now)
 	}
 	if task != nil {
 		s.attach(task, vm, m.Move, now)

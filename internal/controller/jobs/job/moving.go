@@ -2,7 +2,7 @@ package job
 
 import (
 	"cmp"
-	"slices"
+	"errors"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -37,12 +37,11 @@ func (s *State) startAttempt(t *Task, grant plan.Grant, now time.Time) {
 // is followed too, since it holds memory, but it gets a task that is already over, and so
 // is cancelled.
 func (s *State) attachToOpenMoves(t turn) {
-	next := s.nextTasks()
-	for name, vm := range fleet.InOrder(t.view.VMs) {
-		if !vm.Move.UnderWay() || s.moving[name] != nil {
-			continue
+	for _, name := range t.vms {
+		if s.moving[name] == nil && t.view.VMs[name].Move.UnderWay() {
+			vm := t.view.VMs[name]
+			s.attach(taskToCarryOn(s.next(name), vm, vm.Move, t.view, t.now), vm, vm.Move, t.now)
 		}
-		s.attach(taskToCarryOn(next[name], vm, vm.Move, t.view, t.now), vm, vm.Move, t.now)
 	}
 }
 
@@ -73,15 +72,17 @@ func (s *State) addAttempt(t *Task, move fleet.Move, now time.Time) {
 	t.Stage = plan.Staging
 	t.toHealth = plan.Sound
 	t.Origin = cmp.Or(t.Origin, move.From)
-	s.moving[t.VM.Name] = t
+	s.moving[t.VM.Name], s.destinations[t.VM.Name] = t, move.To
+	s.noteSpreading(t)
+	s.Touch(t.VM.Name)
 }
 
-// RecordProgress takes in a source's report on an attempt of the task. It reports whether
-// the move has reached another stage, in which case the links should be shared anew.
-func (s *State) RecordProgress(t *Task, a *attempt.Attempt, p attempt.Progress, now time.Time) (newStage bool) {
+// RecordProgress takes in a source's report on an attempt of the task.
+func (s *State) RecordProgress(t *Task, a *attempt.Attempt, p attempt.Progress, now time.Time) {
 	if t.Attempt != a {
-		return false
+		return
 	}
+	s.Touch(t.VM.Name)
 	sentPages, instruct := a.RecordProgress(p, now)
 	if !t.Parent.Ahead {
 		a.Inherited = max(a.Inherited, p.SentAhead)
@@ -89,10 +90,8 @@ func (s *State) RecordProgress(t *Task, a *attempt.Attempt, p attempt.Progress, 
 	if instruct {
 		s.out.add(InstructSource{a})
 	}
-	stage := t.Stage
-	prepared := t.Prepared()
 	t.Advance(p, sentPages)
-	newStage = t.Stage != stage || t.Prepared() != prepared || t.Bursting != p.Bursting
+	t.OutOfTouch = false
 	t.Bursting = p.Bursting
 	t.Converged = p.Stage >= control.Ready
 	share := t.Share.Rate
@@ -110,14 +109,15 @@ func (s *State) RecordProgress(t *Task, a *attempt.Attempt, p attempt.Progress, 
 			s.out.add(WarnOfSlowHost{host, rate})
 		}
 	}
-	return newStage
 }
 
-// ReleaseLinks is for an attempt whose source has stopped reporting. Whatever has become
-// of the move, the links are not kept idle for it.
-func ReleaseLinks(t *Task, a *attempt.Attempt) {
+// LoseContact is for an attempt whose source has stopped reporting, with its final report or for
+// that reason. Whatever has become of the move, the links are not kept idle for it.
+func (s *State) LoseContact(t *Task, a *attempt.Attempt, report *trace.Report, why error) {
+	a.RecordLastWord(report)
 	if t.Attempt == a {
-		t.Stage = plan.Paused
+		t.Stage, t.OutOfTouch = plan.Paused, errors.Is(why, attempt.ErrOutOfTouch)
+		s.Touch(t.VM.Name)
 	}
 }
 
@@ -126,59 +126,65 @@ func pathOf(t *Task) health.Path { return health.Path{From: t.From, To: t.To} }
 // reviewAttempts closes the attempts that have ended, cancels those that should not go on,
 // and gives up the tasks that cannot wait for theirs any longer.
 func (s *State) reviewAttempts(t turn) {
-	next := s.nextTasks()
-	for name, task := range fleet.InOrder(s.moving) {
-		a := task.Attempt
-		vm := t.view.VMs[name]
-		j := task.Parent
-		task.adoptSpread(vm)
-		evidence := attempt.Evidence{
-			Record: vm.VM, State: vm.State, RunsOnHost: vm.RunsOnHost, Stale: vm.Stale, Destination: t.view.Destinations[name],
-			Cutoff: j.Cutoff(), Due: j.GiveUpAt(), Ahead: j.Ahead, Cancelled: j.Cancellation() != nil,
+	for _, name := range t.vms {
+		if task := s.moving[name]; task != nil {
+			s.reviewAttempt(task, t)
 		}
-		status := a.Review(evidence, t.now)
-		if status == attempt.Closed {
-			s.closeAttempt(task, a.FinalReport(evidence, t.now), t.now)
-			continue
-		}
-		if a.MustBeRevoked(evidence) {
-			s.out.add(RevokePermit{name, a.PermitSerial})
-		}
-		if a.Orphaned() && vm.State == ferryv1.Lost {
-			lost := trace.Report{Outcome: trace.Lost, Reason: a.LostReason()}
-			s.out.add(MoveLost{name, a.ID, lost})
-			s.revise(task, lost)
-		}
-		if vm.State == ferryv1.InDoubt && (task.State == TaskAborted || task.State == TaskUnknown) {
-			s.revise(task, trace.Report{Outcome: trace.InDoubt, Reason: a.Outcome(evidence).Reason})
-		}
+	}
+}
 
-		if reason := s.cancelReason(task, next[name], t); reason != "" {
-			s.out.cancel(a, reason)
-		} else if !a.SourceIsDone() && a.WorthRestarting(task.Cost().Path, t.now) {
-			s.restartElsewhere(task, t)
-		} else if task.Displaced && !task.Converged {
-			a.Postponed = true
-			s.out.cancel(a, displaced)
-		} else {
-			s.leaveIfSick(task, t)
-		}
+func (s *State) reviewAttempt(task *Task, t turn) {
+	a, name := task.Attempt, task.VM.Name
+	vm := t.view.VMs[name]
+	j := task.Parent
+	task.adoptSpread(vm)
+	s.noteSpreading(task)
+	evidence := attempt.Evidence{
+		Record: vm.VM, State: vm.State, RunsOnHost: vm.RunsOnHost, Stale: vm.Stale, Destination: t.view.Destinations[name],
+		Cutoff: j.Cutoff(), Due: j.GiveUpAt(), Ahead: j.Ahead, Cancelled: j.Cancellation() != nil,
+	}
+	status := a.Review(evidence, t.now)
+	if status == attempt.Closed {
+		s.closeAttempt(task, a.FinalReport(evidence, t.now), t.now)
+		return
+	}
+	if a.MustBeRevoked(evidence) {
+		s.out.add(RevokePermit{name, a.PermitSerial})
+	}
+	if a.Orphaned() && vm.State == ferryv1.Lost {
+		lost := trace.Report{Outcome: trace.Lost, Reason: a.LostReason()}
+		s.out.add(MoveLost{name, a.ID, lost})
+		s.revise(task, lost)
+	}
+	if vm.State == ferryv1.InDoubt && (task.State == TaskAborted || task.State == TaskUnknown) {
+		s.revise(task, trace.Report{Outcome: trace.InDoubt, Reason: a.Outcome(evidence).Reason})
+	}
 
-		if task.Over() {
-			continue
-		}
-		task.SetInDoubt(vm.State == ferryv1.InDoubt)
-		if t.now.After(evidence.Cutoff) && !evidence.Destination.PolledAt.After(evidence.Cutoff) {
-			s.out.add(PollHost{a.To})
-		}
-		switch outcome := a.Outcome(evidence); status {
-		case attempt.Unsettled:
-			s.commit(task) // its memory stays booked, and a drain waits for the ledger
-		case attempt.Overdue:
-			s.out.finish(task, TaskState(outcome.State), outcome.Reason)
-		case attempt.Stuck:
-			s.failIfStuck(task, TaskState(outcome.State), outcome.Reason, t)
-		}
+	if reason := s.cancelReason(task, s.next(name), t); reason != "" {
+		s.out.cancel(a, reason)
+	} else if !a.SourceIsDone() && a.WorthRestarting(task.Cost().Path, t.now) {
+		s.restartElsewhere(task, t)
+	} else if task.Displaced && !task.Converged {
+		a.Postponed = true
+		s.out.cancel(a, displaced)
+	} else {
+		s.leaveIfSick(task, t)
+	}
+
+	if task.Over() {
+		return
+	}
+	task.SetInDoubt(vm.State == ferryv1.InDoubt)
+	if t.now.After(evidence.Cutoff) && !evidence.Destination.PolledAt.After(evidence.Cutoff) {
+		s.out.add(PollHost{a.To})
+	}
+	switch outcome := a.Outcome(evidence); status {
+	case attempt.Unsettled:
+		s.commit(task) // its memory stays booked, and a drain waits for the ledger
+	case attempt.Overdue:
+		s.out.finish(task, TaskState(outcome.State), outcome.Reason)
+	case attempt.Stuck:
+		s.failIfStuck(task, TaskState(outcome.State), outcome.Reason, t)
 	}
 }
 
@@ -205,7 +211,7 @@ func (s *State) cancelReason(task, next *Task, t turn) string {
 		return "another VM of " + task.VM.Group + " has come too near " + a.To
 	case a.Progress.Stage == control.Ready && s.whyGroupWaits(task) != "":
 		return s.whyGroupWaits(task) // it would get no turn, and its VM may be throttled while it waits
-	case slices.Contains(task.Parent.excluded, a.To):
+	case task.Parent.exclusions()[a.To] != "":
 		return a.To + " has joined a rack that is excluded"
 	case next != nil && next != task && (notBegun || task.Parent.Ahead || !next.mayEndOn(to)):
 		return "job " + next.Parent.ID() + " is moving the VM instead"
@@ -228,6 +234,12 @@ func (s *State) cancelReason(task, next *Task, t turn) string {
 func (s *State) closeAttempt(t *Task, report trace.Report, now time.Time) {
 	a := t.Attempt
 	delete(s.moving, t.VM.Name)
+	delete(s.destinations, t.VM.Name)
+	delete(s.view.Destinations, t.VM.Name)
+	if delete(s.spreading[t.VM.Group], t.VM.Name); len(s.spreading[t.VM.Group]) == 0 {
+		delete(s.spreading, t.VM.Group)
+	}
+	s.bookings.Remove(&t.Transfer)
 	t.Attempt = nil
 	t.InDoubt = false
 	t.Requeue()
@@ -378,7 +390,7 @@ func retryDelay(t *Task) time.Duration {
 }
 
 // MoveLost says that neither host of a move holds its VM. The ledger has such a move open until an
-// operator boots or deletes the VM, and the action is repeated at every turn until then.
+// operator boots or deletes the VM, and the action is repeated until then.
 type MoveLost struct {
 	VM, Move string
 	Report   trace.Report

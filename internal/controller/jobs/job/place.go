@@ -6,87 +6,143 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 )
 
-// A placer keeps the destinations of queued tasks good, and away from unhealthy hosts.
+// This file keeps the destinations of queued tasks good, and away from unhealthy hosts. A search for
+// room can take seconds, so it is made on a snapshot, while the moves go on.
+
+// A placer knows when the next placement is due. At most one is being made at a time.
 type placer struct {
-	health        *health.Tracker
-	dueAt         time.Time // of the next routine placement
-	healthVersion int       // at the last placement
-	usesUnhealthy bool      // the last placement could not do without unhealthy hosts
+	current  *Placement
+	isUrgent bool
+	dueAt    time.Time // of the next routine placement
+	isFresh  bool      // no turn has ended since the last placement was applied
+
+	usesUnhealthy bool // the last placement could not do without unhealthy hosts
 }
 
-// place finds destinations for the tasks that lack a good one. Now and then it checks the
-// others too, since free memory and link rates change. It reports whether it did either.
-func (p *placer) place(booked []*Task, t turn) bool {
-	urgent := p.healthVersion != p.health.Version()
-	for _, task := range booked {
-		if task.Attempt != nil {
-			continue
-		}
-		task.Barred = p.barred(task, t.now)
-		if task.To != "" && task.To != task.Within {
-			unhealthy := t.view.Fleet[task.To].Silent || task.Barred[task.To] != ""
-			urgent = urgent || unhealthy && !p.usesUnhealthy || !t.view.Fleet.MayGoTo(&task.Transfer, task.To)
-		}
-	}
-	if len(booked) == 0 || !urgent && t.now.Before(p.dueAt) {
-		return false
-	}
-	byMove := ByMove(booked)
-	for _, b := range p.placePreferringHealthy(booked, t) {
-		task := byMove[b.Transfer]
-		task.MarkBlocked(b.Reason, t.now)
-		if b.Kind == plan.Policy && task.Profiled {
-			task.Profiled = false
-			task.NotBefore = t.now.Add(reprofileDelay) // the VM may be in a burst
-		}
-	}
-	p.healthVersion = p.health.Version()
-	p.dueAt = t.now.Add(placementInterval)
-	return true
+// holdsStarts reports whether moves should wait a moment for an urgent placement, which may need
+// to repack them all.
+func (p *placer) holdsStarts(now time.Time) bool {
+	return !p.isFresh && p.current != nil && p.current.isUrgent && now.Sub(p.current.at) < placementPatience
 }
 
-// barred returns the hosts that a task may not go to now, and why. A host that its order
-// names is never barred for having failed, since there is no other.
-func (p *placer) barred(task *Task, now time.Time) map[string]string {
-	avoided := p.health.Avoided(task.From, now)
-	delete(avoided, task.Within)
-	barred := task.unsuitable()
-	maps.Copy(barred, avoided)
+// PlaceAgain has every queued task's destination checked as soon as possible.
+func (s *State) PlaceAgain() { s.placer.isUrgent = true }
+
+// A Placement is the action that asks for destinations to be found on a copy of the booked moves.
+// Call Plan, which needs no lock, and then State.ApplyPlacement.
+type Placement struct {
+	view        *View
+	at          time.Time
+	isUrgent    bool
+	isOutdated  bool // a job has been admitted since
+	hasBackoffs bool
+
+	tasks []placedTask
+	moves []*plan.Transfer // of each task
+
+	// Plan sets these.
+	blockers      map[*plan.Transfer]plan.Blocker
+	usesUnhealthy bool
+}
+
+func (*Placement) action() {}
+
+// A placedTask is a task as a placement found it.
+type placedTask struct {
+	task       *Task
+	was        whereabouts
+	unsuitable map[string]string
+}
+
+type whereabouts struct {
+	from, to, move string
+	failures       int
+}
+
+func (t *Task) whereabouts() whereabouts {
+	if t.Attempt != nil {
+		return whereabouts{t.From, t.To, t.Attempt.ID, t.Failures}
+	}
+	return whereabouts{t.From, t.To, "", t.Failures}
+}
+
+// placeIfDue asks for a placement when a task lacks a good destination. Now and then it has the
+// others checked too, since free memory and link rates change.
+func (s *State) placeIfDue(t turn) {
+	if s.placer.current != nil || !s.placer.isUrgent && (!s.routine || t.now.Before(s.placer.dueAt)) {
+		return
+	}
+	booked := s.booked(t.view)
+	p := &Placement{at: t.now, isUrgent: s.placer.isUrgent, hasBackoffs: s.health.HasBackoffs()}
+	s.placer.isUrgent, s.placer.dueAt = false, t.now.Add(placementInterval)
+	if !slices.ContainsFunc(booked, func(task *Task) bool { return task.Attempt == nil }) {
+		return
+	}
+	p.view, p.moves = t.view.copyHosts(), plan.Clone(Moves(booked))
+	avoided := s.health.Avoided(t.now)
+	for i, task := range booked {
+		p.tasks = append(p.tasks, placedTask{task, task.whereabouts(), task.unsuitable()})
+		p.moves[i].Barred = task.barred(avoided[task.From])
+	}
+	s.placer.current = p
+	s.out.add(p)
+}
+
+// barred returns the hosts that a task may not go to now, and why, given those that its source
+// should avoid. A host that its order names is never barred for having failed, since there is no other.
+func (t *Task) barred(avoided map[string]string) map[string]string {
+	if len(avoided) == 0 {
+		return t.unsuitable()
+	}
+	barred := map[string]string{}
+	maps.Copy(barred, t.unsuitable())
+	for host, reason := range avoided { // any order
+		if host != t.Within {
+			barred[host] = reason
+		}
+	}
 	return barred
 }
 
-// placePreferringHealthy avoids silent hosts and failed paths, unless that leaves a VM with no
-// host but a failing one. Such trouble often passes, while a plan made around it
-// could fill the other hosts in such a way that the last VMs never fit.
-func (p *placer) placePreferringHealthy(booked []*Task, t turn) []plan.Blocker {
-	moves := Moves(booked)
-	fallback := CloneWithoutBackoffs(booked)
-	p.usesUnhealthy = false
-	blockers := plan.Place(t.view.Fleet, moves)
-	endangered := countEndangered(t.view.Fleet, moves)
-	if len(blockers)+endangered == 0 {
-		return nil
+// hasBadDestination reports whether a queued task must be placed again before it starts.
+func (s *State) hasBadDestination(task *Task, t turn) bool {
+	to := t.view.Fleet[task.To]
+	if to == nil || task.To == task.Within {
+		return false
 	}
-	recovered, anySilent := t.view.AssumeAnswering(func(host string) bool {
-		since, silent := t.view.SilentSince[host]
-		return !silent || t.now.Sub(since) < silentHostGrace
-	})
-	if !anySilent && !p.health.HasBackoffs() {
-		return blockers
+	unhealthy := to.Silent || s.health.BackoffReason(pathOf(task), t.now) != ""
+	unsuitable := task.Incompatible[task.To] != "" || task.Parent.exclusions()[task.To] != ""
+	return unsuitable || unhealthy && !s.placer.usesUnhealthy || to.Health > task.toHealth || !t.view.Fleet.MayGoTo(&task.Transfer, task.To)
+}
+
+// Plan avoids silent hosts and failed paths, unless that leaves a VM with no host but a failing
+// one. Such trouble often passes, while a plan made around it could fill the other hosts in such a
+// way that the last VMs never fit.
+func (p *Placement) Plan() {
+	fallback := plan.Clone(p.moves)
+	blockers := plan.Place(p.view.Fleet, p.moves)
+	if endangered := countEndangered(p.view.Fleet, p.moves); len(blockers)+endangered > 0 {
+		recovered, anySilent := p.view.AssumeAnswering(func(host string) bool {
+			since, silent := p.view.SilentSince[host]
+			return !silent || p.at.Sub(since) < silentHostGrace
+		})
+		if anySilent || p.hasBackoffs {
+			for i, m := range fallback {
+				m.Barred = p.tasks[i].unsuitable
+			}
+			fewer := plan.Place(recovered, fallback)
+			if p.usesUnhealthy = cmp.Or(len(fewer)-len(blockers), countEndangered(recovered, fallback)-endangered) < 0; p.usesUnhealthy {
+				p.moves, blockers = fallback, fewer
+			}
+		}
 	}
-	fewer := plan.Place(recovered, fallback)
-	if cmp.Or(len(fewer)-len(blockers), countEndangered(recovered, fallback)-endangered) >= 0 {
-		return blockers
+	p.blockers = map[*plan.Transfer]plan.Blocker{}
+	for _, b := range blockers {
+		p.blockers[b.Transfer] = b
 	}
-	p.useUnhealthy(booked, fallback)
-	for i, b := range fewer {
-		fewer[i].Transfer = moves[slices.Index(fallback, b.Transfer)]
-	}
-	return fewer
 }
 
 // countEndangered counts the queued moves to hosts that keep failing.
@@ -99,38 +155,68 @@ func countEndangered(hosts plan.Fleet, moves []*plan.Transfer) (n int) {
 	return n
 }
 
-// useUnhealthy gives the tasks the destinations of their clones, and lifts the backoffs that stand in the way.
-func (p *placer) useUnhealthy(booked []*Task, clones []*plan.Transfer) {
-	p.usesUnhealthy = true
-	for i, task := range booked {
-		task.TakePlanOf(clones[i])
-		if task.Attempt != nil {
-			continue
+// ApplyPlacement gives the tasks what was planned for them, if the plan still holds.
+func (s *State) ApplyPlacement(p *Placement, now time.Time) {
+	s.placer.current = nil
+	s.placer.dueAt = now.Add(placementInterval + placementRestFactor*now.Sub(p.at))
+	if !p.holds() {
+		s.PlaceAgain()
+		for i, before := range p.tasks {
+			if p.moves[i].To != before.was.to { // so that the next plan does hold
+				before.task.awaitsPlacement = true
+				s.Touch(before.task.VM.Name)
+			}
 		}
-		if notBefore := p.health.Insist(pathOf(task)); notBefore.After(task.NotBefore) && task.To != task.Within {
-			task.NotBefore = notBefore
-			task.Held = true
+		return
+	}
+	s.placer.usesUnhealthy, s.placer.isFresh = p.usesUnhealthy, true
+	for i, before := range p.tasks {
+		task := before.task
+		if task.Held || task.To != p.moves[i].To || p.moves[i].Evicted {
+			s.Touch(task.VM.Name)
+		}
+		if task.awaitsPlacement = false; task.whereabouts() == before.was && !task.Over() {
+			s.takePlan(task, p.moves[i], p, now)
 		}
 	}
 }
 
-// alternative returns another host that would take the task's VM, without some other VM having to
-// go to its present destination in exchange. It returns nil if there is none.
-func (p *placer) alternative(task *Task, booked []*Task, t turn) *plan.Host {
-	i := slices.Index(booked, task)
-	if i < 0 {
-		return nil
-	}
-	moves := plan.Clone(Moves(booked))
-	moves[i].Stage = plan.Queued
-	moves[i].Sent = 0
-	moves[i].Barred = p.barred(task, t.now)
-	moves[i].Barred[task.To] = "the host is slow"
-	plan.Place(t.view.Fleet, moves)
-	for k, m := range moves {
-		if m.To == task.To && booked[k].To != task.To {
-			return nil
+// holds is false if the plan takes away room that a move has begun to use since. The plan's other
+// moves may count on that room.
+func (p *Placement) holds() bool {
+	for i, before := range p.tasks {
+		if before.task.Attempt != nil && before.task.To != p.moves[i].To {
+			return false
 		}
 	}
-	return t.view.Fleet[moves[i].To]
+	return !p.isOutdated
+}
+
+func (s *State) takePlan(task *Task, planned *plan.Transfer, p *Placement, now time.Time) {
+	if task.Attempt != nil {
+		task.Evicted = planned.Evicted
+		return
+	}
+	task.TakePlanOf(planned)
+	if to := p.view.Fleet[task.To]; to != nil {
+		task.toHealth = to.Health
+	}
+	if p.usesUnhealthy {
+		if notBefore := s.health.Insist(pathOf(task)); notBefore.After(task.NotBefore) && task.To != task.Within {
+			task.NotBefore = notBefore
+		}
+	}
+	if b, blocked := p.blockers[planned]; blocked {
+		task.MarkBlocked(b.Reason, now)
+		if b.Kind == plan.Policy && task.Profiled {
+			task.Profiled = false
+			task.NotBefore = now.Add(reprofileDelay) // the VM may be in a burst
+		}
+	}
+}
+
+// alternative returns another host that has room for the VM of a task that has an attempt, or nil.
+func (s *State) alternative(task *Task, t turn) *plan.Host {
+	s.renewBookings(t)
+	return s.bookings.Alternative(&task.Transfer, task.barred(s.health.Avoided(t.now)[task.From]))
 }

@@ -67,5 +67,7 @@ func (j *Job) excludeNewHosts(v *View) {
 		}
 	}
 	slices.Sort(excluded)
-	j.excluded = slices.Compact(excluded)
+	if excluded = slices.Compact(excluded); !slices.Equal(excluded, j.excluded) {
+		j.excluded, j.excludedAs = excluded, nil
+	}
 }

@@ -10,24 +10,23 @@ import (
 
 // This file decides what to do next for the jobs that are running.
 //
-// A job is a goal, not a script: "these VMs are off that rack". Each call of Reconcile
-// compares every goal with the ledger, and asks package plan what to do about the
-// difference. A failed move, a dead host, a job that overlaps another and a change of
-// leader are thus all the same case. Bookings are worked out anew each time, so none can leak.
+// A job is a goal, not a script: "these VMs are off that rack". A turn compares the goals of each
+// VM that has been touched with the ledger, and asks package plan what to do about the difference.
+// A failed move, a dead host, a job that overlaps another and a change of leader are thus all the
+// same case.
 //
 // A VM counts as moved when the ledger says that its move has settled. If the ledger
 // does not hear of it for long, a move takes the hosts' word, but a drain never does.
 
-// Reconcile is one turn of the runner's loop. The view must be of Scope. Reconcile
-// reports whether it placed tasks, in which case the caller should call PacePlacement.
-func (s *State) Reconcile(v *View, now time.Time) (placed bool) {
+// Reconcile is one turn of the runner's loop. It takes over the view, which must be of the
+// Interest that BeginTurn has returned, or show every host and all the jobs' VMs.
+func (s *State) Reconcile(changes *View, now time.Time) {
 	s.reviewMaintenances(now)
-	s.showHolds(v)
-	t := turn{v, now}
+	t := turn{vms: s.takeIn(changes, now), now: now}
+	t.view = s.view
 
 	// Learn what has happened.
-	s.reviewHealth(t)
-	s.NoteLeftPaused(v)
+	s.noteLeftPaused(t)
 	s.takeOverCopies(t)
 	s.reviewAttempts(t)
 	s.updateJobs(t)
@@ -36,49 +35,63 @@ func (s *State) Reconcile(v *View, now time.Time) (placed bool) {
 	s.reviewPreparations(t)
 
 	// Do what is left to do.
-	booked := s.Bookings(v).Tasks
-	s.fetchMissingProfiles(booked, t)
-	placed = s.placer.place(booked, t)
-	s.shareLinks(booked, t)
+	s.fetchMissingProfiles(t)
+	s.rebook(t)
+	s.placeIfDue(t)
+	s.shareLinks(t)
 	s.examineHosts(t)
-	s.recordHolds(v)
+	s.recordHolds(t.view)
 
-	s.running = slices.DeleteFunc(s.running, func(j *Job) bool { return s.endIfDone(j, booked, t) })
+	s.endJobs(t)
 	s.reviewMaintenances(now)
 	s.reviewSchedules(now)
-	return placed
+	s.placer.isFresh = false
 }
 
 // A turn is what all the steps of one call of Reconcile go by.
 type turn struct {
-	view *View
+	view *View    // the state's picture of the fleet
+	vms  []string // those to review, in order
 	now  time.Time
 }
 
 // updateJobs brings the jobs' deadlines up to date, and finds the VMs that drains have to move.
 func (s *State) updateJobs(t turn) {
 	for _, j := range s.running {
-		j.SampleIfDue(t.view.Fleet, t.now)
 		j.Deadline = j.Due.Sub(t.now)
 		j.UntilWindow = max(j.Opens.Sub(t.now), 0)
-		j.excludeNewHosts(t.view)
-		j.AddVMsToDrain(t.view)
-		if j.IsDrain() {
-			s.recordHomes(j, t.view)
-		}
 		if j.IsDrain() && !j.Surveyed {
 			s.out.add(Survey{j})
+		}
+		if !j.HasPlace() {
+			continue
+		}
+		for _, name := range t.vms {
+			if !j.Has(t.view.VMs[name].Host) {
+				continue
+			}
+			if added := j.addToDrain(t.view.VMs[name]); added {
+				s.tasks = nil
+			}
+			if task := j.ByVM[name]; j.IsDrain() && task != nil && !task.hasHome && !task.Over() {
+				task.hasHome = true
+				s.recordHome(j, name, t.view)
+			}
 		}
 	}
 }
 
 // fetchMissingProfiles asks for the profiles that tasks lack. Until it has one, a queued
 // task is held, and a move that is under way gets its whole path.
-func (s *State) fetchMissingProfiles(booked []*Task, t turn) {
+func (s *State) fetchMissingProfiles(t turn) {
 	lacking := map[string][]*Task{}
-	for _, task := range booked {
+	for _, name := range t.vms {
+		task := s.holder(name)
+		if task == nil {
+			continue
+		}
 		task.WholePath = task.NeedsWholePath || !task.Profiled && task.Attempt != nil
-		if task.Profiled || task.Over() || task.Stage == plan.Paused {
+		if task.Profiled || task.Over() || task.Stage == plan.Paused || !s.needsRoom(task, t.view) {
 			continue
 		}
 		if task.Profile().Memory == 0 {
@@ -93,30 +106,31 @@ func (s *State) fetchMissingProfiles(booked []*Task, t turn) {
 	}
 }
 
-// shareLinks starts moves and changes their shares of the links, as the schedule says.
-func (s *State) shareLinks(booked []*Task, t turn) {
-	byMove := ByMove(booked)
-	for _, grant := range plan.Schedule(t.view.Fleet, Moves(booked)) {
-		task := byMove[grant.Transfer]
-		if task.Attempt == nil {
-			// Another of the task's group may have started in this very loop.
-			if !s.mightPauseWithItsGroup(task) && !s.awaitsProbe(task, grant.Path, t) {
-				s.startAttempt(task, grant, t.now)
-				task.toHealth = t.view.Fleet[task.To].Health
-			}
-			continue
-		}
-		if task.Attempt.ChangeShare(task.Share.Rate, grant.Share.Rate, t.now) {
-			s.out.add(InstructSource{task.Attempt})
-		}
-		task.Share = grant.Share
+func (s *State) endJobs(t turn) {
+	left := slices.DeleteFunc(slices.Clone(s.running), func(j *Job) bool {
+		j.SampleIfDue(s.bookings, t.now)
+		return s.endIfDone(j, t)
+	})
+	if len(left) < len(s.running) {
+		s.setRunning(left)
 	}
 }
 
+// hasWorkLeft reports whether any task is not over. It looks first at the one that it found last time.
+func (j *Job) hasWorkLeft() bool {
+	for range j.Tasks {
+		if j.unfinished %= len(j.Tasks); !j.Tasks[j.unfinished].Over() {
+			return true
+		}
+		j.unfinished++
+	}
+	return false
+}
+
 // endIfDone ends the job if nothing is left to do for it, and reports whether it did.
-func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
+func (s *State) endIfDone(j *Job, t turn) bool {
 	j.Holdup = nil
-	if slices.ContainsFunc(j.Tasks, func(task *Task) bool { return !task.Over() }) {
+	if j.hasWorkLeft() {
 		return false
 	}
 	if j.IsDrain() {
@@ -131,7 +145,7 @@ func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 	case j.IsReturn() && t.now.Before(j.Cutoff()) && slices.ContainsFunc(j.hosts, t.view.isBeingEdited):
 		return false // whoever hears the outcome must find the hosts open
 	case j.IsDrain():
-		j.Holdup = j.FindHoldup(booked, t.view)
+		j.Holdup = s.findHoldup(j, t.view)
 	}
 	if j.Holdup == nil && !j.Ahead {
 		j.Holdup = s.reassignStoppedVMs(j, t.view)
@@ -142,13 +156,18 @@ func (s *State) endIfDone(j *Job, booked []*Task, t turn) bool {
 		}
 		outcome = JobPartial
 	}
+	if !j.isShown { // an outcome rests only on what one instant shows of all the job's VMs and hosts
+		j.wantsShowing = true
+		s.out.add(TurnAgain{})
+		return false
+	}
 	if j.Scheduled() && outcome != JobCancelled && outcome != JobTakenOver {
 		j.Holdup = j.whyMissed()
 	}
 	if j.HasPlace() {
 		s.lastEnd = t.now
 	}
-	j.Sample(t.view.Fleet, t.now)
+	j.Sample(s.bookings, t.now)
 	j.End(outcome, t.now)
 	s.noteEnd(j)
 	s.out.add(JobEnded{j})

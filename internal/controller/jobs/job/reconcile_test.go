@@ -118,7 +118,7 @@ func (s *story) turn(after time.Duration) string {
 	return strings.Join(slices.Compact(did), ", ")
 }
 
-// reconcileWithProbes answers each probe at once, and returns the other actions.
+// reconcileWithProbes answers each probe and makes each placement at once, and returns the other actions.
 func (s *State) reconcileWithProbes(view func() *View, now time.Time, measure func(health.Probe) fleet.Rate) (actions []Action) {
 	for probed := true; probed; {
 		probed = false
@@ -126,6 +126,10 @@ func (s *State) reconcileWithProbes(view func() *View, now time.Time, measure fu
 		for _, action := range s.TakeActions() {
 			if p, ok := action.(ProbePath); ok {
 				s.RecordProbe(p.Probe, measure(p.Probe), now)
+				probed = true
+			} else if p, ok := action.(*Placement); ok {
+				p.Plan()
+				s.ApplyPlacement(p, now)
 				probed = true
 			} else {
 				actions = append(actions, action)
@@ -264,7 +268,7 @@ func TestStories(t *testing.T) {
 		{"but not two", drain(), []step{starts, {change: runsFast}, {change: crashes("r1h0", 2), want: "cancel"}, {change: aborts, want: "start to r2h0"}}},
 		{"a move that is slow to start is tried elsewhere, but only once", drain(), []step{
 			starts, {change: stages(4 * time.Second)}, {change: stages(2 * time.Second), want: "cancel"}, {change: aborts, want: "start to r2h0"},
-			{change: func(s *story) { s.health = health.NewTracker(); s.placer.health = s.health }}, {change: stages(20 * time.Second)},
+			{change: func(s *story) { s.health = health.NewTracker() }}, {change: stages(20 * time.Second)},
 		}},
 		{"late answers cancel no move", drain(), []step{starts, {change: func(s *story) {
 			for range 5 {

@@ -66,7 +66,7 @@ func (s *State) futureMoves(schedules []*Job, draft *Job, booked []*Task, v *Vie
 			future.AddVMsToDrain(v)
 		}
 		for _, t := range future.Tasks {
-			if counted[t.VM.Name] || !needsRoom(t, v) {
+			if counted[t.VM.Name] || !s.needsRoom(t, v) {
 				continue
 			}
 			counted[t.VM.Name] = true

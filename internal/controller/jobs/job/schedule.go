@@ -163,7 +163,7 @@ func (s *State) Replan(j, draft *Job, now time.Time) bool {
 		t.MarkChanged()
 	}
 
-	s.running = slices.DeleteFunc(slices.Clone(s.running), func(other *Job) bool { return other == j })
+	s.setRunning(slices.DeleteFunc(slices.Clone(s.running), func(other *Job) bool { return other == j }))
 	s.waiting = slices.DeleteFunc(s.waiting, func(other *Job) bool { return other == j })
 	j.Become(draft)
 	s.Accept(j, now)

@@ -16,11 +16,15 @@ type ProbePath struct{ health.Probe }
 
 func (ProbePath) action() {}
 
-// reviewHealth shows the hosts' health and rates in the turn's view.
-func (s *State) reviewHealth(t turn) {
-	s.health.PardonSharedFailures(t.now)
-	s.health.ShowHealth(t.view.Fleet, t.now)
-	s.health.ShowRates(t.view.Fleet, t.now)
+// reviewHealth shows the hosts' health in the picture.
+func (s *State) reviewHealth(now time.Time) {
+	s.health.PardonSharedFailures(now)
+	changed := s.healthVersion != s.health.Version()
+	if s.healthVersion = s.health.Version(); changed || s.routine {
+		for _, host := range s.health.ShowHealth(s.view.Fleet, now) {
+			s.touchArrivals(host)
+		}
+	}
 }
 
 // examineHosts asks for the polls and probes that hosts in question are due for.
@@ -43,11 +47,15 @@ func (s *State) awaitsProbe(task *Task, path fleet.Rate, t turn) bool {
 	if probe != nil {
 		s.out.add(ProbePath{*probe})
 	}
+	if !mayBegin {
+		s.Touch(task.VM.Name) // it is held once the probe has taken long
+	}
 	return !mayBegin
 }
 
 // RecordProbe takes in the answer to ProbePath. The rate is zero if there was none.
 func (s *State) RecordProbe(p health.Probe, rate fleet.Rate, now time.Time) {
+	s.touchArrivals(p.Subject)
 	wasSlow := s.health.IsSlow(p.Subject)
 	if s.health.NoteProbe(p, rate, now); !wasSlow && s.health.IsSlow(p.Subject) {
 		s.out.add(WarnOfSlowHost{p.Subject, fleet.Rate(s.health.Describe(p.Subject, now).MeasuredRate)})
@@ -76,7 +84,7 @@ func (s *State) leaveIfSick(task *Task, t turn) {
 	if !nothingToLose && !earlyAndSlow && (to.Health != plan.Failing || !hasTime) {
 		return
 	}
-	if other := s.placer.alternative(task, s.Bookings(t.view).Tasks, t); other != nil && other.Health < to.Health {
+	if other := s.alternative(task, t); other != nil && other.Health < to.Health {
 		s.restart(task, fmt.Sprintf("%s %s, so another destination is tried", task.To, s.health.Reason(task.To, t.now)))
 	}
 }
@@ -101,7 +109,7 @@ func (s *State) restartElsewhere(task *Task, t turn) {
 	if s.health.BlameSource(pathOf(task), t.now) {
 		return
 	}
-	if other := s.placer.alternative(task, s.Bookings(t.view).Tasks, t); !s.isWorthTrying(other, task, t.now) {
+	if other := s.alternative(task, t); !s.isWorthTrying(other, task, t.now) {
 		s.health.NoteNoAlternative(pathOf(task), t.now)
 		task.Attempt.RestartCrawl(t.now)
 		return
@@ -110,8 +118,8 @@ func (s *State) restartElsewhere(task *Task, t turn) {
 	reason := fmt.Sprintf("%s and %s had not set the move up after %v; either may be overloaded, or waiting for the store",
 		task.From, task.To, t.now.Sub(task.Attempt.Started).Round(time.Second))
 	if task.Stage != plan.Staging {
-		for _, other := range fleet.InOrder(s.moving) {
-			if a := other.Attempt; a.Crawling() && a.To == task.To {
+		for _, other := range s.arrivals([]string{task.To}) {
+			if a := other.Attempt; a != nil && a.Crawling() {
 				intake += a.CrawlRate(t.now)
 			}
 		}

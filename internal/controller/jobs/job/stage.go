@@ -180,18 +180,7 @@ func (s *State) Maintenances(now time.Time) (list []*ferryv1.Maintenance) {
 	return list
 }
 
-// recordHomes gives a home to each VM that a drain is about to take away.
-func (s *State) recordHomes(j *Job, v *View) {
-	for _, t := range j.Tasks {
-		here := v.VMs[t.VM.Name].Host
-		if t.hasHome || t.Over() || !j.Has(here) {
-			continue
-		}
-		t.hasHome = true
-		s.recordHome(j, t.VM.Name, v)
-	}
-}
-
+// recordHome gives a home to a VM that a drain is about to take away.
 func (s *State) recordHome(j *Job, vm string, v *View) {
 	here := v.VMs[vm].Host
 	if i := slices.IndexFunc(j.maintenances, func(m *maintenance.Maintenance) bool { return m.Has(here) }); i >= 0 {

@@ -1,14 +1,13 @@
 package job
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
-	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
@@ -20,23 +19,44 @@ type State struct {
 
 	guessesTime bool // see GuessTime
 
-	book    *maintenance.Book
-	lastEnd time.Time        // of any drain: a check that began before it may be out of date
-	moving  map[string]*Task // by VM: the tasks that have an attempt
+	book         *maintenance.Book
+	holdsChanged bool      // since the last turn began, so that any host may have to be shown otherwise
+	lastEnd      time.Time // of any drain: a check that began before it may be out of date
 
-	leftPaused map[string]string // by group: see NoteLeftPaused
+	// These are by VM, and have the tasks that have an attempt.
+	moving       map[string]*Task
+	destinations map[string]string
+	unprepared   map[string]int // how many callers of Unprepare are not done yet
 
-	unprepared map[string]int // by VM: how many callers of Unprepare are not done yet
+	spreading  map[string]map[string]bool // by spread group: those of its VMs that are moving
+	pausedVMs  map[string]string          // the group of each: see noteLeftPaused
+	leftPaused map[string]string          // one of those, by group
 
-	health    *health.Tracker
-	placer    placer
-	out       outbox
-	newMoveID func() string
+	// See changes.go.
+	view                     *View
+	tasks                    map[string][]*Task // nil until taskIndex is next called
+	touched                  map[string]bool
+	unsweptHosts, unsweptVMs []string
+	routine                  bool // the present turn is
+
+	// See bookings.go.
+	bookings   *plan.Book
+	bookedAt   time.Time
+	mustRebook bool
+
+	health        *health.Tracker
+	healthVersion int // at the last turn
+	placer        placer
+	out           outbox
+	newMoveID     func() string
 }
 
 // NewState returns a state without jobs. newMoveID must never repeat itself.
 func NewState(book *maintenance.Book, hosts *health.Tracker, newMoveID func() string) *State {
-	return &State{book: book, moving: map[string]*Task{}, unprepared: map[string]int{}, health: hosts, placer: placer{health: hosts}, newMoveID: newMoveID}
+	return &State{
+		book: book, health: hosts, newMoveID: newMoveID, view: NewView(), touched: map[string]bool{}, bookings: plan.NewBook(nil, nil), mustRebook: true,
+		moving: map[string]*Task{}, destinations: map[string]string{}, unprepared: map[string]int{}, spreading: map[string]map[string]bool{}, pausedVMs: map[string]string{},
+	}
 }
 
 // Accept adds a job that has been admitted, and puts it in charge of its maintenances. Nothing
@@ -98,7 +118,10 @@ func (s *State) Start(j *Job, now time.Time) {
 		s.PlaceAgain() // the job may need the room that a preparation holds
 	}
 	s.waiting = slices.DeleteFunc(s.waiting, func(other *Job) bool { return other == j })
-	s.running = append(s.running, j)
+	s.setRunning(append(s.running, j))
+	if s.placer.current != nil {
+		s.placer.current.isOutdated = true
+	}
 	if !s.health.AllHealthy() {
 		s.PlaceAgain() // a host may have fallen sick since the job was planned
 	}
@@ -111,7 +134,11 @@ func (s *State) Live() []*Job { return slices.Concat(s.running, s.waiting) }
 func (s *State) IsBusy() bool { return len(s.running) > 0 }
 
 // TakeChanged returns the maintenances that the ledger has yet to be given.
-func (s *State) TakeChanged() []*ferryv1.Maintenance { return s.book.TakeChanged() }
+func (s *State) TakeChanged() []*ferryv1.Maintenance {
+	changed := s.book.TakeChanged()
+	s.holdsChanged = s.holdsChanged || len(changed) > 0
+	return changed
+}
 
 // PruneMaintenances forgets the oldest of those that have ended, and names them.
 func (s *State) PruneMaintenances() []string { return s.book.Prune() }
@@ -130,79 +157,27 @@ func (s *State) TakeActions() []Action {
 	return actions
 }
 
-// Scope is the part of the fleet that the running jobs and moves concern.
-func (s *State) Scope() Scope {
-	scope := Scope{VMs: slices.Sorted(maps.Keys(s.moving)), Destinations: map[string]string{}}
-	for vm, t := range s.moving { // any order
-		scope.Destinations[vm] = t.Attempt.To
+// Scope is the VMs that a view must show, for the bookings to agree with its hosts: those that may
+// have moved since the last turn, and those that no turn has seen.
+func (s *State) Scope() (scope Scope) {
+	for name, t := range s.moving { // any order: a scope is a set
+		if !t.Parent.Ahead {
+			scope.VMs = append(scope.VMs, name)
+		}
 	}
 	for _, j := range s.running {
-		scope.Include(j)
-	}
-	for _, m := range s.book.Live() {
-		if m.Held() {
-			scope.Places = append(scope.Places, m.Place)
+		if j.course == (course{}) {
+			scope.Include(j)
 		}
 	}
 	return scope
-}
-
-// Bookings works out what the running jobs have claimed.
-func (s *State) Bookings(v *View) Bookings {
-	b := Bookings{Next: s.nextTasks(), Moving: s.moving}
-	for _, j := range s.running {
-		for _, t := range j.Tasks {
-			startsNext := b.Next[t.VM.Name] == t && s.moving[t.VM.Name] == nil
-			if (startsNext || t.Attempt != nil) && needsRoom(t, v) {
-				b.Tasks = append(b.Tasks, t)
-			}
-		}
-	}
-	for _, t := range fleet.InOrder(s.moving) {
-		if !slices.Contains(s.running, t.Parent) && needsRoom(t, v) {
-			b.Tasks = append(b.Tasks, t)
-		}
-	}
-	return b
-}
-
-// needsRoom reports whether memory has to be set aside for the task's VM at a destination.
-func needsRoom(t *Task, v *View) bool {
-	vm, exists := v.VMs[t.VM.Name]
-	if !exists || vm.State == ferryv1.Lost || vm.Stopped || t.Attempt != nil && t.Attempt.Orphaned() {
-		return false
-	}
-	// Once its move has settled, a VM counts at its destination by itself.
-	atSource := vm.Host == t.From
-	hostsKnown := v.Fleet[t.From] != nil && (t.To == "" || v.Fleet[t.To] != nil)
-	return atSource && hostsKnown
-}
-
-// nextTasks picks, for each VM, the one task that may move it next.
-func (s *State) nextTasks() map[string]*Task {
-	next := map[string]*Task{}
-	for _, j := range s.running {
-		for _, t := range j.Tasks {
-			if ahead := next[t.VM.Name]; !t.Over() && (ahead == nil || j.Overtakes(ahead.Parent)) {
-				next[t.VM.Name] = t
-			}
-		}
-	}
-	return next
 }
 
 // SetProfile takes in the answer to FetchProfiles.
 func (s *State) SetProfile(t *Task, p precopy.Profile) {
 	t.SetProfile(p)
 	t.Profiled = true
+	s.Touch(t.VM.Name)
+	s.mustRebook = true // which forecasts many moves at once
 	s.PlaceAgain()
-}
-
-// PlaceAgain makes the next turn check every queued task's destination.
-func (s *State) PlaceAgain() { s.placer.dueAt = time.Time{} }
-
-// PacePlacement puts off the next routine placement, by more the longer this turn took.
-// Searching a full fleet can be slow, and must leave the loop time to share the links.
-func (s *State) PacePlacement(took time.Duration) {
-	s.placer.dueAt = s.placer.dueAt.Add(placementRestFactor * took)
 }

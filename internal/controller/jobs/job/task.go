@@ -42,10 +42,12 @@ type Task struct {
 	lastObstacle string // why the latest attempt that met an incompatible host failed
 	wastedCopies int    // how many such attempts had sent memory
 
-	toHealth plan.Health // the worst at which its attempt's destination has been accepted
+	awaitsPlacement bool // a placement has wanted to give it another destination
+
+	toHealth plan.Health // the worst at which its destination has been accepted
 	restarts int         // attempts that were cancelled for the sake of a better destination
 
-	hasHome  bool // see State.recordHomes
+	hasHome  bool // see State.recordHome
 	hadMoved bool // its VM, by the record that an earlier leader left
 	forecast *ferryv1.Forecast
 	attempts []*ferryv1.Attempt // those that have ended
@@ -72,14 +74,25 @@ func (j *Job) specOf(vm fleet.Spec) fleet.Spec {
 	return vm
 }
 
-// unsuitable returns the hosts that the task's VM can never go to, and why.
+// unsuitable returns the hosts that the task's VM can never go to, and why. The map never changes.
 func (t *Task) unsuitable() map[string]string {
-	hosts := map[string]string{}
-	maps.Copy(hosts, t.Incompatible)
-	for _, name := range t.Parent.excluded {
-		hosts[name] = plan.Excluded
+	if t.refusals() == 0 {
+		return t.Parent.exclusions()
 	}
+	hosts := maps.Clone(t.Incompatible)
+	maps.Copy(hosts, t.Parent.exclusions())
 	return hosts
+}
+
+// exclusions has the reason plan.Excluded for each host that the job excludes. The map never changes.
+func (j *Job) exclusions() map[string]string {
+	if j.excludedAs == nil && len(j.excluded) > 0 {
+		j.excludedAs = map[string]string{}
+		for _, name := range j.excluded {
+			j.excludedAs[name] = plan.Excluded
+		}
+	}
+	return j.excludedAs
 }
 
 // mayCarryOn reports whether a move that something else began would do for the task. It would
@@ -215,25 +228,6 @@ func Moves(tasks []*Task) []*plan.Transfer {
 		moves[i] = &t.Transfer
 	}
 	return moves
-}
-
-// ByMove leads back from the result of Moves to the tasks.
-func ByMove(tasks []*Task) map[*plan.Transfer]*Task {
-	byMove := make(map[*plan.Transfer]*Task, len(tasks))
-	for _, t := range tasks {
-		byMove[&t.Transfer] = t
-	}
-	return byMove
-}
-
-// CloneWithoutBackoffs copies the tasks' moves. Each copy is barred only from the
-// hosts that cannot run its VM, and not from paths that have lately failed.
-func CloneWithoutBackoffs(tasks []*Task) []*plan.Transfer {
-	clones := plan.Clone(Moves(tasks))
-	for i, t := range tasks {
-		clones[i].Barred = t.unsuitable()
-	}
-	return clones
 }
 
 // Destinations has, by VM, the host to which the job means to move it.

@@ -23,6 +23,7 @@ const shortWindow plan.Kind = "window"
 type Trial struct {
 	plan.Verdict // set by Plan
 
+	state *State
 	draft *Job
 	view  *View
 	at    time.Time
@@ -50,8 +51,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 	s.showDraft(v, a.draft)
 	s.health.ShowHealth(v.Fleet, now)
 	a.draft.excludeNewHosts(v)
-	running := s.Bookings(v)
-	t := &Trial{draft: a.draft, view: v, at: now, unmovable: s.conflicts(a.draft, v)}
+	t := &Trial{state: s, draft: a.draft, view: v, at: now, unmovable: s.conflicts(a.draft, v)}
 	a.draft.Deadline = a.draft.AnswerBy().Sub(now)
 	a.draft.Spent = a.draft.waited + max(now.Sub(a.draft.Opens), 0)
 	a.draft.UntilWindow = max(a.draft.Opens.Sub(now), 0)
@@ -81,23 +81,24 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 			task.SetState(TaskSkipped, a.draft.planForStopped(vm, v))
 		case vm.PoweredOff && a.draft.HasPlace():
 			task.SetState(TaskSkipped, vm.poweredOffReason())
-		case here != nil && !task.SatisfiedBy(here.Host) && !waitsItsTurn(task, v, running):
+		case here != nil && !task.SatisfiedBy(here.Host) && !s.waitsItsTurn(task, v):
 			task.From = here.Name
 			task.SetState(TaskQueued, s.whyGroupWaits(task))
 			t.checkProven(task, vm)
 			t.wanted = append(t.wanted, &task.Transfer)
 			takenOver[task.VM.Name] = true
-			if earlier := running.Moving[task.VM.Name]; task.CanTakeOver(earlier, v) {
+			if earlier := s.moving[task.VM.Name]; task.CanTakeOver(earlier, v) {
 				task.Transfer.TakeOver(&earlier.Transfer)
 			}
 		}
 	}
-	t.booked = slices.DeleteFunc(slices.Clone(running.Tasks), func(other *Task) bool {
+	t.booked = slices.DeleteFunc(s.booked(v), func(other *Task) bool {
 		freesRoomInTime := a.draft.Scheduled() && other.Parent.Cancellation() != nil
 		return takenOver[other.VM.Name] || freesRoomInTime
 	})
-	t.clones = CloneWithoutBackoffs(t.booked)
+	t.clones = plan.Clone(Moves(t.booked))
 	for i, other := range t.booked {
+		t.clones[i].Barred = other.unsuitable() // and not the paths that have lately failed
 		if a.draft.Scheduled() && other.Parent.Scheduled() && other.Parent.overlaps(a.draft) {
 			t.clones[i].Job.Ahead = false // by then, that job too will need its room
 		}
@@ -152,9 +153,9 @@ func findUnmovable(t *Task, vmState string) (b plan.Blocker, found bool) {
 
 // waitsItsTurn reports whether another job will move the task's VM first, so that the
 // task cannot be planned yet.
-func waitsItsTurn(t *Task, v *View, running Bookings) bool {
-	ahead := running.Next[t.VM.Name]
-	moving := running.Moving[t.VM.Name]
+func (s *State) waitsItsTurn(t *Task, v *View) bool {
+	ahead := s.next(t.VM.Name)
+	moving := s.moving[t.VM.Name]
 	queuedBehind := ahead != nil && !t.Parent.Overtakes(ahead.Parent)
 	leftToFinish := moving != nil && !moving.Parent.Ahead && (moving.Stage == plan.Paused || t.Parent.IsDrain() && moving.Sent > 0)
 	if !queuedBehind && !leftToFinish {
@@ -387,6 +388,10 @@ func (t *Trial) ReplanRunningJobs() {
 		return // the trial was of a later time
 	}
 	for i, task := range t.booked {
+		if task.To != t.clones[i].To {
+			t.state.Touch(task.VM.Name)
+		}
 		task.TakePlanOf(t.clones[i])
 	}
+	t.state.mustRebook = true
 }

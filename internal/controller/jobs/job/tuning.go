@@ -64,12 +64,24 @@ const (
 	lostVMTimeout = 2 * time.Second
 )
 
+// How much a turn does that no change has asked for (journal/work-follows-changes.md).
+const (
+	// A routine turn sweeps so many hosts and VMs, which takes about 3 ms. Each VM of ten racks is
+	// then reviewed every 1.2 s.
+	hostsPerSweep = 256
+	vmsPerSweep   = 1000
+
+	// The book lasts bookLifetimePerEntry for each host and VM, which is over 20 times as long as it takes to make.
+	bookLifetimePerEntry = 40 * time.Microsecond
+)
+
 // How destinations are chosen.
 const (
 	// Destinations are checked every placementInterval, plus placementRestFactor times as
-	// long as the last check took. Admitting a full rack takes 0.5 s (journal/schedule.md).
+	// long as the last check took. No move starts in the first placementPatience of an urgent check.
 	placementInterval   = 500 * time.Millisecond
 	placementRestFactor = 10
+	placementPatience   = 100 * time.Millisecond
 
 	// reprofileDelay is how long a VM that has become too hot to move is left to calm down.
 	reprofileDelay = 500 * time.Millisecond

@@ -28,6 +28,11 @@ func (s *Scope) Include(j *Job) {
 // A View is what the controller knows about the fleet at one instant. It has every
 // host that can run VMs, the VMs of a Scope, and every VM that is moving.
 type View struct {
+	// Partial means that the view has only what has changed, or was asked for: see Interest. The
+	// hosts and VMs that it would have shown, and that do not exist, are Gone.
+	Partial            bool
+	GoneHosts, GoneVMs []string
+
 	Fleet        plan.Fleet // with the link rates that are configured
 	VMs          map[string]VM
 	Destinations map[string]attempt.Destination // by VM
@@ -48,7 +53,22 @@ type View struct {
 	sealed map[string]fleet.Hold // what makes the store refuse moves to the host
 	edits  map[string]HostEdit   // that the ledger has yet to get
 
-	racks map[string][]*plan.Host // see joinsItsGroup
+	racks map[string][]string // the hosts of each, or nil: see joinsItsGroup
+}
+
+// NewView returns a view that shows nothing.
+func NewView() *View {
+	return &View{
+		Fleet: plan.Fleet{}, VMs: map[string]VM{}, Destinations: map[string]attempt.Destination{}, SilentSince: map[string]time.Time{},
+		Unsure: map[string]*ferryv1.Blocker{}, Unmanaged: map[string][]*ferryv1.Blocker{}, Forgotten: map[string]bool{}, LostHolds: map[string][]fleet.Hold{},
+		sealed: map[string]fleet.Hold{}, edits: map[string]HostEdit{},
+	}
+}
+
+// copyHosts returns a view of the hosts alone, which later turns do not change.
+func (v *View) copyHosts() *View {
+	hosts, _ := v.assume(func(*plan.Host) bool { return true }, func(*plan.Host) {})
+	return &View{Fleet: hosts, SilentSince: maps.Clone(v.SilentSince)}
 }
 
 // A VM is a record in the ledger, and what the hosts say about it.
@@ -105,15 +125,4 @@ func (v *View) assume(matches func(*plan.Host) bool, edit func(*plan.Host)) (ass
 		}
 	}
 	return assumed, differs
-}
-
-// Bookings is what the running jobs have claimed.
-type Bookings struct {
-	// Tasks hold memory at a destination, or want to. The oldest job's come first,
-	// and there is at most one for each VM.
-	Tasks []*Task
-	// Next has, for each VM, the one task that may move it next.
-	Next map[string]*Task
-	// Moving has, for each VM, the task whose attempt is under way.
-	Moving map[string]*Task
 }

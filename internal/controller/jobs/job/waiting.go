@@ -12,28 +12,31 @@ import (
 // reviewWaitingTasks looks at each task that has no attempt. The task may be done, have to
 // be given up, or be ready for an attempt.
 func (s *State) reviewWaitingTasks(t turn) {
-	next := s.nextTasks()
-	for _, j := range s.running {
-		if j.Ahead && len(j.maintenances) == 0 && j.Preparation.Ending != "" {
-			continue // it has lost its hosts, so every VM would seem to have left them; windUp ends its tasks
+	for _, name := range t.vms {
+		for _, task := range s.taskIndex()[name] {
+			s.reviewWaiting(task, t)
+			s.stopIfCancelled(task)
 		}
-		for _, task := range j.Tasks {
-			if task.Over() || task.Attempt != nil {
-				continue
-			}
-			task.Held = true // until prepare finds that it can start
-			if name := task.VM.Name; next[name] == task && s.moving[name] == nil {
-				task.SetBehind(nil)
-				s.compareWithLedger(task, t)
-			} else {
-				task.SetBehind(cmp.Or(s.moving[name], next[name]))
-				task.To = "" // another task moves the VM first, and nobody knows where to
-				task.ClearBlocked()
-			}
-			s.failIfTooLate(task, t.now)
-		}
-		s.stopIfCancelled(j)
 	}
+}
+
+func (s *State) reviewWaiting(task *Task, t turn) {
+	if task.Over() || task.Attempt != nil {
+		return
+	}
+	task.Held = true // until prepare finds that it can start
+	if j := task.Parent; j.Ahead && len(j.maintenances) == 0 && j.Preparation.Ending != "" {
+		return // the job has lost its hosts, so every VM would seem to have left them; windUp ends its tasks
+	}
+	if holder := s.holder(task.VM.Name); holder == task {
+		task.SetBehind(nil)
+		s.compareWithLedger(task, t)
+	} else {
+		task.SetBehind(holder)
+		task.To = "" // another task moves the VM first, and nobody knows where to
+		task.ClearBlocked()
+	}
+	s.failIfTooLate(task, t.now)
 }
 
 // compareWithLedger decides what is left to do for a task whose turn has come.
@@ -93,10 +96,14 @@ func (s *State) endWithoutMove(task *Task, vm VM, t turn) {
 // prepare brings a task up to date with its VM, and lets it start if it can.
 func (s *State) prepare(task *Task, vm VM, t turn) {
 	destinationGone := task.To != "" && t.view.Fleet[task.To] == nil
-	newlyUnplaced := task.To == "" && !task.Blocked()
+	newlyUnplaced := task.To == "" && !task.Blocked() && s.placer.current == nil
 	if task.From != vm.Host || destinationGone || newlyUnplaced {
 		task.From = vm.Host
 		task.To = ""
+		s.PlaceAgain()
+	}
+	misplaced := task.awaitsPlacement || s.hasBadDestination(task, t)
+	if misplaced && s.placer.current == nil { // one that is being made touches the task when it is applied
 		s.PlaceAgain()
 	}
 	before := task.VM.Policy
@@ -125,7 +132,7 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 		s.failIfStuck(task, TaskAborted, reason, t)
 		return
 	}
-	task.Held = !task.Profiled || task.Parent.windowInDoubt || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) ||
+	task.Held = misplaced || task.To == "" || !task.Profiled || task.Parent.windowInDoubt || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) ||
 		s.mightPauseWithItsGroup(task) || task.To != task.Within && s.health.IsInQuestion(task.To, t.now)
 	switch {
 	case !task.Blocked():
@@ -143,11 +150,11 @@ func (s *State) mightPauseWithItsGroup(task *Task) bool {
 	if task.VM.Group == "" || task.Parent.Ahead {
 		return false
 	}
-	for _, other := range s.moving { // any order
-		a, b := task.VM, other.VM
-		keptApart := a.Group == b.Group && a.Name != b.Name && (a.MustSpread() || b.MustSpread())
+	for name := range s.spreading[task.VM.Group] { // any order
+		other := s.moving[name]
+		a, b := &task.VM, &other.VM
 		isDead := other.Attempt.Orphaned() && (other.Attempt.Discarded() || other.State == TaskLost) // its record may stay open for days
-		if keptApart && !other.Parent.Ahead && !isDead && (a.Hypervisor.Abilities().PausesUnasked() || b.Hypervisor.Abilities().PausesUnasked()) {
+		if a.Name != b.Name && !other.Parent.Ahead && !isDead && (a.Hypervisor.Abilities().PausesUnasked() || b.Hypervisor.Abilities().PausesUnasked()) {
 			return true
 		}
 	}
@@ -197,19 +204,17 @@ func (s *State) failIfTooLate(task *Task, now time.Time) {
 	s.out.finish(task, TaskAborted, cmp.Or(task.Reason, reason))
 }
 
-// stopIfCancelled ends the tasks of a cancelled job. A task that has an attempt ends with
+// stopIfCancelled ends a task whose job is cancelled. A task that has an attempt ends with
 // that attempt, or when that is overdue, since the VM may be past the point of no return.
-func (s *State) stopIfCancelled(j *Job) {
-	cancellation := j.Cancellation()
-	if cancellation == nil || j.Ahead {
+func (s *State) stopIfCancelled(task *Task) {
+	cancellation := task.Parent.Cancellation()
+	if cancellation == nil || task.Parent.Ahead {
 		return
 	}
 	reason := ferryv1.Cancelled + " by " + cancellation.User
-	for _, task := range j.Tasks {
-		if task.Attempt != nil {
-			s.out.cancel(task.Attempt, reason)
-		} else if !task.Over() {
-			task.SetState(TaskAborted, reason)
-		}
+	if task.Attempt != nil {
+		s.out.cancel(task.Attempt, reason)
+	} else if !task.Over() {
+		task.SetState(TaskAborted, reason)
 	}
 }

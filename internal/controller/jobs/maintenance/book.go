@@ -65,6 +65,11 @@ func (b *Book) TakeChanged() (records []*ferryv1.Maintenance) {
 	return records
 }
 
+// HasChanged reports whether TakeChanged would return anything.
+func (b *Book) HasChanged() bool {
+	return slices.ContainsFunc(b.all, func(m *Maintenance) bool { return m.changed })
+}
+
 // Prune forgets the oldest of the ended maintenances, and names them.
 func (b *Book) Prune() (names []string) {
 	excess := len(b.all) - len(b.Live()) - kept

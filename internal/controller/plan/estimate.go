@@ -1,0 +1,136 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file estimates many racks at once. A simulation costs as much as its moves times those that
+// are under way at a time, so lanes are simulated apart, each on a core of its own. What they share
+// then delays their ends.
+
+// Simulate plays the schedule, and says how long from now each move will end. One that copies ahead
+// ends when it is prepared. One that never can, such as one of a paused job, ends at fleet.Forever.
+func Simulate(f Fleet, moves []*Transfer) []time.Duration { return simulate(f, moves, nil).ends }
+
+// An outlook is what will become of some moves.
+type outlook struct {
+	ends []time.Duration // of each
+	wire fleet.Bytes     // that they will send
+}
+
+// A part is flows that are simulated together.
+type part struct {
+	flows []*flow
+	wire  fleet.Bytes
+}
+
+// simulate is Simulate. If only one job matters, it is content with a rough end for the moves of
+// any part that another job has to itself.
+func simulate(hosts Fleet, moves []*Transfer, matters *Job) (o outlook) {
+	first := slices.IndexFunc(moves, func(m *Transfer) bool { return m.Job == matters })
+	moves = Clone(moves)
+	for _, m := range moves {
+		m.Held, m.OutOfTouch = false, false
+	}
+	b := NewBook(hosts, moves)
+	ends := make([]time.Duration, len(b.flows)) // by their order
+	parts := b.parts()
+	inParallel(parts, 1, func(p *part) {
+		job := p.flows[0].Job
+		if first < 0 || job == moves[first].Job || slices.ContainsFunc(p.flows, func(f *flow) bool { return f.Job != job }) {
+			p.play(b.fork(), ends)
+		} else {
+			p.guess(ends)
+		}
+	})
+	if len(parts) > len(b.lanes) {
+		b.queueForLinks(ends)
+	}
+	if len(parts) > 1 {
+		b.queueForTurns(ends)
+	}
+	for _, p := range parts {
+		o.wire += p.wire
+	}
+	for _, m := range moves {
+		end := fleet.Forever
+		if f := b.byMove[m]; f != nil {
+			end = ends[f.order]
+		}
+		o.ends = append(o.ends, end)
+	}
+	return o
+}
+
+// parts returns each lane as one part, or as one for each rack if the lane is large. Moves that wait
+// for each other's room always stay together.
+func (b *Book) parts() (parts []*part) {
+	for _, l := range b.lanes {
+		groups := [][]*flow{l.flows}
+		if len(l.flows) > maxSimulatedTogether && !slices.ContainsFunc(l.flows, func(f *flow) bool { return f.wave > 0 }) {
+			groups = groupBy(l.flows, sourceRack)
+		}
+		for _, flows := range groups {
+			parts = append(parts, &part{flows: flows})
+		}
+	}
+	return parts
+}
+
+// play simulates the part on a network of its own.
+func (p *part) play(n *network, ends []time.Duration) {
+	var moves []*Transfer
+	for _, f := range p.flows {
+		moves = append(moves, f.Transfer)
+	}
+	sim := newSimulation(n.book(moves))
+	for sim.step() {
+	}
+	for _, f := range p.flows {
+		ends[f.order] = cmp.Or(sim.ends[f.Transfer], fleet.Forever)
+	}
+	p.wire = sim.wire
+}
+
+// guess has the part's moves end at even intervals, until their sources' links have carried them all.
+func (p *part) guess(ends []time.Duration) {
+	for i, f := range p.flows {
+		seconds := max(f.path[sourceLink].busyFor(0), f.path[sourceUplink].busyFor(0))
+		ends[f.order] = scale(time.Second, min(seconds*float64(i+1)/float64(len(p.flows)), fleet.Forever.Seconds()))
+		if f.Job.Paused {
+			ends[f.order] = fleet.Forever
+		}
+	}
+}
+
+// queueForLinks delays each move until its contended links can have carried it, and all that come before it.
+func (b *Book) queueForLinks(ends []time.Duration) {
+	flows := filter(b.flows, func(f *flow) bool { return ends[f.order] < fleet.Forever && f.backlog > 0 && !f.OnlyHoldsRoom() })
+	slices.SortStableFunc(flows, func(x, y *flow) int {
+		return cmp.Or(trueFirst(!x.Job.Ahead, !y.Job.Ahead), cmp.Compare(x.Job.Rank, y.Job.Rank), cmp.Compare(ends[x.order], ends[y.order]))
+	})
+	carried := map[*link]fleet.Bytes{}
+	for _, f := range flows {
+		for _, l := range b.capped(f) {
+			if l.isContended() {
+				carried[l] += f.compressed(f.backlog)
+				ends[f.order] = max(ends[f.order], min(l.rate.Time(carried[l]), fleet.Forever))
+			}
+		}
+	}
+}
+
+// queueForTurns delays each move until the reflectors can take its handover.
+func (b *Book) queueForTurns(ends []time.Duration) {
+	flows := filter(b.flows, func(f *flow) bool { return ends[f.order] < fleet.Forever && !f.Job.Ahead })
+	slices.SortStableFunc(flows, func(x, y *flow) int { return cmp.Compare(ends[x.order], ends[y.order]) })
+	var next time.Duration
+	for _, f := range flows {
+		ends[f.order] = max(ends[f.order], next)
+		next = min(ends[f.order]+f.Job.handoverTime(1), fleet.Forever)
+	}
+}
