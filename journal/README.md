@@ -312,8 +312,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 188: SIGCONT overwrites QEMU's errno](bug-188-sigcont-overwrites-errno.md) | Fixed. |
 | [Bug 173: a control plane that is short of CPU loses its leader for good](bug-173-a-slow-control-plane.md) | Fixed. |
 | [Bug 176: after a plain restart of the store, one dead host blocks every start](recovery.md#bug-176) | Fixed. |
-| [Bug 179: ten racks stall the controller](bug-179-ten-racks-stall.md) | Open. |
 | [Bug 180: route 524,289 cannot be installed](bug-180-half-a-million-routes.md) | Fixed. |
+| [Bug 179: ten racks stall the controller](bug-179-ten-racks-stall.md) | Fixed. |
 | [Bug 181: a move begins after it was cancelled](recovery.md#bug-181) | Fixed. |
 | [Bug 191: a dry run passes a domain that no host has checked](bug-191-a-late-host-passes-the-dry-run.md) | Fixed. |
 | [Bug 216: a damaged VM is not marked if its new host is away for 5 s](bug-216-an-unmarked-damaged-vm.md) | Fixed. |
@@ -324,6 +324,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 227: an aborted move loses the frames in its staged port](bug-227-an-aborted-copy-keeps-frames.md) | Fixed. |
 | [Bug 228: a new leader does not finish a deletion](bug-228-a-deletion-is-cut-short.md) | Fixed. |
 | [Bug 229: a late request puts the ledger's clock back](bug-229-a-late-request-puts-the-clock-back.md) | Fixed. |
+| [Bug 240: a new leader gives a move to another job](bug-240-a-new-leader-gives-a-move-away.md) | Fixed. |
 | [Bug 255: a power cut brings back removed notes](bug-255-removed-notes-come-back.md) | Fixed. |
 | [Bug 260: a domain without vhost-net loses a frame in its move](bug-260-a-domain-swallows-two-frames.md) | Fixed. |
 | [Bug 261: the dry run passes a destination whose network, secret or disk cannot be used](bug-261-a-dry-run-passes-unusable-things.md) | Fixed. |

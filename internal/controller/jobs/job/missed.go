@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -65,8 +66,8 @@ type OwedMove struct {
 	Job          *Job // nil if it is not known
 }
 
-// FollowOwedMove is for a new leader. The ledger's open moves are followed anyway. This adds a move
-// that a source could still open, and one whose task ended before it did. The view must show the VM.
+// FollowOwedMove is for a new leader. It follows a move that is open, or that a source could still
+// open, or whose task ended before it did. The view must show the VM.
 func (s *State) FollowOwedMove(m OwedMove, v *View, now time.Time) {
 	vm, exists := v.VMs[m.VM]
 	recorded := vm.Move.ID == m.ID
@@ -74,13 +75,24 @@ func (s *State) FollowOwedMove(m OwedMove, v *View, now time.Time) {
 		return
 	}
 	task := m.taskThatEndedFirst()
-	if task == nil && !recorded && vm.Permit.Serial < m.PermitSerial {
-		task = taskToCarryOn(s.next(m.VM), vm, m.Move, v, now)
+	if mayGoOn := vm.Move.UnderWay() || !recorded && vm.Permit.Serial < m.PermitSerial; task == nil && mayGoOn {
+		task = taskToCarryOn(cmp.Or(s.taskThatOrdered(m, v), s.next(m.VM)), vm, m.Move, v, now)
 	}
 	if task != nil {
 		s.attach(task, vm, m.Move, now)
 		task.Attempt.PermitSerial = m.PermitSerial
 	}
+}
+
+// taskThatOrdered returns the task for which the move was made, if that can go on with it. Were the
+// move given to another job, this one could call the VM's move aborted while it is under way.
+func (s *State) taskThatOrdered(m OwedMove, v *View) *Task {
+	for _, t := range s.taskIndex()[m.VM] {
+		if t.Parent == m.Job && !t.Parent.Ahead && !t.Over() && t.mayCarryOn(m.Move, v) {
+			return t
+		}
+	}
+	return nil
 }
 
 func (m OwedMove) taskThatEndedFirst() *Task {

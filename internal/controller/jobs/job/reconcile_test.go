@@ -484,3 +484,14 @@ func TestADrainCarriesOnNoMoveOfAVMThatHasAlreadyLeft(t *testing.T) {
 		t.Errorf("a drain of r0 would not finish the move %+v", away)
 	}
 }
+
+// Bug 240. The second drain has the nearer deadline, and so the better claim on the VM.
+func TestANewLeaderLeavesAMoveWithTheJobThatOrderedIt(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0"})
+	s.submit(&ferryv1.Order{Drain: "r0", Deadline: durationpb.New(30 * time.Second)})
+	s.vm.Move = fleet.Move{ID: "old", From: "r0h0", To: "r1h0", State: fleet.Open}
+	s.FollowOwedMove(OwedMove{Move: s.vm.Move, VM: "a", Job: s.job}, s.view(), s.now)
+	if s.turn(2 * time.Minute); s.task.State != TaskUnknown {
+		t.Errorf("the job says that its move is %s, and the move may still hand the VM over", s.task.State)
+	}
+}
