@@ -1,6 +1,6 @@
 # Bug 179: ten racks stall the controller
 
-**State:** open. `scenarios/ten-racks.yaml` plays it, and `TestABusyControllerDoesNotHangUpOnAHealthySource` shows the second cause in under a second.
+**State:** fixed. `scenarios/ten-racks.yaml` plays it, and `TestABusyControllerDoesNotHangUpOnAHealthySource` shows the second cause in under a second.
 
 **How it showed.** An independent review drained ten racks among 4,000 modelled hosts, at 85a756e2 on six cores, with no fault. The wire bound was 75 s.
 As one job, the drain stalled at under 450 of 12,000 VMs in three runs of three. As ten jobs it took over 360 s, with 269 needless aborts.

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,7 +17,6 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -297,95 +295,6 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 		}
 	}
 	return reply(&agentv1.AdmitResponse{Obstacles: obstacles}, ctx.Err()) // a check that was cut short has found nothing
-}
-
-func (a *api) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
-	move, err := a.findOrSend(req.Msg, a.grantOf(req.Msg.Grant, req.Header()))
-	if err != nil {
-		return err
-	}
-	tick := time.NewTimer(fleet.Forever)
-	defer tick.Stop()
-	var shown source.Progress
-	for due := true; ; {
-		now, changed := move.Progress()
-		if due || now.Stage != shown.Stage || now.Bursting != shown.Bursting {
-			if err := out.Send(describeProgress(now)); err != nil || now.Report != nil {
-				return err
-			}
-			due = false
-			shown = now
-			tick.Reset(now.NewsEvery())
-		}
-		select {
-		case <-changed:
-		case <-tick.C:
-			due = true
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-func (a *api) findOrSend(req *agentv1.SendRequest, grant control.Grant) (*source.Outbound, error) {
-	if move := a.sender.Find(req.Move); move != nil {
-		return move, nil
-	}
-	vm, err := a.vms.Find(req.Vm)
-	switch {
-	case err != nil:
-		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
-	case req.To == "":
-		if vm != nil {
-			vm.Recheck() // an earlier agent's opening may have landed after this one's claim
-		}
-		return nil, a.notHere("move " + req.Move)
-	case vm == nil || !vm.Spec().Hypervisor.Abilities().Moves():
-		return nil, a.notHere("movable VM " + req.Vm)
-	}
-	return a.sender.Send(vm, source.Order{ID: req.Move, To: req.To, Permit: req.Permit.Fleet(), Grant: grant}), nil
-}
-
-// grantOf puts a grant's times on this host's monotonic clock.
-func (a *api) grantOf(grant *agentv1.Grant, request http.Header) control.Grant {
-	received := time.Now()
-	return grant.Control(a.clock.SentAfter(request, received), received)
-}
-
-func describeProgress(now source.Progress) *agentv1.Progress {
-	p := &agentv1.Progress{
-		Stage: agentv1.StageOf(now.Stage), Bursting: now.Bursting, Round: int32(now.Round),
-		Sent: int64(now.Sent), SentAhead: int64(now.Ahead.Sent), Left: int64(now.Left), Rate: float64(now.Rate),
-	}
-	if now.Report != nil {
-		p.Sent, p.Left = int64(now.Report.Sent), 0
-		report := *now.Report
-		report.Reason = report.Reason[:min(len(report.Reason), maxReasonBytes)]
-		p.Report, _ = json.Marshal(report) // of plain fields, so it cannot fail
-	}
-	return p
-}
-
-func (a *api) Grant(_ context.Context, req *connect.Request[agentv1.GrantRequest]) (*connect.Response[agentv1.GrantResponse], error) {
-	move := a.sender.Find(req.Msg.Move)
-	if move == nil {
-		return nil, a.notHere("move " + req.Msg.Move)
-	}
-	move.Grant(a.grantOf(req.Msg.Grant, req.Header()))
-	return reply(&agentv1.GrantResponse{}, nil)
-}
-
-func (a *api) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequest]) (*connect.Response[agentv1.CancelResponse], error) {
-	move := a.sender.Find(req.Msg.Move)
-	if move == nil {
-		return nil, a.notHere("move " + req.Msg.Move)
-	}
-	if req.Msg.Postpone {
-		move.Postpone(errors.New(req.Msg.Reason))
-	} else {
-		move.Cancel(errors.New(req.Msg.Reason))
-	}
-	return reply(&agentv1.CancelResponse{}, nil)
 }
 
 func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverRequest]) (*connect.Response[agentv1.RecoverResponse], error) {

@@ -62,7 +62,7 @@ func TestAnAgentKnowsHowLongARequestWasHeldUp(t *testing.T) {
 		if teaches(3) {
 			t.Error("the agent has taken a route whose tombstone may have come and gone since it was sent")
 		}
-		if got := agent.grantOf(grant, path.last); got.Deadline.After(sent.Add(time.Minute)) || got.Turn.Closes.After(time.Now()) {
+		if got := grant.Control(agent.clock.SentAfter(path.last, time.Now()), time.Now()); got.Deadline.After(sent.Add(time.Minute)) || got.Turn.Closes.After(time.Now()) {
 			t.Errorf("a late grant's deadline is in %v, and its turn ends in %v", time.Until(got.Deadline), time.Until(got.Turn.Closes))
 		}
 	})

@@ -39,6 +39,12 @@ func CheckAnswer(request, answer any) error {
 		return cmp.Or(onlyAbout(asked, answer.Needs), onlyAbout(asked, answer.Obstacles))
 	case *agentv1.Progress:
 		return checkReport(answer)
+	case *agentv1.MovesResponse:
+		for _, report := range answer.Reports {
+			if err := checkReport(report.Progress); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -93,15 +99,9 @@ func (answerCheck) WrapStreamingHandler(next connect.StreamingHandlerFunc) conne
 
 type checkedAnswers struct {
 	connect.StreamingClientConn
-	ctx     context.Context
-	check   answerCheck
-	pace    *rate.Limiter
-	request any
-}
-
-func (s *checkedAnswers) Send(request any) error {
-	s.request = request
-	return s.StreamingClientConn.Send(request)
+	ctx   context.Context
+	check answerCheck
+	pace  *rate.Limiter
 }
 
 func (s *checkedAnswers) Receive(answer any) error {
@@ -111,7 +111,7 @@ func (s *checkedAnswers) Receive(answer any) error {
 	if err := s.StreamingClientConn.Receive(answer); err != nil {
 		return s.check.receive(s.Spec(), err)
 	}
-	if err := CheckAnswer(s.request, answer); err != nil {
+	if err := CheckAnswer(nil, answer); err != nil {
 		return s.check.refuse(s.Spec(), err)
 	}
 	return nil

@@ -16,7 +16,7 @@ var outcomes = []trace.Outcome{trace.Moved, trace.Aborted, trace.Refused, trace.
 
 // checkReport checks a move's final report, if the message has one, and makes its texts printable.
 func checkReport(message *agentv1.Progress) (err error) {
-	if len(message.Report) == 0 {
+	if len(message.GetReport()) == 0 {
 		return nil
 	}
 	var report trace.Report

@@ -14,7 +14,7 @@ const (
 	// maxTextBytes leaves room for the end of a hypervisor's log in a reason.
 	maxTextBytes = 2048
 
-	// A source reports on a move ten times a second, and at each change of stage.
+	// A source reports on its moves ten times a second, and at each change of stage.
 	answersPerSecond = 100
 	answerBurst      = 100
 

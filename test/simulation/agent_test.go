@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/agent/movestream"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/handover"
@@ -184,24 +186,44 @@ func (a *agent) Admit(context.Context, *connect.Request[agentv1.AdmitRequest]) (
 	return connect.NewResponse(&agentv1.AdmitResponse{}), nil
 }
 
+// Moves is unknown to one run of an agent in four, as if that were of the last release.
+func (a *agent) Moves(ctx context.Context, stream *connect.BidiStream[agentv1.MovesRequest, agentv1.MovesResponse]) error {
+	if (a.h.runs+uint64(slices.Index(a.h.w.hosts, a.h)))%4 == 0 {
+		return a.UnimplementedAgentServiceHandler.Moves(ctx, stream)
+	}
+	return movestream.Serve(ctx, stream, a.clock, a)
+}
+
 func (a *agent) Send(ctx context.Context, req *connect.Request[agentv1.SendRequest], out *connect.ServerStream[agentv1.Progress]) error {
-	sentAfter := a.clock.SentAfter(req.Header(), time.Now())
-	if req.Msg.To != "" && !a.outlivesDelay() {
+	return a.SendMove(ctx, req.Msg, a.clock.SentAfter(req.Header(), time.Now()), out.Send)
+}
+
+func (a *agent) Grant(ctx context.Context, req *connect.Request[agentv1.GrantRequest]) (*connect.Response[agentv1.GrantResponse], error) {
+	return connect.NewResponse(&agentv1.GrantResponse{}), a.GrantMove(ctx, req.Msg, a.clock.SentAfter(req.Header(), time.Now()))
+}
+
+func (a *agent) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequest]) (*connect.Response[agentv1.CancelResponse], error) {
+	return connect.NewResponse(&agentv1.CancelResponse{}), a.CancelMove(req.Msg)
+}
+
+func (a *agent) SendMove(ctx context.Context, req *agentv1.SendRequest, sentAfter time.Time, report func(*agentv1.Progress) error) error {
+	ctx = context.WithValue(ctx, dispatchKey{}, new(*ctx.Value(dispatchKey{}).(*dispatch))) // a stream's changes with each message
+	if req.To != "" && !a.outlivesDelay() {
 		return errRefused
 	}
-	m := a.h.moves[req.Msg.Move]
+	m := a.h.moves[req.Move]
 	if m == nil {
-		c := a.h.copies[req.Msg.Vm]
-		if req.Msg.To == "" || c == nil {
+		c := a.h.copies[req.Vm]
+		if req.To == "" || c == nil {
 			return errNotHere
 		}
-		m = a.h.send(c, req.Msg)
-		a.grant(ctx, m, req.Msg.Grant, sentAfter)
+		m = a.h.send(c, req)
+		a.grant(ctx, m, req.Grant, sentAfter)
 	}
 	for {
 		changed := m.changed.Next()
 		ended := m.report != nil
-		if err := out.Send(a.progress(m)); err != nil || ended {
+		if err := report(a.progress(m)); err != nil || ended {
 			return err
 		}
 		interval := 300 * time.Millisecond // the real source reports more often, to the same effect
@@ -249,30 +271,30 @@ func (a *agent) progress(m *move) *agentv1.Progress {
 	return p
 }
 
-func (a *agent) Grant(ctx context.Context, req *connect.Request[agentv1.GrantRequest]) (*connect.Response[agentv1.GrantResponse], error) {
-	m := a.h.moves[req.Msg.Move]
+func (a *agent) GrantMove(ctx context.Context, req *agentv1.GrantRequest, sentAfter time.Time) error {
+	m := a.h.moves[req.Move]
 	if m == nil {
-		return nil, errNotHere
+		return errNotHere
 	}
-	a.grant(ctx, m, req.Msg.Grant, a.clock.SentAfter(req.Header(), time.Now()))
-	return connect.NewResponse(&agentv1.GrantResponse{}), nil
+	a.grant(ctx, m, req.Grant, sentAfter)
+	return nil
 }
 
 func (a *agent) grant(ctx context.Context, m *move, grant *agentv1.Grant, sentAfter time.Time) {
 	m.setGrant(grant.Control(sentAfter, time.Now()))
-	a.h.w.checkGrant(m, time.Duration(grant.DeadlineNs), ctx.Value(dispatchKey{}).(dispatch))
+	a.h.w.checkGrant(m, time.Duration(grant.DeadlineNs), *ctx.Value(dispatchKey{}).(*dispatch))
 	if m.stage == control.Ready {
 		m.advance(0) // a turn is too short to wait for the next tick
 	}
 }
 
-func (a *agent) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequest]) (*connect.Response[agentv1.CancelResponse], error) {
-	m := a.h.moves[req.Msg.Move]
+func (a *agent) CancelMove(req *agentv1.CancelRequest) error {
+	m := a.h.moves[req.Move]
 	if m == nil {
-		return nil, errNotHere
+		return errNotHere
 	}
-	m.cancelled = errors.New(req.Msg.Reason)
-	return connect.NewResponse(&agentv1.CancelResponse{}), nil
+	m.cancelled = errors.New(req.Reason)
+	return nil
 }
 
 func (a *agent) Reassert(_ context.Context, req *connect.Request[agentv1.ReassertRequest]) (*connect.Response[agentv1.ReassertResponse], error) {

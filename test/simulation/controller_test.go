@@ -94,7 +94,7 @@ func (n *node) dial(p *process, record fleet.Host) agentv1.AgentServiceClient {
 		w: n.w, server: func() *process { return h.agent },
 		open: func() bool { return p.alive() && n.cutFromHosts == 0 && h.cutFromControllers == 0 && !h.off },
 		annotate: func(ctx context.Context) context.Context {
-			return context.WithValue(ctx, dispatchKey{}, dispatch{n, time.Now()})
+			return context.WithValue(ctx, dispatchKey{}, &dispatch{n, time.Now()})
 		},
 	}
 	return boundary.Agent(h.Name, r.client(), "http://"+h.Name)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -61,13 +62,10 @@ func (r route) awaitOpen(ctx context.Context) error {
 func (r route) client() *http.Client { return &http.Client{Transport: r} }
 
 func (r route) RoundTrip(request *http.Request) (*http.Response, error) {
-	body, err := io.ReadAll(request.Body)
-	if err != nil {
-		return nil, err
-	}
 	caller := request.Context()
 	served, hangUp := context.WithCancel(r.annotate(caller))
-	if err := r.cross(caller); err != nil {
+	body, err := r.carry(served, request)
+	if err := errors.Join(err, r.cross(caller)); err != nil {
 		hangUp()
 		return nil, err
 	}
@@ -77,7 +75,7 @@ func (r route) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, errRefused
 	}
 	received := request.WithContext(served)
-	received.Body = io.NopCloser(bytes.NewReader(body))
+	received.Body, received.ProtoMajor = io.NopCloser(body), 2
 	received.Header.Del("Accept-Encoding") // compressing would only take time
 	received.Header.Del("Connect-Accept-Encoding")
 	answer := &answer{route: r, caller: caller, server: server, hangUp: hangUp, header: http.Header{}, status: http.StatusOK, more: make(chan struct{}, 1)}
@@ -93,6 +91,56 @@ func (r route) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	return &http.Response{StatusCode: answer.status, Header: answer.header, Body: answer, ProtoMajor: 2, ContentLength: -1, Request: request}, nil
+}
+
+// carry returns the request's body as its handler will read it.
+func (r route) carry(served context.Context, request *http.Request) (io.Reader, error) {
+	if request.URL.Path != agentv1.AgentServiceMovesProcedure {
+		body, err := io.ReadAll(request.Body)
+		return bytes.NewReader(body), err
+	}
+	u := &upload{route: r, served: served, pieces: make(chan piece, 1024)}
+	context.AfterFunc(served, func() { request.Body.Close() })
+	go func() {
+		defer close(u.pieces)
+		for buffer := make([]byte, 4096); ; {
+			n, err := request.Body.Read(buffer)
+			if err != nil {
+				return
+			}
+			select {
+			case u.pieces <- piece{bytes.Clone(buffer[:n]), time.Now()}:
+			case <-served.Done():
+			}
+		}
+	}()
+	return u, nil
+}
+
+// An upload is the body of a request that its caller goes on writing.
+type upload struct {
+	route  route
+	served context.Context
+	pieces chan piece
+	unread []byte
+}
+
+type piece struct {
+	data []byte
+	sent time.Time // with the caller's wall clock
+}
+
+func (u *upload) Read(into []byte) (int, error) {
+	if len(u.unread) == 0 {
+		next, open := <-u.pieces
+		if !open || u.route.cross(u.served) != nil {
+			return 0, io.EOF
+		}
+		u.unread, u.served.Value(dispatchKey{}).(*dispatch).at = next.data, next.sent
+	}
+	n := copy(into, u.unread)
+	u.unread = u.unread[n:]
+	return n, nil
 }
 
 // An answer is what a handler writes, and its caller reads.

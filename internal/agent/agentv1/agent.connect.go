@@ -83,6 +83,8 @@ const (
 	// AgentServiceMeasurePathProcedure is the fully-qualified name of the AgentService's MeasurePath
 	// RPC.
 	AgentServiceMeasurePathProcedure = "/ferry.agent.v1.AgentService/MeasurePath"
+	// AgentServiceMovesProcedure is the fully-qualified name of the AgentService's Moves RPC.
+	AgentServiceMovesProcedure = "/ferry.agent.v1.AgentService/Moves"
 	// AgentServiceSendProcedure is the fully-qualified name of the AgentService's Send RPC.
 	AgentServiceSendProcedure = "/ferry.agent.v1.AgentService/Send"
 	// AgentServiceGrantProcedure is the fully-qualified name of the AgentService's Grant RPC.
@@ -139,6 +141,9 @@ type AgentServiceClient interface {
 	Admit(context.Context, *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error)
 	// MeasurePath sends to another host, until that reaches the wanted rate or 400 ms have passed.
 	MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error)
+	// Moves carries any number of calls of Send, Grant and Cancel: see package movestream. Only a
+	// controller of the last release makes those calls by themselves.
+	Moves(context.Context) *connect.BidiStreamForClient[MovesRequest, MovesResponse]
 	// Send starts a move, or attaches to the one with that id, and follows it to
 	// its end. The move goes on if the caller leaves.
 	Send(context.Context, *connect.Request[SendRequest]) (*connect.ServerStreamForClient[Progress], error)
@@ -279,6 +284,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("MeasurePath")),
 			connect.WithClientOptions(opts...),
 		),
+		moves: connect.NewClient[MovesRequest, MovesResponse](
+			httpClient,
+			baseURL+AgentServiceMovesProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("Moves")),
+			connect.WithClientOptions(opts...),
+		),
 		send: connect.NewClient[SendRequest, Progress](
 			httpClient,
 			baseURL+AgentServiceSendProcedure,
@@ -339,6 +350,7 @@ type agentServiceClient struct {
 	needs           *connect.Client[NeedsRequest, NeedsResponse]
 	admit           *connect.Client[AdmitRequest, AdmitResponse]
 	measurePath     *connect.Client[MeasurePathRequest, MeasurePathResponse]
+	moves           *connect.Client[MovesRequest, MovesResponse]
 	send            *connect.Client[SendRequest, Progress]
 	grant           *connect.Client[GrantRequest, GrantResponse]
 	cancel          *connect.Client[CancelRequest, CancelResponse]
@@ -442,6 +454,11 @@ func (c *agentServiceClient) MeasurePath(ctx context.Context, req *connect.Reque
 	return c.measurePath.CallUnary(ctx, req)
 }
 
+// Moves calls ferry.agent.v1.AgentService.Moves.
+func (c *agentServiceClient) Moves(ctx context.Context) *connect.BidiStreamForClient[MovesRequest, MovesResponse] {
+	return c.moves.CallBidiStream(ctx)
+}
+
 // Send calls ferry.agent.v1.AgentService.Send.
 func (c *agentServiceClient) Send(ctx context.Context, req *connect.Request[SendRequest]) (*connect.ServerStreamForClient[Progress], error) {
 	return c.send.CallServerStream(ctx, req)
@@ -513,6 +530,9 @@ type AgentServiceHandler interface {
 	Admit(context.Context, *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error)
 	// MeasurePath sends to another host, until that reaches the wanted rate or 400 ms have passed.
 	MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error)
+	// Moves carries any number of calls of Send, Grant and Cancel: see package movestream. Only a
+	// controller of the last release makes those calls by themselves.
+	Moves(context.Context, *connect.BidiStream[MovesRequest, MovesResponse]) error
 	// Send starts a move, or attaches to the one with that id, and follows it to
 	// its end. The move goes on if the caller leaves.
 	Send(context.Context, *connect.Request[SendRequest], *connect.ServerStream[Progress]) error
@@ -649,6 +669,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("MeasurePath")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceMovesHandler := connect.NewBidiStreamHandler(
+		AgentServiceMovesProcedure,
+		svc.Moves,
+		connect.WithSchema(agentServiceMethods.ByName("Moves")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceSendHandler := connect.NewServerStreamHandler(
 		AgentServiceSendProcedure,
 		svc.Send,
@@ -725,6 +751,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceAdmitHandler.ServeHTTP(w, r)
 		case AgentServiceMeasurePathProcedure:
 			agentServiceMeasurePathHandler.ServeHTTP(w, r)
+		case AgentServiceMovesProcedure:
+			agentServiceMovesHandler.ServeHTTP(w, r)
 		case AgentServiceSendProcedure:
 			agentServiceSendHandler.ServeHTTP(w, r)
 		case AgentServiceGrantProcedure:
@@ -820,6 +848,10 @@ func (UnimplementedAgentServiceHandler) Admit(context.Context, *connect.Request[
 
 func (UnimplementedAgentServiceHandler) MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.MeasurePath is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) Moves(context.Context, *connect.BidiStream[MovesRequest, MovesResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Moves is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Send(context.Context, *connect.Request[SendRequest], *connect.ServerStream[Progress]) error {

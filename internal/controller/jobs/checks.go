@@ -8,6 +8,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/agent/movestream"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -60,10 +61,10 @@ func (r *Runner) markDamaged(name string, lineage uint64) {
 
 // awaitCheck asks a move's source for its report, until the check has a result or the job is forgotten.
 func (r *Runner) awaitCheck(task *job.Task, pending *ferryv1.Attempt) {
-	request := &agentv1.SendRequest{Move: pending.Id}
-	r.with(func(*job.State, time.Time) { request.Vm = task.VM.Name })
+	move := movestream.Order{Move: pending.Id, From: pending.From}
+	r.read(func() { move.VM = task.VM.Name })
 	for rest, wanted := time.Duration(0), true; wanted && wait.For(r.term, rest); rest = min(rest+tick, longestRestForCheck) {
-		report, _ := listen(r.term, r.fleet, pending.From, request, func(*agentv1.Progress) {})
+		report, _ := r.sources.Follow(r.term, move, func(*agentv1.Progress) {})
 		r.with(func(s *job.State, _ time.Time) {
 			e := r.known[task.Parent.ID()]
 			kept := e != nil && e.Job == task.Parent

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/movestream"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -26,14 +28,16 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 		record, _ := r.fleet.VM(a.Task.VM.Name) // if it has just been deleted, the source refuses
 		permit := r.permits.PermitToMove(r.fleet.AboveForgottenPermits(record), a.Attempt.Move)
 		a.Attempt.PermitSerial = permit.Serial
-		r.follow(a.Task, a.Attempt, &start{a.Grant, permit})
+		a.Grant.Turn = &control.Window{} // none yet
+		r.follow(a.Task, a.Attempt, movestream.Order{To: a.Attempt.To, Permit: permit, Grant: a.Grant})
 	case job.AttachToMove:
 		slog.Info("attaching to a move", "vm", a.Task.VM.Name, "move", a.Attempt.ID, "from", a.Attempt.From, "to", a.Attempt.To, "job", a.Task.Parent.ID())
-		r.follow(a.Task, a.Attempt, nil)
+		r.follow(a.Task, a.Attempt, movestream.Order{})
 	case job.TakeOverMove:
 		r.followers[a.Attempt].task = a.Task
 		r.fleet.SetCopyingAhead(a.Attempt.ID, a.Task.Parent.Ahead)
 	case job.InstructSource:
+		r.followers[a.Attempt].owesGrant.Store(true)
 		wait.Wake(r.followers[a.Attempt].instruct)
 	case job.MoveEnded:
 		r.followers[a.Attempt].stop()
@@ -99,17 +103,20 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 	}
 }
 
-// follow starts the attempt at its source, or without a start attaches to it, and stays in touch until the move has ended.
-func (r *Runner) follow(t *job.Task, a *attempt.Attempt, first *start) {
+// follow starts the attempt at its source, or with an empty order attaches to it. It stays in touch
+// until the move has ended.
+func (r *Runner) follow(t *job.Task, a *attempt.Attempt, order movestream.Order) {
 	ctx, stop := context.WithCancel(r.term)
-	f := &follower{runner: r, task: t, attempt: a, vm: t.VM.Name, instruct: make(chan struct{}, 1), stop: stop}
-	if f.arrival.To = a.To; first == nil {
+	move := movestream.Order{VM: t.VM.Name, Move: a.ID, From: a.From}
+	order.VM, order.Move, order.From = move.VM, move.Move, move.From
+	f := &follower{runner: r, task: t, attempt: a, move: move, instruct: make(chan struct{}, 1), stop: stop}
+	if f.arrival.To = a.To; order.To == "" {
 		f.arrival.Fed = time.Now() // by the last leader
 	}
-	f.ticket = r.pacer.join(t.VM, first == nil, f.instruct)
+	f.ticket = r.pacer.join(t.VM, order.To == "", f.instruct)
 	r.followers[a] = f
 	r.fleet.SetCopyingAhead(a.ID, t.Parent.Ahead)
-	r.work.Go(func() { f.receiveReports(ctx, first) })
+	r.work.Go(func() { f.receiveReports(ctx, order) })
 	r.work.Go(func() { f.sendInstructions(ctx) })
 }
 

@@ -16,6 +16,3 @@ func (r *Runner) TakeForSlow(from, to string) {
 		r.health.ConfirmSuspects(health.Path{From: from, To: "another"}, fleet.Gbit, now)
 	})
 }
-
-// Listen is one call of Send, as a follower makes it.
-var Listen = listen

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -70,16 +71,26 @@ func marshalToFit(record proto.Message) ([]byte, error) {
 	return proto.Marshal(record)
 }
 
-// putDocuments returns once the documents are written, or false if the term ends first. It
-// splits a batch that the store cannot take, and leaves out a document that it cannot take alone.
-func putDocuments(term context.Context, store *ledger.Client, documents []ledger.Document) bool {
+// putDocuments returns once groups of documents are written, or false if the term ends first. It
+// splits a batch that the store cannot take, between its groups if it can. It leaves out a document
+// that the store cannot take alone.
+func putDocuments(term context.Context, store *ledger.Client, groups [][]ledger.Document) bool {
+	documents := slices.Concat(groups...)
+	if len(groups) == 1 && len(documents) > 1 {
+		groups = [][]ledger.Document{documents[:len(documents)/2], documents[len(documents)/2:]}
+	}
+	inHalves := func() bool {
+		return putDocuments(term, store, groups[:len(groups)/2]) && putDocuments(term, store, groups[len(groups)/2:])
+	}
+	if len(documents) > maxDocumentsPerWrite {
+		return inHalves()
+	}
 	for {
-		err := store.PutDocuments(term, documents)
-		switch half := len(documents) / 2; {
+		switch err := store.PutDocuments(term, documents); {
 		case err == nil:
 			return true
-		case ledger.Hopeless(err) && half > 0:
-			return putDocuments(term, store, documents[:half]) && putDocuments(term, store, documents[half:])
+		case ledger.Hopeless(err) && len(groups) > 1:
+			return inHalves()
 		case ledger.Hopeless(err):
 			slog.Error("a record cannot be saved, and will not outlive this controller", "key", documents[0].Key, "error", err)
 			return true

@@ -27,7 +27,7 @@ func TestWhatHostsSayCannotMakeARecordTooLarge(t *testing.T) {
 
 func TestAWriteThatCanNeverSucceedHoldsUpNoOther(t *testing.T) {
 	store := storetest.Start(t).Client(pki.Controller, "c0")
-	putDocuments(t.Context(), store, []ledger.Document{{Key: "huge", Value: make([]byte, 5<<20)}, {Key: "next", Value: []byte("x")}})
+	putDocuments(t.Context(), store, [][]ledger.Document{{{Key: "huge", Value: make([]byte, 5<<20)}, {Key: "next", Value: []byte("x")}}})
 	if len(must.Get(store.Document(t.Context(), "next"))) == 0 {
 		t.Error("the next document was not written")
 	}

@@ -3,7 +3,6 @@ package jobs
 import (
 	"context"
 	"strings"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,27 +20,6 @@ import (
 
 // healthPrefix begins the key of a host's record. A host that has not failed has none.
 const healthPrefix = "health/"
-
-// A pollQueue holds polls until the runner's lock is next taken.
-type pollQueue struct {
-	mu    sync.Mutex
-	polls []health.Poll
-}
-
-func (q *pollQueue) add(p health.Poll) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.polls = append(q.polls, p)
-}
-
-func (q *pollQueue) handTo(tracker *health.Tracker) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, p := range q.polls {
-		tracker.NotePoll(p)
-	}
-	q.polls = q.polls[:0]
-}
 
 // loadHealth skips a damaged record, which the host's next failure replaces.
 func (r *Runner) loadHealth() error {

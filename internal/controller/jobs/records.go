@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -36,8 +37,8 @@ const (
 	maintenancePrefix = "maintenances/"
 )
 
-// records keeps jobs and maintenances in the ledger. It writes them in order, so that no job is
-// found there without the end of the one before it. Its callers never block.
+// records keeps jobs and maintenances in the ledger. It writes them in batches and in order, so that
+// no job is found there without the end of the one before it. Its callers never block.
 type records struct {
 	ledger      *ledger.Client
 	incarnation func() string
@@ -48,6 +49,7 @@ type records struct {
 
 	mu    sync.Mutex
 	queue []*write
+	tasks map[string]*write // those in the queue, by key
 }
 
 // A write is documents that are written all or none, by key.
@@ -59,7 +61,7 @@ type write struct {
 
 func newRecords(term context.Context, store *ledger.Client, incarnation func() string, saved func(proto.Message)) *records {
 	ahead := func() time.Duration { return ledger.Ahead(term) }
-	return &records{ledger: store, ahead: ahead, term: term, incarnation: incarnation, saved: saved, wake: make(chan struct{}, 1)}
+	return &records{ledger: store, ahead: ahead, term: term, incarnation: incarnation, saved: saved, wake: make(chan struct{}, 1), tasks: map[string]*write{}}
 }
 
 // save writes a job, which may be nil, and maintenances. It returns a channel that is closed
@@ -95,39 +97,50 @@ func (r *records) saveTask(t *job.Task) {
 	}
 	key := prefix + t.Parent.ID() + "/" + t.VM.Name
 	r.mu.Lock()
-	i := slices.IndexFunc(r.queue, func(w *write) bool { return w.messages[key] != nil })
-	if i >= 0 {
-		r.queue[i].messages[key] = t.Describe()
+	defer r.mu.Unlock()
+	if r.tasks[key] == nil {
+		r.tasks[key] = r.enqueue(nil)
 	}
-	r.mu.Unlock()
-	if i < 0 {
-		r.put(map[string]proto.Message{key: t.Describe()})
-	}
+	r.tasks[key].messages, r.tasks[key].ahead = map[string]proto.Message{key: t.Describe()}, r.ahead()
 }
 
 func (r *records) put(messages map[string]proto.Message) <-chan struct{} {
-	defer wait.Wake(r.wake)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	w := &write{messages, r.ahead(), make(chan struct{})}
-	r.queue = append(r.queue, w)
-	return w.written
+	return r.enqueue(messages).written
 }
 
-func (r *records) take() (w *write) {
+func (r *records) enqueue(messages map[string]proto.Message) *write {
+	w := &write{messages, r.ahead(), make(chan struct{})}
+	r.queue = append(r.queue, w)
+	wait.Wake(r.wake)
+	return w
+}
+
+// takeBatch returns the oldest writes that can be made as one, which has each key only once.
+func (r *records) takeBatch() (batch []*write) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.queue) > 0 {
-		w = r.queue[0]
-		r.queue = r.queue[1:]
+	taken := map[string]bool{}
+	for ; len(r.queue) > 0; r.queue = r.queue[1:] {
+		keys := slices.Collect(maps.Keys(r.queue[0].messages))
+		repeats := slices.ContainsFunc(keys, func(key string) bool { return taken[key] })
+		if len(batch) > 0 && (repeats || len(taken)+len(keys) > recordsPerBatch) {
+			break
+		}
+		for _, key := range keys {
+			taken[key] = true
+			delete(r.tasks, key)
+		}
+		batch = append(batch, r.queue[0])
 	}
-	return w
+	return batch
 }
 
 func (r *records) run(term context.Context) {
 	for term.Err() == nil {
-		if w := r.take(); w != nil {
-			r.write(term, w)
+		if batch := r.takeBatch(); len(batch) > 0 {
+			r.write(term, batch)
 			continue
 		}
 		select {
@@ -137,8 +150,23 @@ func (r *records) run(term context.Context) {
 	}
 }
 
-func (r *records) write(term context.Context, w *write) {
-	var documents []ledger.Document
+func (r *records) write(term context.Context, batch []*write) {
+	var groups [][]ledger.Document
+	for _, w := range batch {
+		groups = slices.AppendSeq(groups, slices.Chunk(w.encode(), maxDocumentsPerWrite))
+	}
+	if len(groups) > 0 && !putDocuments(term, r.ledger, groups) {
+		return
+	}
+	for _, w := range batch {
+		for _, message := range fleet.InOrder(w.messages) {
+			r.saved(message)
+		}
+		close(w.written)
+	}
+}
+
+func (w *write) encode() (documents []ledger.Document) {
 	for key, message := range fleet.InOrder(w.messages) {
 		if strings.HasPrefix(key, prefix) {
 			message = shifted(message, w.ahead)
@@ -150,15 +178,7 @@ func (r *records) write(term context.Context, w *write) {
 		}
 		documents = append(documents, ledger.Document{Key: key, Value: value})
 	}
-	for some := range slices.Chunk(documents, maxDocumentsPerWrite) {
-		if !putDocuments(term, r.ledger, some) {
-			return
-		}
-	}
-	for _, message := range fleet.InOrder(w.messages) {
-		r.saved(message)
-	}
-	close(w.written)
+	return documents
 }
 
 // loadMaintenances skips a damaged document. The holds on the maintenance's hosts bring it back.
@@ -273,8 +293,11 @@ func (r *records) erase(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	for _, d := range append(tasks, ledger.Document{Key: prefix + id}) {
-		if err := r.ledger.PutDocument(ctx, d.Key, nil); err != nil {
+	for i := range tasks {
+		tasks[i].Value = nil
+	}
+	for some := range slices.Chunk(append(tasks, ledger.Document{Key: prefix + id}), recordsPerBatch) {
+		if err := r.ledger.PutDocuments(ctx, some); err != nil {
 			return err
 		}
 	}

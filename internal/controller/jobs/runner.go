@@ -27,6 +27,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/agent/movestream"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
@@ -54,7 +55,8 @@ type Runner struct {
 	records     *records
 	profiler    *profiler
 	pacer       *pacer
-	polls       pollQueue
+	sources     *movestream.Sources
+	began       time.Time
 
 	clockPatience time.Duration // zero if no job waits for learnTime
 
@@ -66,8 +68,13 @@ type Runner struct {
 	// taken before mu, and unlike that may be held while waiting for the ledger.
 	room sync.Mutex
 
-	// mu guards the rest, and every job, task and attempt. Only with takes it.
-	mu        sync.Mutex
+	inbox struct {
+		sync.Mutex
+		news []func(*job.State) // see post
+	}
+
+	// mu guards the rest, and every job, task and attempt. Only with and read take it.
+	mu        sync.RWMutex
 	state     *job.State
 	health    *health.Tracker // which the state uses
 	known     catalog
@@ -95,7 +102,8 @@ func Resume(term context.Context, store *ledger.Client, hosts *inventory.Invento
 		records: newRecords(term, store, hosts.Incarnation, eventLog.NoteStage), profiler: newProfiler(hosts), pacer: newPacer(fabric),
 		changed: make(chan struct{}, 1), health: health.NewTracker(), known: catalog{}, followers: map[*attempt.Attempt]*follower{},
 	}
-	hosts.ReportPolls(term, r.polls.add)
+	r.sources, r.began = movestream.NewSources(term, hosts.Agent), time.Now()
+	hosts.ReportPolls(term, func(p health.Poll) { r.post(func(*job.State) { r.health.NotePoll(p) }) })
 	saved, errJobs := r.records.load(term)
 	maintenances, errMaintenances := r.records.loadMaintenances(term)
 	fromBackup, errMark := r.records.areFromBackup(term)
@@ -175,8 +183,7 @@ func (r *Runner) recordMissedMoves() {
 	var calls sync.WaitGroup
 	for _, m := range missed {
 		calls.Go(func() {
-			request := &agentv1.SendRequest{Vm: m.Task.VM.Name, Move: m.ID}
-			report, _ := listen(ctx, r.fleet, m.From, request, func(*agentv1.Progress) {})
+			report, _ := r.sources.Follow(ctx, movestream.Order{VM: m.Task.VM.Name, Move: m.ID, From: m.From}, func(*agentv1.Progress) {})
 			r.with(func(s *job.State, _ time.Time) { s.RecordMissed(m, *cmp.Or(report, new(trace.Report))) })
 		})
 	}
@@ -189,8 +196,10 @@ func randomID(length int) string { return strings.ToLower(rand.Text()[:length]) 
 func (r *Runner) with(use func(s *job.State, now time.Time)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for _, news := range r.takeNews() {
+		news(r.state)
+	}
 	now := time.Now()
-	r.polls.handTo(r.health)
 	use(r.state, now)
 	if changed := r.state.TakeChanged(); len(changed) > 0 {
 		r.records.save(nil, changed, now)
@@ -198,6 +207,27 @@ func (r *Runner) with(use func(s *job.State, now time.Time)) {
 	for _, action := range r.state.TakeActions() {
 		r.execute(action, now)
 	}
+}
+
+// read is with, for a caller that changes nothing. Readers do not wait for each other.
+func (r *Runner) read(use func()) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	use()
+}
+
+// post has the state take in what a host has said, when the lock is next taken. It never waits for that.
+func (r *Runner) post(news func(*job.State)) {
+	r.inbox.Lock()
+	defer r.inbox.Unlock()
+	r.inbox.news = append(r.inbox.news, news)
+}
+
+func (r *Runner) takeNews() (news []func(*job.State)) {
+	r.inbox.Lock()
+	defer r.inbox.Unlock()
+	news, r.inbox.news = r.inbox.news, nil
+	return news
 }
 
 // update is with, for a change that the runner's loop should see at once.

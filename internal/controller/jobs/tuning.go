@@ -9,12 +9,6 @@ const (
 	// hear of a job, and how soon a failed call is tried again.
 	tick = 100 * time.Millisecond
 
-	// sourceTimeout is how long a source may say nothing before contact counts as lost. A
-	// source reports ten times a second.
-	sourceTimeout = 1500 * time.Millisecond
-	// On a prepared move, a source reports only once a second.
-	preparedSourceTimeout = sourceTimeout + time.Second
-
 	// agentCallTimeout bounds a call for profiles, which an agent measures in a quarter of
 	// a second, and a call that asks whether a host can run a guest.
 	agentCallTimeout = 3 * time.Second
@@ -59,15 +53,14 @@ const (
 	// recorded in several writes.
 	maxDocumentsPerWrite = 500
 
-	// With largeFleet hosts or more, a turn of the loop takes milliseconds, and something
-	// has always changed meanwhile. The loop then rests for as long as each turn took.
-	largeFleet = 1000
+	// Records that are waiting share a write, up to about recordsPerBatch of them. That is some 100 kB.
+	recordsPerBatch = 200
 
 	// restPerWork is how many times as long as a routine task took it then rests, at least.
-	// A forecast of 1,200 prepared VMs takes 0.3 s.
 	restPerWork = 4
 
 	repeatInstructionsInterval = time.Second            // to each source
+	repeatToPreparedInterval   = 5 * time.Second        // about a move that may not finish
 	surveyInterval             = 500 * time.Millisecond // while a drain's hosts are unaccounted for
 	watchInterval              = 2 * time.Second        // of each schedule's dry run
 	reopenInterval             = 500 * time.Millisecond // of a schedule that is refused inside its window

@@ -34,6 +34,9 @@ type Progress struct {
 
 	SentAhead fleet.Bytes // the part of Sent that was sent while the move copied ahead
 	Bursting  bool        // the VM is in a burst of writes, which the move waits out
+
+	// LacksGrant means that the controller had yet to send the move its latest share.
+	LacksGrant bool
 }
 
 // An Attempt is one move of one VM, from one host to another.
@@ -56,6 +59,7 @@ type Attempt struct {
 	heardAt       time.Time // zero until the source has reported, and so knows the move
 	lastSentAt    time.Time // when the source last sent any pages
 	shareRaisedAt time.Time
+	raiseIsUnsent bool
 	busyFor       time.Duration
 	cancelReason  string
 	undelivered   bool // a share or a cancellation waits for the source's next report
@@ -102,6 +106,9 @@ func (a *Attempt) RecordProgress(p Progress, now time.Time) (sentPages, instruct
 		a.crawlingSince = time.Time{}
 		a.shareRaisedAt = now
 	}
+	if a.raiseIsUnsent = a.raiseIsUnsent && p.LacksGrant; a.raiseIsUnsent {
+		a.shareRaisedAt = now // the controller's own delay is no fault of the path
+	}
 	a.prepared = a.prepared || p.Stage == control.Prepared || p.Stage == control.CatchingUp
 	a.busyFor = a.timeBusy(p, now)
 	a.Progress = p
@@ -145,7 +152,7 @@ func (a *Attempt) SourceIsDone() bool { return a.report != nil || a.lostWith != 
 // told now. A source that has not reported yet may not know the move.
 func (a *Attempt) ChangeShare(from, to fleet.Rate, now time.Time) (instruct bool) {
 	if to > from*notableRaise {
-		a.shareRaisedAt = now
+		a.shareRaisedAt, a.raiseIsUnsent = now, true
 	}
 	a.undelivered = a.undelivered || a.heardAt.IsZero()
 	return !a.heardAt.IsZero()

@@ -16,8 +16,10 @@ import (
 
 // A Queue is the moves under way, of all jobs. The zero Queue is empty.
 type Queue struct {
-	moves   []*Ticket // oldest first
-	waiting []*Ticket // those that are ready and have no turn, in order of arrival
+	moves     []*Ticket // oldest first
+	mayFinish []int     // the numbers of those that may finish unattended, in order
+	joined    int       // how many ever have
+	waiting   []*Ticket // those that are ready and have no turn, in order of arrival
 
 	leftPaused map[string]string // see SetLeftPaused
 
@@ -38,6 +40,7 @@ type measurement struct {
 
 // A Ticket is one move's place in a Queue.
 type Ticket struct {
+	number     int
 	stage      control.Stage
 	group      string // empty unless its VM's group is to be spread
 	maxSilence time.Duration
@@ -54,7 +57,8 @@ type Ticket struct {
 
 // Join adds a move. One that another leader began may still have a turn from that leader.
 func (q *Queue) Join(vm fleet.Spec, inherited bool, now time.Time) *Ticket {
-	t := &Ticket{group: spreadGroup(vm), maxSilence: vm.Policy.MaxSilence}
+	q.joined++
+	t := &Ticket{number: q.joined, group: spreadGroup(vm), maxSilence: vm.Policy.MaxSilence}
 	if inherited {
 		t.assumeTurn(now)
 	}
@@ -65,6 +69,7 @@ func (q *Queue) Join(vm fleet.Spec, inherited bool, now time.Time) *Ticket {
 // Leave takes out a move that has ended.
 func (q *Queue) Leave(t *Ticket) {
 	q.noteRoute(t, q.decidedAt) // it may have ended without reporting its resume
+	q.setStage(t, control.Ended)
 	q.moves = without(q.moves, t)
 	q.waiting = without(q.waiting, t)
 }
@@ -74,7 +79,7 @@ func (q *Queue) Report(t *Ticket, vm fleet.Spec, stage control.Stage, now time.T
 	if stage >= control.Resumed {
 		q.noteRoute(t, now)
 	}
-	t.stage = stage
+	q.setStage(t, stage)
 	t.maxSilence = vm.Policy.MaxSilence
 	if group := spreadGroup(vm); group != t.group {
 		t.group = group
@@ -89,13 +94,25 @@ func (q *Queue) Report(t *Ticket, vm fleet.Spec, stage control.Stage, now time.T
 	}
 }
 
+func (q *Queue) setStage(t *Ticket, stage control.Stage) {
+	if t.stage == control.Ended {
+		return // the move has left
+	}
+	t.stage = stage
+	if i, listed := slices.BinarySearch(q.mayFinish, t.number); listed && !t.mayFinishUnattended() {
+		q.mayFinish = slices.Delete(q.mayFinish, i, i+1)
+	} else if !listed && t.mayFinishUnattended() {
+		q.mayFinish = slices.Insert(q.mayFinish, i, t.number)
+	}
+}
+
 // SetLeftPaused names, by group, a VM that is known to be paused although its source no longer reports.
 func (q *Queue) SetLeftPaused(byGroup map[string]string) { q.leftPaused = byGroup }
 
 // LoseContact is for a move whose source no longer reports. It soon holds up no other move: its keeper
 // or its destination ends most pauses in good time, and SetLeftPaused is for the rest.
 func (q *Queue) LoseContact(t *Ticket) {
-	t.stage = min(t.stage, control.Converging)
+	q.setStage(t, min(t.stage, control.Converging))
 	q.waiting = without(q.waiting, t)
 }
 
@@ -204,12 +221,7 @@ func (q *Queue) TurnOf(t *Ticket, now time.Time) control.Window {
 	if q.isOneAtATime() && t.mayFinishUnattended() {
 		return control.Window{Opens: q.promise(t, now), Closes: now.Add(endless)}
 	}
-	ahead := 0
-	for _, other := range q.moves[:max(slices.Index(q.moves, t), 0)] {
-		if other.mayFinishUnattended() {
-			ahead++
-		}
-	}
+	ahead, _ := slices.BinarySearch(q.mayFinish, t.number)
 	return control.Window{Opens: now.Add(unattendedWait + time.Duration(ahead)*q.spacing()), Closes: now.Add(endless)}
 }
 

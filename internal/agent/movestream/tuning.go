@@ -1,0 +1,25 @@
+package movestream
+
+import "time"
+
+// Tuning: no promise depends on these numbers.
+const (
+	// A source reports on each move ten times a second. It does so only every stagedReportInterval
+	// while the move waits for its first share, and once a second while it is prepared.
+	flushInterval          = 100 * time.Millisecond
+	stagedReportInterval   = 500 * time.Millisecond
+	preparedReportInterval = time.Second
+
+	// Contact counts as lost once a report is Timeout late. It is a guess.
+	Timeout = 1500 * time.Millisecond
+
+	// A controller counts that time in steps, so that it counts next to nothing of a spell in which
+	// it was frozen or had no processor.
+	silenceStep = 250 * time.Millisecond
+
+	// These keep a host within what package boundary allows it.
+	maxReports        = 256
+	maxReportBytes    = 512 << 10
+	messagesPerSecond = 90
+	messageBurst      = 50
+)
