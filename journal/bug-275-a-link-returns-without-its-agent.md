@@ -14,5 +14,13 @@ A client on the silent host then could not reach the VM that had moved, until th
 | Option | What it costs |
 | --- | --- |
 | Never pass over a silent host | One dead host blocks every rack again ([bug 174](safe-to-power-off.md)). |
-| The forwarder takes a newer route from a packet | The kernel would have to check who may send that route. |
-| The forwarder sends through another host once its agent has not renewed a lease | That host may be off too, and a dead agent would change the path of all traffic. |
+| The VM's new host pushes its route to the silent host's forwarder, in a packet | VXLAN is not authenticated, so any host could take over any VM's traffic. Today the reflectors check each route against the ledger. |
+| The controller pushes such packets, each with a MAC under a key of the silent host | This would work, and the mobility sequence would defeat replays. It needs a MAC in eBPF, a key for each host that a new leader has and no other host can read, and a kernel table that the agent no longer owns. We estimate 400 lines, in the part of Ferry that faces untrusted packets. |
+| The forwarder sends through another host once its agent has not renewed a lease | That host may be off too. A dead agent excuses no loss today, and would then make its VMs' traffic depend on a second host. |
+| The forwarder sends each frame both ways after such a lease | Tenants would get every frame twice while an agent is dead. |
+| A keeper takes routes while its agent is dead | Each VM would need the host's certificate and a BGP session, and an external server has no keeper. |
+| Another host takes over the address of the one that is powered off | Ferry does not control the underlay's routes. |
+
+## Why it stays open
+
+It takes two faults at once on one host, and the agent must then stay dead. systemd restarts an agent 200 ms after any exit, without limit, so an operator must have stopped it, or it must fail at every start. The check names each host that it passes over, and the loss ends when that host's agent starts.

@@ -5,15 +5,12 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // The source loses power in mid-copy, and comes back after the job has ended.
 func TestAMoveWhoseVMHasDiedIsNotCalledAborted(t *testing.T) {
 	l := newLab(t, fourHosts).up()
-	bug := knownbug.Expect(t, 278, "ended aborted")
-	defer bug.End()
 	outcome := func() string {
 		var job listedJob
 		must.Do(t, json.Unmarshal([]byte(l.try("attach", "slow", "--json").stdout), &job))
@@ -31,6 +28,6 @@ func TestAMoveWhoseVMHasDiedIsNotCalledAborted(t *testing.T) {
 	source.start()
 	l.eventually("the job says that idle-0 is lost", func() bool { return outcome() == "lost" })
 	if first != "unknown" {
-		bug.Errorf("the job ended %s after its VM had died, and is lost now", first)
+		t.Errorf("the job ended %s after its VM had died, and is lost now", first)
 	}
 }

@@ -190,6 +190,7 @@ func describeCopy(spec fleet.Spec, now localvm.State) *agentv1.Copy {
 	c.Suspended = now.Suspended
 	c.Unplugged = now.Unplugged
 	c.Paused = now.Paused
+	c.MissedWrite = now.Label.MissedWrite
 	c.Damaged, c.Lineage = now.Label.Damaged, now.Label.Lineage
 	if now.Leaving.ID != "" {
 		c.Move, c.To = now.Leaving.ID, now.Leaving.To

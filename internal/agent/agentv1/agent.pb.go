@@ -1760,6 +1760,8 @@ type Copy struct {
 	Unplugged bool `protobuf:"varint,23,opt,name=unplugged,proto3" json:"unplugged,omitempty"`
 	// The source of an earlier move has found that a write was missed.
 	Damaged bool `protobuf:"varint,24,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// Tracking has missed a write to the copy. Its agent refuses to move it.
+	MissedWrite bool `protobuf:"varint,25,opt,name=missed_write,json=missedWrite,proto3" json:"missed_write,omitempty"`
 	// The same for all copies of the VM from one boot. Zero until its first move.
 	Lineage       uint64 `protobuf:"varint,45,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1876,6 +1878,13 @@ func (x *Copy) GetUnplugged() bool {
 func (x *Copy) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *Copy) GetMissedWrite() bool {
+	if x != nil {
+		return x.MissedWrite
 	}
 	return false
 }
@@ -4806,7 +4815,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\tdevicesNs\x12-\n" +
 	"\n" +
 	"warm_up_ns\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\xe8\x03\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\bwarmUpNs\"\x8b\x04\n" +
 	"\x04Copy\x128\n" +
 	"\x02vm\x18\x01 \x01(\tB(\xbaH%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\x02vm\x12)\n" +
 	"\x04gate\x18\x02 \x01(\tB\x15\xbaH\x12r\x102\x0e^[a-z-]{1,32}$R\x04gate\x12#\n" +
@@ -4822,6 +4831,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x06paused\x18\x16 \x01(\bR\x06paused\x12\x1c\n" +
 	"\tunplugged\x18\x17 \x01(\bR\tunplugged\x12\x18\n" +
 	"\adamaged\x18\x18 \x01(\bR\adamaged\x12!\n" +
+	"\fmissed_write\x18\x19 \x01(\bR\vmissedWrite\x12!\n" +
 	"\alineage\x18- \x01(\x04B\a\xbaH\x042\x02(\x00R\alineage\"a\n" +
 	"\aEdition\x12+\n" +
 	"\afounded\x18\x01 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\x80\x80\x80\x80\x80\x80@(\x00R\afounded\x12)\n" +

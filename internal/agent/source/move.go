@@ -149,7 +149,7 @@ func (m *Outbound) checkMovable() error {
 		return err
 	}
 	if m.vm.State().Label.MissedWrite {
-		return fmt.Errorf("%s cannot be moved safely, because dirty page tracking has missed a write to it; stop it, and start it on another host", m.spec.Name)
+		return fmt.Errorf("%s %s; stop it, and start it on another host", m.spec.Name, trace.Untrackable)
 	}
 	return m.vm.CheckKeeperVersion()
 }

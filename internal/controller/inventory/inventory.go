@@ -410,7 +410,9 @@ func (inv *Inventory) describe(vm fleet.VM) VM {
 	described := VM{VM: vm, State: inv.state(vm), Stale: vm.Incarnation != inv.incarnation}
 	described.Absent = inv.booting[vm.Name] == 0 && inv.isAbsent(vm)
 	if h := inv.hosts[vm.Host]; inv.hasFreshReport(h, vm) {
-		described.RunsOnHost = fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.Running
+		held := h.report.CopyOf(vm.Name)
+		described.RunsOnHost = fleet.Gate(held.GetGate()) == fleet.Running
+		described.MissedWrite = held.GetMissedWrite() || held.GetDamaged()
 	}
 	if h := inv.hosts[vm.Host]; h != nil && vm.Move.UnderWay() && h.report.Answered() {
 		described.Released = fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.Released

@@ -3,6 +3,7 @@ package jobs_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,4 +52,18 @@ func TestALeaderHasADamagedVMMarkedUnlessItWasBootedSince(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug 263.
+func TestAnOrderThatMustMoveADamagedVMIsRefused(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0", "b": "r0h0"}, func(t *testing.T, s *stage) {
+		s.with(func() { s.state = func(held *agentv1.Copy) { held.Damaged = held.Vm == "a" } })
+		time.Sleep(time.Minute)
+		for _, order := range []*ferryv1.Order{{Move: []string{"a"}, DryRun: true}, {Drain: "r0"}} {
+			job := s.submit(order)
+			if blockers := job.Plan.GetBlockers(); job.Outcome != ferryv1.Refused || len(blockers) != 1 || !strings.Contains(blockers[0].Reason, "a "+trace.Untrackable) {
+				t.Errorf("%v is %s, with the blockers %v", order, job.Outcome, blockers)
+			}
+		}
+	})
 }

@@ -143,6 +143,14 @@ func (r Report) MemoryCheck() string {
 	return Verified
 }
 
+// Untrackable is part of the reason for every move of a copy in which a write has been missed.
+const Untrackable = "cannot be moved safely, because dirty page tracking has missed a write to it"
+
+// AbortedAsUntrackable reports whether that is why the source aborted the move. No other attempt can succeed.
+func (r Report) AbortedAsUntrackable() bool {
+	return !r.DestinationFailed && strings.Contains(r.Reason, Untrackable)
+}
+
 // TooLate is part of the reason for a move that was aborted because it could not have
 // ended before its deadline.
 const TooLate = "its deadline is in"

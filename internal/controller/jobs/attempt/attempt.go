@@ -142,6 +142,9 @@ func (a *Attempt) WasPrepared() bool { return a.prepared }
 // HasReport reports whether the source has said how the move ended.
 func (a *Attempt) HasReport() bool { return a.report != nil }
 
+// HasLastWord is HasReport, even if the ledger has not borne the report out.
+func (a *Attempt) HasLastWord() bool { return a.lastWord != nil }
+
 // IsReporting reports whether the source knows the move, and is still in touch about it.
 func (a *Attempt) IsReporting() bool { return !a.heardAt.IsZero() && !a.SourceIsDone() }
 

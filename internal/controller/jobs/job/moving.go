@@ -186,6 +186,10 @@ func (s *State) reviewAttempt(task *Task, t turn) {
 	case attempt.Stuck:
 		s.failIfStuck(task, TaskState(outcome.State), outcome.Reason, t)
 	}
+	if from := t.view.Fleet[a.From]; task.State == TaskAborted && !j.Ahead && !a.HasLastWord() && from != nil && from.Silent {
+		// "Aborted" says that the VM runs on its source, which may have lost power. revise corrects this later.
+		task.SetState(TaskUnknown, "the VM has not moved, but "+a.From+" does not answer, so it is not known whether the VM still runs there")
+	}
 }
 
 // cancelReason says why the task's attempt should be cancelled. It is empty if the attempt
@@ -336,6 +340,10 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 		t.LastFailure = displaced
 	}
 	if a.CancelReason() != "" {
+		return
+	}
+	if report.AbortedAsUntrackable() {
+		t.SetState(TaskAborted, report.Reason)
 		return
 	}
 	if report.Incompatible && report.Reason != "" {

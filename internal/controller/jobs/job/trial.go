@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
 // busy is the kind of blocker for a VM that is in no state to be moved.
@@ -72,7 +73,7 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 			task.Origin = "" // the VM may have moved since its record was written
 		}
 		here := v.Fleet[vm.Host]
-		switch b, unmovable := findUnmovable(task, vm.State); {
+		switch b, unmovable := findUnmovable(task, vm); {
 		case s.whyNotHome(task, v) != "":
 			task.SetState(TaskSkipped, s.whyNotHome(task, v))
 		case unmovable:
@@ -122,7 +123,7 @@ func (t *Trial) checkProven(task *Task, vm VM) {
 }
 
 // findUnmovable returns the blocker of a VM that no plan could move.
-func findUnmovable(t *Task, vmState string) (b plan.Blocker, found bool) {
+func findUnmovable(t *Task, vm VM) (b plan.Blocker, found bool) {
 	b = plan.Blocker{Kind: busy, Transfer: &t.Transfer}
 	name := t.VM.Name
 	switch {
@@ -138,13 +139,17 @@ func findUnmovable(t *Task, vmState string) (b plan.Blocker, found bool) {
 		if t.VM.Hypervisor.Abilities().Boots {
 			b.Cure = "ferry vm reboot " + name + "; or add --partial to move the other VMs"
 		}
-	case vmState == ferryv1.InDoubt:
+	case vm.MissedWrite:
+		b.Kind = plan.Hypervisor
+		b.Reason = name + " " + trace.Untrackable
+		b.Cure = fmt.Sprintf("ferry vm stop %s, and ferry vm start %[1]s --at HOST; or add --partial to move the other VMs", name)
+	case vm.State == ferryv1.InDoubt:
 		b.Reason = name + " is in doubt: the destination of its last move vanished"
 		b.Cure = "ferry recover " + name
-	case vmState == ferryv1.Lost && !t.Parent.HasPlace():
+	case vm.State == ferryv1.Lost && !t.Parent.HasPlace():
 		b.Reason = fmt.Sprintf("%s is lost: %s holds no copy of it", name, t.From)
 		b.Cure = "ferry vm start " + name
-	case vmState == ferryv1.Stopped && t.Parent.byHand():
+	case vm.State == ferryv1.Stopped && t.Parent.byHand():
 		b.Reason = name + " is stopped, so there is nothing to move"
 		b.Cure = "ferry vm start " + name + " --at " + cmp.Or(t.Within, "HOST")
 	}

@@ -97,6 +97,9 @@ type VM struct {
 	// Released means that Host answers, and last said that its copy is released, and so paused.
 	Released bool
 
+	// MissedWrite means that Host refuses to move its copy, because tracking has missed a write.
+	MissedWrite bool
+
 	SpareAt string // the host that has kept the memory of its last move, if one has
 }
 
