@@ -34,6 +34,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Keeping a prepared copy fresh](refreshing.md) | The least-written pages are resent as patches, within a budget, and both memories are compared meanwhile. |
 | [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |
 | [Fast links](fast-links.md) | A fast path gets one channel for every 6 Gb/s. At 50 Gb/s, cores and the kernel's locks are the limit. |
+| [The relay](relay.md) | Ferry carries a domain's pages, and QEMU's stream is only their dirty log. |
 | [libvirt's domains](libvirt.md) | QEMU copies a domain, and Ferry releases its source only once libvirt has forgotten the job. |
 | [A review of libvirt's domains](libvirt-review.md) | A power cut ran a domain twice, and two guests moved onto another disk, so Ferry syncs libvirt's definitions and compares what QEMU has open. |
 | [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and QEMU carries only the devices. |
@@ -167,7 +168,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 23: a move deletes checkpoints, gives a disk to root, or overwrites the destination's definition](bug-23-what-a-move-destroyed.md) | Fixed. |
 | [Bug 24: any local user can reach an arriving QEMU](bug-24-arriving-qemu.md) | Fixed. |
 | [Bug 25: a tenant's domain hears its old bridge](bug-25-old-bridge.md) | Fixed. |
-| [Bug 26: a domain's state is wrong, and a suspend in mid-copy is undone](bug-26-states-of-domains.md) | Fixed in part. |
+| [Bug 26: a domain's state is wrong, and a suspend in mid-copy is undone](bug-26-states-of-domains.md) | Fixed. |
 | [Bug 27: a deaf domain holds much memory, and a domain's pause can be long or lose frames](bug-27-queues-and-pauses-of-domains.md) | Fixed in part. |
 | [Bug 28: a token outlasts a revocation and a rotation](bug-28-lasting-tokens.md) | Fixed. |
 | [Bug 29: a tenant's image reads another tenant's disk as its backing file](bug-29-backing-files.md) | Fixed. |
@@ -289,7 +290,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 145: the leader's own late request destroys a new VM of the same name](bug-145-an-overtaken-stop.md) | Fixed. |
 | [Bug 146: a VM's reboot makes its old rack safe to power off while routes still lead there](bug-146-safe-after-a-reboot.md) | Fixed. |
 | [Bug 147: a deleted VM that a restore has brought back boots with another's virtual IP](bug-147-a-restored-vm-and-a-virtual-ip.md) | Fixed. |
-| [Bug 148: a guest that reboots or panics in mid-copy is left suspended, or dies](bug-148-a-guest-that-ends-in-mid-copy.md) | Fixed in part. |
+| [Bug 148: a guest that reboots or panics in mid-copy is left suspended, or dies](bug-148-a-guest-that-ends-in-mid-copy.md) | Fixed. |
 | [Bug 149: a VM is started on a host as it is removed](bug-149-a-vm-on-a-removed-host.md) | Fixed. |
 | [Bug 150: `ferry vm reboot` shuts down a guest that its host will not boot](bug-150-a-reboot-that-cannot-boot.md) | Fixed. |
 | [Bug 151: a domain that starts with an edited interface is listed as stopped while it runs](bug-151-an-edited-domain.md) | Fixed. |

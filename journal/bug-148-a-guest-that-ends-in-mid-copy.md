@@ -1,6 +1,6 @@
 # Bug 148: a guest that reboots or panics in mid-copy is left suspended, or dies
 
-**State:** fixed in part.
+**State:** fixed.
 
 **How it showed.** An independent tester found it, with no fault. A guest powered off during its copy, after `virsh reboot` or under `<on_poweroff>restart</on_poweroff>`, or it panicked under `<on_crash>restart</on_crash>`.
 The domain was then left suspended, so that its drain was stuck, or libvirt killed it 30 s later.
@@ -16,13 +16,19 @@ We first thought that the keeper could not put that right without racing the res
 which is what libvirt believes anyway. It resumes the guest through libvirt only if `on_crash` restarts it. The reset ends in a running guest whether it comes before, between or after the two.
 The keeper goes by the states and not by events, so its own death loses nothing.
 
-**What is open.** If a guest powers off and QEMU comes to its own pause before the abort, libvirt still kills it after 30 s, and the domain is `lost`. That takes a guest that powers off in the last moments of its copy, or a keeper that is stuck or dead just then.
+**What was then open.** If a guest powers off and QEMU comes to its own pause before the abort, libvirt still kills it after 30 s, and the domain is `lost`. That takes a guest that powers off in the last moments of its copy, or a keeper that is stuck or dead just then.
 By reading libvirt, no command ends that wait: it ignores every stop until it has restarted the guest. The guest has shut down by then, so it loses no data.
 
 The cure is that QEMU never comes to its pause without the keeper's word. Today QEMU chooses the moment, and pauses an idle guest at the lowest downtime that it can be given.
 **That needs a relay which parses QEMU's stream,** and can hold it short of its end. Having the keeper boot the domain after libvirt has killed it was considered. That is no reboot: it loses a transient domain, and any device that was plugged in only for this run.
 
-**Tests.** `TestAGuestThatPowersOffInMidCopyIsRestartedAndThenMoved` and `TestAGuestThatPanicsInMidCopyIsRestartedAndThenMoved`. `TestAGuestThatPowersOffUnheardInMidCopyIsRestarted` is expected to fail.
+**[The relay](relay.md) closed most of it.** QEMU gets leave to pause only once it says that its guest runs. If the keeper is stuck, the agent cuts the stream of a guest that has ended.
+
+That was not the whole cure: a guest can power off after that leave. Suspending it first was considered, but QEMU 7.2 would then make all its hot passes in the pause.
+So the keeper does boot the domain once libvirt has killed it, from the live definition that it had offered. That keeps a transient domain and the devices of this run. It does so only if it knows that the guest
+powered off during the job, and that libvirt owed it a restart. The guest loses 30 s, and its move ends as that of a guest that has shut down (`vm/domain/reboot.go`).
+
+**Tests.** `TestAGuestThatPowersOffInMidCopyIsRestartedAndThenMoved` and `TestAGuestThatPanicsInMidCopyIsRestartedAndThenMoved`. `TestAGuestThatPowersOffUnheardInMidCopyIsRestarted` and `TestAGuestThatPowersOffJustBeforeItsPauseIsRestarted` show the two last parts.
 
 **Checked.** An independent tester let the frozen keeper go on once QEMU had come to its pause. The keeper aborted, libvirt killed QEMU all the same, and the move ended as `lost`. After `virsh start`, Ferry took the domain back and moved it.
 The tester saw no small way to end libvirt's wait either.

@@ -1,6 +1,6 @@
 # Bug 26: a domain's state is wrong, and a suspend in mid-copy is undone
 
-**State:** fixed in part.
+**State:** fixed. The last part is under [the end of the bug](#the-end-of-the-bug).
 
 **How it showed.** A domain whose QEMU had died was listed as `stopped`, and a suspended one as `running`. A `virsh suspend` during the copy was undone.
 
@@ -11,7 +11,7 @@
 For the third, it listens to QEMU (`vm/domain/suspend.go`). A stop that is followed by another pass, and not by the switchover, is an operator's. If the attempt fails before that shows, the keeper asks QEMU's `query-status`.
 Such a stop aborts the attempt, and the keeper notes that it owes a suspend.
 
-**What cannot be closed** without a change to libvirt. It resumes a guest after any failed migration, within the job, so the guest runs for a moment before the keeper suspends it again. A suspend that comes in the move's own pause
+**What we thought could not be closed** without a change to libvirt. It resumes a guest after any failed migration, within the job, so the guest runs for a moment before the keeper suspends it again. A suspend that comes in the move's own pause
 succeeds and does nothing: libvirt sends QEMU no command, and nobody an event.
 
 **A suspend was undone if the keeper or libvirtd died** before the pass had ended, since only a living keeper hears QEMU's events. Now somebody asks QEMU's `query-status` before libvirt can resume the guest.
@@ -30,7 +30,7 @@ Our first version took every stop after the migration's end for a suspend. By re
 One stop of QEMU's own has no switchover: that of a pause in which a disk cannot be flushed. Taking it for a suspend would leave a guest stopped after a single fault. So a stop that a failure follows counts only
 if a living keeper had already cut the stream, or if the keeper was dead, which cuts it too.
 
-**What is open.**
+**What was then open.**
 
 - If the keeper dies together with the agent just after a suspend, libvirt runs the guest until the agent is back. If it dies together with libvirtd before it has noted the suspend, that is undone, since the events go with libvirtd.
   So is a suspend in the moment in which the keeper has libvirt cancel the job, since QEMU's own stop can be cancelled before its switchover too.
@@ -61,4 +61,22 @@ When both were killed it was undone, as is said above, and now without waiting f
 **Tests.** `TestADomainWhoseQEMUDiesIsLost`, `TestADomainThatDoesNotRunIsNotListedAsRunning`, `TestASuspendedDomainStaysSuspended`, `TestASuspendOutlastsTheDeathOfTheKeeperOrOfLibvirt`,
 `TestTheNextKeeperMayAskQEMUBeforeTheAgentCutsTheStream`, `TestASuspendOutlastsAKeeperThatMissesTheRestOfTheCopy`, `TestASuspendEndsItsAttemptWithoutWaitingForThePass`,
 `TestEveryStopThatIsNotTheMovesOrTheGuestsIsTheOperators` and `TestTheNextKeeperFindsASuspendInTheEventsThatTheLastHasMissed`.
-`TestASuspendOutlastsTheDeathOfTheKeeperAndTheAgent` and `TestAResumeEndsASuspendThatCameDuringAMove` are marked as expected to fail.
+
+## The end of the bug
+
+All that was left came from libvirt's resuming a guest that it had not stopped. So the keeper now takes the way round that was dropped above (`vm/libvirt/suspend.go`).
+Begin's job still protects the domain while the destination starts. A Perform that fails then makes libvirt forget, and a second opens the job again a few milliseconds later.
+
+- **A command can come in between.** So the keeper compares the live definition, the disks' sizes and the autostart flags inside the second job, before anybody reads the stream. A change ends the attempt.
+- **libvirt no longer resumes a guest that has been sent.** The keeper does, at QEMU's monitor and within the job, so bug 18 stays fixed. With a lock manager it stops the guest again at once, and libvirt resumes it.
+- **A libvirtd that restarts resumes the guest whatever it had noted.** With [the relay](relay.md), Ferry knows that QEMU cannot have paused it yet, and says so in a file. The hook then gives the pause the reason `user`.
+- **The keeper repeats a suspend only if libvirt says that the guest runs because a migration was cancelled.** So it never undoes an operator's resume.
+
+Letting libvirtd hold the stream was not tried: the job would stay open while Ferry is dead, and libvirt kills a guest that reboots meanwhile.
+
+**The cost.** A domain that was suspended in its move has the reason `migrating`, since libvirt changes a reason only by running the guest. libvirtd logs one error for each move.
+
+**What is left** is a suspend between QEMU's leave to pause and its pause. If QEMU then sends the whole guest, the guest runs for a moment, since nothing else makes QEMU 7.2's disks active again.
+If the keeper and libvirtd both die just then, the suspend is undone. Like a suspend in the pause itself, it cannot be told from the move's own: QEMU's state is the same, and the events died with libvirtd.
+
+**Tests.** `TestASuspendOutlastsTheDeathOfTheKeeperAndTheAgent` and `TestAResumeEndsASuspendThatCameDuringAMove` have lost their marks.

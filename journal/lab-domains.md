@@ -25,3 +25,5 @@ QEMU 7.2 [misses an emulated guest's writes](bug-20-emulated-domains.md). The te
 
 Ferry gives no digest for a domain, so `identical_memory` is `unchecked`. To fail every such run would hide the other eight promises, and to call it `held` would be false.
 The run therefore passes, and counts its `unverified_moves`. The clients' counters are still checked. A move that does come with a digest is judged like any other.
+
+[The relay](relay.md) has since replaced both: the lab pads no domain, and a move without a digest fails the run.

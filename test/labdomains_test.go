@@ -11,7 +11,7 @@ import (
 
 func TestTheDomainsScenario(t *testing.T) {
 	report := newLab(t, shipped(t, "domains.yaml")).run()
-	if committed(report) != 4 || report.UnverifiedMoves != 4 || report.Promises[judge.OneCopy] != judge.Held || report.Promises[judge.IdenticalMemory] != judge.Unchecked {
+	if committed(report) != 4 || report.Promises[judge.OneCopy] != judge.Held || report.Promises[judge.IdenticalMemory] != judge.Held {
 		t.Error(report.Table())
 	}
 	for _, m := range report.Moves {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/trace"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -112,26 +111,53 @@ func TestAGuestThatPowersOffInMidCopyIsRestartedAndThenMoved(t *testing.T) {
 	there.awaitTicks("db")
 }
 
-// The keeper is frozen, so QEMU comes to its own pause with no abort. The test then takes the 30 s that libvirt waits.
+// The keeper is frozen, so the agent has to keep QEMU from its pause, and end the job.
 func TestAGuestThatPowersOffUnheardInMidCopyIsRestarted(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
-	bug := knownbug.Expect(t, 148, "libvirt has killed the guest")
-	defer bug.End()
 	image := here.adoptRestarting(powerOff)
 	keeper, struck := here.pids("ferry-domain-keeper")[0], make(chan struct{})
 	l.at(trace.Copying, func() {
 		defer close(struck)
 		l.freeze(keeper)
-		here.sh("printf P | dd of=%s bs=1 seek=1024 conv=notrunc", image)
-		here.sh(`until virsh qemu-monitor-command db '{"execute": "query-status"}' | grep -q shutdown; do sleep 0.05; done`)
+		here.powerOffGuest(image)
 	})
 	l.moveUntil(struck)
 	restarted := func() bool { return strings.Contains(here.console("db")+there.console("db"), "R") }
 	l.eventually("the guest is restarted or killed", func() bool { return restarted() || len(here.pids(qemuProgram)) == 0 })
 	must.Do(t, syscall.Kill(keeper, syscall.SIGCONT))
 	if !restarted() {
-		bug.Error("libvirt has killed the guest that it was to restart")
+		t.Error("libvirt has killed the guest that it was to restart")
 	}
+}
+
+// QEMU has leave to pause, so libvirt waits for that pause for ever, and kills QEMU after 30 s.
+func TestAGuestThatPowersOffJustBeforeItsPauseIsRestarted(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	image := here.adoptRestarting(powerOff)
+	here.sh("virsh attach-disk db %s vdb --live", l.image("data.raw", 'D'))
+	keeper, struck := here.pids("ferry-domain-keeper")[0], make(chan struct{})
+	l.at(trace.Pausing, func() {
+		defer close(struck)
+		l.freeze(keeper)
+		here.powerOffGuest(image)
+	})
+	l.moveUntil(struck)
+	here.sh(`while %s; do sleep 0.05; done`, guestIsOff)
+	here.kill(keeper)
+	l.eventually("the guest is restarted", func() bool { return strings.Contains(here.console("db"), "R") })
+	l.try("attach", "struck")
+	l.eventually("Ferry has the domain back", func() bool { return l.vm("db").State == "running" })
+	l.ferry("move", "db", "--to", there.name)
+	if there.awaitTicks("db"); !there.hasSecondDisk() {
+		t.Error("the guest has lost the disk that was plugged in for this run")
+	}
+}
+
+// guestIsOff is a shell's test of whether the guest of db has powered off, and QEMU has not paused it since.
+const guestIsOff = `virsh qemu-monitor-command db '{"execute": "query-status"}' | grep -q shutdown`
+
+func (h *libvirtHost) powerOffGuest(image string) {
+	h.sh("printf P | dd of=%s bs=1 seek=1024 conv=notrunc; until %s; do sleep 0.05; done", image, guestIsOff)
 }
 
 // libvirt resumes the guest as the move fails, and only then sees to the panic. So it hears of no resume after its reset.

@@ -45,8 +45,7 @@ func TestAnAbortThatMeetsThePauseGivesTheGuestNoOtherDisk(t *testing.T) {
 	here.adopt(diskXML(path, "raw", "vda", ""))
 	daemon := here.pids("libvirtd")[0]
 	frozen := make(chan struct{})
-	l.at(trace.Copying, func() {
-		here.sh("until %s; do sleep 0.05; done", isSending)
+	l.at(trace.Pausing, func() {
 		syscall.Kill(daemon, syscall.SIGSTOP)
 		close(frozen)
 	})

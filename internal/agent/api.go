@@ -295,7 +295,7 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 			obstacles[name] = err.Error()
 		}
 	}
-	return reply(&agentv1.AdmitResponse{Obstacles: obstacles}, ctx.Err()) // a check that was cut short has found nothing
+	return reply(&agentv1.AdmitResponse{Obstacles: obstacles, Relays: true}, ctx.Err()) // a check that was cut short has found nothing
 }
 
 func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverRequest]) (*connect.Response[agentv1.RecoverResponse], error) {

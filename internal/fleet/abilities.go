@@ -21,7 +21,7 @@ const (
 	// PageEngine is Ferry's own, which reads and tracks the VM's memory from outside its hypervisor.
 	PageEngine Engine = "ferry"
 
-	// StreamEngine is QEMU's, whose stream Ferry carries without looking into it.
+	// StreamEngine needs QEMU's migration stream. That is Ferry's dirty log, or else Ferry carries it as it is.
 	StreamEngine Engine = "qemu"
 )
 
@@ -37,13 +37,3 @@ func (h Hypervisor) Abilities() Abilities { return abilities[h] }
 
 // Moves reports whether the VM can be moved at all.
 func (a Abilities) Moves() bool { return a.Engine != "" }
-
-// CopiesAhead reports whether the VM can be copied ahead of a drain. QEMU cannot keep a copy waiting.
-func (a Abilities) CopiesAhead() bool { return a.Engine != StreamEngine }
-
-// Throttles reports whether the VM can be slowed if it writes too fast for its move.
-func (a Abilities) Throttles() bool { return a.Engine != StreamEngine }
-
-// PausesUnasked reports whether the VM may be paused before its move's turn. QEMU does that to a guest
-// that writes next to nothing.
-func (a Abilities) PausesUnasked() bool { return a.Engine == StreamEngine }

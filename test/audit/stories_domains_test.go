@@ -64,8 +64,8 @@ func liveADomainsLife(s *shift) {
 	}
 	s.insist("drain", here.name, "--id", "away")
 	s.hasOneDefinition("a drain")
-	report, _ := ferryText("attach", "away")
-	s.require("P109", strings.Contains(report, "does not verify"), "the report does not say that the memory is not verified: %s", report)
+	report, _ := ferryText("attach", "away", "--json")
+	s.require("P109", strings.Contains(report, `"verified"`), "the report does not say that the memory is verified: %s", report)
 	s.insist("undrain", here.name, "--return")
 	s.hasOneDefinition("a return")
 	s.require("P110", s.hostOf(v) == here && s.answers(v), "%s has not come home", v.name)

@@ -56,7 +56,10 @@ func TestDomainsAreDrainedAndBroughtHomeTenTimes(t *testing.T) {
 	for round := 1; round <= 10; round++ {
 		report := c.run("ferry drain r0h0")
 		c.logf("round %d: %s", round, report)
-		wantText(t, report, "4 VMs moved", "Ferry does not verify the memory: huge, twice and uefi", "r0h0 is safe to power off")
+		wantText(t, report, "4 VMs moved", "r0h0 is safe to power off")
+		if strings.Contains(report, "does not verify") {
+			t.Error("QEMU has copied a domain's memory")
+		}
 		for _, d := range domains {
 			d.awaitOnlyOn("r1h0", "r0h0")
 		}
@@ -135,7 +138,7 @@ func TestFerryFollowsLibvirtAndNamesWhatCannotMove(t *testing.T) {
 		return err
 	})
 
-	c.expect(0, "ferry drain r0h0 --prepare", "prepared:", "QEMU cannot copy ahead")
+	c.expect(0, "ferry drain r0h0 --prepare", "prepared: 1 of 1")
 	c.on(there, `[ -z "$(virsh list --all --name)" ]`)
 	c.expect(0, "ferry drain r0h0", "safe to power off")
 	c.run("ferry undrain r0h0")

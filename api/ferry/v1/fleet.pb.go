@@ -1099,7 +1099,10 @@ type Libvirt struct {
 	// Its other interfaces on tenants' networks.
 	More []*Attachment `protobuf:"bytes,3,rep,name=more,proto3" json:"more,omitempty"`
 	// How many interfaces stay on the operator's own networks. Ferry promises nothing about their packets.
-	Bridged       int32 `protobuf:"varint,4,opt,name=bridged,proto3" json:"bridged,omitempty"`
+	Bridged int32 `protobuf:"varint,4,opt,name=bridged,proto3" json:"bridged,omitempty"`
+	// Only in a task: Ferry is to carry the pages itself. Otherwise QEMU copies them, and Ferry can neither
+	// verify the memory, nor copy it ahead of a drain, nor throttle the guest.
+	Relayed       bool `protobuf:"varint,5,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1160,6 +1163,13 @@ func (x *Libvirt) GetBridged() int32 {
 		return x.Bridged
 	}
 	return 0
+}
+
+func (x *Libvirt) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return false
 }
 
 // An Attachment is one interface on a tenant's network.
@@ -1345,12 +1355,13 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\x03cpu\x18\b \x01(\tR\x03cpu\x12 \n" +
 	"\vaccelerator\x18\t \x01(\tR\vaccelerator\"(\n" +
 	"\bExternal\x12\x1c\n" +
-	"\tinterface\x18\x01 \x01(\tR\tinterface\"u\n" +
+	"\tinterface\x18\x01 \x01(\tR\tinterface\"\x8f\x01\n" +
 	"\aLibvirt\x12\x12\n" +
 	"\x04uuid\x18\x01 \x01(\tR\x04uuid\x12\x12\n" +
 	"\x04cpus\x18\x02 \x01(\x05R\x04cpus\x12(\n" +
 	"\x04more\x18\x03 \x03(\v2\x14.ferry.v1.AttachmentR\x04more\x12\x18\n" +
-	"\abridged\x18\x04 \x01(\x05R\abridged\"j\n" +
+	"\abridged\x18\x04 \x01(\x05R\abridged\x12\x18\n" +
+	"\arelayed\x18\x05 \x01(\bR\arelayed\"j\n" +
 	"\n" +
 	"Attachment\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x10\n" +

@@ -1373,12 +1373,11 @@ type Task struct {
 	// While copying: the source has released the VM, and cannot learn whether it runs on
 	// the destination. The job goes on waiting, and may yet see the move commit.
 	InDoubt bool `protobuf:"varint,16,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
-	// Set if the VM is one of libvirt's domains. QEMU copies those: Ferry does not verify their
-	// memory, and can neither copy them ahead of a drain nor throttle them. Only `bridged` is filled in.
+	// Set if the VM is one of libvirt's domains. Only `bridged` and `relayed` are filled in.
 	Domain *Libvirt `protobuf:"bytes,30,opt,name=domain,proto3" json:"domain,omitempty"`
 	// Set once the job has moved the VM. The source then compares the VM's whole memory with what it sent:
 	// `verified` (they are identical), `damaged` (the VM lacks a write) or `pending` (the source has not
-	// reported; a later report replaces this). A domain is `unverified`, because QEMU has copied it.
+	// reported; a later report replaces this). A domain is `unverified` if QEMU has copied it.
 	MemoryCheck   string `protobuf:"bytes,31,opt,name=memory_check,json=memoryCheck,proto3" json:"memory_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

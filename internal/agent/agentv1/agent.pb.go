@@ -2874,6 +2874,8 @@ type Profile struct {
 	// How the VM's frames fared at its port while it was measured.
 	DroppedFrames uint32 `protobuf:"varint,12,opt,name=dropped_frames,json=droppedFrames,proto3" json:"dropped_frames,omitempty"`
 	LongestWaitNs int64  `protobuf:"varint,13,opt,name=longest_wait_ns,json=longestWaitNs,proto3" json:"longest_wait_ns,omitempty"`
+	// The VM is a domain whose pages Ferry can carry itself. Otherwise QEMU copies a domain.
+	Relayed       bool `protobuf:"varint,20,opt,name=relayed,proto3" json:"relayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2997,6 +2999,13 @@ func (x *Profile) GetLongestWaitNs() int64 {
 		return x.LongestWaitNs
 	}
 	return 0
+}
+
+func (x *Profile) GetRelayed() bool {
+	if x != nil {
+		return x.Relayed
+	}
+	return false
 }
 
 // Bursts is a precopy.Bursts. Rates are in bytes a second.
@@ -3299,8 +3308,10 @@ func (x *AdmitRequest) GetToBoot() bool {
 
 // Reasons, by VM. Memory and spread are the planner's to check.
 type AdmitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Obstacles     map[string]string      `protobuf:"bytes,1,rep,name=obstacles,proto3" json:"obstacles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Obstacles map[string]string      `protobuf:"bytes,1,rep,name=obstacles,proto3" json:"obstacles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The host can take a domain whose pages Ferry carries itself.
+	Relays        bool `protobuf:"varint,10,opt,name=relays,proto3" json:"relays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3340,6 +3351,13 @@ func (x *AdmitResponse) GetObstacles() map[string]string {
 		return x.Obstacles
 	}
 	return nil
+}
+
+func (x *AdmitResponse) GetRelays() bool {
+	if x != nil {
+		return x.Relays
+	}
+	return false
 }
 
 type MeasurePathRequest struct {
@@ -4895,7 +4913,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bprofiles\x18\x01 \x03(\v2-.ferry.agent.v1.ProfileResponse.ProfilesEntryB\x0f\xbaH\f\x9a\x01\t\x10\x80 \"\x04r\x02(@R\bprofiles\x1aT\n" +
 	"\rProfilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xbd\x05\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xd7\x05\n" +
 	"\aProfile\x12(\n" +
 	"\x06memory\x18\x01 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x10(\x80 R\x06memory\x12*\n" +
 	"\bnon_zero\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
@@ -4918,7 +4936,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x11compression_cores\x18\v \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00\x00\x00\x00\x00\x90@)\x00\x00\x00\x00\x00\x00\x00\x00R\x10compressionCores\x122\n" +
 	"\x0edropped_frames\x18\f \x01(\rB\v\xbaH\b*\x06\x18\xff\xff\xff\xff\aR\rdroppedFrames\x127\n" +
 	"\x0flongest_wait_ns\x18\r \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\rlongestWaitNs\"\x94\x02\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\rlongestWaitNs\x12\x18\n" +
+	"\arelayed\x18\x14 \x01(\bR\arelayed\"\x94\x02\n" +
 	"\x06Bursts\x12&\n" +
 	"\x06for_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\x05forNs\x12*\n" +
@@ -4955,9 +4974,11 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\n" +
 	"NeedsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xb1\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc9\x01\n" +
 	"\rAdmitResponse\x12b\n" +
-	"\tobstacles\x18\x01 \x03(\v2,.ferry.agent.v1.AdmitResponse.ObstaclesEntryB\x16\xbaH\x13\x9a\x01\x10\x10\x80 \"\x04r\x02(@*\x05r\x03\x18\x80 R\tobstacles\x1a<\n" +
+	"\tobstacles\x18\x01 \x03(\v2,.ferry.agent.v1.AdmitResponse.ObstaclesEntryB\x16\xbaH\x13\x9a\x01\x10\x10\x80 \"\x04r\x02(@*\x05r\x03\x18\x80 R\tobstacles\x12\x16\n" +
+	"\x06relays\x18\n" +
+	" \x01(\bR\x06relays\x1a<\n" +
 	"\x0eObstaclesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +

@@ -69,20 +69,24 @@ type checker struct {
 // check waits for the last pages, compares the two hosts' digests, and loads the device
 // state. The digests must agree even in a pause that has been called off.
 func (c *checker) check(ctx context.Context, paused stream.Message) error {
-	digest, err := c.pages.Seal(paused.Passes)
-	if err != nil {
+	if err := checkDigest(c.pages, paused); err != nil {
 		return err
-	}
-	if digest != paused.Digest {
-		return fmt.Errorf("%w: its digest is %x, and that of the pages sent is %x", pages.ErrNotIdentical, digest, paused.Digest)
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	// Even for a VM without devices, this shows that its keeper and its hypervisor could run it.
 	c.devicesLoaded = len(paused.Devices) > 0
-	err = c.vm.LoadDevices(paused.Devices)
+	err := c.vm.LoadDevices(paused.Devices)
 	return fleet.IncompatibleIf(errors.Is(err, hypervisor.ErrDevicesRejected), err)
+}
+
+func checkDigest(received *pages.Receiver, paused stream.Message) error {
+	digest, err := received.Seal(paused.Passes)
+	if err == nil && digest != paused.Digest {
+		return fmt.Errorf("%w: its digest is %x, and that of the pages sent is %x", pages.ErrNotIdentical, digest, paused.Digest)
+	}
+	return err
 }
 
 // undo readies the copy for more pages. It reads the whole memory again, because the digest

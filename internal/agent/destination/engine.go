@@ -16,7 +16,7 @@ type engine func(vm *localvm.Copy, reused bool, offer stream.Hello) (transfer, e
 
 var engines = map[fleet.Engine]engine{
 	fleet.PageEngine:   receivePages,
-	fleet.StreamEngine: receiveStream,
+	fleet.StreamEngine: receiveDomain,
 }
 
 // A transfer is an engine's work on one move. Calls of check and undo do not overlap.
@@ -50,8 +50,10 @@ func receivePages(vm *localvm.Copy, reused bool, offer stream.Hello) (transfer, 
 	return c, c.sink.Reuse()
 }
 
-func (c *checker) serve(conn *stream.Conn) error {
-	if err := c.pages.Serve(conn); !errors.As(err, new(*pages.PeerError)) {
+func (c *checker) serve(conn *stream.Conn) error { return servePages(c.pages, conn) }
+
+func servePages(received *pages.Receiver, conn *stream.Conn) error {
+	if err := received.Serve(conn); !errors.As(err, new(*pages.PeerError)) {
 		return err
 	}
 	return nil

@@ -36,3 +36,15 @@ const catchUpTimeout = 250 * time.Millisecond
 
 // redirectTime is how soon after the resume the first frames of the pause are taken to have arrived. It is a guess.
 const redirectTime = 5 * time.Millisecond
+
+// Taking a domain. All are guesses.
+const (
+	// layoutSlack is how much more than a domain's memory its blocks may be. QEMU rounds their sizes up.
+	layoutSlack = 1 << 20
+
+	// A new QEMU's memory is searched for a marker again after firstMarkerLook, and then ever more rarely.
+	firstMarkerLook, lastMarkerLook = time.Millisecond, 100 * time.Millisecond
+
+	// loadFailureWait is how long libvirt has to say why a new QEMU has ended.
+	loadFailureWait = 3 * time.Second
+)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
 	"sync"
 	"time"
 
@@ -37,13 +38,15 @@ type Copy struct {
 	log    *slog.Logger
 
 	allowances *allowances // the host's
+	room       *room       // likewise
 	keepRecord func(vm string, record handover.Record) (awaitDisk func())
 
 	// opening is the swap that opens the copy's move, until the store has answered it.
 	opening *handover.Swap
 
-	leavesSpare bool // see Discard
-	hasClaimed  bool // the ledger has agreed, at some time, that the VM runs here
+	leavesSpare bool     // see Discard
+	salvaged    *os.File // see discardDomain
+	hasClaimed  bool     // the ledger has agreed, at some time, that the VM runs here
 
 	historian     historian
 	rhythmNotedAt time.Time
@@ -129,7 +132,7 @@ func (l Label) bytes() []byte {
 
 func (h *Host) newCopy(spec fleet.Spec, held holder, port Port, gate fleet.Gate, label Label) *Copy {
 	c := &Copy{
-		spec: spec, holder: held, port: port, host: &h.config, allowances: &h.allowances, keepRecord: h.keepRecord, log: h.config.Log.With("vm", spec.Name),
+		spec: spec, holder: held, port: port, host: &h.config, allowances: &h.allowances, room: h.room, keepRecord: h.keepRecord, log: h.config.Log.With("vm", spec.Name),
 		tasks: make(chan func()), recheck: make(chan struct{}, 1), removed: make(chan struct{}),
 		state: State{Gate: gate, Label: label},
 	}

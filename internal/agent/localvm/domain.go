@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 
@@ -34,13 +35,15 @@ func (h *Host) RunsUnmanaged(vm string) bool {
 	return slices.ContainsFunc(h.UnmanagedDomains(), func(d libvirt.Active) bool { return d.Name == vm })
 }
 
-// launchDomain takes a domain that runs, or stages a copy of one.
-func (h *Host) launchDomain(ctx context.Context, spec fleet.Spec, gate fleet.Gate, label Label) (*Copy, error) {
-	launch := domain.Take
+// launchDomain takes a domain that runs, or stages a copy of one. That begins from the spare, unless it is nil.
+func (h *Host) launchDomain(ctx context.Context, spec fleet.Spec, gate fleet.Gate, label Label, spare *os.File) (*Copy, error) {
+	var kept *domain.Copy
+	var err error
 	if gate == fleet.Staged {
-		launch = domain.Stage
+		kept, err = domain.Stage(ctx, h.config.Domains, spec, label.bytes(), spare)
+	} else {
+		kept, err = domain.Take(ctx, h.config.Domains, spec, label.bytes())
 	}
-	kept, err := launch(ctx, h.config.Domains, spec, label.bytes())
 	if err != nil {
 		return nil, err
 	}
@@ -139,6 +142,16 @@ func (c *Copy) ReceiveDomain(offer libvirt.Offer) (*domain.Receiving, error) {
 	return receiving, nil
 }
 
+// discardDomain first reads the memory back out of the copy's QEMU, if that is to become a spare
+// and the host can hold it twice for a moment.
+func (c *Copy) discardDomain(leaveSpare bool) error {
+	if staged := c.Domain().Staged(); leaveSpare && staged != nil && (!staged.InQEMU() || availableMemory()-keptFree > c.spec.Memory) {
+		c.salvaged, _ = staged.Salvage() // which fails if QEMU has copied the memory
+		c.leavesSpare = c.salvaged != nil
+	}
+	return c.Domain().Discard()
+}
+
 // watchDomain keeps the State's Suspended and Unplugged true. It returns when the copy has ended or the agent stops.
 //
 // Each must be seen twice, since libvirt tells of a move's resume a moment late, and the TAPs of a domain that ends go first.
@@ -159,7 +172,7 @@ func (c *Copy) profileDomain(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	profile := precopy.Profile{Memory: c.spec.Memory, NonZero: c.spec.Memory}
+	profile := precopy.Profile{Memory: c.spec.Memory, NonZero: c.spec.Memory, Relayed: !errors.Is(c.Domain().CheckRelayable(ctx), libvirt.ErrOpaqueMemory)}
 	if dirtying.Resident > 0 {
 		profile.NonZero = min(dirtying.Resident, c.spec.Memory)
 	}

@@ -288,7 +288,7 @@ func (h *Host) launch(ctx context.Context, spec fleet.Spec, gate fleet.Gate, lab
 	case fleet.External:
 		return h.attachExternal(spec, label)
 	case fleet.Libvirt:
-		return h.launchDomain(ctx, spec, gate, label)
+		return h.launchDomain(ctx, spec, gate, label, memory)
 	}
 	port, tap, err := h.config.Network.NewTAP(spec.NIC)
 	if err != nil {

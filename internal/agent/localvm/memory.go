@@ -65,6 +65,18 @@ func (r *room) tryExpect(vm string, holds, inUse fleet.Bytes) (temporary bool, l
 		"free some memory there, or lower its agent's --memory", vm, inUse, free)
 }
 
+// ExpectTwice is for a staged domain that is copied ahead, and whose QEMU will take all its memory as it starts.
+// It takes what Stage was told that the VM uses.
+func (c *Copy) ExpectTwice(ctx context.Context, inUse fleet.Bytes) error {
+	ctx, cancel := context.WithTimeout(ctx, roomTimeout)
+	defer cancel()
+	inUse = min(max(inUse, 0), c.spec.Memory)
+	if err := c.room.expect(ctx, c.spec.Name, inUse, inUse+c.spec.Memory); err != nil {
+		return fmt.Errorf("a domain with huge pages or locked memory is held twice if it is copied ahead, so %w", err)
+	}
+	return nil
+}
+
 // stillToCome is how much more memory a staged copy will take.
 func (held *reservation) stillToCome() fleet.Bytes {
 	switch c := held.copy; {

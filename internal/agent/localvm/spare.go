@@ -46,7 +46,7 @@ func (c *Copy) Discard(leaveSpare bool) (err error) {
 	} else if kept := c.Modelled(); kept != nil {
 		err = kept.Destroy()
 	} else {
-		err = c.Domain().Discard() // only libvirt holds the memory of a domain
+		err = c.discardDomain(leaveSpare)
 	}
 	if err != nil {
 		return err
@@ -65,18 +65,27 @@ func (h *Host) keepSpare(c *Copy) bool {
 	case <-h.ctx.Done():
 		return false
 	}
-	held, err := c.Keeper().Memory().Allocated()
-	if err != nil || held < smallestSpare {
+	region, err := c.detachMemory()
+	if err != nil {
 		return false
 	}
-	region, err := c.Keeper().Memory().Detached()
-	if err != nil {
+	held, err := region.Allocated()
+	if err != nil || held < smallestSpare {
+		region.File.Close()
 		return false
 	}
 	s := &spare{spec: c.spec, from: c.State().Label.Move.From, memory: region}
 	h.room.addSpare(s)
 	go h.watchSpare(s, min(shortestSpareLife+spareLifeRate.Time(held), longestSpareLife))
 	return true
+}
+
+// detachMemory returns the memory of a copy that has been discarded. The caller must close its file.
+func (c *Copy) detachMemory() (memory.Region, error) {
+	if c.Domain() != nil {
+		return memory.Region{File: c.salvaged, Size: c.spec.Memory}, nil
+	}
+	return c.Keeper().Memory().Detached()
 }
 
 func (h *Host) watchSpare(s *spare, life time.Duration) {

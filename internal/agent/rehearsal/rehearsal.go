@@ -25,7 +25,7 @@ type Config struct {
 
 // observed lists the phases that the observer is told of. The others are only logged.
 var observed = []trace.Phase{
-	trace.Copying, trace.Prepared, trace.CatchingUp,
+	trace.Copying, trace.Prepared, trace.CatchingUp, trace.Pausing,
 	trace.Paused, trace.Transferred, trace.Committed, trace.Resumed, trace.Advertised, trace.Checked, trace.Ended,
 }
 

@@ -168,6 +168,11 @@ func (c memoryCheck) runSoon() {
 func (m *Outbound) checkMemory(ctx context.Context, sent uint64) (uint64, error) {
 	frozen, cpu, err := reread.Digest(ctx, m.log, m.spec.Name, m.vm.Keeper().Memory(), m.peer.hello.Keys.Check, m.peer.hello.Channels)
 	m.cpu.verifying.Add(int64(cpu))
+	return m.judgeMemory(ctx, sent, frozen, err)
+}
+
+// judgeMemory takes the digest of a released copy, or why there is none.
+func (m *Outbound) judgeMemory(ctx context.Context, sent, frozen uint64, err error) (uint64, error) {
 	if err != nil {
 		if ctx.Err() == nil {
 			m.log.Error("cannot make the whole-memory check", "error", err)

@@ -13,7 +13,7 @@ import (
 // same for every engine: the ledger, the grants, the handover and the redirect. Package
 // destination has the other half of each.
 type engine struct {
-	// channels is how many connections carry the VM.
+	// channels is how many connections carry the VM. An engine may open more.
 	channels func(memory fleet.Bytes, path fleet.Rate) int
 
 	// start begins a transfer, once the destination has staged a copy.
@@ -25,7 +25,7 @@ type engine struct {
 
 var engines = map[fleet.Engine]engine{
 	fleet.PageEngine:   {channels: pages.Channels, start: (*Outbound).newCopier, checkMemory: (*Outbound).checkMemory},
-	fleet.StreamEngine: {channels: func(fleet.Bytes, fleet.Rate) int { return 1 }, start: (*Outbound).newStreamer, checkMemory: leaveUnchecked},
+	fleet.StreamEngine: {channels: func(fleet.Bytes, fleet.Rate) int { return 1 }, start: (*Outbound).newDomainTransfer, checkMemory: (*Outbound).checkDomainMemory},
 }
 
 // A transfer is an engine's work on one move, from the VM's first page to its last.

@@ -44,6 +44,7 @@ type Outbound struct {
 	expiry  *time.Timer // gives the move up at its deadline
 
 	peer       *peer
+	relayer    *relayer // nil unless one has sent the VM
 	progress   progress
 	profiler   profiler
 	frames     localvm.FrameWatch // nil until the move runs
@@ -206,7 +207,7 @@ func (m *Outbound) connect() ([]*stream.Conn, error) {
 	if err := m.peer.awaitStaged(m.copying); err != nil {
 		return nil, destinationError{err}
 	}
-	conns, err := m.peer.dialPageConns(m.copying)
+	conns, err := m.peer.dialPageConns(m.copying, m.peer.hello.Channels)
 	if err != nil {
 		return nil, destinationError{err}
 	}

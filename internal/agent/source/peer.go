@@ -97,8 +97,8 @@ func (p *peer) awaitStaged(ctx context.Context) error {
 }
 
 // dialPageConns opens the connections that carry pages. They close when ctx ends.
-func (p *peer) dialPageConns(ctx context.Context) ([]*stream.Conn, error) {
-	conns := make([]*stream.Conn, p.hello.Channels)
+func (p *peer) dialPageConns(ctx context.Context, count int) ([]*stream.Conn, error) {
+	conns := make([]*stream.Conn, count)
 	var dialing errgroup.Group
 	for i := range conns {
 		dialing.Go(func() (err error) {

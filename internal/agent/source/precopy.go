@@ -92,16 +92,19 @@ func (m *Outbound) newCopier(conns []*stream.Conn) (_ transfer, err error) {
 	if err != nil {
 		return nil, err
 	}
-	pageConns := make([]pages.Conn, len(conns))
-	for i, conn := range conns {
-		pageConns[i] = conn
-	}
-	sender := pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns)
+	sender := pages.NewSender(region, tracker, m.peer.hello.Keys, pageConns(conns))
 	sender.Compress(m.host.Compression)
 	m.cpu.checks = sender.CheckTime
 	c := m.copierOf(m.vm.Keeper(), region, tracker, sender, conns)
 	c.disk, c.endTracking, c.hugePages = disk, m.endDiskTracking, region.HugePages
 	return c, nil
+}
+
+func pageConns(conns []*stream.Conn) (converted []pages.Conn) {
+	for _, conn := range conns {
+		converted = append(converted, conn)
+	}
+	return converted
 }
 
 func (m *Outbound) copierOf(vm pausableVM, region allocator, tracker DirtyCounter, sender PageSender, conns []*stream.Conn) *copier {
@@ -441,13 +444,10 @@ func spentOnMemory(sent, checked, saved time.Duration) time.Duration {
 // awaitGrant waits until the move is allowed enough to go on. If it must wait, it does so at
 // the given stage, and the VM is not throttled meanwhile.
 func (c *copier) awaitGrant(waiting control.Stage, enough func(Progress) bool) error {
-	began := time.Now()
-	defer func() { c.stats.Waited += time.Since(began) }()
 	if now, _ := c.progress.read(); !enough(now) {
 		c.unthrottle()
-		c.progress.enter(waiting)
 	}
-	if err := c.progress.await(c.ctx, enough); err != nil {
+	if err := c.progress.awaitAt(c.ctx, waiting, c.stats, enough); err != nil {
 		return err
 	}
 	c.supervisor.applyGrant()

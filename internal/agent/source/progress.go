@@ -110,6 +110,16 @@ func (p *progress) await(ctx context.Context, met func(Progress) bool) error {
 	}
 }
 
+// awaitAt is await for a grant. If the move must wait, it does so at the given stage, and counts the time.
+func (p *progress) awaitAt(ctx context.Context, waiting control.Stage, stats *trace.Report, enough func(Progress) bool) error {
+	began := time.Now()
+	defer func() { stats.Waited += time.Since(began) }()
+	if now, _ := p.read(); !enough(now) {
+		p.enter(waiting)
+	}
+	return p.await(ctx, enough)
+}
+
 // while returns a context that ends when the progress no longer meets a condition.
 func (p *progress) while(ctx context.Context, holds func(Progress) bool) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)

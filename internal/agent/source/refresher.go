@@ -39,6 +39,8 @@ type refresher struct {
 	stats      *trace.Report
 	comparison *rate.Limiter
 
+	leastInterval time.Duration // between scans, where those are dear
+
 	began    time.Time
 	history  *refresh.History
 	budget   *refresh.Budget
@@ -112,9 +114,9 @@ func (r *refresher) next(grant control.Grant) (due time.Time, chore func() error
 
 func (r *refresher) interval() time.Duration {
 	if r.sweeping {
-		return refresh.SweepInterval(r.spec.Memory, time.Since(r.began))
+		return max(refresh.SweepInterval(r.spec.Memory, time.Since(r.began)), r.leastInterval/domainSweepSpeedUp)
 	}
-	return refresh.Interval(r.spec.Memory, time.Since(r.began))
+	return max(refresh.Interval(r.spec.Memory, time.Since(r.began)), r.leastInterval)
 }
 
 // piece returns the piece of memory with that number, and the number of the next, which is

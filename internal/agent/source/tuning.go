@@ -135,3 +135,34 @@ const (
 
 // renewTrustEvery leaves enough of ledger.RevocationLease to outlast an election, or a try of a frozen member.
 const renewTrustEvery = 500 * time.Millisecond
+
+// Sending a domain. See journal/relay.md.
+const (
+	// loadFailureTimeout is how long a destination's libvirt has to say why its QEMU has ended.
+	loadFailureTimeout = 3 * time.Second
+
+	// keepersReasonTimeout is how long a keeper has to say why QEMU's stream has ended.
+	keepersReasonTimeout = 3 * time.Second
+
+	// While QEMU may pause, its stream is read only as far ahead of the link as that carries in readAhead,
+	// and no faster than mostReadSpeedUp times the link. QEMU plans its pause by the rate of its stream.
+	readAhead       = 2 * time.Millisecond
+	mostReadSpeedUp = 4
+
+	// shortestQEMUPass is on average. Each pass takes QEMU's main lock, and is an event for libvirt.
+	shortestQEMUPass = 500 * time.Microsecond
+
+	// pauseLag is how long QEMU may go on towards its pause once its stream is no longer read.
+	pauseLag = 20 * time.Millisecond
+
+	// turnPoll is the longest rest of a move that waits for its turn, which can open without a new grant.
+	turnPoll = 10 * time.Millisecond
+
+	// A domain is asked again whether it is fit to pause once fitLasts has passed.
+	fitLasts = time.Second
+
+	// domainScanRate is how fast a copy that waits looks for changed pages, on average. It has to hash
+	// them all, which takes about a twentieth of a core at this rate. Just before its drain it looks more often.
+	domainScanRate     = 250 * fleet.MBps
+	domainSweepSpeedUp = 8
+)

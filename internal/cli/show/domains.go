@@ -33,17 +33,19 @@ func domainsAmong(moves []*ferryv1.Task) []*ferryv1.Task {
 // differences says which of Ferry's promises do not cover some moves.
 func differences(w io.Writer, moves []*ferryv1.Task) {
 	domains := domainsAmong(moves)
-	if len(domains) == 0 {
-		return
+	unverified := slices.DeleteFunc(slices.Clone(domains), func(m *ferryv1.Task) bool {
+		return m.MemoryCheck != ferryv1.MemoryUnverified && (m.MemoryCheck != "" || m.Domain.Relayed)
+	})
+	if len(unverified) > 0 {
+		fmt.Fprintf(w, "  copied by QEMU, so Ferry does not verify the memory: %s\n", Names(each(unverified, (*ferryv1.Task).GetVm)))
 	}
-	fmt.Fprintf(w, "  copied by QEMU, so Ferry does not verify the memory: %s\n", Names(each(domains, (*ferryv1.Task).GetVm)))
 	bridged := slices.DeleteFunc(domains, func(m *ferryv1.Task) bool { return m.Domain.Bridged == 0 })
 	warnOfBridges(w, each(bridged, (*ferryv1.Task).GetVm))
 }
 
 // notCopiedAhead names the VMs of a preparation that will have no copy.
 func notCopiedAhead(w io.Writer, job *ferryv1.Job) {
-	if domains := domainsAmong(job.Moves); len(domains) > 0 {
+	if domains := slices.DeleteFunc(domainsAmong(job.Moves), func(m *ferryv1.Task) bool { return m.Domain.Relayed }); len(domains) > 0 {
 		fmt.Fprintf(w, "  QEMU cannot copy ahead, so room is only reserved for these, and the %s's time includes all their memory: %s\n",
 			noun(job), Names(each(domains, (*ferryv1.Task).GetVm)))
 	}

@@ -134,7 +134,7 @@ func (l *Log) announce(ctx context.Context, notice *ferryv1.Event, m Announcemen
 	l.add(notice)
 	notice.Details[permitDetail] = strconv.FormatInt(m.PermitSerial, 10)
 	if m.VM.Hypervisor.Abilities().Engine == fleet.StreamEngine {
-		notice.Details["memory"] = ferryv1.MemoryUnverified // for the outcome
+		notice.Details["memory"] = ferryv1.MemoryUnverified // for an outcome without a digest
 	}
 	l.setDraft(moveDraft+vm, notice)
 	l.moves[vm] = &owed{notice: notice, written: l.newest.written}
@@ -207,6 +207,9 @@ func outcomeEvent(notice *ferryv1.Event, report trace.Report) *ferryv1.Event {
 	}
 	if report.Pause.Total > 0 {
 		details["pause"] = report.Pause.Total.Round(time.Microsecond).String()
+	}
+	if report.Digest != 0 {
+		delete(details, "memory")
 	}
 	if details["memory"] = cmp.Or(details["memory"], report.MemoryCheck()); report.Outcome != trace.Moved {
 		delete(details, "memory")

@@ -333,6 +333,7 @@ func (r *Runner) checkHosts(pending *job.Admission, step job.Step) {
 		if answers[o.Host] == nil && needsAnswer(o.Task) {
 			obstacle = unchecked(o.Host)
 		}
+		o.Task.ToOldAgent = answers[o.Host] != nil && !answers[o.Host].Relays
 		pending.SetCompatibility(o, obstacle)
 	}
 }

@@ -86,7 +86,13 @@ func (m *Transfer) idle() bool { return m.prepared && m.Job.Ahead }
 
 // OnlyHoldsRoom reports whether the move is to be copied ahead, and its VM cannot be. The drain will send all of it.
 func (m *Transfer) OnlyHoldsRoom() bool {
-	return m.Job.Ahead && !m.VM.Hypervisor.Abilities().CopiesAhead()
+	return m.Job.Ahead && m.Piped()
+}
+
+// Piped reports whether QEMU may have to copy the VM. It can then be neither copied ahead nor
+// throttled, and may be paused before its turn.
+func (m *Transfer) Piped() bool {
+	return m.VM.Hypervisor.Abilities().Engine == fleet.StreamEngine && (!m.Relayed || m.ToOldAgent)
 }
 
 // goesLast reports whether a prepared flow should wait for the rest of its job. A VM that rewrites its

@@ -34,6 +34,10 @@ func (m *Transfer) Profile() precopy.Profile { return m.profile }
 
 // SetProfile says how the VM writes.
 func (m *Transfer) SetProfile(p precopy.Profile) {
+	if measured := len(p.Curve) > 0; measured {
+		m.Relayed = p.Relayed
+	}
+	m.SetVM(m.VM)
 	m.profile = p
 	m.costs = costs{}
 }
@@ -101,4 +105,11 @@ func (m *Transfer) doesAsWellAt(rate fleet.Rate, best Cost) bool {
 		f = precopy.Estimate(m.unsent(), unthrottled, rate*fleet.Rate(gain))
 	}
 	return float64(f.Cold+f.Hot)/gain <= maxExtraBytes*float64(best.Bytes())/bestGain && f.Pause <= scale(best.Pause, maxLongerPause)
+}
+
+// SetVM gives the move its VM. One that cannot be throttled is planned as if its policy forbade that.
+func (m *Transfer) SetVM(vm fleet.Spec) {
+	if m.VM = vm; m.Piped() {
+		m.VM.Policy.MaxSlowdown = 0
+	}
 }

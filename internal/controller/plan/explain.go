@@ -183,7 +183,7 @@ func looserPolicy(m *Transfer, rate fleet.Rate, now precopy.Forecast) string {
 		cure = "omit --to so that ferry picks a host, or "
 	}
 	policy := m.VM.Policy
-	for tenths := max(math.Floor(policy.MaxSlowdown*10), 0) + 1; tenths < 10 && m.VM.Hypervisor.Abilities().Throttles(); tenths++ {
+	for tenths := max(math.Floor(policy.MaxSlowdown*10), 0) + 1; tenths < 10 && !m.Piped(); tenths++ {
 		policy.MaxSlowdown = tenths / 10
 		if precopy.Estimate(m.profile, policy, rate).Fits {
 			return fmt.Sprintf("%sraise max_slowdown to %g", cure, policy.MaxSlowdown)

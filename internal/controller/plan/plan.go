@@ -132,6 +132,10 @@ type Transfer struct {
 	// SpareAt is a host that holds most of the VM's memory already, and so is the best destination.
 	SpareAt string
 
+	// Relayed is that of the VM's latest measured profile. ToOldAgent means that the latest host which
+	// it was offered to could take a domain only from QEMU. See Piped.
+	Relayed, ToOldAgent bool
+
 	// WholePath gives the move all of its path, whatever its profile says.
 	WholePath bool
 	// Setbacks is how many attempts have failed to converge.

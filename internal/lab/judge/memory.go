@@ -27,9 +27,6 @@ func (c *checker) checkDigests() {
 			report = *m.report
 		}
 		switch {
-		case m.landed == 0 && m.vm.Hypervisor == fleet.Libvirt:
-			c.report.UnverifiedMoves++ // as Ferry says of a domain
-			c.report.lower(IdenticalMemory, Unchecked)
 		case m.landed == 0:
 			c.cannotCheck(IdenticalMemory, "the destination gave no digest in the move of %s", m)
 		case report.Digest != 0 && report.Digest != m.landed:

@@ -65,9 +65,6 @@ type Report struct {
 	Modelled      bool `json:"modelled,omitzero"`
 	WatchedTables int  `json:"watched_tables,omitzero"`
 
-	// UnverifiedMoves counts the moves of libvirt's domains, whose two memories nobody compares.
-	UnverifiedMoves int `json:"unverified_moves,omitzero"`
-
 	// The spreads are of what was seen, whether or not a fault excuses it.
 	Silence        Spread  `json:"silence_ms"`
 	ControlSilence Spread  `json:"control_silence_ms"`

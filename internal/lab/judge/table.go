@@ -28,9 +28,6 @@ func (r *Report) Table() string {
 	if r.Modelled {
 		b.WriteString("the hosts were modelled: their VMs had no memory and no traffic\n")
 	}
-	if r.UnverifiedMoves > 0 {
-		fmt.Fprintf(&b, "in %s of libvirt's domains, nobody compared the memories; only the clients' writes were checked\n", show.Count(r.UnverifiedMoves, "move"))
-	}
 	if r.WatchedTables > 0 {
 		fmt.Fprintf(&b, "the tables of %d endpoints were checked; of the others, only the last in each rack to get a route was timed\n", r.WatchedTables)
 	}

@@ -51,9 +51,6 @@ type Host struct {
 	Disk    string // a directory that outlasts a power cut
 	Hook    string // the text of Ferry's hook, if it is to have one
 	Witness string // the directory of a Witness, if there is one
-
-	// PadMemory keeps QEMU 7.2 from damaging an emulated guest in a move. See padMemory.
-	PadMemory bool
 }
 
 // Start is Launch, and returns once the daemon can run guests.
@@ -77,7 +74,7 @@ func (d Daemon) Launch(host Host, start func(*exec.Cmd) error) (await func(conte
 	}
 	defer log.Close()
 	id := uuid.NewSHA1(uuid.NameSpaceDNS, []byte(d)).String()
-	cmd := exec.Command("unshare", "--mount", "--uts", "sh", "-euc", daemonScript, "sh", string(d), host.Disk, sandbox.RunDir, id, AsRoot, host.Hook, host.Witness, fmt.Sprint(host.PadMemory))
+	cmd := exec.Command("unshare", "--mount", "--uts", "sh", "-euc", daemonScript, "sh", string(d), host.Disk, sandbox.RunDir, id, AsRoot, host.Hook, host.Witness)
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := start(cmd); err != nil {
 		return nil, fmt.Errorf("start the libvirt of %s: %w", d, err)

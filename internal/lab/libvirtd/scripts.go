@@ -56,7 +56,7 @@ mount --bind /run/qemu /usr/bin/qemu-system-x86_64
 
 // padMemory gives a domain 8 KiB more, which libvirt would round off. QEMU 7.2 misses an emulated
 // guest's writes in a migration only if its memory is a multiple of 256 KiB. For any other size it
-// goes page by page, and resets the guest's TLB as it should.
+// goes page by page, and resets the guest's TLB as it should. That stops a guest for a second for each GiB.
 const padMemory = `
 for i in "${!args[@]}"; do
 	[ "${args[i-1]} ${args[i]}" = "-m $((kib / 1024))" ] && args[i]=$((kib + 8))k
@@ -68,14 +68,12 @@ done
 // TrackSmallGuests pads the memory of each domain of 32 MiB, and leaves a test's other domains alone.
 const TrackSmallGuests = wrapperBegins + "if [ $kib = 32768 ]; then" + padMemory + "fi" + wrapperEnds
 
-// daemonScript is SetUpHost, and then the daemon. It also takes a Host's Witness and PadMemory.
+// daemonScript is SetUpHost, and then the daemon. It also takes a Host's Witness.
 const daemonScript = SetUpHost + `
 [ -z "$7" ] || ln -s "$7" /run/witness
-[ "$8" = false ] || touch /run/pad
 ` + wrapperBegins + `
 if [[ " $* " =~ " -name guest="([^, ]+) ]]; then
 	[ -e /run/witness ] && args+=(-trace ` + traceEvent + ` -D "/run/witness/${BASH_REMATCH[1]}.$$` + traceSuffix + `")
-	if [ -e /run/pad ]; then` + padMemory + `fi
 fi` + wrapperEnds + `
 ip link show ` + Bridge + ` >/dev/null 2>&1 || ip link add ` + Bridge + ` up type bridge
 exec libvirtd`

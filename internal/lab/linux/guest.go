@@ -51,6 +51,8 @@ func (i Image) Guest(name string, w fleet.Workload) fleet.Guest {
 	isolation := " pti=off mitigations=off"
 	if i.Isolated {
 		isolation = fmt.Sprint(" pti=on nohz_full=", g.CPUs-1)
+	} else if i.FlushesTLB {
+		isolation = " pti=on"
 	}
 	g.Cmdline = kernelOptions + oneCPU + isolation + " workload=" + base64.RawURLEncoding.EncodeToString(text)
 	return g

@@ -68,6 +68,10 @@ type Image struct {
 	// With it, fewer guests that QEMU itself had moved fell silent for good; how many fewer was not measured. It is off
 	// so that tests meet that harder case. Turn it on to compare with QEMU's migration. See journal/qemu.md.
 	Isolated bool
+
+	// FlushesTLB turns only the isolation on. A move then knows to which pages QEMU 7.2 can have missed
+	// a write. See journal/relay.md.
+	FlushesTLB bool
 }
 
 // Check says what this machine lacks to make and run the guest, or returns nil.

@@ -17,7 +17,6 @@ import (
 func (n *node) startLibvirt() (err error) {
 	if n.HasLibvirt {
 		host := libvirtd.Host{Disk: filepath.Join(n.disk(), "libvirt"), Hook: libvirt.MarkersIn(n.disk()).Hook(), Witness: n.WitnessDir()}
-		host.PadMemory = !n.machine.layout.IsolatedGuests // a benchmark's guests must not slow QEMU
 		n.awaitLibvirt, err = libvirtd.Daemon(n.Name).Launch(host, n.start)
 	}
 	return err

@@ -61,7 +61,9 @@ func (b *Testbed) specOf(vm scenario.VM) fleet.Spec {
 		Workload: fleet.Workload{Seed: b.Scenario.SeedOf(vm), Fill: g.Fill, Dirty: g.Dirty},
 	}
 	if g.Hypervisor.Abilities().Machine {
-		spec.Guest = b.Local.GuestImage().Guest(vm.Name, spec.Workload)
+		image := b.Local.GuestImage()
+		image.FlushesTLB = g.Hypervisor == fleet.Libvirt
+		spec.Guest = image.Guest(vm.Name, spec.Workload)
 		spec.Guest.Disk = b.GuestDisk(vm)
 	}
 	return spec

@@ -16,8 +16,12 @@ type Feature string
 // A Format is a set of features.
 type Format []Feature
 
+// Relay has a domain's first channel begin with the layout of its memory, whose pages then travel on
+// channels of their own. See package relay.
+const Relay Feature = "relay"
+
 // Known lists the features that this program can both send and receive.
-var Known = Format{}
+var Known = Format{Relay}
 
 // Has reports whether the format includes a feature.
 func (f Format) Has(feature Feature) bool { return slices.Contains(f, feature) }

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -67,6 +68,7 @@ type Sender struct {
 	Channel Channel
 	Budget  *compress.Budget
 
+	frame      compress.Packer
 	pace       pace.Pacer
 	hurried    atomic.Bool
 	errand     atomic.Pointer[func()]
@@ -100,9 +102,7 @@ func (s *Sender) Wire() fleet.Bytes { return fleet.Bytes(s.wire.Load()) }
 // for the hypervisors to say. An error is the channel's. The caller must close both in the end.
 func (s *Sender) Run(ctx context.Context, hypervisor io.ReadWriter) error {
 	go func() { _, _ = io.Copy(hypervisor, s.Channel) }() // a failure shows in the other direction too
-	var frame compress.Packer
-	buffer := make([]byte, frameSize)
-	for {
+	for buffer := make([]byte, frameSize); ; {
 		n, ended := hypervisor.Read(buffer)
 		if ended != nil {
 			return nil
@@ -110,11 +110,22 @@ func (s *Sender) Run(ctx context.Context, hypervisor io.ReadWriter) error {
 		if do := s.errand.Swap(nil); do != nil {
 			(*do)()
 		}
-		frame.Add(buffer[:n])
-		err := frame.Pack(s.Budget, compress.Link{Rate: s.pace.Rate(), Channels: 1}, func(parts [][]byte) error {
+		if err := s.Send(ctx, buffer[:n], true); err != nil {
+			return err
+		}
+	}
+}
+
+// Send carries some of a stream, for a caller that does not use Run. Calls must not overlap.
+func (s *Sender) Send(ctx context.Context, stream []byte, paced bool) error {
+	for piece := range slices.Chunk(stream, frameSize) {
+		s.frame.Add(piece)
+		err := s.frame.Pack(s.Budget, compress.Link{Rate: s.pace.Rate(), Channels: 1}, func(parts [][]byte) error {
 			length := compress.Length(parts)
-			if err := s.pace.Wait(ctx, length); err != nil {
-				return err
+			if paced {
+				if err := s.pace.Wait(ctx, length); err != nil {
+					return err
+				}
 			}
 			s.wire.Add(int64(length))
 			return send(s.Channel, parts...)
@@ -122,8 +133,9 @@ func (s *Sender) Run(ctx context.Context, hypervisor io.ReadWriter) error {
 		if err != nil {
 			return err
 		}
-		s.sent.Add(int64(n))
+		s.sent.Add(int64(len(piece)))
 	}
+	return nil
 }
 
 // Receive is the destination's end. It returns when the channel ends, or the hypervisor stops reading.

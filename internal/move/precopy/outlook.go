@@ -18,6 +18,12 @@ func (p Profile) CheckTime() time.Duration {
 // RereadTime is about how long a move that was not prepared takes to read the VM's memory again, before its hot passes.
 func (p Profile) RereadTime() time.Duration { return rereadRate.Time(p.NonZero) }
 
+// LocalPassTime is about how long each attempt to move a domain takes to start a QEMU, and to read
+// through the source's first pass. That uses no link.
+func (p Profile) LocalPassTime() time.Duration {
+	return domainStartTime + localPassRate.Time(p.NonZero) + localZerosRate.Time(p.Memory-p.NonZero)
+}
+
 // An Outlook says how much longer a move under way will take at the least, so
 // that a hopeless one gives the link back early. It errs towards hope: the
 // deadline itself stops a move that it has misjudged.

@@ -44,6 +44,9 @@ type Profile struct {
 	// WarmUp is how long it stays silent on a new host, after its pause has ended.
 	WarmUp time.Duration
 
+	// Relayed is true of a domain whose pages Ferry can carry itself.
+	Relayed bool
+
 	// Frames is how its traffic fared while it was measured.
 	Frames fleet.Frames
 }

@@ -277,3 +277,10 @@ const longCurveFlattens = 2.0 / 3
 // writtenPerChanged is the bytes of written pages for each byte of changed blocks. Within half a
 // minute, real guests had 1.1 to 1.7.
 const writtenPerChanged = 2
+
+// A domain's local pass. See journal/relay.md.
+const (
+	domainStartTime = 500 * time.Millisecond
+	localPassRate   = 2000 * fleet.MBps
+	localZerosRate  = 8000 * fleet.MBps
+)

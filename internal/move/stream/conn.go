@@ -31,6 +31,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/relay"
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
@@ -65,7 +66,17 @@ type Hello struct {
 	SendsAgain bool `json:"sends_again,omitzero"`
 }
 
-// An Acceptance is how a destination answers the definition of a domain, on the channel that then
+// A Layout says which blocks a domain's memory has, and how many channels will carry them. It is
+// empty if they are to travel in QEMU's stream.
+type Layout struct {
+	Blocks   []relay.Block `json:"blocks,omitzero"`
+	Channels int           `json:"channels,omitzero"`
+
+	// HeldTwice means that the pages are copied ahead, and that their QEMU will take all its memory before it gets them.
+	HeldTwice bool `json:"held_twice,omitzero"`
+}
+
+// An Acceptance is how a destination answers each greeting about a domain, on the channel that then
 // carries QEMU's stream. See package pipe.
 type Acceptance struct {
 	Cookie  []byte `json:"cookie,omitzero"` // for the source's libvirt

@@ -78,6 +78,9 @@ type Message struct {
 	Digest  uint64    `json:"digest,omitzero"`
 	Due     time.Time `json:"-"` // when to stop waiting for Released, by the clock of whoever holds the message
 	Devices []byte    `json:"-"`
+
+	// Streamed, with Paused, is how much of a domain's stream precedes its device state.
+	Streamed fleet.Bytes `json:"streamed,omitzero"`
 }
 
 // A frame is a message as it travels. Its times are by its sender's clock, from when that made

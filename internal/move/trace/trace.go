@@ -19,6 +19,7 @@ const (
 	Prepared    Phase = "prepared"    // source: the memory is copied ahead, and the move waits for its drain
 	CatchingUp  Phase = "catching-up" // source: that drain has let it send
 	Converging  Phase = "converging"  // source: further passes send what the VM has written since
+	Pausing     Phase = "pausing"     // source, for a domain: its QEMU is about to be given leave to pause it
 	Paused      Phase = "paused"      // source: the VM has stopped; its last pages are not yet sent
 	Transferred Phase = "transferred" // destination: it holds every byte
 	Released    Phase = "released"    // source: it has let go of the VM

@@ -42,7 +42,7 @@ func (c Config) checkSource(daemon *libvirt.Conn, vm fleet.Spec) error {
 	return daemon.CheckHook(c.Markers)
 }
 
-// checkNotEmulated refuses a guest whose writes QEMU's migration can miss. Ferry cannot verify a domain's memory.
+// checkNotEmulated refuses a guest whose writes QEMU's migration can miss. Ferry may find that only after the commit.
 func (c Config) checkNotEmulated(d *libvirt.Definition) error {
 	if d.IsEmulated() && !c.MoveEmulated {
 		return fmt.Errorf("the domain %s is emulated, and QEMU's migration can corrupt the memory of such a guest; "+

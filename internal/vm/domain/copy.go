@@ -21,12 +21,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	virt "github.com/digitalocean/go-libvirt"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/cgroup"
 	"github.com/tallowmere/ferry/internal/system/cores"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/domain/ram"
 	"github.com/tallowmere/ferry/internal/vm/domain/tap"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
@@ -45,6 +47,9 @@ type Copy struct {
 	session int
 	gone    chan struct{}
 	settled atomic.Bool
+
+	staged *ram.Staged           // nil unless this agent has staged the copy
+	opaque atomic.Pointer[error] // see NoteUnknownStream
 
 	mu    sync.Mutex
 	first reply  // to this agent
@@ -86,13 +91,29 @@ func Take(ctx context.Context, config Config, spec fleet.Spec, label []byte) (*C
 	return launch(ctx, n)
 }
 
-// Stage makes a copy that has no QEMU until Receive.
-func Stage(ctx context.Context, config Config, spec fleet.Spec, label []byte) (*Copy, error) {
+// Stage makes a copy that has no QEMU until Receive. Its memory begins as the spare, unless that is nil.
+func Stage(ctx context.Context, config Config, spec fleet.Spec, label []byte, spare *os.File) (*Copy, error) {
 	if err := config.awaitVacancy(ctx, spec.Name); err != nil {
 		return nil, err
 	}
-	return launch(ctx, note{Config: config, Spec: spec, Gate: fleet.Staged, Label: label})
+	staged, err := ram.NewStaged(spare)
+	if err != nil {
+		return nil, err
+	}
+	c, err := launch(ctx, note{Config: config, Spec: spec, Gate: fleet.Staged, Label: label})
+	if err != nil {
+		staged.Close()
+		return nil, err
+	}
+	c.staged = staged
+	context.AfterFunc(c.ctx, staged.Close)
+	return c, nil
 }
+
+// Staged returns the memory of a copy that Stage has made, and nil for any other.
+func (c *Copy) Staged() *ram.Staged { return c.staged }
+
+func (c *Copy) handle() virt.Domain { return libvirt.Handle(c.spec.Name, c.spec.Domain.UUID) }
 
 // awaitVacancy waits for the end of an earlier copy, as when a domain comes straight back.
 func (c Config) awaitVacancy(ctx context.Context, vm string) error {
@@ -415,7 +436,7 @@ func (c *Copy) AwaitRunning(ctx context.Context) error {
 	daemon, err := c.config.Daemon.Dial(ctx)
 	for err == nil {
 		var status libvirt.Status
-		if status, err = daemon.Status(libvirt.Handle(c.spec.Name, c.spec.Domain.UUID)); status == libvirt.Running {
+		if status, err = daemon.Status(c.handle()); status == libvirt.Running {
 			return nil
 		}
 		if !wait.For(ctx, redialInterval) {
@@ -467,9 +488,12 @@ func (c *Copy) Close() error {
 	return nil
 }
 
-// OrdinaryMemory is how much of the host's memory the copy's QEMU has taken so far, or zero if that is not known.
+// OrdinaryMemory is how much of the host's memory the copy has taken so far, or zero if that is not known.
 func (c *Copy) OrdinaryMemory() fleet.Bytes {
 	n, _ := c.files.read() // which is gone once the copy has ended
+	if c.staged != nil {
+		return n.QEMU.ordinaryMemory() + c.staged.Cached()
+	}
 	return n.QEMU.ordinaryMemory()
 }
 
@@ -481,5 +505,5 @@ func (c *Copy) MeasureDirtying(ctx context.Context) (libvirt.Dirtying, error) {
 	if err != nil {
 		return libvirt.Dirtying{}, err
 	}
-	return daemon.MeasureDirtying(ctx, libvirt.Handle(c.spec.Name, c.spec.Domain.UUID))
+	return daemon.MeasureDirtying(ctx, c.handle())
 }

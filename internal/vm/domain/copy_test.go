@@ -19,7 +19,7 @@ import (
 func TestAnOldKeeperThatWasInAMoveAtTheUpgradeMakesNoOther(t *testing.T) {
 	dir := must.Get(os.MkdirTemp("", "domain")) // a socket's path must be short
 	defer os.RemoveAll(dir)
-	old := must.Get(Stage(t.Context(), Config{Dir: dir}, fleet.Spec{Name: "db"}, nil))
+	old := must.Get(Stage(t.Context(), Config{Dir: dir}, fleet.Spec{Name: "db"}, nil, nil))
 	old.Close()
 	c := &Copy{config: Config{Dir: dir, Markers: "moving"}, spec: old.spec, files: old.files, session: old.session, gone: make(chan struct{})}
 	c.ctx, c.close = context.WithCancel(t.Context())
@@ -54,7 +54,7 @@ func TestAKeeperThatHasLongBeenStuckIsStillGivenUpAndReplaced(t *testing.T) {
 	t.Parallel()
 	dir := must.Get(os.MkdirTemp("", "domain"))
 	defer os.RemoveAll(dir)
-	c := must.Get(Stage(t.Context(), Config{Dir: dir}, fleet.Spec{Name: "db"}, nil))
+	c := must.Get(Stage(t.Context(), Config{Dir: dir}, fleet.Spec{Name: "db"}, nil, nil))
 	keeperPid := func() int {
 		conn := must.Get(c.dial())
 		defer conn.Close()
@@ -84,7 +84,7 @@ func TestAKeeperThatHasLongBeenStuckIsStillGivenUpAndReplaced(t *testing.T) {
 func TestAHostWithoutLibvirtIsRuledOutButNotOneWhoseLibvirtIsDown(t *testing.T) {
 	dir := must.Get(os.MkdirTemp("", "domain"))
 	defer os.RemoveAll(dir)
-	c := must.Get(Stage(t.Context(), Config{Dir: dir, Daemon: libvirt.Daemon(dir + "/sock")}, fleet.Spec{Name: "db"}, nil))
+	c := must.Get(Stage(t.Context(), Config{Dir: dir, Daemon: libvirt.Daemon(dir + "/sock")}, fleet.Spec{Name: "db"}, nil, nil))
 	defer c.Close()
 	if _, err := c.Receive(libvirt.Offer{}); !fleet.IsIncompatible(err) {
 		t.Errorf("a host without libvirt would be tried again: %v", err)

@@ -66,6 +66,12 @@ type note struct {
 	// Disks are as they were when that move began.
 	Disks libvirt.Disks `json:"disks,omitzero"`
 
+	// Layout is as it was then too. It is zero if QEMU copied the memory.
+	Layout Layout `json:"layout,omitzero"`
+
+	// RestartsAs is the XML that was offered, if libvirt would restart a guest that powers off. See reboot.go.
+	RestartsAs string `json:"restarts_as,omitzero"`
+
 	// Stamps are nil until that move has sealed this copy. They are written with its release.
 	Stamps *libvirt.Stamps `json:"stamps,omitzero"`
 
@@ -107,6 +113,7 @@ type owed struct {
 	Abort     bool   `json:"abort,omitzero"`     // libvirt may have a job of Ferry's open, and may have paused the guest
 	Resume    bool   `json:"resume,omitzero"`    // the guest is paused for Ferry's sake, whatever reason libvirt gives
 	Suspend   bool   `json:"suspend,omitzero"`   // an operator has suspended the guest, and libvirt may have undone that
+	Restart   bool   `json:"restart,omitzero"`   // the guest has powered off during that job
 	Autostart bool   `json:"autostart,omitzero"` // a keeper of the last release has turned the flag off
 	Marker    bool   `json:"marker,omitzero"`    // it keeps libvirt from starting the domain; see leftover.go
 	Downtime  uint64 `json:"downtime,omitzero"`  // the limit that the domain had, in milliseconds

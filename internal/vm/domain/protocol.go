@@ -46,6 +46,7 @@ type request struct {
 	Label   []byte    `json:",omitempty"`
 	MAC     fleet.MAC `json:",omitzero"`
 	Limits  Limits    `json:",omitzero"`
+	Layout  Layout    `json:",omitzero"`
 
 	Config  Config `json:",omitzero"`  // of a new agent, when it takes hold
 	Commits bool   `json:",omitempty"` // with a label: the source of this staged copy has let go
@@ -67,6 +68,7 @@ type reply struct {
 	Gate    fleet.Gate `json:",omitempty"`
 	Label   []byte     `json:",omitempty"`
 	TAPs    []tap.TAP  `json:",omitempty"`
+	Pid     int        `json:",omitempty"` // of a destination's QEMU
 	Ended   string     `json:",omitempty"` // why
 	News    News       `json:",omitzero"`
 
@@ -82,7 +84,8 @@ type reply struct {
 //
 //	0: the last release
 //	1: offers have an Origin, autostart is never turned off, and every source has a freezer
-const keeperVersion = 1
+//	2: the note says where the memory of a guest that is sent lies
+const keeperVersion = 2
 
 // News is how far QEMU has come with a stream. One field is set.
 type News struct {

@@ -3,6 +3,8 @@ package domain
 import (
 	"fmt"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // `virsh reboot` only presses the power button. The source's libvirt notes that it must reset the guest once
@@ -35,4 +37,35 @@ func (k *domainKeeper) checkNotRebooting(n note) error {
 		return fmt.Errorf("the guest of %s has yet to obey `virsh reboot`, and would stay shut off on another host; it can move once it has rebooted, or in %v", n.Spec.Name, left.Round(time.Second))
 	}
 	return nil
+}
+
+// If a guest powers off just before QEMU's pause, libvirt waits for that pause for ever. It cannot reset
+// the guest meanwhile, and kills QEMU after 30 s. The keeper then boots the domain as it ran.
+
+// restartsAs returns the XML of an offer, if libvirt would restart a guest that powers off.
+func (n note) restartsAs(offer libvirt.Offer) string {
+	if definition, err := libvirt.Parse(offer.Running); err == nil && definition.RestartsOnPowerOff() || n.Config.Daemon.OwesReboot(n.Spec.Name) {
+		return offer.Running
+	}
+	return ""
+}
+
+// notePoweredOff needs the lock.
+func (k *domainKeeper) notePoweredOff() {
+	_ = k.edit(func(n *note) { n.Owed.Restart = n.Owed.Abort }) // if that fails, the domain may be lost
+}
+
+// bootInLibvirtsPlace is for a QEMU that libvirt calls crashed. It reports whether the domain runs again.
+func (k *domainKeeper) bootInLibvirtsPlace(now situation) bool {
+	if !now.Owed.Abort || now.RestartsAs == "" || now.daemon == nil {
+		return false
+	}
+	k.mu.Lock()
+	owed := k.await(stopEventWait, func() bool { return k.note.Owed.Restart }) // a keeper that was stuck is behind with the events
+	k.mu.Unlock()
+	if !owed || now.Unsettled || k.allowBoot(now) != nil {
+		return false
+	}
+	_, err := now.daemon.DomainCreateXML(now.RestartsAs, 0)
+	return err == nil
 }

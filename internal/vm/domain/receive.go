@@ -302,5 +302,5 @@ func (k *domainKeeper) connect(agent *ipc.Conn, n note, socket string, cookie []
 		return err
 	}
 	defer file.Close()
-	return agent.Send(reply{TAPs: n.TAPs}, file, stream)
+	return agent.Send(reply{TAPs: n.TAPs, Pid: n.QEMU.Pid}, file, stream)
 }

@@ -59,7 +59,7 @@ func (k *domainKeeper) signal(signal unix.Signal) error {
 // isSealed holds even after somebody else's SIGCONT.
 func (now situation) isSealed() bool { return now.QEMU.isStopped() || now.freezer.isFrozen() }
 
-// callOff ends the job of a move that has failed. libvirt resumes the guest in that job, and so before it
+// callOff ends the job of a move that has failed. The guest resumes in that job, and so before libvirt
 // obeys any command that has been waiting.
 func (k *domainKeeper) callOff(now situation) error {
 	phase := now.Config.Daemon.Phase(now.Spec.Name)
@@ -87,8 +87,12 @@ func (k *domainKeeper) callOff(now situation) error {
 	case libvirt.Performing:
 		return errors.Join(errors.New("libvirt has yet to stop sending"), k.hastenAbort(now))
 	case libvirt.Performed:
+		if err := k.takeBack(now); err != nil {
+			return err
+		}
 		_ = now.daemon.ConfirmFailure(now.handle()) // a libvirt that has restarted has no job, and makeRun finds out
 	}
+	_ = libvirt.NoteUnpausable(now.Spec.Name, false) // the next offer does so too
 	k.abortBegan = time.Time{}
 	if k.closeJob() {
 		return nil
@@ -97,6 +101,29 @@ func (k *domainKeeper) callOff(now situation) error {
 		return err
 	}
 	return nil
+}
+
+// takeBack is for a guest that has been sent. One that is suspended stays so, and one that may
+// need leases is left for libvirt to resume.
+func (k *domainKeeper) takeBack(now situation) error {
+	if state, err := now.daemon.RunState(now.handle()); err != nil || !state.WasSent() {
+		return err // an earlier keeper has done this
+	}
+	needsLibvirt := libvirt.MayTakeLeases()
+	var suspended bool
+	var err error
+	k.update(func() {
+		if s := k.latest; s != nil {
+			k.await(replyTimeout, func() bool { return s.stops.switching }) // for news of a suspend
+		}
+		if suspended = k.note.Owed.Suspend; needsLibvirt && !suspended {
+			k.stoppedGuest, err = true, k.edit(func(n *note) { n.Owed.Resume = true })
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return now.daemon.TakeBack(now.handle(), !suspended && !needsLibvirt)
 }
 
 // hastenAbort first leaves the job to fail by itself, since its stream is cut. An abort that meets QEMU's

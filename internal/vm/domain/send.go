@@ -1,6 +1,7 @@
 package domain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,9 @@ type sending struct {
 	agent  *ipc.Conn
 	daemon *libvirt.Conn // the keeper's, on which the events come
 	limits Limits
+	layout Layout
 
+	offered libvirt.Offer
 	edition libvirt.Edition // of the definition that was offered
 	devices []string        // that QEMU had then
 
@@ -96,7 +99,7 @@ func (k *domainKeeper) openSending(agent *ipc.Conn, q request) (*sending, note, 
 	case !atRest:
 		return nil, note{}, errors.New("libvirt has yet to end the domain's last move")
 	}
-	s := &sending{agent: agent, daemon: k.daemon, limits: q.Limits}
+	s := &sending{agent: agent, daemon: k.daemon, limits: q.Limits, layout: q.Layout}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	k.sending, k.latest, k.stoppedGuest = s, s, false
 	return s, k.note, nil
@@ -140,7 +143,7 @@ func (k *domainKeeper) sendAndSeal(s *sending, n note) error {
 }
 
 func (k *domainKeeper) performAndSeal(s *sending, job *libvirt.Conn, n note, cookie []byte) error {
-	if err := k.perform(s, job, n.handle(), cookie); err != nil {
+	if err := k.perform(s, job, n, cookie); err != nil {
 		return err
 	}
 	k.update(func() {
@@ -208,10 +211,16 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	if s.devices, err = devicesToSend(job, domain); err != nil {
 		return nil, err
 	}
+	if err := libvirt.NoteUnpausable(domain.Name, len(s.layout.Blocks) > 0); err != nil {
+		return nil, err
+	}
+	s.offered = offer
+	restartsAs := n.restartsAs(offer)
 	if err := k.lockAndEdit(func(n *note) {
+		n.RestartsAs = restartsAs
 		n.SharesFiles = offer.SharesFiles
 		n.Disks = libvirt.Disks{Files: offer.Files, User: user, Elsewhere: offer.WritesElsewhere}
-		n.Stamps = nil
+		n.Stamps, n.Layout = nil, s.layout
 	}); err != nil {
 		return nil, err
 	}
@@ -309,8 +318,8 @@ func (k *domainKeeper) watchFrames(n note) error {
 	return nil
 }
 
-// perform gives the agent QEMU's stream, and returns when that has been sent whole.
-func (k *domainKeeper) perform(s *sending, job *libvirt.Conn, domain virt.Domain, cookie []byte) error {
+// tellOfPasses is for an agent that does not read QEMU's stream.
+func (k *domainKeeper) tellOfPasses(s *sending, job *libvirt.Conn, domain virt.Domain) error {
 	passes, err := job.SubscribeEvents(virt.DomainEventIDMigrationIteration)
 	if err != nil {
 		return err
@@ -322,7 +331,17 @@ func (k *domainKeeper) perform(s *sending, job *libvirt.Conn, domain virt.Domain
 			}
 		}
 	}()
+	return nil
+}
 
+// perform gives the agent QEMU's stream, and returns when that has been sent whole.
+func (k *domainKeeper) perform(s *sending, job *libvirt.Conn, n note, cookie []byte) error {
+	domain := n.handle()
+	if len(s.layout.Blocks) == 0 {
+		if err := k.tellOfPasses(s, job, domain); err != nil {
+			return err
+		}
+	}
 	performing, stop := context.WithCancel(context.Background())
 	defer stop()
 	k.update(func() { s.performing = performing })
@@ -337,24 +356,30 @@ func (k *domainKeeper) perform(s *sending, job *libvirt.Conn, domain virt.Domain
 	go func() {
 		if conn, err := listener.AcceptUnix(); err == nil {
 			defer conn.Close()
-			k.update(func() { k.passStream(s, conn) })
+			changed := cmp.Or(job.CheckUnchanged(domain, n.Config.Addr, s.offered), k.checkNotRebooting(n))
+			k.update(func() { k.passStream(s, conn, changed) })
 		}
 	}()
+	if err := job.ForgetThatGuestRuns(domain, cookie); err != nil {
+		return err
+	}
 	if err := job.Perform(domain, cookie, k.files.stream()); err != nil {
 		return fmt.Errorf("libvirt could not send %s: %w", domain.Name, err)
 	}
 	return nil
 }
 
-// passStream needs the lock. The keeper holds the stream too, to end it if the agent freezes.
-func (k *domainKeeper) passStream(s *sending, conn *net.UnixConn) {
+// passStream needs the lock. After an error it aborts the attempt instead. The keeper
+// holds the stream too, to end it if the agent freezes.
+func (k *domainKeeper) passStream(s *sending, conn *net.UnixConn, err error) {
 	if s.failure != nil {
 		return
 	}
-	stream, err := conn.File()
 	if err == nil {
-		s.stream = stream
-		err = s.agent.Send(reply{}, stream)
+		s.stream, err = conn.File()
+	}
+	if err == nil {
+		err = s.agent.Send(reply{}, s.stream)
 	}
 	if err != nil {
 		k.abortSending(err)

@@ -19,6 +19,7 @@ type Sending struct {
 	ctx     context.Context
 	copy    *Copy
 	keeper  *ipc.Conn
+	cookie  []byte // of the offer
 	closing sync.Once
 	reading sync.Mutex
 
@@ -27,8 +28,9 @@ type Sending struct {
 }
 
 // Send opens libvirt's job for a running domain. The attempt is aborted when ctx ends or it is
-// closed, unless the copy has been released. The guest then runs on here.
-func (c *Copy) Send(ctx context.Context, limits Limits) (s *Sending, offer libvirt.Offer, err error) {
+// closed, unless the copy has been released. The guest then runs on here. The keeper notes the layout
+// for OpenSentMemory.
+func (c *Copy) Send(ctx context.Context, limits Limits, layout Layout) (s *Sending, offer libvirt.Offer, err error) {
 	conn, err := c.dial()
 	if err != nil {
 		return nil, offer, err
@@ -36,7 +38,7 @@ func (c *Copy) Send(ctx context.Context, limits Limits) (s *Sending, offer libvi
 	s = &Sending{ctx: ctx, copy: c, keeper: conn}
 	s.copying, s.endCopying = context.WithCancel(ctx)
 	context.AfterFunc(ctx, conn.Shutdown)
-	_, passed, err := c.exchange(conn, request{Op: opSend, Limits: limits})
+	_, passed, err := c.exchange(conn, request{Op: opSend, Limits: limits, Layout: layout})
 	if err == nil {
 		err = unpack(passed, &offer)
 	}
@@ -44,29 +46,38 @@ func (c *Copy) Send(ctx context.Context, limits Limits) (s *Sending, offer libvi
 		s.Close()
 		return nil, offer, err
 	}
+	s.cookie = offer.Cookie
 	return s, offer, nil
 }
 
 // Start takes the destination's answer to the offer, and returns the stream that QEMU writes.
 // It tells noteHeld whether that waits for the domain's storage, as it does at first.
 func (s *Sending) Start(cookie []byte, noteHeld func(bool)) (net.Conn, error) {
-	file, err := pack(cookie)
+	stream, _, err := s.start(cookie, noteHeld)
 	if err != nil {
 		return nil, err
+	}
+	time.Sleep(FirstMeasure)
+	return stream, nil
+}
+
+func (s *Sending) start(cookie []byte, noteHeld func(bool)) (_ *heldStream, n note, err error) {
+	file, err := pack(cookie)
+	if err != nil {
+		return nil, n, err
 	}
 	defer file.Close()
 	_, passed, err := s.copy.exchange(s.keeper, request{}, file)
 	if err != nil {
-		return nil, err
+		return nil, n, err
 	}
-	time.Sleep(firstMeasure)
 	stream, err := streamIn(passed)
 	if err != nil {
-		return nil, err
+		return nil, n, err
 	}
-	n, _ := s.copy.files.read() // after an error, the stream waits for no disk
+	n, _ = s.copy.files.read() // after an error, the stream waits for no disk
 	noteHeld(true)
-	return &heldStream{Conn: stream, copying: s.copying, tryStorage: n.Disks.TryLocks, noteHeld: noteHeld}, nil
+	return &heldStream{Conn: stream, copying: s.copying, tryStorage: n.Disks.TryLocks, noteHeld: noteHeld}, n, nil
 }
 
 // Next waits for news. The error is keeper.ErrNotPaused if the watchdog has ended the attempt.
@@ -102,6 +113,7 @@ func (s *Sending) Close() {
 type Receiving struct {
 	Cookie []byte   // for the source
 	Stream net.Conn // that QEMU reads
+	Pid    int      // of that QEMU
 
 	// Loaded takes one value: nil once the copy holds the whole guest, or else why it never will.
 	Loaded <-chan error
@@ -131,6 +143,7 @@ func (c *Copy) Receive(offer libvirt.Offer) (*Receiving, error) {
 		conn.Close()
 		return nil, err
 	}
+	receiving.Pid = r.Pid
 	c.mu.Lock()
 	c.first.TAPs = r.TAPs
 	c.mu.Unlock()

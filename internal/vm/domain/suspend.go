@@ -2,6 +2,7 @@ package domain
 
 import (
 	"errors"
+	"slices"
 
 	virt "github.com/digitalocean/go-libvirt"
 
@@ -11,9 +12,9 @@ import (
 
 // This file keeps a stop that Ferry has not asked for: an operator's `virsh suspend`, or a guest's panic.
 //
-// libvirt reports any stop during a move as the move's own pause, and resumes the guest when the move
-// fails. So the keeper listens to QEMU (see stops.go), and asks it if the events do not tell at once.
-// Such a stop ends the attempt, and the keeper repeats it after libvirt's resume.
+// libvirt reports any stop during a move as the move's own pause. So the keeper listens to QEMU (see
+// stops.go), and asks it if the events do not tell at once. Such a stop ends the attempt. libvirt has
+// been made to forget that the guest ran, and the keeper repeats the stop if libvirt resumes it all the same.
 //
 // A new keeper asks QEMU too, while the agent keeps the stream whole, and reads the events that the
 // last keeper has missed. One whose libvirt has died asks at QEMU's monitor: see monitor.go.
@@ -30,6 +31,9 @@ func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Dom
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		defer k.changed.Tell()
+		if event == libvirt.GuestPoweredOff {
+			k.notePoweredOff()
+		}
 		switch byCommand := s.stops.hear(event); {
 		case byCommand, event == libvirt.GuestStopped && s.performing == nil:
 			k.keepSuspended(s)
@@ -96,7 +100,11 @@ func (k *domainKeeper) askForLastKeeper(now situation, phase libvirt.Phase) {
 	if status, _ := now.daemon.Status(now.handle()); status == libvirt.PausedForMove && phase != libvirt.Performed {
 		state, _ = now.daemon.RunState(now.handle()) // after an error, only the events can tell
 	}
-	if state == libvirt.StoppedByCommand || isSuspendedAfter(now.daemon.UnreadEvents(now.Anchor)) {
+	missed := now.daemon.UnreadEvents(now.Anchor)
+	if slices.Contains(missed, libvirt.GuestPoweredOff) {
+		k.update(k.notePoweredOff)
+	}
+	if state == libvirt.StoppedByCommand || isSuspendedAfter(missed) {
 		k.noteStoppedByCommand()
 	}
 }

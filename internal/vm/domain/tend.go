@@ -141,7 +141,7 @@ func (k *domainKeeper) pay(now situation) error {
 		}
 		k.closeBacklogs()
 		return k.lockAndEdit(func(n *note) {
-			n.Owed.Abort = false
+			n.Owed.Abort, n.Owed.Restart = false, false
 			n.Owed.Resume = false
 			n.Owed.Suspend = n.Owed.Suspend && !now.Owed.Suspend // an operator's may have come meanwhile
 			n.Loaded, n.Committed = false, false
@@ -192,9 +192,17 @@ func makeRun(daemon *libvirt.Conn, n note) error {
 		return err
 	case status == libvirt.Absent:
 		return errors.New("the domain has ended")
-	case n.Owed.Suspend:
+	case n.Owed.Suspend: // a guest that runs for any other reason has been resumed by the operator
+		if undone, err := daemon.WasResumedByFailure(n.handle()); !undone {
+			return err
+		}
 		return daemon.DomainSuspend(n.handle())
-	case status == libvirt.PausedForMove, status == libvirt.Paused && n.Owed.Resume:
+	case status == libvirt.PausedForMove && !n.Owed.Resume:
+		if state, err := daemon.RunState(n.handle()); err != nil || state == libvirt.StoppedByCommand {
+			return err
+		}
+		return daemon.DomainResume(n.handle())
+	case status != libvirt.Running && n.Owed.Resume:
 		return daemon.DomainResume(n.handle())
 	}
 	return nil
@@ -233,7 +241,7 @@ func (k *domainKeeper) noteStop(now situation) error {
 			return err
 		}
 	}
-	if now.Ending || k.hasCrashed(now) {
+	if now.Ending || k.hasCrashed(now) && !k.bootInLibvirtsPlace(now) {
 		return nil
 	}
 	return now.Config.StopNotes.Write(keeper.StopNote{Spec: now.Spec, Label: now.Label})

@@ -39,9 +39,9 @@ const (
 	// diskCheckWait is how long an abort waits for that look, before it takes the disks for replaced.
 	diskCheckWait = 20 * time.Millisecond
 
-	// firstMeasure holds the stream back until QEMU has measured its rate, which takes it 100 ms. Before that
+	// FirstMeasure holds the stream back until QEMU has measured its rate, which takes it 100 ms. Before that
 	// it would end a small guest's copy without another pass, by which stops.go knows an operator's stop.
-	firstMeasure = 150 * time.Millisecond
+	FirstMeasure = 150 * time.Millisecond
 
 	// switchoverWait is how long QEMU has to say that a pause is its own, before it is asked.
 	switchoverWait = 10 * time.Millisecond

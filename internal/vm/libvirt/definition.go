@@ -48,6 +48,9 @@ func (d *Definition) RestartsOnCrash() bool {
 	return d.xml.OnCrash == "restart" || d.xml.OnCrash == "coredump-restart"
 }
 
+// RestartsOnPowerOff reports whether libvirt resets a guest that powers off.
+func (d *Definition) RestartsOnPowerOff() bool { return d.xml.OnPoweroff == "restart" }
+
 // Memory is the most that the guest can use. It is zero unless the XML counts in KiB, as a daemon's does.
 func (d *Definition) Memory() fleet.Bytes {
 	if m := d.xml.Memory; m != nil && m.Unit == "KiB" {

@@ -84,6 +84,12 @@ const (
 	StoppedByCommand RunState = "paused"
 )
 
+// WasSent reports whether a migration has stopped the guest, and nothing has run it since.
+func (s RunState) WasSent() bool { return s == "postmigrate" || s == "finish-migrate" }
+
+// GuestHasEnded reports whether the guest has powered off or panicked.
+func (s RunState) GuestHasEnded() bool { return s == "shutdown" || s == "guest-panicked" }
+
 // RunState asks QEMU.
 func (c *Conn) RunState(domain virt.Domain) (RunState, error) {
 	var answer struct{ Status RunState }

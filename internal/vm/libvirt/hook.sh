@@ -30,6 +30,8 @@ refuse_if_moving() {
 # A new libvirtd would leave a guest that has been sent paused, and obey commands on which its QEMU aborts. Told
 # that the move has failed, it resumes the guest first. A copy that must not run does not hear that: Ferry has
 # stopped its QEMU's process, and lets it go on only if the guest is to stay.
+#
+# It would also resume a guest that an operator has suspended in mid-copy, since it takes that for the move's pause.
 fail_sent_moves() {
 	# Each of libvirt's modular daemons calls this when it starts, and virtqemud may have a job open then.
 	case $(cat "/proc/$PPID/comm") in
@@ -39,6 +41,9 @@ fail_sent_moves() {
 	for status in /run/libvirt/qemu/*.xml; do
 		if [ -f "$status" ] && [ -f "$markers/$(sed 's/^  //' "$status" | uuid)" ]; then
 			sed -i "/^  <job .*async='migration out'/s/phase='perform3_done'/phase='confirm3_cancelled'/" "$status"
+			name=${status##*/}
+			[ ! -f "/run/libvirt/ferry-unpausable/${name%.xml}" ] ||
+				sed -i "s/^<domstatus state='paused' reason='migration'/<domstatus state='paused' reason='user'/" "$status"
 		fi
 	done
 }

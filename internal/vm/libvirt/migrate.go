@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -37,8 +38,41 @@ type Offer struct {
 	// WritesElsewhere is for the source alone. See Disks.
 	WritesElsewhere bool `json:"-"`
 
+	// Capacities, likewise, are those of the disks. A QEMU keeps those that it has found at its start.
+	Capacities []uint64 `json:"-"`
+
+	// Live, likewise, is the XML as the daemon shows it. Unlike Running, it can be read during a job.
+	Live string `json:"-"`
+
 	// ReadOnlyFiles are the other disks. Each host may have its own copy of those.
 	ReadOnlyFiles []File `json:"read_only_files,omitzero"`
+}
+
+// DescribesSame reports whether a destination that has taken one offer need do nothing for the other.
+func (o Offer) DescribesSame(other Offer) bool {
+	sameFile := func(a, b File) bool {
+		return a.Path == b.Path && a.Inode == b.Inode && a.Device == b.Device && a.Digest == b.Digest
+	}
+	return withoutGuestsState(o.Live) == withoutGuestsState(other.Live) && o.Persistent == other.Persistent &&
+		slices.Equal(o.Capacities, other.Capacities) && slices.EqualFunc(o.AllFiles(), other.AllFiles(), sameFile) &&
+		o.Autostart == other.Autostart && o.Origin.AutostartOnce == other.Origin.AutostartOnce
+}
+
+// guestsState matches the parts of a live definition that the guest can change, and that its device state carries.
+var guestsState = regexp.MustCompile(`<currentMemory .*| state='(dis)?connected'`)
+
+func withoutGuestsState(definition string) string {
+	return guestsState.ReplaceAllString(definition, "")
+}
+
+func (c *Conn) capacitiesOf(domain virt.Domain, live *Definition) (capacities []uint64) {
+	for _, disk := range live.xml.Devices.Disks {
+		if disk.Target != nil && disk.ReadOnly == nil {
+			_, capacity, _, _ := c.DomainGetBlockInfo(domain, disk.Target.Dev, 0) // an empty drive has none
+			capacities = append(capacities, capacity)
+		}
+	}
+	return capacities
 }
 
 // AllFiles returns both kinds.
@@ -62,7 +96,11 @@ func (c *Conn) Begin(domain virt.Domain, agent netip.Addr) (offer Offer, err err
 	if err != nil {
 		return offer, err
 	}
-	// What is read from here on stays true, since the job holds changes back.
+	return c.describe(domain, agent, offer)
+}
+
+// describe completes an offer. What it reads stays true while a job holds changes back.
+func (c *Conn) describe(domain virt.Domain, agent netip.Addr, offer Offer) (_ Offer, err error) {
 	if err := c.checkRecords(domain); err != nil {
 		return offer, err
 	}
@@ -81,7 +119,10 @@ func (c *Conn) Begin(domain virt.Domain, agent netip.Addr) (offer Offer, err err
 		return offer, err
 	}
 	offer.SharesFiles = len(running.WritableFiles()) > 0
-	live, err := c.Definition(domain) // which names the backing files
+	if offer.Live, err = c.DomainGetXMLDesc(domain, virt.DomainXMLSecure); err != nil {
+		return offer, err
+	}
+	live, err := Parse(offer.Live) // which names the backing files
 	if err != nil {
 		return offer, err
 	}
@@ -98,6 +139,7 @@ func (c *Conn) Begin(domain virt.Domain, agent netip.Addr) (offer Offer, err err
 		}
 		offer.CPU = needs.CPU
 	}
+	offer.Capacities = c.capacitiesOf(domain, live)
 	offer.WritesElsewhere = c.writesElsewhere(live)
 	files, err := c.identifyFiles(live)
 	offer.Files, offer.ReadOnlyFiles = divide(files)
@@ -157,11 +199,15 @@ func (c *Conn) Prepare(domain virt.Domain, offer Offer) (cookie []byte, socket s
 	return cookie, socket, err
 }
 
-// Perform has the source's QEMU write its stream to a unix socket. It returns when QEMU has paused the
-// guest and sent it all. After an error, libvirt resumes the guest by itself.
+// Perform opens a job, and has the source's QEMU write its stream to a unix socket. It returns when QEMU
+// has paused the guest and sent it all. It must follow ForgetThatGuestRuns.
 func (c *Conn) Perform(domain virt.Domain, cookie []byte, socket string) error {
+	return c.perform(domain, cookie, socket, migration&^virt.MigrateChangeProtection)
+}
+
+func (c *Conn) perform(domain virt.Domain, cookie []byte, socket string, flags virt.DomainMigrateFlags) error {
 	params := []virt.TypedParam{text("migrate_uri", "unix://"+socket), {Field: "bandwidth", Value: *virt.NewTypedParamValueUllong(unlimitedBandwidth)}}
-	_, err := c.DomainMigratePerform3Params(domain, nil, params, cookie, migration)
+	_, err := c.DomainMigratePerform3Params(domain, nil, params, cookie, flags)
 	return err
 }
 
@@ -192,7 +238,7 @@ func (c *Conn) finish(domain virt.Domain, cancelled int32) error {
 	return err
 }
 
-// ConfirmFailure ends a job that is Performed, and has libvirt resume the guest. Any connection will do.
+// ConfirmFailure ends a job that is Performed. TakeBack must come first. Any connection will do.
 func (c *Conn) ConfirmFailure(domain virt.Domain) error {
 	return c.DomainMigrateConfirm3Params(domain, nil, nil, uint32(migration), 1)
 }

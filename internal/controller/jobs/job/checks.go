@@ -23,14 +23,16 @@ func (CheckReported) action() {}
 func (t *Task) memoryCheck() string {
 	result := t.lastAttempt().GetMemoryCheck()
 	if result == "" && t.State == TaskCommitted && (t.Attempt != nil || t.hadMoved) {
-		return t.unlessDomain(ferryv1.MemoryPending) // the job has not waited for the attempt's end
+		return t.unlessPiped(ferryv1.MemoryPending, nil) // the job has not waited for the attempt's end
 	}
 	return result
 }
 
-// unlessDomain turns a pending check into none at all for a VM that QEMU copies.
-func (t *Task) unlessDomain(result string) string {
-	if result == ferryv1.MemoryPending && t.VM.Hypervisor.Abilities().Engine == fleet.StreamEngine {
+// unlessPiped turns a pending check into none at all for a domain that QEMU has copied. Its source
+// reports a pause and no digest. The attempt may be nil.
+func (t *Task) unlessPiped(result string, a *ferryv1.Attempt) string {
+	isDomain := t.VM.Hypervisor.Abilities().Engine == fleet.StreamEngine
+	if result == ferryv1.MemoryPending && a.GetDigest() == 0 && (t.Piped() || isDomain && a.GetPauses() > 0) {
 		return ferryv1.MemoryUnverified
 	}
 	return result
@@ -86,7 +88,7 @@ func (t *Task) restoreAttempts(record *ferryv1.Task) {
 	t.attempts, t.hadMoved = record.Attempts, record.MemoryCheck != ""
 	for _, a := range t.attempts {
 		if a.MemoryCheck == "" {
-			a.MemoryCheck = t.unlessDomain(a.CheckByDigests())
+			a.MemoryCheck = t.unlessPiped(a.CheckByDigests(), a)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (t *Task) Describe() *ferryv1.Task {
 		State: string(t.State), Reason: t.Reason, Forecast: t.forecast, Attempts: slices.Clip(t.attempts), MemoryCheck: t.memoryCheck(),
 	}
 	if t.VM.Hypervisor == fleet.Libvirt {
-		m.Domain = &ferryv1.Libvirt{Bridged: int32(t.VM.Domain.Bridged)}
+		m.Domain = &ferryv1.Libvirt{Bridged: int32(t.VM.Domain.Bridged), Relayed: !t.Piped()}
 	}
 	m.To = cmp.Or(m.To, m.LastAttempt().GetTo())
 	if a := t.Attempt; a != nil && !t.Over() {
@@ -165,6 +165,7 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 		if m.Domain != nil {
 			t.VM.Hypervisor = fleet.Libvirt
 			t.VM.Domain.Bridged = int(m.Domain.Bridged)
+			t.Relayed = m.Domain.Relayed
 		}
 		t.To = m.To
 		t.Within = m.Within

@@ -56,7 +56,7 @@ func taskToCarryOn(next *Task, vm VM, move fleet.Move, v *View, now time.Time) *
 }
 
 func (s *State) attach(task *Task, vm VM, move fleet.Move, now time.Time) {
-	task.VM = task.Parent.specOf(vm.Spec)
+	task.SetVM(task.Parent.specOf(vm.Spec))
 	task.adoptSpread(vm)
 	if !task.Profiled {
 		task.AssumeIdle()

@@ -68,9 +68,6 @@ func (j *Job) specOf(vm fleet.Spec) fleet.Spec {
 	if policy, err := j.Order.GetPolicy().Apply(vm.Policy); err == nil {
 		vm.Policy = policy
 	}
-	if !vm.Hypervisor.Abilities().Throttles() {
-		vm.Policy.MaxSlowdown = 0
-	}
 	return vm
 }
 
@@ -208,7 +205,7 @@ func (t *Task) RecordForecast() {
 // for twenty minutes, so only the first attempts and the last are kept.
 func (t *Task) RecordAttempt(ended *ferryv1.Attempt) {
 	const half = keptAttempts / 2
-	ended.MemoryCheck = t.unlessDomain(ended.MemoryCheck)
+	ended.MemoryCheck = t.unlessPiped(ended.MemoryCheck, ended)
 	t.attempts = append(t.attempts, ended)
 	if len(t.attempts) > keptAttempts {
 		t.attempts = append(t.attempts[:half:half], t.attempts[half+1:]...)

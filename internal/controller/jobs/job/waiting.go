@@ -107,7 +107,7 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 		s.PlaceAgain()
 	}
 	before := task.VM.Policy
-	task.VM = task.Parent.specOf(vm.Spec)
+	task.SetVM(task.Parent.specOf(vm.Spec))
 	task.adoptSpread(vm)
 	if task.VM.Policy != before {
 		task.SetProfile(task.Profile()) // this drops the forecasts that were made under the old policy
@@ -154,7 +154,7 @@ func (s *State) mightPauseWithItsGroup(task *Task) bool {
 		other := s.moving[name]
 		a, b := &task.VM, &other.VM
 		isDead := other.Attempt.Orphaned() && (other.Attempt.Discarded() || other.State == TaskLost) // its record may stay open for days
-		if a.Name != b.Name && !other.Parent.Ahead && !isDead && (a.Hypervisor.Abilities().PausesUnasked() || b.Hypervisor.Abilities().PausesUnasked()) {
+		if a.Name != b.Name && !other.Parent.Ahead && !isDead && (task.Piped() || other.Piped()) {
 			return true
 		}
 	}

@@ -1,0 +1,135 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/format"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/pipe"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file is what both ways to send a domain share: see relayer.go and streamer.go.
+
+// newDomainTransfer has Ferry carry the pages, unless the destination or the domain allows only QEMU to.
+func (m *Outbound) newDomainTransfer(channels []*stream.Conn) (transfer, error) {
+	if !m.peer.format.Has(format.Relay) {
+		m.log.Warn("the domain's memory will not be verified", "reason", "the agent of "+m.move.To+" is too old")
+		return m.newStreamer(channels)
+	}
+	memory, err := m.vm.Domain().OpenMemory(m.copying)
+	if errors.Is(err, libvirt.ErrOpaqueMemory) {
+		m.log.Warn("the domain's memory will not be verified", "reason", err)
+		if _, err := m.askDestination(channels[0], stream.Layout{}); err != nil {
+			return nil, err
+		}
+		return m.newStreamer(channels)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r, err := m.newRelayer(memory, channels[0])
+	if err != nil {
+		memory.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// askDestination sends a greeting on a domain's first channel, and returns the cookie in the answer.
+func (m *Outbound) askDestination(channel pipe.Channel, greeting any) (cookie []byte, err error) {
+	var answer stream.Acceptance
+	if err := pipe.Greet(channel, greeting); err != nil {
+		return nil, lostDestination(m.move.To, err)
+	}
+	if err := pipe.ReadGreeting(channel, &answer); err != nil {
+		return nil, lostDestination(m.move.To, err)
+	}
+	if answer.Refusal != "" {
+		refused := refusal{fmt.Sprintf("%s cannot run %s: %s", m.move.To, m.spec.Name, answer.Refusal)}
+		return nil, destinationError{fleet.IncompatibleIf(answer.Incompatible, refused)}
+	}
+	return answer.Cookie, nil
+}
+
+// A migration is one job of the source's libvirt, in which QEMU sends the guest once.
+type migration struct {
+	*domain.Sending
+	offer  libvirt.Offer
+	limits domain.Limits
+
+	// abandon aborts the migration. Giving the move up does that too, until outlastMove.
+	abandon     context.CancelFunc
+	outlastMove func() bool
+}
+
+// beginMigration opens the job, which keeps the operator from changing the domain.
+func (m *Outbound) beginMigration(layout domain.Layout) (_ *migration, err error) {
+	ctx, abandon := context.WithCancel(m.ctx)
+	g := &migration{abandon: abandon, outlastMove: context.AfterFunc(m.copying, abandon)}
+	g.limits.Watchdog = precopy.Watchdog(m.progress.grant().PolicyFor(m.spec.Policy))
+	if g.Sending, g.offer, err = m.vm.Domain().Send(ctx, g.limits, layout); err != nil {
+		abandon()
+		return nil, err
+	}
+	return g, nil
+}
+
+func (g *migration) setLimits(limits domain.Limits) {
+	if limits != g.limits {
+		g.limits = limits
+		g.SetLimits(limits)
+	}
+}
+
+func (g *migration) close() {
+	g.abandon()
+	g.Close()
+}
+
+// endLastPass is for a pause whose pages have been sent, unless there is an error. It fails, and has
+// the guest run again, if the pause cannot be handed over.
+func (m *Outbound) endLastPass(g *migration, pausedAt time.Time, err error) error {
+	m.stats.Pause.Pages = min(time.Since(pausedAt), g.limits.Watchdog)
+	if now, _ := m.progress.read(); err == nil && !now.trustsDestination(pausedAt) {
+		err = errTrustLapsed
+	}
+	if err == nil && !g.outlastMove() {
+		err = context.Cause(m.copying)
+	}
+	if err != nil {
+		resumed := m.vm.CallOffPause()
+		m.stats.NoteCalledOff(m.stats.Pause.Pages)
+		m.log.Warn("the pause is called off", "after", time.Since(pausedAt), "error", errors.Join(err, resumed))
+	}
+	return err
+}
+
+// askForLoadFailure returns why the destination's QEMU has ended, if it has. To the source, that
+// looks like a broken connection or a late pause.
+func (m *Outbound) askForLoadFailure() error {
+	if cause := context.Cause(m.copying); cause != nil && !errors.As(cause, new(*pages.PeerError)) {
+		return nil
+	}
+	m.peer.link.Send(stream.Message{LoadFailure: true})
+	for timeout := time.After(loadFailureTimeout); ; {
+		select {
+		case answer, open := <-m.peer.link.In:
+			if open && !answer.LoadFailure {
+				continue
+			}
+			if answer.Reason != "" {
+				return destinationError{fleet.IncompatibleIf(answer.Incompatible, takenBack{m.move.To, answer.Reason})}
+			}
+		case <-timeout:
+		}
+		return nil
+	}
+}

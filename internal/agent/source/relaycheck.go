@@ -1,0 +1,107 @@
+package source
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// This file looks for the writes that QEMU's dirty log has missed.
+
+// suspects marks the pages of an emulated guest to which QEMU 7.2 can miss a write. It is nil under KVM.
+//
+// That QEMU leaves a page writable in the guest's TLB as it takes the page off its log. So it misses
+// writes only to pages that it has just named, until the guest next flushes its TLB.
+type suspects []bool
+
+func (s suspects) add(spans []memory.Span) {
+	if s != nil {
+		for index := range memory.PagesOf(spans) {
+			s[index] = true
+		}
+	}
+}
+
+func (s suspects) spans() (spans []memory.Span) {
+	for index, suspect := range s {
+		if suspect {
+			spans = appendPage(spans, index)
+		}
+	}
+	return spans
+}
+
+// beginSuspecting follows the first pass. That has named every page, so it compares them all once more.
+func (r *relayer) beginSuspecting() error {
+	if !r.memory.Layout.Emulated {
+		return nil
+	}
+	if now, _ := r.progress.read(); now.Stage == control.Copying { // or it would be taken for stuck
+		r.progress.enter(control.Copied)
+	}
+	changed, err := r.pages.Changed(r.copying, r.whole, false)
+	if err != nil {
+		return err
+	}
+	r.qemu.suspects = make(suspects, r.whole[0].Len())
+	r.qemu.suspects.add(changed)
+	return r.pages.Sync(r.copying, changed, true)
+}
+
+// checkDomainMemory is for a copy that has been released. It can do nothing about memory that QEMU has copied, which has no digest.
+func (m *Outbound) checkDomainMemory(ctx context.Context, sent uint64) (uint64, error) {
+	if sent == 0 {
+		return 0, nil
+	}
+	frozen, err := m.digestDomain(ctx, sent)
+	return m.judgeMemory(ctx, sent, frozen, err)
+}
+
+func (m *Outbound) digestDomain(ctx context.Context, sent uint64) (uint64, error) {
+	held, err := m.vm.Domain().OpenSentMemory()
+	if err != nil {
+		return 0, err
+	}
+	defer held.Close()
+	source, err := blocksOf(held)
+	if err != nil {
+		return 0, err
+	}
+	frozen, err := pages.Digest(ctx, source, m.peer.hello.Keys.Check, pages.Channels(m.spec.Memory, 0))
+	switch {
+	case err != nil || frozen == sent || !held.Layout.Balloon:
+		return frozen, err
+	case m.relayer == nil:
+		return 0, errors.New("its balloon may have taken pages, and the agent that knew which were sent has restarted")
+	}
+	if only, err := m.relayer.differsOnlyByZeros(ctx); err != nil || !only {
+		return frozen, err
+	}
+	return sent, nil
+}
+
+// differsOnlyByZeros reports whether each page is either what was sent, or all zeros. QEMU logs no
+// write when a balloon frees a page, and the guest expects nothing of what such a page holds.
+func (r *relayer) differsOnlyByZeros(ctx context.Context) (bool, error) {
+	r.checking.Lock()
+	defer r.checking.Unlock()
+	if ctx.Err() != nil { // so the relayer may be closed
+		return false, ctx.Err()
+	}
+	changed, err := r.pages.Changed(ctx, r.whole, false)
+	if err != nil {
+		return false, err
+	}
+	data, zeros := make([]byte, fleet.PageSize), make([]byte, fleet.PageSize)
+	for index := range memory.PagesOf(changed) {
+		if err := r.memory.ReadPage(index, data); err != nil || !bytes.Equal(data, zeros) {
+			return false, errors.Join(err, ctx.Err())
+		}
+	}
+	return true, ctx.Err()
+}

@@ -1,0 +1,326 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/pipe"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/relay"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// A relayer is a transfer of a domain by Ferry's own engine. It reads the pages out of QEMU's process,
+// and QEMU's migration only says which of them have changed (package relay).
+//
+// This file goes up to the end of QEMU's first pass. relaypause.go has the rest.
+type relayer struct {
+	*Outbound
+	memory     *domain.Memory
+	whole      []memory.Span
+	pages      *pages.Sender
+	pipe       *pipe.Sender // for the rest of the destination's stream
+	supervisor *supervisor
+
+	// These are of the destination's QEMU, which serves all of the move's migrations.
+	destination *relay.Destination
+	accepted    *libvirt.Offer // nil until it has been started
+	cookie      []byte
+	poured      bool // it holds the pages
+
+	qemu   *relayedMigration // nil while libvirt has no job
+	rule   *precopy.DowntimeRule
+	checks precopy.CheckRule
+
+	checkTook time.Duration // in the latest pause
+	checking  sync.Mutex    // held while the check of a released copy uses pages
+}
+
+// A relayedMigration is a migration whose stream a relay reads.
+type relayedMigration struct {
+	*migration
+	*relay.Relay
+	began    time.Time
+	owedRest time.Duration // see restFor
+	suspects suspects
+
+	// running ends when the guest is paused, and sending when it has been sent or never will be.
+	running, sending context.Context
+
+	mu       sync.Mutex
+	allowed  bool      // QEMU may pause the guest
+	pausedAt time.Time // zero until it has
+}
+
+func (m *Outbound) newRelayer(held *domain.Memory, first *stream.Conn) (*relayer, error) {
+	now, _ := m.progress.read()
+	layout := stream.Layout{Channels: pages.Channels(m.spec.Memory, now.Grant.Path), HeldTwice: now.aheadOfItsTurn() && held.Layout.Preallocated}
+	for _, block := range held.Blocks {
+		layout.Blocks = append(layout.Blocks, relay.Block{Name: block.Name, Size: block.Size})
+	}
+	source, err := blocksOf(held)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := m.askDestination(first, layout); err != nil {
+		return nil, err
+	}
+	conns, err := m.peer.dialPageConns(m.copying, layout.Channels)
+	if err != nil {
+		return nil, destinationError{err}
+	}
+	r := &relayer{
+		Outbound: m, memory: held, whole: []memory.Span{source.Whole()},
+		pages:       pages.NewSender(source, nil, m.peer.hello.Keys, pageConns(conns)),
+		pipe:        &pipe.Sender{Channel: first, Budget: m.host.Compression},
+		destination: relay.NewDestination(layout.Blocks, m.peer.hello.Keys.Patch),
+		checks:      precopy.NewCheckRule(m.spec.Memory, m.spec.Memory),
+	}
+	r.pages.Compress(m.host.Compression)
+	r.supervisor, m.relayer = m.supervise(r, conns), r
+	return r, nil
+}
+
+func blocksOf(held *domain.Memory) (*pages.Blocks, error) {
+	var blocks []pages.Block
+	for _, block := range held.Blocks {
+		blocks = append(blocks, pages.Block{Name: block.Name, Size: block.Size, Reader: block, IsHole: block.IsHole})
+	}
+	return pages.NewBlocks(blocks...)
+}
+
+// Limit gives both senders the whole rate, since they take turns.
+func (r *relayer) Limit(rate fleet.Rate) {
+	r.pages.Limit(rate)
+	r.pipe.Limit(rate)
+}
+
+func (r *relayer) Sent() fleet.Bytes { return r.pages.Sent() + r.pipe.Sent() }
+func (r *relayer) Wire() fleet.Bytes { return r.pages.Wire() + r.pipe.Wire() }
+
+func (r *relayer) close() {
+	r.endMigration()
+	r.checking.Lock()
+	defer r.checking.Unlock()
+	r.pages.Close()
+	r.memory.Close()
+}
+
+func (r *relayer) endMigration() {
+	if q := r.qemu; q != nil {
+		if q.close(); q.Relay != nil {
+			q.Fail(context.Canceled)
+		}
+		r.qemu = nil
+	}
+}
+
+// copyColdPages opens no job in either libvirt while the move copies ahead.
+func (r *relayer) copyColdPages() error {
+	if err := r.awaitGrant(r.copying, control.Staged, func(p Progress) bool { return p.Grant.Rate > 0 }); err != nil {
+		return err
+	}
+	r.supervisor.tune(stream.Bulk)
+	if now, _ := r.progress.read(); now.aheadOfItsTurn() {
+		if err := r.copyAhead(); err != nil {
+			return err
+		}
+		return r.explain(r.catchUp())
+	}
+	if err := r.negotiate(); err != nil {
+		return err
+	}
+	if err := r.learnSpare(); err != nil {
+		return err
+	}
+	return r.explain(r.round(func() error {
+		return r.followFirstPass(func() { r.reached(trace.Event{Phase: trace.Copying}) })
+	}))
+}
+
+// learnSpare begins the first pass. If the destination has kept an earlier move's copy, that pass sends
+// only what differs, and so its rate says nothing of the path.
+func (r *relayer) learnSpare() error {
+	if !r.peer.reused {
+		r.progress.enter(control.Copying)
+		return nil
+	}
+	r.progress.enter(control.Comparing)
+	return r.pages.Learn(r.copying)
+}
+
+// catchUp sends what has changed since it was copied ahead, while libvirt starts the destination's QEMU.
+func (r *relayer) catchUp() error {
+	r.progress.enter(control.CatchingUp)
+	r.supervisor.applyGrant()
+	r.reached(trace.Event{Phase: trace.CatchingUp})
+	var starting errgroup.Group
+	starting.Go(r.negotiate)
+	err := r.round(func() error { return r.pages.Sync(r.copying, r.whole, true) })
+	r.progress.enter(control.Converging) // so that other moves have the link during the local pass
+	if err := cmp.Or(starting.Wait(), err); err != nil {
+		return err
+	}
+	return r.round(func() error { return r.followFirstPass(func() {}) })
+}
+
+// negotiate opens libvirt's job here, and sees that the destination has a QEMU like the source's.
+func (r *relayer) negotiate() error {
+	g, err := r.beginMigration(r.memory.Layout)
+	if err != nil {
+		return err
+	}
+	r.qemu = &relayedMigration{migration: g}
+	layout, err := r.vm.Domain().Locate(r.copying) // the job keeps this true
+	switch {
+	case err != nil:
+		return err
+	case !reflect.DeepEqual(layout, r.memory.Layout), r.accepted != nil && !r.accepted.DescribesSame(g.offer):
+		return fmt.Errorf("the domain %s was changed during its move", r.spec.Name)
+	case r.accepted == nil:
+		r.accepted = &g.offer
+		r.cookie, err = r.askDestination(r.pipe.Channel, g.offer)
+	}
+	return err
+}
+
+// followFirstPass starts QEMU's migration. It returns when every page that differs has been sent
+// once, and QEMU logs all later writes.
+func (r *relayer) followFirstPass(started func()) (err error) {
+	q := r.qemu
+	source, err := q.StartRelayed(r.cookie, r.supervisor.awaitsStorage.Store)
+	if err != nil {
+		return err
+	}
+	q.began, q.Relay = time.Now(), relay.New(source, r.destination)
+	q.followKeeper(r.copying)
+	started()
+	preamble, err := q.Open()
+	if err != nil {
+		return err
+	}
+	if err := r.pour(preamble); err != nil {
+		return err
+	}
+	for done := false; !done; {
+		if done, err = q.AwaitFirstPass(); err != nil {
+			return err
+		}
+		if err := r.sendNamed(true); err != nil {
+			return err
+		}
+	}
+	if err := r.beginSuspecting(); err != nil {
+		return err
+	}
+	return r.pages.WaitAcked(0)
+}
+
+// pour has the destination move its copy into its QEMU, and then read it there.
+func (r *relayer) pour(preamble relay.Preamble) error {
+	if r.poured {
+		return nil
+	}
+	if _, err := r.askDestination(r.pipe.Channel, preamble); err != nil {
+		return err
+	}
+	if r.poured = true; r.pages.Passes() == 0 && !r.peer.reused {
+		return nil
+	}
+	return r.pages.CheckSink(r.copying, r.whole)
+}
+
+// sendNamed is one pass over what QEMU's stream has named since the last.
+func (r *relayer) sendNamed(paced bool) error {
+	written, rest := r.qemu.Take()
+	r.qemu.suspects.add(written)
+	if err := r.pipe.Send(r.copying, rest, paced); err != nil {
+		return &pages.PeerError{Err: err}
+	}
+	if err := r.pages.Sync(r.copying, written, paced); err != nil || !paced {
+		return err
+	}
+	return r.pages.WaitAcked(1)
+}
+
+// round reports some passes as one.
+func (r *relayer) round(passes func() error) error {
+	began := time.Now()
+	err := passes()
+	r.noteRound(time.Since(began))
+	return err
+}
+
+func (r *relayer) noteRound(took time.Duration) {
+	before := r.stats.Sent
+	r.stats.Sent = r.Sent()
+	r.progress.noteRound(&r.stats, trace.Round{Sent: r.stats.Sent - before, Took: took})
+}
+
+func (r *relayer) awaitGrant(ctx context.Context, waiting control.Stage, enough func(Progress) bool) error {
+	err := r.progress.awaitAt(ctx, waiting, &r.stats, enough)
+	r.supervisor.applyGrant()
+	return err
+}
+
+// followKeeper passes the keeper's news on to the relay.
+func (q *relayedMigration) followKeeper(ctx context.Context) {
+	var endSending context.CancelCauseFunc
+	var endRunning context.CancelFunc
+	q.sending, endSending = context.WithCancelCause(ctx)
+	q.running, endRunning = context.WithCancel(q.sending)
+	go func() {
+		defer endRunning()
+		for {
+			switch news, err := q.Next(); {
+			case err != nil:
+				endSending(err)
+				q.Fail(err)
+				return
+			case !news.PausedAt.IsZero() && q.isAllowed(): // the keeper ends the attempt after any other stop
+				q.notePause(news.PausedAt)
+				q.Drain()
+				endRunning()
+			}
+		}
+	}()
+}
+
+// explain gives the cause of a migration's failure, where that is known.
+func (r *relayer) explain(err error) error {
+	switch {
+	case err == nil || r.qemu == nil || r.qemu.Relay == nil:
+		return err
+	case errors.Is(err, relay.ErrUnknown):
+		r.vm.Domain().NoteUnknownStream(err)
+		return fmt.Errorf("%w; QEMU will copy the memory in the next attempt, which Ferry cannot verify", err)
+	}
+	return cmp.Or(r.askForLoadFailure(), r.qemu.cause(err))
+}
+
+// cause replaces the end of QEMU's stream by the keeper's reason for it.
+func (q *relayedMigration) cause(err error) error {
+	if !errors.Is(err, relay.ErrBroken) {
+		return err
+	}
+	select {
+	case <-q.sending.Done():
+		return context.Cause(q.sending)
+	case <-time.After(keepersReasonTimeout):
+		return err
+	}
+}

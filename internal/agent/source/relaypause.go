@@ -1,0 +1,337 @@
+package source
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/priority"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/domain/throttle"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+)
+
+// This file is a relayer's hot passes and its pause.
+//
+// QEMU pauses its guest once the rest fits in its downtime, and the relayer lets it come that far
+// only during the move's turn. A QEMU that waits for leave converges before that turn. Any other
+// cannot begin a second pass without the risk of a pause, and so converges within its turns.
+
+// convergeAndPause begins another migration after each pause that is called off. That repeats QEMU's
+// first pass on this host, and sends only the pages that have changed.
+func (r *relayer) convergeAndPause() (last lastPass, err error) {
+	r.checking.Lock()
+	defer r.checking.Unlock()
+	r.reached(trace.Event{Phase: trace.Converging})
+	if r.rule == nil {
+		grant := r.progress.grant()
+		r.rule = precopy.NewDowntimeRule(cmp.Or(grant.Profile.Devices, r.vm.Allowance().Devices), grant.Path.Time(r.spec.Memory))
+		r.rule.Follow(precopy.Estimate(grant.Profile, grant.PolicyFor(r.spec.Policy), grant.Path*precopy.Goodput))
+	}
+	for {
+		if err = r.migrateAgain(); err == nil {
+			err = r.converge()
+		}
+		if err == nil || r.qemu != nil && r.qemu.Relay != nil && r.qemu.Paused() {
+			last, err = r.pause(err)
+		}
+		if !errors.Is(err, keeper.ErrNotPaused) || r.copying.Err() != nil {
+			return last, r.explain(err)
+		}
+		r.restAfterLatePause()
+	}
+}
+
+func (r *relayer) restAfterLatePause() {
+	r.endMigration()
+	r.supervisor.inPause.Store(false)
+	rest := r.rule.CalledOff
+	if r.checks.Blame(r.checkTook, r.rule.Rehearsed(), r.policy()) {
+		rest = r.rule.PutOff
+	}
+	wait.For(r.copying, rest())
+}
+
+func (r *relayer) policy() fleet.Policy { return r.progress.grant().PolicyFor(r.spec.Policy) }
+
+func (r *relayer) migrateAgain() error {
+	if r.qemu != nil {
+		return nil
+	}
+	if err := r.rule.CheckPausesLeft(); err != nil {
+		return err
+	}
+	r.progress.enter(control.Copied)
+	if err := r.negotiate(); err != nil {
+		return err
+	}
+	return r.round(func() error { return r.followFirstPass(func() {}) })
+}
+
+// A convergence is the hot passes of one migration.
+type convergence struct {
+	*relayer
+	throttle domainThrottle
+	downtime time.Duration // that the rule allows; zero while it wants more passes
+	took     time.Duration // by this pass so far, without its waits
+	fitAt    time.Time     // when the domain was last found fit to pause
+	warnedAt time.Time     // when the destination was last told that the pause is near
+}
+
+// converge returns once QEMU has paused the guest.
+func (r *relayer) converge() error {
+	q, c := r.qemu, &convergence{relayer: r, throttle: domainThrottle{qemu: r.memory.Pid}}
+	defer c.throttle.end()
+	r.rule.Obey(r.policy())
+	r.supervisor.tune(stream.Hot)
+	wait.For(q.running, time.Until(q.began.Add(domain.FirstMeasure)))
+	for !q.Paused() {
+		if err := c.step(); err != nil && !(errors.Is(err, context.Canceled) && q.Paused() && r.copying.Err() == nil) {
+			return err
+		}
+	}
+	return nil
+}
+
+// step waits for a while, or sends a part of a pass.
+func (c *convergence) step() error {
+	q := c.qemu
+	now, _ := c.progress.read()
+	grant, policy := now.Grant, now.Grant.PolicyFor(c.spec.Policy)
+	timeLeft := time.Until(grant.Deadline.Add(-precopy.Closing(grant.Profile, policy)))
+	wantsPause := q.MayPause() || c.downtime > 0
+	switch {
+	case q.running.Err() != nil:
+		return context.Cause(q.running)
+	case now.preparing():
+		return errors.New("the drain was called off, and libvirt's jobs cannot wait for the next")
+	case !grant.MayFinish():
+		c.throttle.end()
+		return c.awaitGrant(q.running, control.Copied, func(p Progress) bool { return p.Grant.MayFinish() || p.preparing() })
+	case timeLeft < 0:
+		return errors.New("the move's deadline came before its pause")
+	case wantsPause && !mayPauseSoon(now):
+		if c.awaitTurn(); q.MayPause() {
+			return nil
+		}
+	case wantsPause:
+		if c.setLimits(policy); time.Since(c.fitAt) > fitLasts {
+			defer func() { c.fitAt = time.Now() }()
+			return q.AwaitFitToPause() // after which the grant may be another
+		}
+		if err := c.allowPause(); err != nil {
+			return err
+		}
+		fallthrough
+	default:
+		if now.Stage != control.Converging && (wantsPause || now.Stage != control.Ready) {
+			c.progress.enter(control.Converging)
+		}
+	}
+	return c.advance(grant.Rate, policy, timeLeft)
+}
+
+// setLimits lowers the downtime only for another policy. Each change is a call that a pause could wait behind.
+func (c *convergence) setLimits(policy fleet.Policy) {
+	limits := domain.Limits{Downtime: c.downtime, Watchdog: precopy.Watchdog(policy)}
+	if limits.Watchdog != c.qemu.limits.Watchdog || limits.Downtime > c.qemu.limits.Downtime {
+		c.qemu.setLimits(limits)
+	}
+}
+
+// mayPauseSoon reports whether a pause may begin at any time within pauseLag.
+func mayPauseSoon(p Progress) bool {
+	soon := time.Now().Add(pauseLag)
+	return p.Grant.HasTurn(time.Now()) && p.Grant.HasTurn(soon) && p.trustsDestination(soon)
+}
+
+func (c *convergence) awaitTurn() {
+	rest := c.rule.HeldBack()
+	if c.qemu.MayPause() { // so no pass follows
+		rest = turnPoll
+		c.throttle.end()
+	}
+	if now, _ := c.progress.read(); now.Stage != control.Ready {
+		c.progress.enter(control.Ready)
+	}
+	ctx, stop := c.progress.while(c.qemu.running, func(p Progress) bool { return p.Grant.MayFinish() && !mayPauseSoon(p) })
+	defer stop()
+	wait.For(ctx, rest)
+}
+
+func (c *convergence) allowPause() error {
+	q := c.qemu
+	if time.Since(c.warnedAt) > expectPauseEvery && (c.downtime > 0 || c.took < shortPass) {
+		c.warnedAt = time.Now()
+		c.peer.link.Send(stream.Message{PauseIsNear: true})
+		priority.SetRealtimeBriefly()
+	}
+	if q.isAllowed() {
+		return nil
+	}
+	c.reached(trace.Event{Phase: trace.Pausing})
+	q.mu.Lock()
+	q.allowed = true
+	q.mu.Unlock()
+	return q.AllowPause()
+}
+
+// advance reads on in QEMU's stream, and sends what that names.
+func (c *convergence) advance(rate fleet.Rate, policy fleet.Policy, timeLeft time.Duration) error {
+	c.rule.Obey(policy)
+	if err := c.throttle.set(c.qemu.running, c.rule.Slowdown()); err != nil {
+		return err
+	}
+	c.stats.Throttle = max(c.stats.Throttle, c.rule.Slowdown())
+	pages := 0
+	if c.qemu.MayPause() {
+		pages = max(int(rate.In(readAhead)/fleet.PageSize), 1)
+	}
+	began := time.Now()
+	read, passes, err := c.qemu.Advance(pages)
+	if err != nil || c.qemu.Paused() {
+		return err
+	}
+	c.supervisor.inHotPass.Store(true)
+	err = c.sendNamed(true)
+	c.supervisor.inHotPass.Store(false)
+	if c.took += time.Since(began); err != nil {
+		return err
+	}
+	least := time.Duration(passes) * shortestQEMUPass
+	if pages > 0 {
+		least = max(least, (mostReadSpeedUp * rate).Time(read))
+	}
+	c.qemu.restFor(least - time.Since(began))
+	if passes > 0 {
+		c.noteRound(c.took)
+		c.rule.SetTimeLeft(timeLeft)
+		c.downtime, err = c.rule.After(c.took, policy)
+		c.took = 0
+	}
+	return err
+}
+
+// restFor saves rests up until they are worth a timer.
+func (q *relayedMigration) restFor(rest time.Duration) {
+	if q.owedRest = max(q.owedRest+rest, 0); q.owedRest > readAhead {
+		began := time.Now()
+		wait.For(q.running, q.owedRest)
+		q.owedRest -= time.Since(began)
+	}
+}
+
+func (q *relayedMigration) isAllowed() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.allowed
+}
+
+// notePause returns the first time that it was given, on the monotonic clock.
+func (q *relayedMigration) notePause(at time.Time) time.Time {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.pausedAt.IsZero() {
+		q.pausedAt = time.Now().Add(-max(time.Since(at), 0))
+	}
+	return q.pausedAt
+}
+
+// pause sends what is left of a guest that QEMU has paused, unless the migration has failed already.
+// If that fails or takes too long, the pause is called off.
+func (r *relayer) pause(err error) (lastPass, error) {
+	q, policy, before := r.qemu, r.policy(), r.Sent()
+	last := lastPass{pausedAt: q.notePause(time.Now()), policy: policy}
+	r.supervisor.inPause.Store(true)
+	r.stats.Pauses++
+	r.checkTook = 0
+	r.reached(trace.Event{Phase: trace.Paused})
+	if err == nil {
+		last.took, err = r.sendLastPages(policy)
+	}
+	if err == nil {
+		last.paused.Devices, err = q.Devices()
+	}
+	if err == nil && time.Since(last.pausedAt) > q.limits.Watchdog {
+		err = keeper.ErrNotPaused
+	}
+	r.stats.Sent, r.stats.Wire = r.Sent(), r.supervisor.wireSinceAhead()
+	r.stats.Pause = trace.Pause{Sent: r.stats.Sent - before}
+	if err := r.endLastPass(q.migration, last.pausedAt, cmp.Or(q.cause(err), context.Cause(q.sending))); err != nil {
+		return lastPass{}, err
+	}
+	r.stats.Digest = r.pages.Digest()
+	last.paused.Passes, last.paused.Digest, last.paused.Streamed = r.pages.Passes(), r.stats.Digest, r.pipe.Sent()
+	last.paused.Due = last.pausedAt.Add(precopy.Overdue(policy))
+	return last, nil
+}
+
+// sendLastPages reads the whole memory too if the pause has the time, and otherwise the suspect pages.
+// That repairs the writes to them that QEMU has missed.
+func (r *relayer) sendLastPages(policy fleet.Policy) (took time.Duration, err error) {
+	if err := r.qemu.AwaitLastPage(); err != nil {
+		return 0, err
+	}
+	began, reread := time.Now(), r.whole
+	err = r.sendNamed(false)
+	if !r.checks.Fits(r.rule.Rehearsed(), policy) {
+		reread = r.qemu.suspects.spans()
+	}
+	if err != nil || len(reread) == 0 {
+		return time.Since(began), err
+	}
+	logged, checkBegan := r.pages.Sent(), time.Now()
+	err = r.pages.Sync(r.copying, reread, false)
+	r.checkTook = time.Since(checkBegan)
+	if missed := r.pages.Sent() - logged; missed > 0 && r.qemu.sending.Err() == nil {
+		go r.log.Warn("QEMU has missed writes to the domain's memory, and Ferry has sent them", "size", missed)
+	}
+	return time.Since(began), err
+}
+
+// A domainThrottle renews the lease of a domain's stalls, however long a pass takes.
+type domainThrottle struct {
+	qemu    int
+	share   atomic.Value // a float64
+	failure atomic.Pointer[error]
+	stop    func() // nil unless the guest is being stalled
+}
+
+// set stalls the guest for that share of the time, until ctx ends.
+func (t *domainThrottle) set(ctx context.Context, share float64) error {
+	if failure := t.failure.Load(); failure != nil {
+		return *failure
+	}
+	if t.share.Store(share); t.stop != nil || share == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	t.stop = func() { cancel(); renewing.Wait() }
+	renewing.Go(func() {
+		stalls := throttle.Throttle{QEMU: t.qemu}
+		defer stalls.End()
+		for ok := true; ok; ok = wait.For(ctx, throttle.Lease/5) {
+			if err := stalls.Set(t.share.Load().(float64)); err != nil {
+				t.failure.Store(&err)
+			}
+		}
+	})
+	return nil
+}
+
+func (t *domainThrottle) end() {
+	if t.stop != nil {
+		t.stop()
+		t.stop = nil
+	}
+}

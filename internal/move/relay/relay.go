@@ -1,0 +1,421 @@
+package relay
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// A Source is one migration of the source's QEMU. Closing its stream ends every wait of its Relay.
+type Source struct {
+	Stream io.ReadWriteCloser
+
+	// SetBuffer sets how many bytes QEMU can write before it has to wait for a read.
+	SetBuffer func(size int) error
+
+	// TakesLeave means that QEMU knows the message switchover-ack, and NeedsLeave that it does not pause without it.
+	TakesLeave, NeedsLeave bool
+}
+
+// A Destination is what the destination's QEMU has been given. It outlasts the source's migrations.
+type Destination struct {
+	memory   []Block
+	preamble *Preamble
+	hasher   *keyed.Hasher
+	others   map[int]uint64 // the hash of each page that is not the guest's memory, by its place in a pass
+}
+
+// NewDestination takes the blocks of the guest's memory, in the order in which their pages are to be numbered.
+func NewDestination(memory []Block, key keyed.Key) *Destination {
+	return &Destination{memory: memory, hasher: key.Hasher(), others: map[int]uint64{}}
+}
+
+// A Relay reads one migration's stream, as far as it is asked to. It is safe for concurrent use.
+//
+// QEMU logs writes to a page before it sends the page. So whoever reads a page after Take has
+// named it either sees a write, or will be told of the page again.
+//
+// QEMU does not pause its guest before AllowPause. One that needs no leave for that is kept short
+// of the end of its first pass. Afterwards QEMU pauses only during Advance, or a moment later.
+type Relay struct {
+	source      Source
+	destination *Destination
+	parser      *parser
+	blocks      []blockState
+	total       int // pages in all blocks
+
+	// The goroutine that parses holds mu, except while it waits.
+	mu      sync.Mutex
+	changed *sync.Cond
+	waiting bool // it may not read on, and has read all that it may
+
+	place       int  // in its pass, of the page after the latest
+	firstPass   bool // has yet to end
+	inPass      int  // pages so far
+	shortPasses bool // so QEMU must not run many of them ahead
+	braked      int  // bytes read since the brake began
+	buffer      int  // of QEMU's socket
+
+	inFirstPhase bool        // the relay reads without being asked
+	credit       int         // pages that Advance has yet to read
+	advanced     fleet.Bytes // of the stream, during that Advance
+	passes       int         // that have ended, likewise
+	allowed      bool
+	draining     bool
+
+	written []memory.Span
+	others  []byte         // records
+	untaken map[int]uint64 // their hashes
+	paused  bool           // QEMU has begun its last section
+	logged  bool           // and has ended it
+	devices []byte
+	err     error
+}
+
+type blockState struct {
+	place int // of its first page, in a pass
+	first int // the number of that page in the guest's memory, or -1
+	named int // how many of its pages the first pass has come past
+}
+
+// New returns a relay that has read nothing yet.
+func New(source Source, to *Destination) *Relay {
+	r := &Relay{source: source, destination: to, untaken: map[int]uint64{}, firstPass: true, inFirstPhase: true}
+	r.changed, r.parser = sync.NewCond(&r.mu), newParser(readerFunc(r.read))
+	return r
+}
+
+// Open reads the stream's preamble, and begins to read its first pass.
+func (r *Relay) Open() (Preamble, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := r.open(); err != nil {
+		r.err = cmp.Or(r.err, err)
+		return Preamble{}, r.err
+	}
+	go r.run()
+	return r.parser.Preamble, nil
+}
+
+func (r *Relay) open() error {
+	if err := r.parser.readPreamble(); err != nil {
+		return err
+	}
+	to := r.destination
+	if to.preamble = cmp.Or(to.preamble, new(r.parser.Preamble)); !to.preamble.Equal(r.parser.Preamble) {
+		return errors.New("the domain's blocks of memory have changed since its destination's QEMU was started")
+	}
+	for _, block := range r.parser.Blocks {
+		r.blocks = append(r.blocks, blockState{place: r.total, first: -1})
+		r.total += block.Pages()
+	}
+	first := 0
+	for _, block := range to.memory {
+		i := slices.Index(r.parser.Blocks, block)
+		if i < 0 {
+			return fmt.Errorf("%w: it lacks the block %q of %v", ErrUnknown, block.Name, block.Size)
+		}
+		r.blocks[i].first = first
+		first += block.Pages()
+	}
+	return nil
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(into []byte) (int, error) { return f(into) }
+
+func (r *Relay) run() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	defer r.changed.Broadcast()
+	for p := r.parser; !r.paused && p.err == nil; {
+		r.paused = p.beginSection()
+		empty := true
+		p.readRecords(func(block, index int, data []byte) {
+			empty = false
+			r.notePage(block, index, data)
+		})
+		// A QEMU that is to be held could end a section early for other reasons.
+		if p.err == nil && (r.paused || empty && (r.source.NeedsLeave || !r.inFirstPhase)) {
+			r.endPass()
+		}
+	}
+	r.logged = r.parser.err == nil
+	r.changed.Broadcast()
+	devices := r.parser.readDevices()
+	if r.err = cmp.Or(r.err, r.parser.err); r.err == nil && r.parser.returnPath {
+		r.err = r.answer(loadedWell) // any sooner, and QEMU would close its stream
+	}
+	r.devices = devices
+}
+
+func (r *Relay) answer(message string) error {
+	if _, err := io.WriteString(r.source.Stream, message); err != nil {
+		return fmt.Errorf("%w: %w", ErrBroken, err)
+	}
+	return nil
+}
+
+func (r *Relay) notePage(block, index int, data []byte) {
+	b := &r.blocks[block]
+	if b.place+index < r.place {
+		r.endPass()
+	}
+	r.place, r.credit = b.place+index+1, r.credit-1
+	r.inPass++
+	r.shortPasses = r.shortPasses && r.inPass < longPass
+	switch {
+	case b.first < 0:
+		r.keepPage(block, index, data)
+	case r.firstPass: // which leaves out the pages that a balloon has called free
+		r.noteWritten(memory.Span{First: b.first + b.named, End: b.first + index + 1})
+		b.named = index + 1
+	default:
+		r.noteWritten(memory.Span{First: b.first + index, End: b.first + index + 1})
+	}
+	if r.place == r.total {
+		r.endPass()
+		r.place = 0
+	}
+}
+
+func (r *Relay) noteWritten(span memory.Span) {
+	if last := len(r.written) - 1; last >= 0 && r.written[last].End == span.First {
+		r.written[last].End = span.End
+	} else if span.Len() > 0 {
+		r.written = append(r.written, span)
+	}
+}
+
+// noteUnnamed counts the pages as written that the first pass has not come past.
+func (r *Relay) noteUnnamed() {
+	for i, b := range r.blocks {
+		if b.first >= 0 && r.firstPass {
+			r.noteWritten(memory.Span{First: b.first + b.named, End: b.first + r.parser.Blocks[i].Pages()})
+		}
+	}
+}
+
+// keepPage keeps a page of zeros too, since a new QEMU has filled its ROMs.
+func (r *Relay) keepPage(block, index int, data []byte) {
+	place, hash := r.blocks[block].place+index, uint64(0)
+	if data != nil {
+		hash = r.destination.hasher.Hash(uint64(place), data)
+	}
+	held, known := r.untaken[place]
+	if !known {
+		held, known = r.destination.others[place]
+	}
+	if !known || held != hash {
+		r.untaken[place] = hash
+		r.others = AppendPage(r.others, r.parser.Blocks[block].Name, index, data)
+	}
+}
+
+func (r *Relay) endPass() {
+	r.noteUnnamed()
+	r.firstPass, r.inFirstPhase, r.credit = false, false, 0
+	r.passes++
+	r.shortPasses, r.inPass = r.shortPasses || r.inPass < shortPass, 0
+}
+
+// read is called when the parser has dealt with every whole record that it had.
+func (r *Relay) read(into []byte) (n int, err error) {
+	buffer, rest := lastBuffer, time.Duration(0)
+	if r.inFirstPhase && !r.paused && !r.draining {
+		buffer, rest = r.approachHold()
+	} else if r.shortPasses {
+		buffer = shortPassBuffer
+	}
+	if rest > 0 {
+		r.unlocked(func() { time.Sleep(rest) })
+		if r.braked > 0 {
+			r.inFirstPhase, buffer = false, lastBuffer
+			r.noteUnnamed() // so that they cross the link before the move's turn
+		}
+	}
+	for !r.mayRead() {
+		r.waiting = true
+		r.changed.Broadcast()
+		r.changed.Wait()
+	}
+	if r.waiting = false; r.err != nil {
+		return 0, r.err
+	}
+	if r.paused || r.draining {
+		buffer = widestBuffer
+	}
+	if buffer != r.buffer && r.total > 0 { // before the preamble, QEMU may not have its socket yet
+		if err := r.source.SetBuffer(buffer); err != nil {
+			return 0, err
+		}
+		r.buffer = buffer
+	}
+	if len(r.written)+len(r.others) > 0 {
+		r.changed.Broadcast()
+	}
+	r.unlocked(func() { n, err = r.source.Stream.Read(into[:min(len(into), buffer)]) })
+	if r.err != nil { // another relay may have the destination by now
+		return 0, r.err
+	}
+	if r.advanced += fleet.Bytes(n); rest > 0 || r.braked > 0 {
+		r.braked += n
+	}
+	return n, err
+}
+
+func (r *Relay) mayRead() bool {
+	return r.err != nil || r.paused || r.draining || (r.inFirstPhase || r.credit > 0) && len(r.others) < maxUntaken
+}
+
+// approachHold returns the size of the next read and of QEMU's socket, so that QEMU cannot get past
+// the hold even if all its next pages are zeros.
+//
+// QEMU pauses by the rate of its stream, which must therefore not be the rate of memory. So the relay
+// rests once, lets QEMU measure that, and rests again before it holds.
+func (r *Relay) approachHold() (buffer int, rest time.Duration) {
+	if r.source.NeedsLeave {
+		return widestBuffer, 0
+	}
+	const buffersAhead = 3 // one is read, and a socket takes up to half more than its size
+	left := r.total - r.place - heldPages - buffersAhead*narrowestBuffer/smallestRecord
+	for buffer = widestBuffer; buffer > narrowestBuffer && buffersAhead*buffer/smallestRecord > left-brakePages; {
+		buffer = max(buffer/2, narrowestBuffer)
+	}
+	beginsBrake := r.total > 0 && r.braked == 0 && left <= brakePages
+	if beginsBrake || r.braked > 0 && (left <= 0 || r.braked >= brakeBytes) {
+		rest = rateWindow
+	}
+	return buffer, rest
+}
+
+func (r *Relay) unlocked(wait func()) {
+	r.mu.Unlock()
+	defer r.mu.Lock()
+	wait()
+}
+
+// await returns the stream's error, unless a condition holds first. The caller holds the lock.
+func (r *Relay) await(met func() bool) error {
+	r.changed.Broadcast()
+	for r.err == nil && !met() {
+		r.changed.Wait()
+	}
+	return r.err
+}
+
+// AwaitFirstPass waits for something to Take. It reports whether the relay has read all of the first
+// pass that it can without leave to pause.
+func (r *Relay) AwaitFirstPass() (done bool, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	err = r.await(func() bool { return !r.inFirstPhase || len(r.written)+len(r.others) > 0 })
+	return !r.inFirstPhase, err
+}
+
+// AllowPause lets QEMU pause the guest once the rest fits in its downtime.
+func (r *Relay) AllowPause() (err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.source.TakesLeave && !r.allowed && !r.paused {
+		err = r.answer(switchoverAck)
+	}
+	r.allowed = true
+	return err
+}
+
+// MayPause reports whether an Advance could end in a pause.
+func (r *Relay) MayPause() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.allowed || !r.source.NeedsLeave
+}
+
+// Advance reads about so many pages, or up to the end of a pass. Zero is no limit. It reads nothing
+// of a QEMU that needs no leave before AllowPause.
+func (r *Relay) Advance(pages int) (read fleet.Bytes, passesEnded int, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.allowed && !r.source.NeedsLeave {
+		return 0, 0, r.err
+	}
+	r.credit, r.advanced, r.passes, r.waiting = cmp.Or(pages, math.MaxInt), 0, 0, false
+	err = r.await(func() bool { return r.waiting || r.paused || r.draining })
+	return r.advanced, r.passes, err
+}
+
+// Drain reads the rest of the stream, because the guest is known to be paused.
+func (r *Relay) Drain() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.draining = true
+	r.changed.Broadcast()
+}
+
+// Paused reports whether the stream shows that the guest is paused, or Drain has been called.
+func (r *Relay) Paused() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.paused || r.draining
+}
+
+// AwaitLastPage returns once the next Take leaves no write of the paused guest out.
+func (r *Relay) AwaitLastPage() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.await(func() bool { return r.logged })
+}
+
+// Devices waits for the end of the destination's stream.
+func (r *Relay) Devices() ([]byte, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	err := r.await(func() bool { return r.devices != nil })
+	return r.devices, err
+}
+
+// Take returns the pages of the guest's memory that the stream has named since the last call, in order. It
+// also returns more of the destination's stream, which must be delivered even if this migration fails.
+func (r *Relay) Take() (written []memory.Span, stream []byte) {
+	r.mu.Lock()
+	named, others := r.written, r.others
+	r.written, r.others = nil, nil
+	maps.Copy(r.destination.others, r.untaken)
+	clear(r.untaken)
+	r.changed.Broadcast()
+	r.mu.Unlock()
+
+	slices.SortFunc(named, func(a, b memory.Span) int { return cmp.Compare(a.First, b.First) })
+	written = named[:0]
+	for _, span := range named {
+		if last := len(written) - 1; last >= 0 && span.First <= written[last].End {
+			written[last].End = max(written[last].End, span.End)
+		} else {
+			written = append(written, span)
+		}
+	}
+	if len(others) > 0 {
+		stream = r.parser.Wrap(others)
+	}
+	return written, stream
+}
+
+// Fail ends the relay and closes its stream. Every wait then returns the first error.
+func (r *Relay) Fail(err error) {
+	r.mu.Lock()
+	r.err = cmp.Or(r.err, err)
+	r.changed.Broadcast()
+	r.mu.Unlock()
+	r.source.Stream.Close()
+}

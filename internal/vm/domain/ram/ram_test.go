@@ -1,0 +1,111 @@
+package ram
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"os"
+	"os/exec"
+	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+const blockSize = 8*fleet.MiB + 2*page
+
+// markedBlock maps a block as QEMU does, in this process, and finds it by a marker.
+func markedBlock(t testing.TB, size fleet.Bytes) (mapped []byte, found Block) {
+	room := must.Get(unix.Mmap(-1, 0, int(size)+2*pieceSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS))
+	t.Cleanup(func() { unix.Munmap(room) })
+	mapped = room[pieceSize-uintptr(unsafe.Pointer(&room[0]))%pieceSize:][:size]
+	must.Do(t, unix.Mprotect(mapped, unix.PROT_READ|unix.PROT_WRITE))
+	_ = unix.Madvise(mapped, unix.MADV_HUGEPAGE) // if the kernel has those
+	process, marker := must.Get(Open(os.Getpid())), []byte(rand.Text())
+	t.Cleanup(process.Close)
+	copy(mapped, marker)
+	found, ok, err := process.FindMarked("ram", size, marker)
+	if !ok || found.Address != uintptr(unsafe.Pointer(&mapped[0])) {
+		t.Fatalf("the block at %p was found at %#x, with %v", mapped, found.Address, err)
+	}
+	return mapped, found
+}
+
+func TestMemoryIsTheSameInTheCacheInQEMUAndInASpare(t *testing.T) {
+	sizes := []fleet.Bytes{blockSize, blockSize}
+	staged := must.Get(NewStaged(nil))
+	defer staged.Close()
+	blocks, want := must.Get(staged.Divide(sizes)), [][]byte{make([]byte, blockSize), make([]byte, blockSize)}
+	write := func(block int, offset, length fleet.Bytes) {
+		rand.Read(want[block][offset:][:length])
+		must.Get(blocks[block].WriteAt(want[block][offset:][:length], int64(offset)))
+	}
+	write(0, 3*page, fleet.MiB)
+	write(1, blockSize-page, page)
+
+	first, firstBlock := markedBlock(t, blockSize)
+	second, secondBlock := markedBlock(t, blockSize)
+	must.Do(t, staged.Pour(t.Context(), []Store{firstBlock, secondBlock}))
+	if staged.Cached() != 0 || !firstBlock.IsHole(2*pieceSize, pieceSize) || firstBlock.IsHole(0, pieceSize) {
+		t.Errorf("pouring has left %v in the cache, or has filled a hole", staged.Cached())
+	}
+	write(1, 0, 2*page)
+	if !bytes.Equal(first, want[0]) || !bytes.Equal(second, want[1]) {
+		t.Error("QEMU's memory is not what was written")
+	}
+
+	spare := must.Get(staged.Salvage())
+	defer spare.Close()
+	if _, err := blocks[0].WriteAt(want[0][:page], 0); err == nil {
+		t.Error("a copy that has been given up still takes pages")
+	}
+	next := must.Get(NewStaged(spare))
+	defer next.Close()
+	for i, block := range must.Get(next.Divide(sizes)) {
+		held := make([]byte, blockSize)
+		if must.Get(block.ReadAt(held, 0)); !bytes.Equal(held, want[i]) {
+			t.Errorf("block %d of the spare is not what was written", i)
+		}
+	}
+}
+
+func TestAProcessThatHasEndedHasNeitherMemoryNorHoles(t *testing.T) {
+	cmd := exec.Command("sleep", "60")
+	must.Do(t, cmd.Start())
+	process := must.Get(Open(cmd.Process.Pid))
+	defer process.Close()
+	must.Do(t, cmd.Process.Kill())
+	_ = cmd.Wait() // which says that it was killed
+
+	// Its number has been given to this process.
+	mapped, block := markedBlock(t, blockSize)
+	process.pid, block.process = os.Getpid(), process
+	_, writeErr := block.WriteAt([]byte{1}, page)
+	_, readErr := block.ReadAt(make([]byte, page), 0)
+	if !errors.Is(writeErr, unix.ESRCH) || !errors.Is(readErr, unix.ESRCH) || mapped[page] != 0 || block.IsHole(pieceSize, page) {
+		t.Errorf("a write gave %v, and a read %v", writeErr, readErr)
+	}
+}
+
+func BenchmarkPour(b *testing.B) {
+	const size = 512 * fleet.MiB
+	data := make([]byte, copySize)
+	rand.Read(data)
+	b.SetBytes(int64(size))
+	for range b.N {
+		b.StopTimer()
+		staged := must.Get(NewStaged(nil))
+		cached := must.Get(staged.Divide([]fleet.Bytes{size}))[0]
+		for offset := int64(0); offset < int64(size); offset += copySize {
+			must.Get(cached.WriteAt(data, offset))
+		}
+		mapped, block := markedBlock(b, size)
+		b.StartTimer()
+		must.Do(b, staged.Pour(b.Context(), []Store{block}))
+		staged.Close()
+		must.Do(b, unix.Madvise(mapped, unix.MADV_DONTNEED))
+	}
+}

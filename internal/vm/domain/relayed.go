@@ -1,0 +1,106 @@
+package domain
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/move/relay"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file is the agent's end of an attempt whose stream a relay reads.
+
+// StartRelayed is Start for a stream that does not go to the destination as it is.
+func (s *Sending) StartRelayed(cookie []byte, noteHeld func(bool)) (relay.Source, error) {
+	stream, n, err := s.start(cookie, noteHeld)
+	if err != nil {
+		return relay.Source{}, err
+	}
+	go s.cutIfGuestEnds(stream.Conn.(*net.UnixConn))
+	takesLeave := libvirt.OffersSwitchoverAck(s.cookie)
+	return relay.Source{
+		Stream: stream, SetBuffer: func(size int) error { return n.QEMU.setSendBuffer(s.copy.files.stream(), size) },
+		TakesLeave: takesLeave, NeedsLeave: takesLeave && libvirt.OffersSwitchoverAck(cookie),
+	}, nil
+}
+
+// AwaitFitToPause returns once the keeper and libvirt have both answered, and the guest runs. A pause
+// needs both of them to end, and libvirt never notices the pause of a guest that has powered off.
+func (s *Sending) AwaitFitToPause() error {
+	ctx, cancel := context.WithTimeout(s.copying, libvirt.CallTimeout)
+	defer cancel()
+	for {
+		_, _, unfit := s.copy.State()
+		if state, err := s.runState(ctx); err != nil {
+			unfit = err
+		} else if state != libvirt.GuestRuns {
+			unfit = fmt.Errorf("QEMU says that the guest of %s is %s", s.copy.spec.Name, state)
+		}
+		if unfit == nil {
+			return libvirt.NoteUnpausable(s.copy.spec.Name, false)
+		}
+		if !wait.For(ctx, redialInterval) { // a keeper that hears of a stop ends the attempt, and says why
+			return unfit
+		}
+	}
+}
+
+func (s *Sending) runState(ctx context.Context) (libvirt.RunState, error) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	daemon, err := s.copy.config.Daemon.Dial(ctx)
+	if err != nil {
+		return "", err
+	}
+	return daemon.RunState(s.copy.handle())
+}
+
+// cutIfGuestEnds stands in for a keeper that is stuck. libvirt kills a guest that it is to restart,
+// unless the move's job ends within 30 s.
+func (s *Sending) cutIfGuestEnds(stream *net.UnixConn) {
+	for wait.For(s.copying, stuckTimeout) {
+		if state, _ := s.runState(s.copying); state.GuestHasEnded() && wait.For(s.copying, replyTimeout) {
+			_ = errors.Join(stream.CloseRead(), stream.CloseWrite()) // fails only if the stream has ended
+			return
+		}
+	}
+}
+
+// setSendBuffer sizes that socket of the process which is connected to a path.
+func (p process) setSendBuffer(path string, size int) error {
+	handle, err := p.open()
+	if err != nil {
+		return err
+	}
+	defer unix.Close(handle)
+	dir := fmt.Sprintf("/proc/%d/fd/", p.Pid)
+	files, _ := os.ReadDir(dir) // the process may have ended
+	for _, file := range files {
+		// Any other file could be on storage that is stalled, where closing it would wait.
+		if target, _ := os.Readlink(dir + file.Name()); !strings.HasPrefix(target, "socket:") {
+			continue
+		}
+		number, _ := strconv.Atoi(file.Name()) // the kernel named the file
+		socket, err := unix.PidfdGetfd(handle, number, 0)
+		if errors.Is(err, unix.EBADF) {
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("borrow a socket of the domain's QEMU: %w (the agent needs CAP_SYS_PTRACE)", err)
+		}
+		defer unix.Close(socket)
+		peer, _ := unix.Getpeername(socket) // a listener has none
+		if peer, ok := peer.(*unix.SockaddrUnix); ok && peer.Name == path {
+			return os.NewSyscallError("size the socket of QEMU's stream", unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, size/2)) // the kernel doubles it
+		}
+	}
+	return nil // QEMU has closed its stream, and what that still holds can be read
+}

@@ -1,0 +1,62 @@
+package libvirt
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	virt "github.com/digitalocean/go-libvirt"
+)
+
+// This file keeps the daemon from undoing a `virsh suspend` that comes during a move.
+//
+// Begin notes that the guest runs, and the daemon then resumes it after any failure, whoever has
+// stopped it. QEMU needs no such help: it resumes just those guests that it has stopped itself.
+
+// ForgetThatGuestRuns ends the job that Begin has opened, by a Perform that fails. Nothing else makes the
+// daemon forget. The next Perform opens a job again, and commands can come in between: see CheckUnchanged.
+func (c *Conn) ForgetThatGuestRuns(domain virt.Domain, cookie []byte) error {
+	if err := c.perform(domain, cookie, "/proc/ferry-means-this-to-fail", migration); !errors.As(err, new(virt.Error)) {
+		return fmt.Errorf("%w: %v", ErrNoAnswer, err)
+	}
+	return nil
+}
+
+// CheckUnchanged fails unless an offer still describes the domain. It takes the address of this host's agent.
+func (c *Conn) CheckUnchanged(domain virt.Domain, agent netip.Addr, offer Offer) error {
+	now, err := c.describe(domain, agent, Offer{Running: offer.Running})
+	if err == nil && !offer.DescribesSame(now) {
+		return ErrEdited
+	}
+	return err
+}
+
+// WasResumedByFailure reports whether the guest runs because the daemon has ended a failed move.
+func (c *Conn) WasResumedByFailure(domain virt.Domain) (bool, error) {
+	state, reason, err := c.DomainGetState(domain, 0)
+	return virt.DomainState(state) == virt.DomainRunning && virt.DomainRunningReason(reason) == virt.DomainRunningMigrationCanceled, err
+}
+
+// TakeBack has QEMU make the disks of a guest that it has sent active again, which it does only to
+// run the guest. Unless that is to go on, it is stopped again at once. This needs no job to end.
+func (c *Conn) TakeBack(domain virt.Domain, keepRunning bool) error {
+	if err := c.askQEMU(domain, `{"execute": "cont"}`, new(struct{})); err != nil || keepRunning {
+		return err
+	}
+	return c.askQEMU(domain, `{"execute": "stop"}`, new(struct{}))
+}
+
+// unpausable has a file for each domain whose move cannot have paused it. The hook knows this path too,
+// and keeps a daemon that restarts from resuming such a guest.
+const unpausable = "/run/libvirt/ferry-unpausable"
+
+// NoteUnpausable says whether any pause of a domain that is moving must be its operator's.
+func NoteUnpausable(name string, is bool) error {
+	path := filepath.Join(unpausable, name)
+	if !is {
+		return os.RemoveAll(path)
+	}
+	return errors.Join(os.MkdirAll(unpausable, 0o700), os.WriteFile(path, nil, 0o600))
+}
