@@ -134,6 +134,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 		Self: self, Records: localvm.Records{Ledger: store}, Network: kernel, Routes: routes, Log: node.Log, Compression: compression,
 		Keepers: keeper.Config{Dir: keepersDir, StopNotes: stopNotes, Witness: hooks.WitnessDir(), GuestDirs: config.GuestDirs}, ExternalsDir: externalsDir,
 		Domains:      domains,
+		DisksDir:     filepath.Join(node.Data, "local-disks"),
 		AttachDomain: kernel.AttachDomain,
 		Modelled:     platform.Keepers,
 		Observe: func(e trace.Event) {
@@ -169,13 +170,15 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 	})
 	node.Check(storeDialer.Check)
 
-	mux := http.NewServeMux()
-	mux.Handle(handlerOf(&api{
+	answers := &api{
 		self: self.Name, addr: self.Addr, vms: mover.vms, sender: mover.sender, receiver: mover.receiver, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, domains: domains,
-		run: thisRun, identity: node.Identity,
+		run: thisRun, disks: mover.disks, identity: node.Identity,
 		ledgerTime:   newTimeKeeper(filepath.Join(config.Run, "ledger-time")),
 		registration: registration, hostList: openHostList(filepath.Join(node.Data, "host-list"), node.Log), kernel: kernel, routes: routes, metrics: metrics, log: node.Log,
-	}))
+	}
+	go mover.disks.Tend(ctx, answers.useOfSpare)
+	mux := http.NewServeMux()
+	mux.Handle(handlerOf(answers))
 	return node.Serve(ctx, fleet.AgentPort, relay.ServeVia(platform.Dial, node.Store, daemon.Only(storeDialer.NoteCallers(mux), pki.Controller)))
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/agent/destination"
+	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -35,6 +36,7 @@ type api struct {
 	clock        agentv1.Clock
 	ledgerTime   *timeKeeper
 	vms          *localvm.Host
+	disks        *localdisk.Host
 	starts       starts
 	sender       *source.Sender
 	receiver     *destination.Receiver
@@ -163,6 +165,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 	status.RoutesToOldAddress = a.routes.HasRoutesToOldAddress()
 	status.HostList = a.hostList.edition()
 	status.Spares = a.vms.Spares()
+	status.UnsettledDisks = a.unsettledDisks()
 	status.DiscardedMoves = a.receiver.Discarded()
 	for _, leftover := range a.vms.Leftovers() { // last, so that a copy that is given up meanwhile is not missed
 		status.Leftovers = append(status.Leftovers, &agentv1.Leftover{Name: leftover.Name, Uuid: leftover.UUID, Ending: leftover.Ending})

@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/agent/destination"
+	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 // A mover is a host's copies of VMs, and both sides of their moves. It needs no
@@ -19,6 +22,7 @@ import (
 type mover struct {
 	self     string
 	vms      *localvm.Host
+	disks    *localdisk.Host
 	sender   *source.Sender
 	receiver *destination.Receiver
 }
@@ -29,16 +33,21 @@ func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFr
 	m := &mover{self: host.Self.Name}
 	host.Agreed = m.ledgerAgreed
 	m.vms = localvm.NewHost(ctx, host)
+	dialHost := func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
+		return stream.DialVia(ctx, dial, id, to, hello)
+	}
+	m.disks = localdisk.Open(ctx, localdisk.Config{
+		GuestDirs: append(slices.Clone(host.Keepers.GuestDirs), libvirt.ImagesDir), NotesDir: host.DisksDir,
+		Dial: dialHost, Compression: host.Compression, Log: host.Log, Conclude: followDisks(ctx, host.Domains),
+	})
 	m.sender = source.NewSender(ctx, source.Config{
 		Self: m.self, FindHost: host.Records.Host, HearRevocation: host.Records.HearRevocation,
 		ReadRecord: host.Records.Read, NotesDir: string(host.Keepers.StopNotes),
 		LearnRoute: host.Routes.Learn, FindRoute: host.Routes.Highest, Compression: host.Compression, GuestDirs: host.Keepers.GuestDirs,
-		Dial: func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
-			return stream.DialVia(ctx, dial, id, to, hello)
-		},
+		Dial: dialHost,
 	})
 	m.sender.TellOfEarlierDamage(host.Log)
-	m.receiver = destination.NewReceiver(ctx, destination.Config{Self: m.self, Identity: id, VMs: m.vms, ReadRecord: host.Records.Read, MarkDamaged: m.sender.MarkDamaged, HeardFrom: heardFrom, Log: host.Log})
+	m.receiver = destination.NewReceiver(ctx, destination.Config{Self: m.self, Identity: id, VMs: m.vms, Disks: m.disks, ReadRecord: host.Records.Read, MarkDamaged: m.sender.MarkDamaged, HeardFrom: heardFrom, Log: host.Log})
 	return m, m.vms.Adopt(m.adoptMove)
 }
 

@@ -34,7 +34,11 @@ Either way, the destination must not be running the VM. Ferry checks that by its
 if the destination has rebooted. Otherwise power it off, and pass --fenced.
 
 WARNING: Ferry cannot verify --fenced. If the destination is still powered on, two
-copies of the VM will run.`,
+copies of the VM will run.
+
+A stopped VM cannot start if a host vanished just as its local disks changed hands.
+Power that host on, and the move ends by itself. If the host is lost for good, declare
+it down, and name it in --lose-writes. The other host's copy then becomes the true one.`,
 		Example: "  ferry recover db --boot\n  ferry recover db --boot --fenced",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -48,6 +52,9 @@ copies of the VM will run.`,
 	// and a false claim runs a VM twice. Turn it on only once you have seen that host powered off. The gain was not
 	// measured. See journal/bug-75-recover-after-a-restart.md.
 	cmd.Flags().BoolVar(&request.Fenced, "fenced", false, "state that you have confirmed that the destination is powered off")
+	// --lose-writes frees a VM whose local disks wait for a dead host. It is off because that host may hold
+	// flushed writes. Turn it on only if the host will not come back. See journal/local-disks.md.
+	cmd.Flags().StringVar(&request.LoseWrites, "lose-writes", "", "give up this `host`'s copy of the VM's local disks, with any writes that only it has")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		request.Name = args[0]
 		recovered, err := c.RecoverVM(ctx, &request)
@@ -61,6 +68,12 @@ copies of the VM will run.`,
 func showRecovery(w io.Writer, recovered *ferryv1.RecoverVMResponse) {
 	vm, name := recovered.Vm, recovered.Vm.Spec.Name
 	switch {
+	case recovered.LostWrites:
+		fmt.Fprintf(w, "recovered: the disks of %s on %s are the true ones now\n  try: ferry vm start %[1]s\n", name, vm.Host)
+		return
+	case vm.State == ferryv1.Stopped:
+		fmt.Fprintf(w, "the move of the disks of %s has ended on %s, and no writes were given up\n", name, vm.Host)
+		return
 	case recovered.Booted:
 		fmt.Fprintf(w, "recovered: %s has been booted again on %s, at sequence %d\n", name, vm.Host, vm.Sequence)
 		fmt.Fprintln(w, "  Everything that the VM held only in memory is lost, as after a power cut.")

@@ -28,6 +28,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/checkpoint"
 	"github.com/tallowmere/ferry/internal/controller/confirm"
+	"github.com/tallowmere/ferry/internal/controller/diskmove"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
@@ -57,6 +58,7 @@ type Controller struct {
 	routes Routes
 	backup *backup.Backup
 
+	disks     *diskmove.Mover
 	confirmed *confirm.Tracker
 	reach     *reach.Candidate
 
@@ -96,6 +98,7 @@ type term struct {
 func New(self ledger.Leader, authority *pki.Authority, store *ledger.Client, agents inventory.Dial, routes Routes) *Controller {
 	hosts := inventory.New(store, agents)
 	c := &Controller{self: self, ledger: store, fleet: hosts, routes: routes, backup: backup.New(self.Name, store, hosts), authority: authority}
+	c.disks = &diskmove.Mover{Fleet: hosts, Give: c.giveStopped}
 	c.confirmed = confirm.New(routes, hosts, c.movedRoutes)
 	connects := func(ctx context.Context, h fleet.Host) bool { return c.Connects != nil && c.Connects(ctx, h) }
 	c.reach = &reach.Candidate{Self: self, Ledger: store, Fleet: reachableFleet{hosts, c.confirmed, connects}}
@@ -156,7 +159,7 @@ func (c *Controller) lead(ctx context.Context) {
 	}
 	background.Go(func() { eventLog.Run(c.fleet.VM, c.Webhooks) })
 
-	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority, c.checkpoints(), eventLog, c.routes, c.reassign)
+	runner, err := jobs.Resume(ctx, c.ledger, c.fleet, c.authority, c.checkpoints(), eventLog, c.routes, c.disks.Reassign)
 	if err != nil {
 		slog.Warn("this controller was elected, but could not take over", "error", err)
 		return
@@ -182,6 +185,7 @@ func (c *Controller) lead(ctx context.Context) {
 		return
 	}
 	background.Go(func() { c.keepMendingRoutes(t) })
+	background.Go(func() { c.disks.Run(ctx) })
 	background.Go(func() { routefeed.Run(ctx, c.fleet) })
 	background.Go(func() { migration.Run(ctx, c.ledger, c.fleet, c.authority, c.haveRecordRead) })
 	background.Go(func() { c.keepCheckingMaintenances(t) })

@@ -197,6 +197,11 @@ type startOptions struct {
 func (c *Controller) startVM(ctx context.Context, t *term, name string, options startOptions) error {
 	at := options.at
 	vm, err := c.currentVM(ctx, name)
+	if err == nil && vm.DisksID() != "" && !ferryv1.Runs(vm.State) && !vm.Move.UnderWay() && !options.newDisk {
+		if err = c.disks.Locate(ctx, vm.VM); err == nil {
+			vm, err = c.currentVM(ctx, name)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -375,6 +380,23 @@ func (c *Controller) assign(ctx context.Context, t *term, vm fleet.VM, options s
 		return err
 	})
 	return next, err
+}
+
+// giveStopped is reassign for a VM that may be lost, as one is whose disk left just as it was started.
+func (c *Controller) giveStopped(ctx context.Context, vm fleet.VM, to string) error {
+	if !vm.Stopped {
+		now, err := c.currentVM(ctx, vm.Name)
+		if err == nil {
+			err = c.checkNoCopyRuns(ctx, now, false)
+		}
+		if err == nil {
+			vm, err = c.markStopped(ctx, vm)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return c.reassign(ctx, vm, to)
 }
 
 // reassign is steps 2 and 3 for a drain, which leaves the VM stopped.

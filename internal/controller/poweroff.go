@@ -174,6 +174,11 @@ func (c *Controller) copiesAt(ctx context.Context, target string) (blockers []*f
 	if err := c.fleet.Sync(ctx); err != nil {
 		return nil, err
 	}
+	for _, disks := range c.fleet.UnsettledDisks() {
+		if slices.Contains(withAgents, disks.Host) || disks.Label.Handover().AwaitsPeer() && slices.Contains(withAgents, disks.Label.GetPeer()) {
+			blockers = append(blockers, disks.Blocker())
+		}
+	}
 	for _, name := range withAgents {
 		h, known := c.fleet.Host(name)
 		switch {

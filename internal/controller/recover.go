@@ -27,12 +27,19 @@ func (c *Controller) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMReques
 	if req.Boot && req.Resume {
 		return nil, errorf(connect.CodeInvalidArgument, "choose one of --boot and --resume")
 	}
+	if req.LoseWrites != "" && (req.Boot || req.Resume || req.Fenced) {
+		return nil, errorf(connect.CodeInvalidArgument, "--lose-writes is for a stopped VM, and takes none of --boot, --resume and --fenced")
+	}
 	vm, known := c.currentVMs(ctx, req.Name)[req.Name]
 	switch {
 	case !known:
 		return nil, errorf(connect.CodeNotFound, "no VM is named %q; see `ferry vm list`", req.Name)
 	case ferryv1.Runs(vm.State):
 		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm.VM, vm.State)}, nil
+	case req.LoseWrites != "":
+		gaveUp, err := c.disks.LoseWrites(ctx, vm.VM, req.LoseWrites)
+		now, _ := c.fleet.VM(vm.Name)
+		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(now, ferryv1.Stopped), LostWrites: gaveUp}, err
 	case vm.Hypervisor == fleet.Libvirt && (req.Boot || vm.State == ferryv1.Lost || vm.State == ferryv1.Stopped):
 		return nil, c.onlyLibvirtBoots(vm)
 	case vm.State == ferryv1.Stopped:

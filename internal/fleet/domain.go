@@ -98,3 +98,6 @@ func (s Spec) Identities() []NIC {
 
 // MayHaveDisk reports whether the VM may write to storage that outlasts it. A domain can be given a disk at any time.
 func (s Spec) MayHaveDisk() bool { return s.Guest.Disk != "" || s.Hypervisor == Libvirt }
+
+// DisksID names a VM's disks in their labels, if they are local. It is empty unless the VM has run with a disk, or may have.
+func (s Spec) DisksID() string { return string(s.Guest.DiskID) + s.Domain.UUID }

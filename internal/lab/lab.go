@@ -20,6 +20,7 @@ import (
 	"io"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 
 	"github.com/tallowmere/ferry/internal/install/doctor"
@@ -147,6 +148,9 @@ func checkGuests(s *scenario.Scenario) error {
 		if g.Hypervisor.Abilities().Machine && g.Memory < linux.MinMemory {
 			return fmt.Errorf("group %s has %v of memory, and Linux under QEMU needs %v", g.Name, g.Memory, linux.MinMemory)
 		}
+	}
+	if _, err := exec.LookPath("bindfs"); err != nil && s.SharesDomainsDisks() {
+		return fmt.Errorf("cannot share a domain's disk: %w\n  try: apt-get install bindfs", err)
 	}
 	if s.HasDomains() {
 		return cmp.Or(linux.Check(), libvirtd.Check())

@@ -1333,7 +1333,10 @@ type RecoverVMRequest struct {
 	Boot bool `protobuf:"varint,3,opt,name=boot,proto3" json:"boot,omitempty"`
 	// Resume the source's copy. That is the default for a VM without a disk. For
 	// one with a disk it can corrupt the disk, so boot or resume must be set.
-	Resume        bool `protobuf:"varint,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume bool `protobuf:"varint,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	// A host that is lost for good. The copy of the VM's local disks that has been waiting for it becomes
+	// the true one, and whatever that host wrote is given up. The VM stays stopped.
+	LoseWrites    string `protobuf:"bytes,5,opt,name=lose_writes,json=loseWrites,proto3" json:"lose_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1396,12 +1399,21 @@ func (x *RecoverVMRequest) GetResume() bool {
 	return false
 }
 
+func (x *RecoverVMRequest) GetLoseWrites() string {
+	if x != nil {
+		return x.LoseWrites
+	}
+	return ""
+}
+
 type RecoverVMResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	// Both are false if it was running already.
-	Resumed       bool `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"`
-	Booted        bool `protobuf:"varint,3,opt,name=booted,proto3" json:"booted,omitempty"`
+	Resumed bool `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Booted  bool `protobuf:"varint,3,opt,name=booted,proto3" json:"booted,omitempty"`
+	// False after lose_writes if that host could still answer, so that nothing was given up.
+	LostWrites    bool `protobuf:"varint,4,opt,name=lost_writes,json=lostWrites,proto3" json:"lost_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1453,6 +1465,13 @@ func (x *RecoverVMResponse) GetResumed() bool {
 func (x *RecoverVMResponse) GetBooted() bool {
 	if x != nil {
 		return x.Booted
+	}
+	return false
+}
+
+func (x *RecoverVMResponse) GetLostWrites() bool {
+	if x != nil {
+		return x.LostWrites
 	}
 	return false
 }
@@ -3276,16 +3295,20 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x05allow\x18\x02 \x03(\tR\x05allow\x12\x16\n" +
 	"\x06revoke\x18\x03 \x03(\tR\x06revoke\"7\n" +
 	"\x15SetVirtualIPsResponse\x12\x1e\n" +
-	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"j\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"\x8b\x01\n" +
 	"\x10RecoverVMRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x12\n" +
 	"\x04boot\x18\x03 \x01(\bR\x04boot\x12\x16\n" +
-	"\x06resume\x18\x04 \x01(\bR\x06resume\"c\n" +
+	"\x06resume\x18\x04 \x01(\bR\x06resume\x12\x1f\n" +
+	"\vlose_writes\x18\x05 \x01(\tR\n" +
+	"loseWrites\"\x84\x01\n" +
 	"\x11RecoverVMResponse\x12\x1c\n" +
 	"\x02vm\x18\x01 \x01(\v2\f.ferry.v1.VMR\x02vm\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12\x16\n" +
-	"\x06booted\x18\x03 \x01(\bR\x06booted\"\"\n" +
+	"\x06booted\x18\x03 \x01(\bR\x06booted\x12\x1f\n" +
+	"\vlost_writes\x18\x04 \x01(\bR\n" +
+	"lostWrites\"\"\n" +
 	"\x10ListHostsRequest\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\tR\x02at\"9\n" +
 	"\x11ListHostsResponse\x12$\n" +

@@ -53,6 +53,18 @@ const (
 	// AgentServiceInspectDiskProcedure is the fully-qualified name of the AgentService's InspectDisk
 	// RPC.
 	AgentServiceInspectDiskProcedure = "/ferry.agent.v1.AgentService/InspectDisk"
+	// AgentServiceShowDisksProcedure is the fully-qualified name of the AgentService's ShowDisks RPC.
+	AgentServiceShowDisksProcedure = "/ferry.agent.v1.AgentService/ShowDisks"
+	// AgentServiceOfferDisksProcedure is the fully-qualified name of the AgentService's OfferDisks RPC.
+	AgentServiceOfferDisksProcedure = "/ferry.agent.v1.AgentService/OfferDisks"
+	// AgentServiceAcceptDisksProcedure is the fully-qualified name of the AgentService's AcceptDisks
+	// RPC.
+	AgentServiceAcceptDisksProcedure = "/ferry.agent.v1.AgentService/AcceptDisks"
+	// AgentServiceSendDisksProcedure is the fully-qualified name of the AgentService's SendDisks RPC.
+	AgentServiceSendDisksProcedure = "/ferry.agent.v1.AgentService/SendDisks"
+	// AgentServiceSettleDisksProcedure is the fully-qualified name of the AgentService's SettleDisks
+	// RPC.
+	AgentServiceSettleDisksProcedure = "/ferry.agent.v1.AgentService/SettleDisks"
 	// AgentServiceConsoleProcedure is the fully-qualified name of the AgentService's Console RPC.
 	AgentServiceConsoleProcedure = "/ferry.agent.v1.AgentService/Console"
 	// AgentServiceDescribeDomainsProcedure is the fully-qualified name of the AgentService's
@@ -115,6 +127,16 @@ type AgentServiceClient interface {
 	IdentifyDisk(context.Context, *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error)
 	// InspectDisk describes that disk and its backing files, and changes nothing.
 	InspectDisk(context.Context, *connect.Request[InspectDiskRequest]) (*connect.Response[InspectDiskResponse], error)
+	// ShowDisks returns the label of this host's copy of a VM's local disks.
+	ShowDisks(context.Context, *connect.Request[ShowDisksRequest]) (*connect.Response[ShowDisksResponse], error)
+	// OfferDisks begins to move the local disks of a stopped VM away from this host.
+	OfferDisks(context.Context, *connect.Request[OfferDisksRequest]) (*connect.Response[OfferDisksResponse], error)
+	// AcceptDisks makes room for those disks on the other host.
+	AcceptDisks(context.Context, *connect.Request[AcceptDisksRequest]) (*connect.Response[AcceptDisksResponse], error)
+	// SendDisks copies and verifies them, and lets them go. It stops if the caller leaves.
+	SendDisks(context.Context, *connect.Request[SendDisksRequest]) (*connect.Response[SendDisksResponse], error)
+	// SettleDisks gives this host the other's label, which ends their move one way or the other.
+	SettleDisks(context.Context, *connect.Request[SettleDisksRequest]) (*connect.Response[SettleDisksResponse], error)
 	// Console types on a VM's serial console, and returns the next piece of its output.
 	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
 	// DescribeDomains says what libvirt runs on this host, whether or not Ferry manages it.
@@ -204,6 +226,36 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceInspectDiskProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("InspectDisk")),
+			connect.WithClientOptions(opts...),
+		),
+		showDisks: connect.NewClient[ShowDisksRequest, ShowDisksResponse](
+			httpClient,
+			baseURL+AgentServiceShowDisksProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ShowDisks")),
+			connect.WithClientOptions(opts...),
+		),
+		offerDisks: connect.NewClient[OfferDisksRequest, OfferDisksResponse](
+			httpClient,
+			baseURL+AgentServiceOfferDisksProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("OfferDisks")),
+			connect.WithClientOptions(opts...),
+		),
+		acceptDisks: connect.NewClient[AcceptDisksRequest, AcceptDisksResponse](
+			httpClient,
+			baseURL+AgentServiceAcceptDisksProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("AcceptDisks")),
+			connect.WithClientOptions(opts...),
+		),
+		sendDisks: connect.NewClient[SendDisksRequest, SendDisksResponse](
+			httpClient,
+			baseURL+AgentServiceSendDisksProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("SendDisks")),
+			connect.WithClientOptions(opts...),
+		),
+		settleDisks: connect.NewClient[SettleDisksRequest, SettleDisksResponse](
+			httpClient,
+			baseURL+AgentServiceSettleDisksProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("SettleDisks")),
 			connect.WithClientOptions(opts...),
 		),
 		console: connect.NewClient[ConsoleRequest, ConsoleResponse](
@@ -337,6 +389,11 @@ type agentServiceClient struct {
 	confirmAbsent   *connect.Client[ConfirmAbsentRequest, ConfirmAbsentResponse]
 	identifyDisk    *connect.Client[IdentifyDiskRequest, IdentifyDiskResponse]
 	inspectDisk     *connect.Client[InspectDiskRequest, InspectDiskResponse]
+	showDisks       *connect.Client[ShowDisksRequest, ShowDisksResponse]
+	offerDisks      *connect.Client[OfferDisksRequest, OfferDisksResponse]
+	acceptDisks     *connect.Client[AcceptDisksRequest, AcceptDisksResponse]
+	sendDisks       *connect.Client[SendDisksRequest, SendDisksResponse]
+	settleDisks     *connect.Client[SettleDisksRequest, SettleDisksResponse]
 	console         *connect.Client[ConsoleRequest, ConsoleResponse]
 	describeDomains *connect.Client[DescribeDomainsRequest, DescribeDomainsResponse]
 	status          *connect.Client[StatusRequest, StatusResponse]
@@ -387,6 +444,31 @@ func (c *agentServiceClient) IdentifyDisk(ctx context.Context, req *connect.Requ
 // InspectDisk calls ferry.agent.v1.AgentService.InspectDisk.
 func (c *agentServiceClient) InspectDisk(ctx context.Context, req *connect.Request[InspectDiskRequest]) (*connect.Response[InspectDiskResponse], error) {
 	return c.inspectDisk.CallUnary(ctx, req)
+}
+
+// ShowDisks calls ferry.agent.v1.AgentService.ShowDisks.
+func (c *agentServiceClient) ShowDisks(ctx context.Context, req *connect.Request[ShowDisksRequest]) (*connect.Response[ShowDisksResponse], error) {
+	return c.showDisks.CallUnary(ctx, req)
+}
+
+// OfferDisks calls ferry.agent.v1.AgentService.OfferDisks.
+func (c *agentServiceClient) OfferDisks(ctx context.Context, req *connect.Request[OfferDisksRequest]) (*connect.Response[OfferDisksResponse], error) {
+	return c.offerDisks.CallUnary(ctx, req)
+}
+
+// AcceptDisks calls ferry.agent.v1.AgentService.AcceptDisks.
+func (c *agentServiceClient) AcceptDisks(ctx context.Context, req *connect.Request[AcceptDisksRequest]) (*connect.Response[AcceptDisksResponse], error) {
+	return c.acceptDisks.CallUnary(ctx, req)
+}
+
+// SendDisks calls ferry.agent.v1.AgentService.SendDisks.
+func (c *agentServiceClient) SendDisks(ctx context.Context, req *connect.Request[SendDisksRequest]) (*connect.Response[SendDisksResponse], error) {
+	return c.sendDisks.CallUnary(ctx, req)
+}
+
+// SettleDisks calls ferry.agent.v1.AgentService.SettleDisks.
+func (c *agentServiceClient) SettleDisks(ctx context.Context, req *connect.Request[SettleDisksRequest]) (*connect.Response[SettleDisksResponse], error) {
+	return c.settleDisks.CallUnary(ctx, req)
 }
 
 // Console calls ferry.agent.v1.AgentService.Console.
@@ -504,6 +586,16 @@ type AgentServiceHandler interface {
 	IdentifyDisk(context.Context, *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error)
 	// InspectDisk describes that disk and its backing files, and changes nothing.
 	InspectDisk(context.Context, *connect.Request[InspectDiskRequest]) (*connect.Response[InspectDiskResponse], error)
+	// ShowDisks returns the label of this host's copy of a VM's local disks.
+	ShowDisks(context.Context, *connect.Request[ShowDisksRequest]) (*connect.Response[ShowDisksResponse], error)
+	// OfferDisks begins to move the local disks of a stopped VM away from this host.
+	OfferDisks(context.Context, *connect.Request[OfferDisksRequest]) (*connect.Response[OfferDisksResponse], error)
+	// AcceptDisks makes room for those disks on the other host.
+	AcceptDisks(context.Context, *connect.Request[AcceptDisksRequest]) (*connect.Response[AcceptDisksResponse], error)
+	// SendDisks copies and verifies them, and lets them go. It stops if the caller leaves.
+	SendDisks(context.Context, *connect.Request[SendDisksRequest]) (*connect.Response[SendDisksResponse], error)
+	// SettleDisks gives this host the other's label, which ends their move one way or the other.
+	SettleDisks(context.Context, *connect.Request[SettleDisksRequest]) (*connect.Response[SettleDisksResponse], error)
 	// Console types on a VM's serial console, and returns the next piece of its output.
 	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
 	// DescribeDomains says what libvirt runs on this host, whether or not Ferry manages it.
@@ -589,6 +681,36 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceInspectDiskProcedure,
 		svc.InspectDisk,
 		connect.WithSchema(agentServiceMethods.ByName("InspectDisk")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceShowDisksHandler := connect.NewUnaryHandler(
+		AgentServiceShowDisksProcedure,
+		svc.ShowDisks,
+		connect.WithSchema(agentServiceMethods.ByName("ShowDisks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceOfferDisksHandler := connect.NewUnaryHandler(
+		AgentServiceOfferDisksProcedure,
+		svc.OfferDisks,
+		connect.WithSchema(agentServiceMethods.ByName("OfferDisks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceAcceptDisksHandler := connect.NewUnaryHandler(
+		AgentServiceAcceptDisksProcedure,
+		svc.AcceptDisks,
+		connect.WithSchema(agentServiceMethods.ByName("AcceptDisks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceSendDisksHandler := connect.NewUnaryHandler(
+		AgentServiceSendDisksProcedure,
+		svc.SendDisks,
+		connect.WithSchema(agentServiceMethods.ByName("SendDisks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceSettleDisksHandler := connect.NewUnaryHandler(
+		AgentServiceSettleDisksProcedure,
+		svc.SettleDisks,
+		connect.WithSchema(agentServiceMethods.ByName("SettleDisks")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceConsoleHandler := connect.NewUnaryHandler(
@@ -725,6 +847,16 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceIdentifyDiskHandler.ServeHTTP(w, r)
 		case AgentServiceInspectDiskProcedure:
 			agentServiceInspectDiskHandler.ServeHTTP(w, r)
+		case AgentServiceShowDisksProcedure:
+			agentServiceShowDisksHandler.ServeHTTP(w, r)
+		case AgentServiceOfferDisksProcedure:
+			agentServiceOfferDisksHandler.ServeHTTP(w, r)
+		case AgentServiceAcceptDisksProcedure:
+			agentServiceAcceptDisksHandler.ServeHTTP(w, r)
+		case AgentServiceSendDisksProcedure:
+			agentServiceSendDisksHandler.ServeHTTP(w, r)
+		case AgentServiceSettleDisksProcedure:
+			agentServiceSettleDisksHandler.ServeHTTP(w, r)
 		case AgentServiceConsoleProcedure:
 			agentServiceConsoleHandler.ServeHTTP(w, r)
 		case AgentServiceDescribeDomainsProcedure:
@@ -796,6 +928,26 @@ func (UnimplementedAgentServiceHandler) IdentifyDisk(context.Context, *connect.R
 
 func (UnimplementedAgentServiceHandler) InspectDisk(context.Context, *connect.Request[InspectDiskRequest]) (*connect.Response[InspectDiskResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.InspectDisk is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ShowDisks(context.Context, *connect.Request[ShowDisksRequest]) (*connect.Response[ShowDisksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.ShowDisks is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) OfferDisks(context.Context, *connect.Request[OfferDisksRequest]) (*connect.Response[OfferDisksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.OfferDisks is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) AcceptDisks(context.Context, *connect.Request[AcceptDisksRequest]) (*connect.Response[AcceptDisksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.AcceptDisks is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) SendDisks(context.Context, *connect.Request[SendDisksRequest]) (*connect.Response[SendDisksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.SendDisks is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) SettleDisks(context.Context, *connect.Request[SettleDisksRequest]) (*connect.Response[SettleDisksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.SettleDisks is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error) {

@@ -855,6 +855,740 @@ func (x *DiskLayer) GetUnmarkable() bool {
 	return false
 }
 
+// A DiskLabel is a handover.DiskLabel.
+type DiskLabel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         string                 `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Move          string                 `protobuf:"bytes,3,opt,name=move,proto3" json:"move,omitempty"`
+	Peer          string                 `protobuf:"bytes,4,opt,name=peer,proto3" json:"peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskLabel) Reset() {
+	*x = DiskLabel{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskLabel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskLabel) ProtoMessage() {}
+
+func (x *DiskLabel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskLabel.ProtoReflect.Descriptor instead.
+func (*DiskLabel) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DiskLabel) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *DiskLabel) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *DiskLabel) GetMove() string {
+	if x != nil {
+		return x.Move
+	}
+	return ""
+}
+
+func (x *DiskLabel) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+type ShowDisksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	// As fleet.Spec.DisksID gives it.
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Also look at the disks themselves.
+	Inspect       bool `protobuf:"varint,3,opt,name=inspect,proto3" json:"inspect,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShowDisksRequest) Reset() {
+	*x = ShowDisksRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShowDisksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShowDisksRequest) ProtoMessage() {}
+
+func (x *ShowDisksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShowDisksRequest.ProtoReflect.Descriptor instead.
+func (*ShowDisksRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ShowDisksRequest) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *ShowDisksRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ShowDisksRequest) GetInspect() bool {
+	if x != nil {
+		return x.Inspect
+	}
+	return false
+}
+
+type ShowDisksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Label *DiskLabel             `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
+	// The host finds a guest's own disk at its path.
+	Visible bool `protobuf:"varint,2,opt,name=visible,proto3" json:"visible,omitempty"`
+	// The host has the VM's disks, on a kind of file system that hosts cannot share.
+	Local bool `protobuf:"varint,3,opt,name=local,proto3" json:"local,omitempty"`
+	// Why they cannot move, or were not found.
+	Obstacle      string `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShowDisksResponse) Reset() {
+	*x = ShowDisksResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShowDisksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShowDisksResponse) ProtoMessage() {}
+
+func (x *ShowDisksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShowDisksResponse.ProtoReflect.Descriptor instead.
+func (*ShowDisksResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ShowDisksResponse) GetLabel() *DiskLabel {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
+func (x *ShowDisksResponse) GetVisible() bool {
+	if x != nil {
+		return x.Visible
+	}
+	return false
+}
+
+func (x *ShowDisksResponse) GetLocal() bool {
+	if x != nil {
+		return x.Local
+	}
+	return false
+}
+
+func (x *ShowDisksResponse) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+type OfferDisksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Move          string                 `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
+	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferDisksRequest) Reset() {
+	*x = OfferDisksRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferDisksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferDisksRequest) ProtoMessage() {}
+
+func (x *OfferDisksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferDisksRequest.ProtoReflect.Descriptor instead.
+func (*OfferDisksRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *OfferDisksRequest) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *OfferDisksRequest) GetMove() string {
+	if x != nil {
+		return x.Move
+	}
+	return ""
+}
+
+func (x *OfferDisksRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+type OfferDisksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Label *DiskLabel             `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
+	// A localdisk.Set, as JSON.
+	Set []byte `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
+	// Without their holes.
+	Size          int64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferDisksResponse) Reset() {
+	*x = OfferDisksResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferDisksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferDisksResponse) ProtoMessage() {}
+
+func (x *OfferDisksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferDisksResponse.ProtoReflect.Descriptor instead.
+func (*OfferDisksResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *OfferDisksResponse) GetLabel() *DiskLabel {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
+func (x *OfferDisksResponse) GetSet() []byte {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *OfferDisksResponse) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+type AcceptDisksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	From  string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// As that host has offered them.
+	Label         *DiskLabel `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
+	Set           []byte     `protobuf:"bytes,4,opt,name=set,proto3" json:"set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptDisksRequest) Reset() {
+	*x = AcceptDisksRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptDisksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptDisksRequest) ProtoMessage() {}
+
+func (x *AcceptDisksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptDisksRequest.ProtoReflect.Descriptor instead.
+func (*AcceptDisksRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *AcceptDisksRequest) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *AcceptDisksRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *AcceptDisksRequest) GetLabel() *DiskLabel {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
+func (x *AcceptDisksRequest) GetSet() []byte {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+type AcceptDisksResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptDisksResponse) Reset() {
+	*x = AcceptDisksResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptDisksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptDisksResponse) ProtoMessage() {}
+
+func (x *AcceptDisksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptDisksResponse.ProtoReflect.Descriptor instead.
+func (*AcceptDisksResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
+}
+
+type SendDisksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Move  string                 `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
+	To    string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	// A cap in bytes a second.
+	Rate          float64 `protobuf:"fixed64,4,opt,name=rate,proto3" json:"rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SendDisksRequest) Reset() {
+	*x = SendDisksRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SendDisksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SendDisksRequest) ProtoMessage() {}
+
+func (x *SendDisksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SendDisksRequest.ProtoReflect.Descriptor instead.
+func (*SendDisksRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SendDisksRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SendDisksRequest) GetMove() string {
+	if x != nil {
+		return x.Move
+	}
+	return ""
+}
+
+func (x *SendDisksRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *SendDisksRequest) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+type SendDisksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Label *DiskLabel             `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
+	// The bytes that differed from what the destination had.
+	Sent          int64 `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SendDisksResponse) Reset() {
+	*x = SendDisksResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SendDisksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SendDisksResponse) ProtoMessage() {}
+
+func (x *SendDisksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SendDisksResponse.ProtoReflect.Descriptor instead.
+func (*SendDisksResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SendDisksResponse) GetLabel() *DiskLabel {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
+func (x *SendDisksResponse) GetSent() int64 {
+	if x != nil {
+		return x.Sent
+	}
+	return 0
+}
+
+type SettleDisksRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Peer  string                 `protobuf:"bytes,3,opt,name=peer,proto3" json:"peer,omitempty"`
+	// The peer's.
+	Label *DiskLabel `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
+	// In place of that label: an operator gives up what the peer has written.
+	LoseWrites    bool `protobuf:"varint,5,opt,name=lose_writes,json=loseWrites,proto3" json:"lose_writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleDisksRequest) Reset() {
+	*x = SettleDisksRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleDisksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleDisksRequest) ProtoMessage() {}
+
+func (x *SettleDisksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleDisksRequest.ProtoReflect.Descriptor instead.
+func (*SettleDisksRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SettleDisksRequest) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *SettleDisksRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SettleDisksRequest) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+func (x *SettleDisksRequest) GetLabel() *DiskLabel {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
+func (x *SettleDisksRequest) GetLoseWrites() bool {
+	if x != nil {
+		return x.LoseWrites
+	}
+	return false
+}
+
+type SettleDisksResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Label         *DiskLabel             `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettleDisksResponse) Reset() {
+	*x = SettleDisksResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettleDisksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettleDisksResponse) ProtoMessage() {}
+
+func (x *SettleDisksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettleDisksResponse.ProtoReflect.Descriptor instead.
+func (*SettleDisksResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *SettleDisksResponse) GetLabel() *DiskLabel {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
+// UnsettledDisks are local disks whose move has not ended on a host.
+type UnsettledDisks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Label         *DiskLabel             `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnsettledDisks) Reset() {
+	*x = UnsettledDisks{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnsettledDisks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnsettledDisks) ProtoMessage() {}
+
+func (x *UnsettledDisks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnsettledDisks.ProtoReflect.Descriptor instead.
+func (*UnsettledDisks) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *UnsettledDisks) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *UnsettledDisks) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *UnsettledDisks) GetLabel() *DiskLabel {
+	if x != nil {
+		return x.Label
+	}
+	return nil
+}
+
 type ConsoleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -867,7 +1601,7 @@ type ConsoleRequest struct {
 
 func (x *ConsoleRequest) Reset() {
 	*x = ConsoleRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[14]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1613,7 @@ func (x *ConsoleRequest) String() string {
 func (*ConsoleRequest) ProtoMessage() {}
 
 func (x *ConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[14]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1626,7 @@ func (x *ConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{14}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConsoleRequest) GetVm() string {
@@ -927,7 +1661,7 @@ type ConsoleResponse struct {
 
 func (x *ConsoleResponse) Reset() {
 	*x = ConsoleResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1673,7 @@ func (x *ConsoleResponse) String() string {
 func (*ConsoleResponse) ProtoMessage() {}
 
 func (x *ConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[15]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1686,7 @@ func (x *ConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{15}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ConsoleResponse) GetOutput() []byte {
@@ -977,7 +1711,7 @@ type DescribeDomainsRequest struct {
 
 func (x *DescribeDomainsRequest) Reset() {
 	*x = DescribeDomainsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1723,7 @@ func (x *DescribeDomainsRequest) String() string {
 func (*DescribeDomainsRequest) ProtoMessage() {}
 
 func (x *DescribeDomainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[16]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1736,7 @@ func (x *DescribeDomainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeDomainsRequest.ProtoReflect.Descriptor instead.
 func (*DescribeDomainsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{16}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 type DescribeDomainsResponse struct {
@@ -1014,7 +1748,7 @@ type DescribeDomainsResponse struct {
 
 func (x *DescribeDomainsResponse) Reset() {
 	*x = DescribeDomainsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1760,7 @@ func (x *DescribeDomainsResponse) String() string {
 func (*DescribeDomainsResponse) ProtoMessage() {}
 
 func (x *DescribeDomainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1773,7 @@ func (x *DescribeDomainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeDomainsResponse.ProtoReflect.Descriptor instead.
 func (*DescribeDomainsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DescribeDomainsResponse) GetDomains() []*Domain {
@@ -1063,7 +1797,7 @@ type Domain struct {
 
 func (x *Domain) Reset() {
 	*x = Domain{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1809,7 @@ func (x *Domain) String() string {
 func (*Domain) ProtoMessage() {}
 
 func (x *Domain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1822,7 @@ func (x *Domain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Domain.ProtoReflect.Descriptor instead.
 func (*Domain) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Domain) GetName() string {
@@ -1148,7 +1882,7 @@ type DomainInterface struct {
 
 func (x *DomainInterface) Reset() {
 	*x = DomainInterface{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1894,7 @@ func (x *DomainInterface) String() string {
 func (*DomainInterface) ProtoMessage() {}
 
 func (x *DomainInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1907,7 @@ func (x *DomainInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainInterface.ProtoReflect.Descriptor instead.
 func (*DomainInterface) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DomainInterface) GetMac() []byte {
@@ -1217,7 +1951,7 @@ type UnmanagedDomain struct {
 
 func (x *UnmanagedDomain) Reset() {
 	*x = UnmanagedDomain{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1963,7 @@ func (x *UnmanagedDomain) String() string {
 func (*UnmanagedDomain) ProtoMessage() {}
 
 func (x *UnmanagedDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1976,7 @@ func (x *UnmanagedDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmanagedDomain.ProtoReflect.Descriptor instead.
 func (*UnmanagedDomain) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UnmanagedDomain) GetName() string {
@@ -1279,7 +2013,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +2025,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +2038,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Leftover) GetName() string {
@@ -1345,7 +2079,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +2091,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +2104,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StatusRequest) GetStopped() *StoppedVMs {
@@ -1411,7 +2145,7 @@ type StoppedVMs struct {
 
 func (x *StoppedVMs) Reset() {
 	*x = StoppedVMs{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +2157,7 @@ func (x *StoppedVMs) String() string {
 func (*StoppedVMs) ProtoMessage() {}
 
 func (x *StoppedVMs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +2170,7 @@ func (x *StoppedVMs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedVMs.ProtoReflect.Descriptor instead.
 func (*StoppedVMs) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoppedVMs) GetDigests() map[string]uint64 {
@@ -1479,7 +2213,8 @@ type StatusResponse struct {
 	LedgerTimeNs int64       `protobuf:"varint,51,opt,name=ledger_time_ns,json=ledgerTimeNs,proto3" json:"ledger_time_ns,omitempty"`
 	Leftovers    []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	// The latest moves whose staged copy the host has destroyed without its having run.
-	DiscardedMoves []string `protobuf:"bytes,40,rep,name=discarded_moves,json=discardedMoves,proto3" json:"discarded_moves,omitempty"`
+	DiscardedMoves []string          `protobuf:"bytes,40,rep,name=discarded_moves,json=discardedMoves,proto3" json:"discarded_moves,omitempty"`
+	UnsettledDisks []*UnsettledDisks `protobuf:"bytes,48,rep,name=unsettled_disks,json=unsettledDisks,proto3" json:"unsettled_disks,omitempty"`
 	// Of the list of hosts that it keeps.
 	HostList *Edition `protobuf:"bytes,64,opt,name=host_list,json=hostList,proto3" json:"host_list,omitempty"`
 	// Differs for each run of the agent.
@@ -1498,7 +2233,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +2245,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +2258,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StatusResponse) GetCopies() []*Copy {
@@ -1645,6 +2380,13 @@ func (x *StatusResponse) GetDiscardedMoves() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetUnsettledDisks() []*UnsettledDisks {
+	if x != nil {
+		return x.UnsettledDisks
+	}
+	return nil
+}
+
 func (x *StatusResponse) GetHostList() *Edition {
 	if x != nil {
 		return x.HostList
@@ -1697,7 +2439,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +2451,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +2464,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Allowance) GetDevicesNs() int64 {
@@ -1770,7 +2512,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +2524,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +2537,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Copy) GetVm() string {
@@ -1907,7 +2649,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2661,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2674,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Edition) GetFounded() int64 {
@@ -1961,7 +2703,7 @@ type HostList struct {
 
 func (x *HostList) Reset() {
 	*x = HostList{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2715,7 @@ func (x *HostList) String() string {
 func (*HostList) ProtoMessage() {}
 
 func (x *HostList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2728,7 @@ func (x *HostList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostList.ProtoReflect.Descriptor instead.
 func (*HostList) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HostList) GetEdition() *Edition {
@@ -2019,7 +2761,7 @@ type KeepHostListRequest struct {
 
 func (x *KeepHostListRequest) Reset() {
 	*x = KeepHostListRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2773,7 @@ func (x *KeepHostListRequest) String() string {
 func (*KeepHostListRequest) ProtoMessage() {}
 
 func (x *KeepHostListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2786,7 @@ func (x *KeepHostListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepHostListRequest.ProtoReflect.Descriptor instead.
 func (*KeepHostListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *KeepHostListRequest) GetList() *HostList {
@@ -2062,7 +2804,7 @@ type KeepHostListResponse struct {
 
 func (x *KeepHostListResponse) Reset() {
 	*x = KeepHostListResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2816,7 @@ func (x *KeepHostListResponse) String() string {
 func (*KeepHostListResponse) ProtoMessage() {}
 
 func (x *KeepHostListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2829,7 @@ func (x *KeepHostListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepHostListResponse.ProtoReflect.Descriptor instead.
 func (*KeepHostListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
 }
 
 type ShowHostListRequest struct {
@@ -2098,7 +2840,7 @@ type ShowHostListRequest struct {
 
 func (x *ShowHostListRequest) Reset() {
 	*x = ShowHostListRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2852,7 @@ func (x *ShowHostListRequest) String() string {
 func (*ShowHostListRequest) ProtoMessage() {}
 
 func (x *ShowHostListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2865,7 @@ func (x *ShowHostListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowHostListRequest.ProtoReflect.Descriptor instead.
 func (*ShowHostListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
 }
 
 type ShowHostListResponse struct {
@@ -2135,7 +2877,7 @@ type ShowHostListResponse struct {
 
 func (x *ShowHostListResponse) Reset() {
 	*x = ShowHostListResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2889,7 @@ func (x *ShowHostListResponse) String() string {
 func (*ShowHostListResponse) ProtoMessage() {}
 
 func (x *ShowHostListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2902,7 @@ func (x *ShowHostListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowHostListResponse.ProtoReflect.Descriptor instead.
 func (*ShowHostListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShowHostListResponse) GetList() *HostList {
@@ -2180,7 +2922,7 @@ type NextHopsRequest struct {
 
 func (x *NextHopsRequest) Reset() {
 	*x = NextHopsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2934,7 @@ func (x *NextHopsRequest) String() string {
 func (*NextHopsRequest) ProtoMessage() {}
 
 func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2947,7 @@ func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsRequest.ProtoReflect.Descriptor instead.
 func (*NextHopsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NextHopsRequest) GetRoutesTo() []string {
@@ -2225,7 +2967,7 @@ type NextHopsResponse struct {
 
 func (x *NextHopsResponse) Reset() {
 	*x = NextHopsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2979,7 @@ func (x *NextHopsResponse) String() string {
 func (*NextHopsResponse) ProtoMessage() {}
 
 func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2992,7 @@ func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsResponse.ProtoReflect.Descriptor instead.
 func (*NextHopsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NextHopsResponse) GetAddrs() []string {
@@ -2278,7 +3020,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +3032,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +3045,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Route) GetAddr() string {
@@ -2340,7 +3082,7 @@ type LearnRequest struct {
 
 func (x *LearnRequest) Reset() {
 	*x = LearnRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +3094,7 @@ func (x *LearnRequest) String() string {
 func (*LearnRequest) ProtoMessage() {}
 
 func (x *LearnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +3107,7 @@ func (x *LearnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnRequest.ProtoReflect.Descriptor instead.
 func (*LearnRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LearnRequest) GetRoutes() []*KnownRoute {
@@ -2408,7 +3150,7 @@ type KnownRight struct {
 
 func (x *KnownRight) Reset() {
 	*x = KnownRight{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +3162,7 @@ func (x *KnownRight) String() string {
 func (*KnownRight) ProtoMessage() {}
 
 func (x *KnownRight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +3175,7 @@ func (x *KnownRight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRight.ProtoReflect.Descriptor instead.
 func (*KnownRight) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *KnownRight) GetVni() uint32 {
@@ -2465,7 +3207,7 @@ type LearnResponse struct {
 
 func (x *LearnResponse) Reset() {
 	*x = LearnResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +3219,7 @@ func (x *LearnResponse) String() string {
 func (*LearnResponse) ProtoMessage() {}
 
 func (x *LearnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +3232,7 @@ func (x *LearnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnResponse.ProtoReflect.Descriptor instead.
 func (*LearnResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
 }
 
 // A KnownRoute is a location.Route that is no tombstone.
@@ -2508,7 +3250,7 @@ type KnownRoute struct {
 
 func (x *KnownRoute) Reset() {
 	*x = KnownRoute{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +3262,7 @@ func (x *KnownRoute) String() string {
 func (*KnownRoute) ProtoMessage() {}
 
 func (x *KnownRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +3275,7 @@ func (x *KnownRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRoute.ProtoReflect.Descriptor instead.
 func (*KnownRoute) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *KnownRoute) GetVni() uint32 {
@@ -2587,7 +3329,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +3341,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +3354,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ProbeRequest) GetAddrs() []string {
@@ -2634,7 +3376,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +3388,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +3401,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ProbeResponse) GetAnswered() []bool {
@@ -2686,7 +3428,7 @@ type SequencesRequest struct {
 
 func (x *SequencesRequest) Reset() {
 	*x = SequencesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +3440,7 @@ func (x *SequencesRequest) String() string {
 func (*SequencesRequest) ProtoMessage() {}
 
 func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +3453,7 @@ func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesRequest.ProtoReflect.Descriptor instead.
 func (*SequencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SequencesRequest) GetRoutes() []*Route {
@@ -2731,7 +3473,7 @@ type SequencesResponse struct {
 
 func (x *SequencesResponse) Reset() {
 	*x = SequencesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +3485,7 @@ func (x *SequencesResponse) String() string {
 func (*SequencesResponse) ProtoMessage() {}
 
 func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +3498,7 @@ func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesResponse.ProtoReflect.Descriptor instead.
 func (*SequencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SequencesResponse) GetSequences() []uint32 {
@@ -2775,7 +3517,7 @@ type ProfileRequest struct {
 
 func (x *ProfileRequest) Reset() {
 	*x = ProfileRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2787,7 +3529,7 @@ func (x *ProfileRequest) String() string {
 func (*ProfileRequest) ProtoMessage() {}
 
 func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2800,7 +3542,7 @@ func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileRequest.ProtoReflect.Descriptor instead.
 func (*ProfileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ProfileRequest) GetVms() []string {
@@ -2820,7 +3562,7 @@ type ProfileResponse struct {
 
 func (x *ProfileResponse) Reset() {
 	*x = ProfileResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2832,7 +3574,7 @@ func (x *ProfileResponse) String() string {
 func (*ProfileResponse) ProtoMessage() {}
 
 func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2845,7 +3587,7 @@ func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileResponse.ProtoReflect.Descriptor instead.
 func (*ProfileResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ProfileResponse) GetProfiles() map[string]*Profile {
@@ -2882,7 +3624,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3636,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3649,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Profile) GetMemory() int64 {
@@ -3023,7 +3765,7 @@ type Bursts struct {
 
 func (x *Bursts) Reset() {
 	*x = Bursts{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3777,7 @@ func (x *Bursts) String() string {
 func (*Bursts) ProtoMessage() {}
 
 func (x *Bursts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3790,7 @@ func (x *Bursts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bursts.ProtoReflect.Descriptor instead.
 func (*Bursts) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Bursts) GetForNs() int64 {
@@ -3104,7 +3846,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3116,7 +3858,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3129,7 +3871,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -3155,7 +3897,7 @@ type NeedsRequest struct {
 
 func (x *NeedsRequest) Reset() {
 	*x = NeedsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3167,7 +3909,7 @@ func (x *NeedsRequest) String() string {
 func (*NeedsRequest) ProtoMessage() {}
 
 func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3180,7 +3922,7 @@ func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsRequest.ProtoReflect.Descriptor instead.
 func (*NeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *NeedsRequest) GetVms() []string {
@@ -3202,7 +3944,7 @@ type NeedsResponse struct {
 
 func (x *NeedsResponse) Reset() {
 	*x = NeedsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3956,7 @@ func (x *NeedsResponse) String() string {
 func (*NeedsResponse) ProtoMessage() {}
 
 func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3969,7 @@ func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsResponse.ProtoReflect.Descriptor instead.
 func (*NeedsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *NeedsResponse) GetNeeds() map[string][]byte {
@@ -3257,7 +3999,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +4011,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +4024,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -3318,7 +4060,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3330,7 +4072,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3343,7 +4085,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *AdmitResponse) GetObstacles() map[string]string {
@@ -3372,7 +4114,7 @@ type MeasurePathRequest struct {
 
 func (x *MeasurePathRequest) Reset() {
 	*x = MeasurePathRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +4126,7 @@ func (x *MeasurePathRequest) String() string {
 func (*MeasurePathRequest) ProtoMessage() {}
 
 func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +4139,7 @@ func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathRequest.ProtoReflect.Descriptor instead.
 func (*MeasurePathRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *MeasurePathRequest) GetTo() string {
@@ -3431,7 +4173,7 @@ type MeasurePathResponse struct {
 
 func (x *MeasurePathResponse) Reset() {
 	*x = MeasurePathResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3443,7 +4185,7 @@ func (x *MeasurePathResponse) String() string {
 func (*MeasurePathResponse) ProtoMessage() {}
 
 func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3456,7 +4198,7 @@ func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathResponse.ProtoReflect.Descriptor instead.
 func (*MeasurePathResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *MeasurePathResponse) GetRate() float64 {
@@ -3477,7 +4219,7 @@ type MovesRequest struct {
 
 func (x *MovesRequest) Reset() {
 	*x = MovesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +4231,7 @@ func (x *MovesRequest) String() string {
 func (*MovesRequest) ProtoMessage() {}
 
 func (x *MovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +4244,7 @@ func (x *MovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesRequest.ProtoReflect.Descriptor instead.
 func (*MovesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *MovesRequest) GetSentAfterNs() int64 {
@@ -3535,7 +4277,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +4289,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +4302,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Instruction) GetCall() uint64 {
@@ -3609,7 +4351,7 @@ type MovesResponse struct {
 
 func (x *MovesResponse) Reset() {
 	*x = MovesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +4363,7 @@ func (x *MovesResponse) String() string {
 func (*MovesResponse) ProtoMessage() {}
 
 func (x *MovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +4376,7 @@ func (x *MovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesResponse.ProtoReflect.Descriptor instead.
 func (*MovesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *MovesResponse) GetClockNs() int64 {
@@ -3664,7 +4406,7 @@ type MoveReport struct {
 
 func (x *MoveReport) Reset() {
 	*x = MoveReport{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +4418,7 @@ func (x *MoveReport) String() string {
 func (*MoveReport) ProtoMessage() {}
 
 func (x *MoveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +4431,7 @@ func (x *MoveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReport.ProtoReflect.Descriptor instead.
 func (*MoveReport) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *MoveReport) GetCall() uint64 {
@@ -3736,7 +4478,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3748,7 +4490,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3761,7 +4503,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -3817,7 +4559,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +4571,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +4584,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -3933,7 +4675,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4687,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4700,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -4027,7 +4769,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4781,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4794,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -4080,7 +4822,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4092,7 +4834,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4847,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -4144,7 +4886,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4156,7 +4898,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4169,7 +4911,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -4239,7 +4981,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4251,7 +4993,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +5006,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -4296,7 +5038,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +5050,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +5063,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
 }
 
 type CancelRequest struct {
@@ -4337,7 +5079,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4349,7 +5091,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4362,7 +5104,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -4401,7 +5143,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4413,7 +5155,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4426,7 +5168,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
 }
 
 type RecoverRequest struct {
@@ -4440,7 +5182,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4452,7 +5194,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4465,7 +5207,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -4491,7 +5233,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4503,7 +5245,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4516,7 +5258,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -4535,7 +5277,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4547,7 +5289,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4560,7 +5302,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -4579,7 +5321,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4591,7 +5333,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4604,7 +5346,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -4625,7 +5367,7 @@ type MarkDamagedRequest struct {
 
 func (x *MarkDamagedRequest) Reset() {
 	*x = MarkDamagedRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4637,7 +5379,7 @@ func (x *MarkDamagedRequest) String() string {
 func (*MarkDamagedRequest) ProtoMessage() {}
 
 func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4650,7 +5392,7 @@ func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedRequest.ProtoReflect.Descriptor instead.
 func (*MarkDamagedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *MarkDamagedRequest) GetVm() string {
@@ -4675,7 +5417,7 @@ type MarkDamagedResponse struct {
 
 func (x *MarkDamagedResponse) Reset() {
 	*x = MarkDamagedResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4687,7 +5429,7 @@ func (x *MarkDamagedResponse) String() string {
 func (*MarkDamagedResponse) ProtoMessage() {}
 
 func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4700,7 +5442,7 @@ func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedResponse.ProtoReflect.Descriptor instead.
 func (*MarkDamagedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
 }
 
 var File_internal_agent_agentv1_agent_proto protoreflect.FileDescriptor
@@ -4745,7 +5487,57 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\town_marks\x18\x04 \x03(\tB\x1c\xbaH\x19\x92\x01\x16\x10@\"\x12r\x102\x0e^[A-Z2-7]{16}$R\bownMarks\x12\x1e\n" +
 	"\n" +
 	"unmarkable\x18\x05 \x01(\bR\n" +
-	"unmarkable\"N\n" +
+	"unmarkable\"\xc6\x01\n" +
+	"\tDiskLabel\x12*\n" +
+	"\x05state\x18\x01 \x01(\tB\x14\xbaH\x11r\x0f2\r^[a-z]{0,16}$R\x05state\x12%\n" +
+	"\x05epoch\x18\x02 \x01(\x04B\x0f\xbaH\f2\n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x80\x80@R\x05epoch\x122\n" +
+	"\x04move\x18\x03 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\x04move\x122\n" +
+	"\x04peer\x18\x04 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\x04peer\"L\n" +
+	"\x10ShowDisksRequest\x12\x0e\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
+	"\ainspect\x18\x03 \x01(\bR\ainspect\"\x9b\x01\n" +
+	"\x11ShowDisksResponse\x12/\n" +
+	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12\x18\n" +
+	"\avisible\x18\x02 \x01(\bR\avisible\x12\x14\n" +
+	"\x05local\x18\x03 \x01(\bR\x05local\x12%\n" +
+	"\bobstacle\x18\x04 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\bobstacle\"G\n" +
+	"\x11OfferDisksRequest\x12\x0e\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
+	"\x04move\x18\x02 \x01(\tR\x04move\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\"\x88\x01\n" +
+	"\x12OfferDisksResponse\x12/\n" +
+	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12\x1b\n" +
+	"\x03set\x18\x02 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80\x10R\x03set\x12$\n" +
+	"\x04size\x18\x03 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04size\"{\n" +
+	"\x12AcceptDisksRequest\x12\x0e\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12/\n" +
+	"\x05label\x18\x03 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12\x10\n" +
+	"\x03set\x18\x04 \x01(\fR\x03set\"\x15\n" +
+	"\x13AcceptDisksResponse\"Z\n" +
+	"\x10SendDisksRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04move\x18\x02 \x01(\tR\x04move\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12\x12\n" +
+	"\x04rate\x18\x04 \x01(\x01R\x04rate\"j\n" +
+	"\x11SendDisksResponse\x12/\n" +
+	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12$\n" +
+	"\x04sent\x18\x02 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04sent\"\x9a\x01\n" +
+	"\x12SettleDisksRequest\x12\x0e\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\x12/\n" +
+	"\x05label\x18\x04 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12\x1f\n" +
+	"\vlose_writes\x18\x05 \x01(\bR\n" +
+	"loseWrites\"F\n" +
+	"\x13SettleDisksResponse\x12/\n" +
+	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\"\xa9\x01\n" +
+	"\x0eUnsettledDisks\x128\n" +
+	"\x02vm\x18\x01 \x01(\tB(\xbaH%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\x02vm\x12,\n" +
+	"\x02id\x18\x02 \x01(\tB\x1c\xbaH\x19r\x172\x15^[a-zA-Z0-9.-]{1,64}$R\x02id\x12/\n" +
+	"\x05label\x18\x03 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\"N\n" +
 	"\x0eConsoleRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x14\n" +
@@ -4790,7 +5582,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8c\v\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe0\v\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -4813,7 +5605,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x15reads_signed_settings\x182 \x01(\bR\x13readsSignedSettings\x127\n" +
 	"\x0eledger_time_ns\x183 \x01(\x03B\x11\xbaH\x0e\"\f\x18\x80\x80\xb0\xf6\x8c\xf4\x9e\xeb?(\x00R\fledgerTimeNs\x12A\n" +
 	"\tleftovers\x18\x15 \x03(\v2\x18.ferry.agent.v1.LeftoverB\t\xbaH\x06\x92\x01\x03\x10\x80 R\tleftovers\x128\n" +
-	"\x0fdiscarded_moves\x18( \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x04r\x02(@R\x0ediscardedMoves\x124\n" +
+	"\x0fdiscarded_moves\x18( \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80\b\"\x04r\x02(@R\x0ediscardedMoves\x12R\n" +
+	"\x0funsettled_disks\x180 \x03(\v2\x1e.ferry.agent.v1.UnsettledDisksB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x0eunsettledDisks\x124\n" +
 	"\thost_list\x18@ \x01(\v2\x17.ferry.agent.v1.EditionR\bhostList\x12\x19\n" +
 	"\x03run\x18d \x01(\x04B\a\xbaH\x042\x02(\x00R\x03run\x12\x1d\n" +
 	"\n" +
@@ -5093,14 +5886,20 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fSTAGE_PAUSED\x10\n" +
 	"\x12\x11\n" +
 	"\rSTAGE_RESUMED\x10\v\x12\x0f\n" +
-	"\vSTAGE_ENDED\x10\f2\x90\x10\n" +
+	"\vSTAGE_ENDED\x10\f2\xb9\x13\n" +
 	"\fAgentService\x12D\n" +
 	"\x05Start\x12\x1c.ferry.agent.v1.StartRequest\x1a\x1d.ferry.agent.v1.StartResponse\x12A\n" +
 	"\x04Stop\x12\x1b.ferry.agent.v1.StopRequest\x1a\x1c.ferry.agent.v1.StopResponse\x12M\n" +
 	"\bShutDown\x12\x1f.ferry.agent.v1.ShutDownRequest\x1a .ferry.agent.v1.ShutDownResponse\x12\\\n" +
 	"\rConfirmAbsent\x12$.ferry.agent.v1.ConfirmAbsentRequest\x1a%.ferry.agent.v1.ConfirmAbsentResponse\x12Y\n" +
 	"\fIdentifyDisk\x12#.ferry.agent.v1.IdentifyDiskRequest\x1a$.ferry.agent.v1.IdentifyDiskResponse\x12V\n" +
-	"\vInspectDisk\x12\".ferry.agent.v1.InspectDiskRequest\x1a#.ferry.agent.v1.InspectDiskResponse\x12J\n" +
+	"\vInspectDisk\x12\".ferry.agent.v1.InspectDiskRequest\x1a#.ferry.agent.v1.InspectDiskResponse\x12P\n" +
+	"\tShowDisks\x12 .ferry.agent.v1.ShowDisksRequest\x1a!.ferry.agent.v1.ShowDisksResponse\x12S\n" +
+	"\n" +
+	"OfferDisks\x12!.ferry.agent.v1.OfferDisksRequest\x1a\".ferry.agent.v1.OfferDisksResponse\x12V\n" +
+	"\vAcceptDisks\x12\".ferry.agent.v1.AcceptDisksRequest\x1a#.ferry.agent.v1.AcceptDisksResponse\x12P\n" +
+	"\tSendDisks\x12 .ferry.agent.v1.SendDisksRequest\x1a!.ferry.agent.v1.SendDisksResponse\x12V\n" +
+	"\vSettleDisks\x12\".ferry.agent.v1.SettleDisksRequest\x1a#.ferry.agent.v1.SettleDisksResponse\x12J\n" +
 	"\aConsole\x12\x1e.ferry.agent.v1.ConsoleRequest\x1a\x1f.ferry.agent.v1.ConsoleResponse\x12b\n" +
 	"\x0fDescribeDomains\x12&.ferry.agent.v1.DescribeDomainsRequest\x1a'.ferry.agent.v1.DescribeDomainsResponse\x12G\n" +
 	"\x06Status\x12\x1d.ferry.agent.v1.StatusRequest\x1a\x1e.ferry.agent.v1.StatusResponse\x12Y\n" +
@@ -5135,7 +5934,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 95)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                       // 0: ferry.agent.v1.Mode
 	(Stage)(0),                      // 1: ferry.agent.v1.Stage
@@ -5153,180 +5952,210 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*InspectDiskRequest)(nil),      // 13: ferry.agent.v1.InspectDiskRequest
 	(*InspectDiskResponse)(nil),     // 14: ferry.agent.v1.InspectDiskResponse
 	(*DiskLayer)(nil),               // 15: ferry.agent.v1.DiskLayer
-	(*ConsoleRequest)(nil),          // 16: ferry.agent.v1.ConsoleRequest
-	(*ConsoleResponse)(nil),         // 17: ferry.agent.v1.ConsoleResponse
-	(*DescribeDomainsRequest)(nil),  // 18: ferry.agent.v1.DescribeDomainsRequest
-	(*DescribeDomainsResponse)(nil), // 19: ferry.agent.v1.DescribeDomainsResponse
-	(*Domain)(nil),                  // 20: ferry.agent.v1.Domain
-	(*DomainInterface)(nil),         // 21: ferry.agent.v1.DomainInterface
-	(*UnmanagedDomain)(nil),         // 22: ferry.agent.v1.UnmanagedDomain
-	(*Leftover)(nil),                // 23: ferry.agent.v1.Leftover
-	(*StatusRequest)(nil),           // 24: ferry.agent.v1.StatusRequest
-	(*StoppedVMs)(nil),              // 25: ferry.agent.v1.StoppedVMs
-	(*StatusResponse)(nil),          // 26: ferry.agent.v1.StatusResponse
-	(*Allowance)(nil),               // 27: ferry.agent.v1.Allowance
-	(*Copy)(nil),                    // 28: ferry.agent.v1.Copy
-	(*Edition)(nil),                 // 29: ferry.agent.v1.Edition
-	(*HostList)(nil),                // 30: ferry.agent.v1.HostList
-	(*KeepHostListRequest)(nil),     // 31: ferry.agent.v1.KeepHostListRequest
-	(*KeepHostListResponse)(nil),    // 32: ferry.agent.v1.KeepHostListResponse
-	(*ShowHostListRequest)(nil),     // 33: ferry.agent.v1.ShowHostListRequest
-	(*ShowHostListResponse)(nil),    // 34: ferry.agent.v1.ShowHostListResponse
-	(*NextHopsRequest)(nil),         // 35: ferry.agent.v1.NextHopsRequest
-	(*NextHopsResponse)(nil),        // 36: ferry.agent.v1.NextHopsResponse
-	(*Route)(nil),                   // 37: ferry.agent.v1.Route
-	(*LearnRequest)(nil),            // 38: ferry.agent.v1.LearnRequest
-	(*KnownRight)(nil),              // 39: ferry.agent.v1.KnownRight
-	(*LearnResponse)(nil),           // 40: ferry.agent.v1.LearnResponse
-	(*KnownRoute)(nil),              // 41: ferry.agent.v1.KnownRoute
-	(*ProbeRequest)(nil),            // 42: ferry.agent.v1.ProbeRequest
-	(*ProbeResponse)(nil),           // 43: ferry.agent.v1.ProbeResponse
-	(*SequencesRequest)(nil),        // 44: ferry.agent.v1.SequencesRequest
-	(*SequencesResponse)(nil),       // 45: ferry.agent.v1.SequencesResponse
-	(*ProfileRequest)(nil),          // 46: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),         // 47: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),                 // 48: ferry.agent.v1.Profile
-	(*Bursts)(nil),                  // 49: ferry.agent.v1.Bursts
-	(*Written)(nil),                 // 50: ferry.agent.v1.Written
-	(*NeedsRequest)(nil),            // 51: ferry.agent.v1.NeedsRequest
-	(*NeedsResponse)(nil),           // 52: ferry.agent.v1.NeedsResponse
-	(*AdmitRequest)(nil),            // 53: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),           // 54: ferry.agent.v1.AdmitResponse
-	(*MeasurePathRequest)(nil),      // 55: ferry.agent.v1.MeasurePathRequest
-	(*MeasurePathResponse)(nil),     // 56: ferry.agent.v1.MeasurePathResponse
-	(*MovesRequest)(nil),            // 57: ferry.agent.v1.MovesRequest
-	(*Instruction)(nil),             // 58: ferry.agent.v1.Instruction
-	(*MovesResponse)(nil),           // 59: ferry.agent.v1.MovesResponse
-	(*MoveReport)(nil),              // 60: ferry.agent.v1.MoveReport
-	(*SendRequest)(nil),             // 61: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                  // 62: ferry.agent.v1.Permit
-	(*Grant)(nil),                   // 63: ferry.agent.v1.Grant
-	(*Window)(nil),                  // 64: ferry.agent.v1.Window
-	(*Policy)(nil),                  // 65: ferry.agent.v1.Policy
-	(*Progress)(nil),                // 66: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),            // 67: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),           // 68: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),           // 69: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),          // 70: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),          // 71: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 72: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),         // 73: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),        // 74: ferry.agent.v1.ReassertResponse
-	(*MarkDamagedRequest)(nil),      // 75: ferry.agent.v1.MarkDamagedRequest
-	(*MarkDamagedResponse)(nil),     // 76: ferry.agent.v1.MarkDamagedResponse
-	nil,                             // 77: ferry.agent.v1.StoppedVMs.DigestsEntry
-	nil,                             // 78: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                             // 79: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                             // 80: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                             // 81: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                             // 82: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                             // 83: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                             // 84: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*DiskLabel)(nil),               // 16: ferry.agent.v1.DiskLabel
+	(*ShowDisksRequest)(nil),        // 17: ferry.agent.v1.ShowDisksRequest
+	(*ShowDisksResponse)(nil),       // 18: ferry.agent.v1.ShowDisksResponse
+	(*OfferDisksRequest)(nil),       // 19: ferry.agent.v1.OfferDisksRequest
+	(*OfferDisksResponse)(nil),      // 20: ferry.agent.v1.OfferDisksResponse
+	(*AcceptDisksRequest)(nil),      // 21: ferry.agent.v1.AcceptDisksRequest
+	(*AcceptDisksResponse)(nil),     // 22: ferry.agent.v1.AcceptDisksResponse
+	(*SendDisksRequest)(nil),        // 23: ferry.agent.v1.SendDisksRequest
+	(*SendDisksResponse)(nil),       // 24: ferry.agent.v1.SendDisksResponse
+	(*SettleDisksRequest)(nil),      // 25: ferry.agent.v1.SettleDisksRequest
+	(*SettleDisksResponse)(nil),     // 26: ferry.agent.v1.SettleDisksResponse
+	(*UnsettledDisks)(nil),          // 27: ferry.agent.v1.UnsettledDisks
+	(*ConsoleRequest)(nil),          // 28: ferry.agent.v1.ConsoleRequest
+	(*ConsoleResponse)(nil),         // 29: ferry.agent.v1.ConsoleResponse
+	(*DescribeDomainsRequest)(nil),  // 30: ferry.agent.v1.DescribeDomainsRequest
+	(*DescribeDomainsResponse)(nil), // 31: ferry.agent.v1.DescribeDomainsResponse
+	(*Domain)(nil),                  // 32: ferry.agent.v1.Domain
+	(*DomainInterface)(nil),         // 33: ferry.agent.v1.DomainInterface
+	(*UnmanagedDomain)(nil),         // 34: ferry.agent.v1.UnmanagedDomain
+	(*Leftover)(nil),                // 35: ferry.agent.v1.Leftover
+	(*StatusRequest)(nil),           // 36: ferry.agent.v1.StatusRequest
+	(*StoppedVMs)(nil),              // 37: ferry.agent.v1.StoppedVMs
+	(*StatusResponse)(nil),          // 38: ferry.agent.v1.StatusResponse
+	(*Allowance)(nil),               // 39: ferry.agent.v1.Allowance
+	(*Copy)(nil),                    // 40: ferry.agent.v1.Copy
+	(*Edition)(nil),                 // 41: ferry.agent.v1.Edition
+	(*HostList)(nil),                // 42: ferry.agent.v1.HostList
+	(*KeepHostListRequest)(nil),     // 43: ferry.agent.v1.KeepHostListRequest
+	(*KeepHostListResponse)(nil),    // 44: ferry.agent.v1.KeepHostListResponse
+	(*ShowHostListRequest)(nil),     // 45: ferry.agent.v1.ShowHostListRequest
+	(*ShowHostListResponse)(nil),    // 46: ferry.agent.v1.ShowHostListResponse
+	(*NextHopsRequest)(nil),         // 47: ferry.agent.v1.NextHopsRequest
+	(*NextHopsResponse)(nil),        // 48: ferry.agent.v1.NextHopsResponse
+	(*Route)(nil),                   // 49: ferry.agent.v1.Route
+	(*LearnRequest)(nil),            // 50: ferry.agent.v1.LearnRequest
+	(*KnownRight)(nil),              // 51: ferry.agent.v1.KnownRight
+	(*LearnResponse)(nil),           // 52: ferry.agent.v1.LearnResponse
+	(*KnownRoute)(nil),              // 53: ferry.agent.v1.KnownRoute
+	(*ProbeRequest)(nil),            // 54: ferry.agent.v1.ProbeRequest
+	(*ProbeResponse)(nil),           // 55: ferry.agent.v1.ProbeResponse
+	(*SequencesRequest)(nil),        // 56: ferry.agent.v1.SequencesRequest
+	(*SequencesResponse)(nil),       // 57: ferry.agent.v1.SequencesResponse
+	(*ProfileRequest)(nil),          // 58: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),         // 59: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),                 // 60: ferry.agent.v1.Profile
+	(*Bursts)(nil),                  // 61: ferry.agent.v1.Bursts
+	(*Written)(nil),                 // 62: ferry.agent.v1.Written
+	(*NeedsRequest)(nil),            // 63: ferry.agent.v1.NeedsRequest
+	(*NeedsResponse)(nil),           // 64: ferry.agent.v1.NeedsResponse
+	(*AdmitRequest)(nil),            // 65: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),           // 66: ferry.agent.v1.AdmitResponse
+	(*MeasurePathRequest)(nil),      // 67: ferry.agent.v1.MeasurePathRequest
+	(*MeasurePathResponse)(nil),     // 68: ferry.agent.v1.MeasurePathResponse
+	(*MovesRequest)(nil),            // 69: ferry.agent.v1.MovesRequest
+	(*Instruction)(nil),             // 70: ferry.agent.v1.Instruction
+	(*MovesResponse)(nil),           // 71: ferry.agent.v1.MovesResponse
+	(*MoveReport)(nil),              // 72: ferry.agent.v1.MoveReport
+	(*SendRequest)(nil),             // 73: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                  // 74: ferry.agent.v1.Permit
+	(*Grant)(nil),                   // 75: ferry.agent.v1.Grant
+	(*Window)(nil),                  // 76: ferry.agent.v1.Window
+	(*Policy)(nil),                  // 77: ferry.agent.v1.Policy
+	(*Progress)(nil),                // 78: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),            // 79: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),           // 80: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),           // 81: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),          // 82: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),          // 83: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 84: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),         // 85: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),        // 86: ferry.agent.v1.ReassertResponse
+	(*MarkDamagedRequest)(nil),      // 87: ferry.agent.v1.MarkDamagedRequest
+	(*MarkDamagedResponse)(nil),     // 88: ferry.agent.v1.MarkDamagedResponse
+	nil,                             // 89: ferry.agent.v1.StoppedVMs.DigestsEntry
+	nil,                             // 90: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                             // 91: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                             // 92: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                             // 93: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                             // 94: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                             // 95: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                             // 96: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	3,  // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
 	3,  // 1: ferry.agent.v1.StopRequest.term:type_name -> ferry.agent.v1.Term
 	3,  // 2: ferry.agent.v1.ShutDownRequest.term:type_name -> ferry.agent.v1.Term
 	15, // 3: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
-	20, // 4: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
-	21, // 5: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
-	25, // 6: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
-	3,  // 7: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
-	77, // 8: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
-	28, // 9: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	78, // 10: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	79, // 11: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
-	22, // 12: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
-	23, // 13: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
-	29, // 14: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
-	29, // 15: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
-	30, // 16: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
-	30, // 17: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
-	37, // 18: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
-	41, // 19: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
-	39, // 20: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
-	37, // 21: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
-	80, // 22: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	50, // 23: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	49, // 24: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	50, // 25: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	81, // 26: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	82, // 27: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	83, // 28: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	84, // 29: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	58, // 30: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
-	61, // 31: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
-	67, // 32: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
-	69, // 33: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
-	60, // 34: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
-	66, // 35: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
-	62, // 36: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	63, // 37: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
-	0,  // 38: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	64, // 39: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	65, // 40: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	48, // 41: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
-	1,  // 42: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	63, // 43: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
-	27, // 44: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
-	48, // 45: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	2,  // 46: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	5,  // 47: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	7,  // 48: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
-	9,  // 49: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
-	11, // 50: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
-	13, // 51: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
-	16, // 52: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
-	18, // 53: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
-	24, // 54: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	31, // 55: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
-	33, // 56: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
-	35, // 57: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	38, // 58: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
-	42, // 59: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
-	44, // 60: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
-	46, // 61: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	51, // 62: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
-	53, // 63: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	55, // 64: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
-	57, // 65: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
-	61, // 66: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	67, // 67: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	69, // 68: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	71, // 69: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	73, // 70: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	75, // 71: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
-	4,  // 72: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	6,  // 73: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	8,  // 74: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	10, // 75: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	12, // 76: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	14, // 77: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	17, // 78: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	19, // 79: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	26, // 80: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	32, // 81: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
-	34, // 82: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
-	36, // 83: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	40, // 84: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	43, // 85: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
-	45, // 86: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
-	47, // 87: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	52, // 88: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	54, // 89: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	56, // 90: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
-	59, // 91: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
-	66, // 92: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	68, // 93: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	70, // 94: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	72, // 95: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	74, // 96: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	76, // 97: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
-	72, // [72:98] is the sub-list for method output_type
-	46, // [46:72] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	16, // 4: ferry.agent.v1.ShowDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
+	16, // 5: ferry.agent.v1.OfferDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
+	16, // 6: ferry.agent.v1.AcceptDisksRequest.label:type_name -> ferry.agent.v1.DiskLabel
+	16, // 7: ferry.agent.v1.SendDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
+	16, // 8: ferry.agent.v1.SettleDisksRequest.label:type_name -> ferry.agent.v1.DiskLabel
+	16, // 9: ferry.agent.v1.SettleDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
+	16, // 10: ferry.agent.v1.UnsettledDisks.label:type_name -> ferry.agent.v1.DiskLabel
+	32, // 11: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
+	33, // 12: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
+	37, // 13: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
+	3,  // 14: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
+	89, // 15: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	40, // 16: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
+	90, // 17: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	91, // 18: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	34, // 19: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
+	35, // 20: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
+	27, // 21: ferry.agent.v1.StatusResponse.unsettled_disks:type_name -> ferry.agent.v1.UnsettledDisks
+	41, // 22: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
+	41, // 23: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
+	42, // 24: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
+	42, // 25: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
+	49, // 26: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
+	53, // 27: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
+	51, // 28: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
+	49, // 29: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
+	92, // 30: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	62, // 31: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	61, // 32: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	62, // 33: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	93, // 34: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	94, // 35: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	95, // 36: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	96, // 37: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	70, // 38: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
+	73, // 39: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
+	79, // 40: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
+	81, // 41: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
+	72, // 42: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
+	78, // 43: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
+	74, // 44: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	75, // 45: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,  // 46: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	76, // 47: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	77, // 48: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	60, // 49: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,  // 50: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	75, // 51: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	39, // 52: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
+	60, // 53: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	2,  // 54: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	5,  // 55: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	7,  // 56: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
+	9,  // 57: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
+	11, // 58: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
+	13, // 59: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
+	17, // 60: ferry.agent.v1.AgentService.ShowDisks:input_type -> ferry.agent.v1.ShowDisksRequest
+	19, // 61: ferry.agent.v1.AgentService.OfferDisks:input_type -> ferry.agent.v1.OfferDisksRequest
+	21, // 62: ferry.agent.v1.AgentService.AcceptDisks:input_type -> ferry.agent.v1.AcceptDisksRequest
+	23, // 63: ferry.agent.v1.AgentService.SendDisks:input_type -> ferry.agent.v1.SendDisksRequest
+	25, // 64: ferry.agent.v1.AgentService.SettleDisks:input_type -> ferry.agent.v1.SettleDisksRequest
+	28, // 65: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
+	30, // 66: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
+	36, // 67: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	43, // 68: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
+	45, // 69: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
+	47, // 70: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	50, // 71: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
+	54, // 72: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
+	56, // 73: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
+	58, // 74: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	63, // 75: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
+	65, // 76: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	67, // 77: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
+	69, // 78: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
+	73, // 79: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	79, // 80: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	81, // 81: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	83, // 82: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	85, // 83: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	87, // 84: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
+	4,  // 85: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	6,  // 86: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	8,  // 87: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	10, // 88: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	12, // 89: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	14, // 90: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	18, // 91: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
+	20, // 92: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
+	22, // 93: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
+	24, // 94: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
+	26, // 95: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
+	29, // 96: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	31, // 97: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	38, // 98: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	44, // 99: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
+	46, // 100: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
+	48, // 101: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	52, // 102: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	55, // 103: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
+	57, // 104: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
+	59, // 105: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	64, // 106: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	66, // 107: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	68, // 108: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
+	71, // 109: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
+	78, // 110: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	80, // 111: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	82, // 112: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	84, // 113: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	86, // 114: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	88, // 115: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
+	85, // [85:116] is the sub-list for method output_type
+	54, // [54:85] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -5340,7 +6169,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   83,
+			NumMessages:   95,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

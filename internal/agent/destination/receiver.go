@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/recent"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -34,6 +35,7 @@ type Config struct {
 	Self       string // the host's name
 	Identity   *pki.Identity
 	VMs        VMs
+	Disks      *localdisk.Host
 	ReadRecord func(ctx context.Context, vm string) (handover.Record, error)
 	Log        *slog.Logger
 
@@ -101,6 +103,11 @@ func (r *Receiver) serveConn(socket net.Conn) {
 		if m := r.find(hello.VM, hello.Move, from); m != nil {
 			m.storePages(conn)
 		}
+		return
+	}
+
+	if hello.Purpose == stream.DiskOffer || hello.Purpose == stream.DiskChannel {
+		r.config.Disks.Serve(conn, from, hello)
 		return
 	}
 

@@ -17,6 +17,7 @@ import (
 	"os"
 	"sync"
 
+	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/handover"
@@ -38,6 +39,7 @@ type Config struct {
 
 	Keepers      keeper.Config
 	Domains      domain.Config
+	DisksDir     string // holds a note for each local disk that has a label
 	ExternalsDir string // holds a note for each External VM
 
 	// Modelled is nil on a real host.
@@ -182,6 +184,9 @@ func (h *Host) Boot(ctx context.Context, name string) error {
 	}
 	if err == nil && !handover.MayBoot(record, spec, h.config.Self.Name) {
 		err = fmt.Errorf("the ledger does not give %s to %s as a new VM", name, h.config.Self.Name)
+	}
+	if err == nil {
+		err = localdisk.CheckMayBoot(spec.Guest.Disk, spec.DisksID())
 	}
 	if err == nil {
 		err = disk.CheckGeneration(h.config.Keepers.GuestDirs, spec.Guest.Disk, spec.Guest.DiskID, record.VM.DiskGeneration)

@@ -28,6 +28,7 @@ type Report struct {
 	Starting            []string // the VMs that it may be launching
 	Unmanaged           []*agentv1.UnmanagedDomain
 	Leftovers           []*agentv1.Leftover
+	UnsettledDisks      []*agentv1.UnsettledDisks
 	Spares              []string // the VMs whose memory it has kept from an aborted move
 	Discarded           []string // the latest moves whose copy it has destroyed without its having run
 	Incarnation         string   // under which the ledger agrees with them
@@ -225,6 +226,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 			h.report.LacksRoutes = cmp.Or(before.LacksRoutes, asked)
 		}
 		h.report.Leftovers = status.Leftovers
+		h.report.UnsettledDisks = status.UnsettledDisks
 		if inv.hasVouched(h) {
 			delete(inv.inherited.Fenced, name)
 		}

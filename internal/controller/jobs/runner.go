@@ -81,8 +81,9 @@ type Runner struct {
 	followers map[*attempt.Attempt]*follower
 }
 
-// A Reassigner gives a stopped VM to another host, and fails if its record has changed.
-type Reassigner func(ctx context.Context, vm fleet.VM, to string) error
+// A Reassigner gives a stopped VM to another host, and fails if its record has changed. It calls
+// copying as it begins to copy local disks. Given no host, it only finds out whether a domain has those.
+type Reassigner func(ctx context.Context, vm fleet.VM, to string, copying func(fleet.Bytes)) error
 
 // Checkpoints see to it that the store forgets no move unnoticed.
 type Checkpoints interface {

@@ -109,7 +109,7 @@ func (c *cache) losePower() {
 	lost := []float64{1, 0.5, 0.05}[c.seed%3]
 	for _, offset := range slices.Sorted(maps.Keys(c.unsynced)) {
 		if random.Float64() < lost {
-			c.check(c.image.WriteAt(c.unsynced[offset], offset))
+			_ = c.check(c.image.WriteAt(c.unsynced[offset], offset)) // the status reports a failure
 		}
 	}
 	clear(c.unsynced)

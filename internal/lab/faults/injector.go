@@ -62,8 +62,8 @@ func New(bed *testbed.Testbed, log *record.Log) *Injector {
 // Prepare does beforehand what would take too long when a fault strikes.
 func (in *Injector) Prepare(ctx context.Context) (err error) {
 	some := func(is func(scenario.Fault) bool) bool { return slices.ContainsFunc(in.bed.Scenario.Faults, is) }
-	if some(func(f scenario.Fault) bool { return f.Do == scenario.Crash }) {
-		in.bed.Progress.Printf("note: on one machine, a crash also keeps the writes that were not synced")
+	if !in.bed.Scenario.Fleet.Drives && some(func(f scenario.Fault) bool { return f.Do == scenario.Crash }) {
+		in.bed.Progress.Printf("note: on one machine, a crash also keeps the writes that were not synced, unless the fleet has drives: true")
 	}
 	if some(func(f scenario.Fault) bool { return f.Do == scenario.Rewind }) {
 		err = in.saveDisks(ctx)

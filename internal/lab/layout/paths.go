@@ -3,6 +3,7 @@ package layout
 import (
 	"path/filepath"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 )
@@ -63,6 +64,12 @@ const LocalDisksOnDrive = "guests"
 // LocalDisksDir is where each host that has a drive keeps its own VMs' disks.
 func (l *Layout) LocalDisksDir() string { return filepath.Join(l.Dir, NodesDir, "local") }
 
+// SharedDisks is a directory that every host sees. Domains reach it through DomainDisksDir.
+const SharedDisks = sandbox.RunDir + "/shared"
+
+// DomainDisksDir is SharedDisks, as libvirtd.Share shows it.
+func (l *Layout) DomainDisksDir() string { return filepath.Join(l.Dir, NodesDir, "shared") }
+
 // GuestDisk is the image of a VM's disk, or empty if it has none. Unless the disk is local, it stands
 // for shared storage: every host sees it, and no fault touches it.
 func (l *Layout) GuestDisk(vm scenario.VM) string {
@@ -71,6 +78,8 @@ func (l *Layout) GuestDisk(vm scenario.VM) string {
 		return ""
 	case vm.Group.LocalDisk:
 		return filepath.Join(l.LocalDisksDir(), vm.Name+".raw")
+	case vm.Group.Hypervisor == fleet.Libvirt:
+		return filepath.Join(l.DomainDisksDir(), vm.Name+".raw")
 	}
 	return filepath.Join(sandbox.RunDir, vm.Name+".disk")
 }

@@ -96,6 +96,17 @@ func (d Daemon) Launch(host Host, start func(*exec.Cmd) error) (await func(conte
 	}, nil
 }
 
+// Share shows a directory at another path, on a file system that libvirt takes for shared storage. It goes by the name.
+func Share(dir, at string) error {
+	if err := os.MkdirAll(at, 0o755); err != nil {
+		return err
+	}
+	if out, err := exec.Command("bindfs", "-o", "subtype=glusterfs,attr_timeout=0,entry_timeout=0", dir, at).CombinedOutput(); err != nil {
+		return fmt.Errorf("share the domains' disks with bindfs: %w: %s", err, out)
+	}
+	return nil
+}
+
 // Virsh runs one command of virsh's.
 func (d Daemon) Virsh(ctx context.Context, args ...string) error {
 	out, err := exec.CommandContext(ctx, "virsh", append([]string{"--connect", d.URI()}, args...)...).CombinedOutput()

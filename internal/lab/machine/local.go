@@ -114,6 +114,9 @@ func (m *Local) buildGuest() (err error) {
 	}
 	m.image, err = linux.Recipe{Ferry: fmt.Sprintf("/proc/%d/exe", os.Getpid())}.Build(filepath.Join(sandbox.RunDir, "initrd"))
 	m.image.Isolated = m.layout.IsolatedGuests
+	if m.layout.Scenario.SharesDomainsDisks() {
+		err = cmp.Or(err, os.MkdirAll(layout.SharedDisks, 0o755), libvirtd.Share(layout.SharedDisks, m.layout.DomainDisksDir()))
+	}
 	for _, vm := range m.layout.Scenario.VMs() {
 		if vm.Group.Disk && !vm.Group.LocalDisk {
 			err = cmp.Or(err, m.makeGuestDisk(m.layout.GuestDisk(vm), vm))

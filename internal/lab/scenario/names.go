@@ -99,6 +99,11 @@ func (s *Scenario) HasDomains() bool {
 	return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Hypervisor == fleet.Libvirt })
 }
 
+// SharesDomainsDisks reports whether some domain has a disk that every host sees.
+func (s *Scenario) SharesDomainsDisks() bool {
+	return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.Hypervisor == fleet.Libvirt && g.Disk && !g.LocalDisk })
+}
+
 // LocalDiskBytes is the size of all the local disks together.
 func (s *Scenario) LocalDiskBytes() (total fleet.Bytes) {
 	for _, g := range s.Groups {

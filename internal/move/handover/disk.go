@@ -114,7 +114,7 @@ func (l DiskLabel) Settle(peer DiskLabel) DiskLabel {
 		l.State = DiskAbandoned
 	case sameMove && peer.State == DiskSpare:
 		return DiskLabel{State: DiskLive, Epoch: l.Epoch}
-	case sameMove && peer.State == DiskArrived && l.State == DiskLeaving:
+	case l.State == DiskLeaving && (sameMove && peer.State == DiskArrived || peer.Epoch == l.Epoch && peer.MayBoot()):
 		l.State = DiskSpare
 	}
 	return l

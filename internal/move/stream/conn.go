@@ -97,6 +97,10 @@ const (
 	Channel Purpose = "channel"
 	Ask     Purpose = "ask"
 	Probe   Purpose = "probe"
+
+	// These carry local disks. See package localdisk.
+	DiskOffer   Purpose = "disk offer"
+	DiskChannel Purpose = "disk channel"
 )
 
 // A Conn is one connection between two hosts. What is written stays in its

@@ -22,7 +22,7 @@ func WriteFile(path string, data []byte) error {
 	if err := os.Rename(f.Name(), path); err != nil {
 		return err
 	}
-	return syncDirOf(path)
+	return SyncDirOf(path)
 }
 
 // Remove returns once the disk has no such file, whether or not it had one.
@@ -32,7 +32,7 @@ func Remove(path string) error {
 	} else if err != nil {
 		return err
 	}
-	return syncDirOf(path)
+	return SyncDirOf(path)
 }
 
 // MkdirAll makes a directory and any missing parents, and returns once they are on the disk.
@@ -47,10 +47,11 @@ func MkdirAll(path string, mode os.FileMode) error {
 	if err := os.Mkdir(path, mode); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
-	return syncDirOf(path)
+	return SyncDirOf(path)
 }
 
-func syncDirOf(path string) error {
+// SyncDirOf returns once the names in a file's directory are on the disk.
+func SyncDirOf(path string) error {
 	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err

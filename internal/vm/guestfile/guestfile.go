@@ -95,6 +95,15 @@ func (d Dirs) HasBaseImage(path string) bool {
 	return false
 }
 
+// OwnPrefix begins the names of the files that Ferry keeps beside a local disk.
+const OwnPrefix = ".ferry-"
+
+// Holds reports whether a path leads to something in one of the directories.
+func (d Dirs) Holds(path string) bool {
+	target, err := filepath.EvalSymlinks(path)
+	return err == nil && slices.ContainsFunc(d, func(dir string) bool { return holds(dir, target) })
+}
+
 // AllowsAll reports whether the operator has confined guests to nothing.
 func (d Dirs) AllowsAll() bool { return slices.Contains(d, Anywhere[0]) }
 

@@ -67,7 +67,7 @@ func (s *State) rebook(t turn) {
 	}
 	for _, name := range t.vms {
 		holder, tasks := s.holder(name), s.taskIndex()[name]
-		if holder == nil && len(tasks) == 0 {
+		if holder == nil && len(tasks) == 0 && !s.mayMoveWithoutTask(t.view.VMs[name]) {
 			delete(t.view.VMs, name)
 		}
 		if s.mustRebook {

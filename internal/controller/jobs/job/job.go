@@ -59,6 +59,8 @@ type Job struct {
 	excludedAs   map[string]string          // see exclusions
 
 	refusedStopped map[string][]string // by stopped VM, the hosts that have said that they could not run it
+	lastRefusal    map[string]string   // by stopped VM: why the last of those hosts refused it
+	localDisks     map[string]string   // see NoteLocalDisks
 	staying        map[string]string   // for each stopped VM that no host may be given, why not
 
 	Tasks []*Task

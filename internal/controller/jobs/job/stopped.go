@@ -15,16 +15,19 @@ import (
 type Reassign struct {
 	Job *Job
 	VM  fleet.VM
-	To  string
+	To  string // empty only to ask whether a domain has local disks
 
 	// Ask means that the host must first be asked whether it could run the VM.
 	Ask bool
 }
 
 // NoteRefusal keeps a drain from offering a stopped VM to that host again.
-func (j *Job) NoteRefusal(a Reassign) {
+func (j *Job) NoteRefusal(a Reassign, why string) {
 	if j.refusedStopped == nil {
-		j.refusedStopped = map[string][]string{}
+		j.refusedStopped, j.lastRefusal = map[string][]string{}, map[string]string{}
+	}
+	if why != "" {
+		j.lastRefusal[a.VM.Name] = ": " + why
 	}
 	j.refusedStopped[a.VM.Name] = append(j.refusedStopped[a.VM.Name], a.To)
 }
@@ -35,6 +38,37 @@ func (j *Job) NoteStay(vm, why string) {
 		j.staying = map[string]string{}
 	}
 	j.staying[vm] = why
+}
+
+// NoteLocalDisks is for a stopped VM that has some. Unless it is empty, copy says what is being copied.
+func (j *Job) NoteLocalDisks(vm, copy string) {
+	if j.localDisks == nil {
+		j.localDisks = map[string]string{}
+	}
+	j.localDisks[vm] = copy
+}
+
+// ShutDown is why a job leaves a domain alone that is shut off.
+const ShutDown = "the VM has been shut down"
+
+func isShutOffDomain(vm VM) bool {
+	return vm.IsShutDown() && vm.Hypervisor == fleet.Libvirt && (vm.State == ferryv1.Stopped || !vm.Stale)
+}
+
+// takesStopped is canReassign, but a domain goes too once it is known to have local disks.
+func (j *Job) takesStopped(vm VM) bool {
+	_, hasLocalDisks := j.localDisks[vm.Name]
+	return canReassign(vm) || isShutOffDomain(vm) && hasLocalDisks
+}
+
+// mustInspect reports whether the job has yet to learn if a domain that is shut off has local disks.
+func (j *Job) mustInspect(vm VM) bool {
+	return isShutOffDomain(vm) && !j.takesStopped(vm) && j.staying[vm.Name] == ""
+}
+
+// mayMoveWithoutTask reports whether a drain must keep a domain in view. The domain gets a task only if it has local disks.
+func (s *State) mayMoveWithoutTask(vm VM) bool {
+	return vm.Hypervisor == fleet.Libvirt && vm.Stopped && slices.ContainsFunc(s.running, func(j *Job) bool { return j.IsDrain() && j.Has(vm.Host) })
 }
 
 // mayOffer reports whether the host is still worth asking to take the stopped VM.
@@ -64,8 +98,8 @@ func (j *Job) planForStopped(vm VM, v *View) string {
 	if mustStayStopped(vm) {
 		return staysStopped
 	}
-	if !canReassign(vm) {
-		return "the VM has been shut down"
+	if !j.takesStopped(vm) {
+		return ShutDown
 	}
 	if why := j.staying[vm.Name]; why != "" {
 		return why
@@ -79,9 +113,18 @@ func (j *Job) planForStopped(vm VM, v *View) string {
 		}
 	}
 	if refused := j.refusedStopped[vm.Name]; len(refused) > 0 {
-		return fmt.Sprintf("the VM is stopped, and the hosts that were asked, such as %s, could not run it", refused[0])
+		return fmt.Sprintf("the VM is stopped, and the hosts that were asked, such as %s, could not run it%s", refused[0], j.lastRefusal[vm.Name])
 	}
 	return "the VM is stopped, and no other host is open"
+}
+
+func (s *State) addDomainsWithLocalDisks(j *Job, v *View) {
+	for name := range fleet.InOrder(j.localDisks) {
+		if vm := v.VMs[name]; j.ByVM[name] == nil && j.takesStopped(vm) {
+			j.Add(vm.Spec, vm.Host).SetState(TaskSkipped, ferryv1.ToReassign)
+			s.tasks = nil
+		}
+	}
 }
 
 // accountForStoppedVMs corrects what a drain's tasks say of its stopped VMs.
@@ -89,7 +132,7 @@ func (j *Job) accountForStoppedVMs(v *View) {
 	for _, t := range j.Tasks {
 		vm := v.VMs[t.VM.Name]
 		switch {
-		case t.State != TaskSkipped || t.Reason == "" || !canReassign(vm):
+		case t.State != TaskSkipped || t.Reason == "" || !j.takesStopped(vm) && (t.Reason != ferryv1.ToReassign || !isShutOffDomain(vm) || j.Has(vm.Host)):
 		case j.Has(vm.Host):
 			t.SetState(TaskSkipped, j.planForStopped(vm, v))
 		default:
@@ -105,7 +148,7 @@ func (j *Job) accountForStoppedVMs(v *View) {
 func (j *Job) reassignments(v *View) (all []Reassign) {
 	var stopped []fleet.VM
 	for _, vm := range v.VMs { // any order
-		if canReassign(vm) && j.Has(vm.Host) {
+		if (j.takesStopped(vm) || j.mustInspect(vm)) && j.Has(vm.Host) {
 			stopped = append(stopped, vm.VM)
 		}
 	}
@@ -121,6 +164,10 @@ func (j *Job) reassignments(v *View) (all []Reassign) {
 	slices.SortStableFunc(open, func(a, b *plan.Host) int { return cmp.Compare(b.Memory-b.Used, a.Memory-a.Used) })
 	slices.SortFunc(stopped, func(a, b fleet.VM) int { return cmp.Compare(a.Name, b.Name) })
 	for i, vm := range stopped {
+		if j.mustInspect(v.VMs[vm.Name]) {
+			all = append(all, Reassign{Job: j, VM: vm})
+			continue
+		}
 		for k := range min(len(open), maxStoppedRefusals) {
 			if to := open[(i+k)%len(open)].Name; j.mayOffer(vm.Name, to) {
 				all = append(all, Reassign{Job: j, VM: vm, To: to, Ask: hasLargeMTU(vm.Spec)})
@@ -143,11 +190,32 @@ func (s *State) homecomings(j *Job, v *View) (all []Reassign) {
 		case vm.Host == t.Within:
 			t.To = vm.Host
 			t.SetState(TaskSkipped, ferryv1.HomeAgain)
-		case j.Has(t.Within) && vm.Hypervisor.Abilities().Boots:
+		case j.Has(t.Within) && j.mustInspect(vm):
+			all = append(all, Reassign{Job: j, VM: vm.VM})
+		case j.Has(t.Within) && j.takesStopped(vm):
 			all = append(all, Reassign{Job: j, VM: vm.VM, To: t.Within})
 		}
 	}
 	return all
+}
+
+// awaitHostForDisks holds a drain up while the only hosts that could take a VM's local disks are silent.
+func (j *Job) awaitHostForDisks(v *View) *ferryv1.Blocker {
+	for name := range fleet.InOrder(j.localDisks) {
+		if vm := v.VMs[name]; !j.IsDrain() || j.Cancellation() != nil || !j.takesStopped(vm) || !j.Has(vm.Host) {
+			continue
+		}
+		for _, h := range fleet.InOrder(v.Fleet) {
+			answering := *h
+			if answering.Silent = false; j.mayReassignTo(&answering) && j.mayOffer(name, h.Name) {
+				return &ferryv1.Blocker{
+					Kind: ferryv1.BlockedByHost, Reason: fmt.Sprintf("%s is stopped, and its local disks wait for %s, whose agent does not answer", name, h.Name),
+					Cure: "start that agent, or open another host",
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // reassignStoppedVMs is for a drain or a return whose tasks are all over, so that VMs which run
@@ -164,17 +232,23 @@ func (s *State) reassignStoppedVMs(j *Job, v *View) *ferryv1.Blocker {
 	case j.IsReturn():
 		left = s.homecomings(j, v)
 	case j.IsDrain():
+		s.addDomainsWithLocalDisks(j, v)
 		j.accountForStoppedVMs(v)
 		left = j.reassignments(v)
 	}
 	if len(left) == 0 {
-		return nil
+		return j.awaitHostForDisks(v)
 	}
 	for _, reassign := range left[:min(len(left), reassignmentsAtOnce)] {
-		if j.IsDrain() {
+		if j.IsDrain() && reassign.To != "" {
 			s.recordHome(j, reassign.VM.Name, v)
 		}
 		s.out.add(reassign)
+	}
+	for _, reassign := range left {
+		if copy := j.localDisks[reassign.VM.Name]; copy != "" {
+			return &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: copy, Cure: "allow more time; another job sends only what is still missing"}
+		}
 	}
 	return &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: fmt.Sprintf("%s is stopped, and still belongs to %s", left[0].VM.Name, left[0].VM.Host)}
 }

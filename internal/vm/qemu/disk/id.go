@@ -40,6 +40,9 @@ func Identify(dirs guestfile.Dirs, path string) (fleet.DiskID, error) {
 			return err
 		}
 		defer c.close()
+		if real, _ := c.top().realPath(); strings.Contains(real, "/"+guestfile.OwnPrefix) {
+			return fmt.Errorf("the disk %s is a copy that Ferry may delete or overwrite; give the VM a copy of it under another name", path)
+		}
 		if err := c.prepareToBoot(dirs, ""); err != nil {
 			return err
 		}
@@ -135,7 +138,7 @@ func (c *chain) traces() (t Traces, err error) {
 			continue
 		}
 		t.Marks = append(t.Marks, mark)
-		if top.sign(mark) == mark {
+		if _, adopted := top.adoptedID(t.Fingerprint).Parts(); mark == adopted || top.sign(mark) == mark {
 			t.OwnMarks = append(t.OwnMarks, mark)
 		}
 	}
@@ -151,7 +154,7 @@ func (c *chain) checkID(id fleet.DiskID) error {
 	if err != nil {
 		return err
 	}
-	if fingerprint != wanted {
+	if fingerprint != wanted && c.top().adoptedID(fingerprint) != id {
 		return c.wrongDisk("here that path leads to a copy or a replacement, or to other backing files")
 	}
 	if mark == "" {

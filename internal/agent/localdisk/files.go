@@ -1,0 +1,167 @@
+package localdisk
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
+)
+
+// A Set is the files of one VM that move together, under one label.
+type Set struct {
+	VM string `json:"vm"`
+	ID string `json:"id"` // differs for another VM of that name, and for a new disk
+
+	// Files begins with one that the VM writes. The label is beside that one.
+	Files []File `json:"files"`
+
+	// These are owed to Config.Conclude once the label is live, or a spare's.
+	OnLive  json.RawMessage `json:"on_live,omitempty"`
+	OnSpare json.RawMessage `json:"on_spare,omitempty"`
+}
+
+// A File is an image, as the source of a move has it.
+type File struct {
+	Path      string      `json:"path"`
+	Size      fleet.Bytes `json:"size"`
+	Allocated fleet.Bytes `json:"allocated"`
+
+	// ReadOnly is true of a base image or a CD. Other VMs may use it, so it is copied and never
+	// hidden, overwritten or deleted.
+	ReadOnly bool `json:"read_only,omitzero"`
+
+	Mode uint32 `json:"mode"`
+	UID  uint32 `json:"uid"`
+	GID  uint32 `json:"gid"`
+}
+
+// Describe fails for a file that cannot be moved.
+func Describe(path string, readOnly bool) (File, error) {
+	stat, status := unix.Lstat, unix.Stat_t{}
+	if readOnly {
+		stat = unix.Stat
+	}
+	switch err := stat(path, &status); {
+	case err != nil:
+		return File{}, &os.PathError{Op: "stat", Path: path, Err: err}
+	case status.Mode&unix.S_IFMT != unix.S_IFREG:
+		return File{}, fmt.Errorf("%s is a link or a device, and only a plain file can be copied to another host", path)
+	case !readOnly && status.Nlink > 1:
+		return File{}, fmt.Errorf("%s has another hard link, by which an old copy could be booted after a move", path)
+	}
+	size := fleet.Bytes(status.Size)
+	return File{filepath.Clean(path), size, min(size, fleet.Bytes(status.Blocks)*512), readOnly, status.Mode & 0o666, status.Uid, status.Gid}, nil
+}
+
+func beside(path, kind string) string {
+	return filepath.Join(filepath.Dir(path), guestfile.OwnPrefix+kind+"."+filepath.Base(path))
+}
+
+// hiddenPath is where a file is while its label is not live.
+func (f File) hiddenPath() string { return beside(f.Path, "copy") }
+
+func (s Set) labelPath() string { return beside(s.Files[0].Path, "label") }
+
+func (s Set) writable() []File {
+	return slices.DeleteFunc(slices.Clone(s.Files), func(f File) bool { return f.ReadOnly })
+}
+
+// find returns where an incoming set has the file that is to be at a path.
+func (s Set) find(path string) string {
+	for _, f := range s.writable() {
+		if f.Path == filepath.Clean(path) {
+			return f.hiddenPath()
+		}
+	}
+	return path
+}
+
+// hidden lists the files that have a hidden copy.
+func (s Set) hidden() []File {
+	return slices.DeleteFunc(s.writable(), func(f File) bool { return !mayExist(f.hiddenPath()) })
+}
+
+func mayExist(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+// rename never replaces a file, and returns once the new name is durable.
+func rename(from, to string) error {
+	if err := unix.Renameat2(unix.AT_FDCWD, from, unix.AT_FDCWD, to, unix.RENAME_NOREPLACE); err != nil {
+		return &os.LinkError{Op: "rename", Old: from, New: to, Err: err}
+	}
+	return durable.SyncDirOf(to)
+}
+
+// checkPlace fails unless another host may put a file at a path.
+func checkPlace(dirs guestfile.Dirs, path string) error {
+	if !filepath.IsAbs(path) || path != filepath.Clean(path) || strings.Contains(path, "/"+guestfile.OwnPrefix) {
+		return fmt.Errorf("%q cannot be the path of a guest's file", path)
+	}
+	dir := filepath.Dir(path)
+	for !mayExist(dir) {
+		dir = filepath.Dir(dir)
+	}
+	switch {
+	case !dirs.Holds(dir):
+		return fmt.Errorf("%s is outside this host's directories for guests (%s), or its directory is missing", path, strings.Join(dirs, ", "))
+	case !disk.IsLocal(dir):
+		return fmt.Errorf("%s would be on shared storage here, and is on its host's own drive", path)
+	}
+	return nil
+}
+
+// An openFile is one block of a copy.
+type openFile struct {
+	File
+	*handle
+}
+
+type handle = os.File
+
+func (f openFile) block() pages.Block {
+	return pages.Block{Name: f.Path, Size: f.Size, Reader: f, IsHole: f.isHole}
+}
+
+func (f openFile) fd() int { return int(f.Fd()) }
+
+func (f openFile) isHole(offset, length int64) bool {
+	data, err := unix.Seek(f.fd(), offset, unix.SEEK_DATA)
+	return err == unix.ENXIO || err == nil && data >= offset+length
+}
+
+// dropCache has the next reads come from the drive.
+func (f openFile) dropCache() error {
+	return os.NewSyscallError("fadvise", unix.Fadvise(f.fd(), 0, 0, unix.FADV_DONTNEED))
+}
+
+var zeros [fleet.PageSize]byte
+
+// writeSparsely punches a hole for a run of zeros.
+func (f openFile) writeSparsely(data []byte, offset int64) (int, error) {
+	for page := range slices.Chunk(data, len(zeros)) {
+		if !bytes.Equal(page, zeros[:len(page)]) {
+			return f.WriteAt(data, offset)
+		}
+	}
+	return len(data), os.NewSyscallError("punch a hole", unix.Fallocate(f.fd(), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, int64(len(data))))
+}
+
+func closeAll(files []openFile) {
+	for _, f := range files {
+		f.Close()
+	}
+}

@@ -1,0 +1,269 @@
+// Package localdisk moves the files of VMs that are on a host's own drives.
+//
+// It carries out the rule of handover.DiskLabel, and adds one of its own: a disk has its real name
+// only while its label is live. Any other copy has a hidden name, so no program can boot it, even one
+// that knows nothing of labels. Only a spare is ever deleted or overwritten.
+//
+// A controller takes both hosts through a move, and carries each one's label to the other:
+// [Host.Offer], [Host.Accept], [Host.Send], and then [Host.Settle] on each in turn. Which files a VM
+// has, and what makes them its own, is left to the caller.
+package localdisk
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/compress"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
+)
+
+// Config is what the local disks need of their host.
+type Config struct {
+	GuestDirs   guestfile.Dirs
+	NotesDir    string // lists the sets that have a label here
+	Dial        func(context.Context, fleet.Host, stream.Hello) (*stream.Conn, error)
+	Compression *compress.Budget
+	Log         *slog.Logger
+
+	// Conclude does what a set owes under that label. It is called again until it succeeds, and may be once more.
+	Conclude func(label handover.DiskLabel, owed json.RawMessage) error
+}
+
+// A Host is the labelled disks of one host. It is safe for concurrent use.
+type Host struct {
+	ctx    context.Context // ends when the agent stops
+	config Config
+
+	makingRoom sync.Mutex
+
+	mu     sync.Mutex
+	copies map[string]*diskCopy // by the path of the label
+}
+
+// A diskCopy is whatever is under one label's path.
+type diskCopy struct {
+	sync.Mutex // held while the label or the files' names change
+
+	known   atomic.Pointer[Labelled] // for those who cannot wait for the drive
+	arrival atomic.Pointer[arrival]  // nil unless this agent has accepted the label's move
+}
+
+// Labelled is a set with its label.
+type Labelled struct {
+	Set
+	Label handover.DiskLabel
+}
+
+func (l Labelled) owed() json.RawMessage {
+	switch l.Label.State {
+	case handover.DiskLive:
+		return l.OnLive
+	case handover.DiskSpare:
+		return l.OnSpare
+	}
+	return nil
+}
+
+// IsUnsettled reports whether the host must keep its power for the set's move to end.
+func (l Labelled) IsUnsettled() bool { return l.Label.AwaitsPeer() || l.owed() != nil }
+
+// Open reads the host's notes.
+func Open(ctx context.Context, config Config) *Host {
+	h := &Host{ctx: ctx, config: config, copies: map[string]*diskCopy{}}
+	notes, _ := filepath.Glob(filepath.Join(config.NotesDir, "*.json")) // the pattern is well formed
+	for _, path := range notes {
+		var set Set
+		if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &set) != nil || len(set.Files) == 0 {
+			config.Log.Warn("cannot read the note of a local disk, so its spare will not be deleted", "note", path)
+			continue
+		}
+		label, _ := readLabel(set) // Tend reports a failure
+		h.copyOf(set).known.Store(&Labelled{set, label})
+	}
+	return h
+}
+
+func (h *Host) copyOf(set Set) *diskCopy {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.copies[set.labelPath()] == nil {
+		h.copies[set.labelPath()] = new(diskCopy)
+	}
+	return h.copies[set.labelPath()]
+}
+
+func (h *Host) allCopies() []*diskCopy {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Collect(maps.Values(h.copies))
+}
+
+// Known lists the sets of which the host has a note, with their labels as last read. It does no I/O.
+func (h *Host) Known() (all []Labelled) {
+	for _, c := range h.allCopies() {
+		if known := c.known.Load(); known != nil {
+			all = append(all, *known)
+		}
+	}
+	return all
+}
+
+func (h *Host) notePath(set Set) string {
+	return filepath.Join(h.config.NotesDir, fmt.Sprintf("%.16x.json", sha256.Sum256([]byte(set.labelPath()))))
+}
+
+// note comes before a move's first label, so that the next agent finds that label.
+func (h *Host) note(set Set, label handover.DiskLabel) error {
+	text, _ := json.Marshal(set) // of plain fields, so it cannot fail
+	if err := durable.MkdirAll(h.config.NotesDir, 0o700); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(h.notePath(set), text); err != nil {
+		return err
+	}
+	h.copyOf(set).known.Store(&Labelled{set, label})
+	return nil
+}
+
+// latest returns the set as its last move noted it.
+func (c *diskCopy) latest(set Set) Set {
+	if known := c.known.Load(); known != nil && known.ID == set.ID {
+		return known.Set
+	}
+	return set
+}
+
+// readLabel returns the zero label if the set has none. A label whose files are gone counts as damaged.
+func readLabel(set Set) (handover.DiskLabel, error) {
+	found, err := readSector(set.labelPath())
+	switch {
+	case err != nil, found.State == handover.DiskDamaged:
+		return found.DiskLabel, err
+	case found.ID != set.ID:
+		return handover.DiskLabel{}, nil
+	case found.AwaitsPeer() && len(set.hidden()) < len(set.writable()):
+		return handover.DiskLabel{State: handover.DiskDamaged}, nil
+	}
+	return found.DiskLabel, nil
+}
+
+// CheckMayBoot fails if the disk at a path has a label for that ID, and the label is not live.
+func CheckMayBoot(path, id string) error {
+	if path == "" {
+		return nil
+	}
+	set := Set{ID: id, Files: []File{{Path: path}}}
+	return disk.AwaitStorage(path, func() error {
+		label, err := readLabel(set)
+		if err != nil || label.MayBoot() || label == (handover.DiskLabel{}) {
+			return err
+		}
+		return fmt.Errorf("this host's copy of the disk %s is %v, and may be out of date; see \"Local disks\" in the manual", path, label)
+	})
+}
+
+// relabel is the only way in which a label changes, or is shown to another host. It returns the
+// label once that is durable. A label that stays as it is gets written again, since an earlier write
+// may have reached only the page cache.
+func (h *Host) relabel(set Set, next func(*diskCopy, handover.DiskLabel) (handover.DiskLabel, error)) (handover.DiskLabel, error) {
+	c := h.copyOf(set)
+	c.Lock()
+	defer c.Unlock()
+	old, err := readLabel(c.latest(set))
+	if err != nil {
+		return old, err
+	}
+	label, refusal := next(c, old)
+	if refusal != nil {
+		label = old
+	}
+	set = c.latest(set)
+	if label.State == "" || label.State == handover.DiskDamaged {
+		if known := c.known.Load(); known != nil && known.ID == set.ID {
+			c.known.Store(&Labelled{set, label})
+		}
+		return label, refusal
+	}
+	if err := writeSector(set.labelPath(), sector{set.ID, label}); err != nil {
+		return old, err
+	}
+	if label != old {
+		h.config.Log.Info("a local disk has a new label", "vm", set.VM, "state", label.State, "epoch", label.Epoch, "peer", label.Peer)
+	}
+	c.known.Store(&Labelled{set, label})
+	if label.MayBoot() {
+		for _, f := range set.hidden() {
+			refusal = errors.Join(refusal, rename(f.hiddenPath(), f.Path))
+		}
+	}
+	if owed := (Labelled{set, label}).owed(); owed != nil && refusal == nil {
+		if err := h.config.Conclude(label, owed); err != nil {
+			h.config.Log.Warn("cannot end the move of a local disk, and will try again", "vm", set.VM, "error", err)
+		} else {
+			set.OnLive, set.OnSpare = nil, nil
+			refusal = h.note(set, label)
+		}
+	}
+	return label, refusal
+}
+
+// Show returns a set's label, which may be passed on to another host.
+func (h *Host) Show(set Set) (handover.DiskLabel, error) {
+	return h.relabel(set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) { return label, nil })
+}
+
+// Settle takes the label that another host has shown, and returns this host's. It ends any move from
+// that host: the copy arrives if it is whole and its source has left, and is dropped if not.
+func (h *Host) Settle(set Set, peer string, theirs handover.DiskLabel) (handover.DiskLabel, error) {
+	return h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
+		if label.Peer != peer {
+			return label, nil
+		}
+		if label.State != handover.DiskIncoming {
+			return label.Settle(theirs), nil
+		}
+		if set := c.latest(set); c.endArrival() == label.Move && theirs.State == handover.DiskLeaving && theirs.Move == label.Move && len(set.hidden()) == len(set.writable()) {
+			return label.Arrive(theirs.Move)
+		}
+		return label.Drop(), nil
+	})
+}
+
+// LoseWrites makes a copy live that has been waiting for that host.
+func (h *Host) LoseWrites(set Set, host string) (handover.DiskLabel, error) {
+	return h.relabel(set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) { return label.LoseWrites(host) })
+}
+
+// takeOverLabel is for a set that has no label. It deletes the spare of a former disk at the same
+// path, and fails if any other hidden copy is in the way.
+func (c *diskCopy) takeOverLabel(set Set) error {
+	former, err := readSector(set.labelPath())
+	if err != nil {
+		return err
+	}
+	if known := c.known.Load(); known != nil && known.ID == former.ID && former.Drop().MayDelete() {
+		c.endArrival()
+		if err := removeHidden(known.Set); err != nil {
+			return err
+		}
+	}
+	if hidden := set.hidden(); len(hidden) > 0 {
+		return fmt.Errorf("%s may be the only copy of an earlier disk, and is in the way; move it elsewhere", hidden[0].hiddenPath())
+	}
+	return nil
+}

@@ -1,0 +1,329 @@
+package localdisk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/system/durable"
+)
+
+// An arrival is the destination's side of a copy.
+type arrival struct {
+	*session
+	set     Set
+	move    string
+	admit   Admit
+	files   []openFile
+	unnamed map[string]bool // the read-only files that the host lacks, by path
+
+	receiver atomic.Pointer[pages.Receiver]
+	conns    atomic.Int32
+	whole    atomic.Bool // flushed, and verified
+
+	// writing is shared by the channels. No byte of a file changes once frozen is set.
+	writing sync.RWMutex
+	frozen  bool
+}
+
+// Admit has the last word on a verified copy, and may mark its files as the VM's own. It need not sync
+// them. Until the copy is live, find gives the hidden name for each file's path.
+type Admit func(ctx context.Context, find func(path string) string) error
+
+// Accept begins a move on its destination, given the source's label. A spare becomes the start of
+// the new copy.
+func (h *Host) Accept(set Set, from string, offer handover.DiskLabel, admit Admit) error {
+	if len(set.Files) == 0 || set.Files[0].ReadOnly {
+		return fmt.Errorf("%s has offered no disk that %s writes", from, set.VM)
+	}
+	h.makingRoom.Lock()
+	defer h.makingRoom.Unlock()
+	if err := h.preparePlaces(set); err != nil {
+		return err
+	}
+	incoming, err := h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
+		if (label.State == handover.DiskAbandoned || label.State == handover.DiskDamaged) && len(set.hidden()) == 0 {
+			label = handover.DiskLabel{} // an operator has taken that copy away
+		}
+		if label.MayBoot() && len(set.hidden()) == 0 && !mayExist(set.Files[0].Path) {
+			label.State = handover.DiskSpare // likewise
+		}
+		incoming, err := label.Accept(offer, from)
+		if err != nil {
+			return label, fmt.Errorf("%w; see %s", err, set.Files[0].hiddenPath())
+		}
+		if label == (handover.DiskLabel{}) {
+			if err := c.takeOverLabel(set); err != nil {
+				return label, err
+			}
+		}
+		c.endArrival()
+		return incoming, h.note(set, label)
+	})
+	if err != nil {
+		return err
+	}
+	_, err = h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
+		if label != incoming {
+			return label, errEnded
+		}
+		a, err := h.openArrival(set, from, offer.Move, admit)
+		c.arrival.Store(a)
+		return label, err
+	})
+	return err
+}
+
+var errEnded = errors.New("the move of the disk has ended")
+
+// preparePlaces makes the directories of the files that the host lacks, and room for the files.
+func (h *Host) preparePlaces(set Set) error {
+	var lacking []File
+	for _, f := range set.Files {
+		if f.ReadOnly && mayExist(f.Path) {
+			continue
+		}
+		if err := checkPlace(h.config.GuestDirs, f.Path); err != nil {
+			return err
+		}
+		if mayExist(f.Path) {
+			return fmt.Errorf("another file is at %s, and Ferry does not overwrite it; move that file elsewhere", f.Path)
+		}
+		if err := durable.MkdirAll(filepath.Dir(f.Path), 0o711); err != nil {
+			return err
+		}
+		lacking = append(lacking, f)
+	}
+	return h.makeRoom(set, lacking)
+}
+
+func (h *Host) openArrival(set Set, from, move string, admit Admit) (*arrival, error) {
+	a := &arrival{set: set, move: move, admit: admit, unnamed: map[string]bool{}}
+	for _, f := range set.Files {
+		var opened *os.File
+		var err error
+		switch {
+		case !f.ReadOnly:
+			opened, err = os.OpenFile(f.hiddenPath(), os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+		case mayExist(f.Path):
+			opened, err = h.config.GuestDirs.Open(f.Path, os.O_RDONLY)
+		default:
+			a.unnamed[f.Path] = true
+			opened, err = os.OpenFile(filepath.Dir(f.Path), os.O_RDWR|unix.O_TMPFILE, 0o600)
+		}
+		if err == nil {
+			a.files = append(a.files, openFile{f, opened})
+			err = a.resize(openFile{f, opened})
+		}
+		if err != nil {
+			closeAll(a.files)
+			return nil, err
+		}
+	}
+	a.session = newSession(h.ctx, from)
+	context.AfterFunc(a.ctx, func() {
+		a.freeze()
+		closeAll(a.files)
+	})
+	return a, nil
+}
+
+// fills reports whether the move may write a file. It only compares any other.
+func (a *arrival) fills(f File) bool { return !f.ReadOnly || a.unnamed[f.Path] }
+
+func differs(path string) error {
+	return fmt.Errorf("%s has other contents on the destination, and Ferry does not overwrite it; give each image a name of its own", path)
+}
+
+func (a *arrival) resize(f openFile) error {
+	var status unix.Stat_t
+	switch err := unix.Fstat(f.fd(), &status); {
+	case err != nil:
+		return os.NewSyscallError("fstat", err)
+	case !a.fills(f.File) && status.Size != int64(f.Size):
+		return differs(f.Path)
+	case !a.fills(f.File):
+		return nil
+	case status.Nlink > 1:
+		return fmt.Errorf("%s has another hard link, so Ferry does not overwrite it", f.Name())
+	}
+	return f.Truncate(int64(f.Size))
+}
+
+func (a *arrival) freeze() {
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	a.frozen = true
+}
+
+// whileFilling calls change unless the files are frozen.
+func (a *arrival) whileFilling(change func() error) error {
+	a.writing.RLock()
+	defer a.writing.RUnlock()
+	if a.frozen {
+		return errEnded
+	}
+	return change()
+}
+
+// endArrival returns once no move can write the files. It names the move that has made them whole, if any.
+func (c *diskCopy) endArrival() (wholeIn string) {
+	a := c.arrival.Swap(nil)
+	if a == nil {
+		return ""
+	}
+	a.end(errEnded)
+	if a.freeze(); !a.whole.Load() {
+		return ""
+	}
+	return a.move
+}
+
+type filler struct {
+	arrival *arrival
+	file    openFile
+}
+
+func (w filler) WriteAt(data []byte, offset int64) (n int, err error) {
+	err = w.arrival.whileFilling(func() error {
+		n, err = w.file.writeSparsely(data, offset)
+		return err
+	})
+	return n, err
+}
+
+// Serve takes a connection from the source of a move that the host has accepted, and ignores any other.
+func (h *Host) Serve(conn *stream.Conn, from string, hello stream.Hello) {
+	for _, c := range h.allCopies() {
+		a := c.arrival.Load()
+		if a == nil || a.peer != from || a.move != hello.Move || a.conns.Add(1) > 1+pages.MaxChannels {
+			continue
+		}
+		if hello.Purpose == stream.DiskOffer {
+			link := a.link(conn)
+			err := a.converse(link, hello)
+			if err != nil {
+				_ = link.send(message{Failure: err.Error()}) // the source may have gone
+			}
+			a.end(err)
+		} else if receiver := a.receiver.Load(); receiver != nil {
+			_ = receiver.Serve(a.watch(conn)) // which tells the source of any failure
+		}
+	}
+}
+
+func (a *arrival) converse(link *link, hello stream.Hello) error {
+	var has []int
+	var hasPaths []string
+	for i, f := range a.files {
+		if !a.fills(f.File) {
+			has, hasPaths = append(has, i), append(hasPaths, f.Path)
+		}
+	}
+	blocks, compared, err := divide(a.files, has, func(f openFile) io.WriterAt { return filler{a, f} })
+	if err != nil {
+		return err
+	}
+	if !hello.Keys.Valid() || hello.Channels < 1 || hello.Channels > pages.MaxChannels {
+		return fmt.Errorf("%s has offered a disk without keys, or over %d channels", a.peer, hello.Channels)
+	}
+	receiver := pages.ReuseReceiver(blocks, hello.Keys, hello.Channels)
+	if !a.receiver.CompareAndSwap(nil, receiver) {
+		return errEnded
+	}
+	context.AfterFunc(a.ctx, func() { receiver.Fail(errEnded) })
+	if err := link.send(message{Has: has}); err != nil {
+		return err
+	}
+	go link.keepAlive()
+	ours, err := a.digest(compared, hello.Keys)
+	for _, step := range []func(asked message) error{
+		func(asked message) error {
+			if asked.Digest != ours {
+				return differs(strings.Join(hasPaths, " or "))
+			}
+			return nil
+		},
+		func(message) error { return a.writeOut() },
+		func(asked message) error {
+			if digest, err := receiver.Seal(1); err != nil || digest != asked.Digest {
+				return cmp.Or(err, errors.New("the copy on the destination is not what was sent"))
+			}
+			return a.complete()
+		},
+	} {
+		var asked message
+		if err == nil {
+			asked, err = link.receive()
+		}
+		if err == nil {
+			err = step(asked)
+		}
+		if err == nil {
+			err = link.send(message{})
+		}
+	}
+	return err
+}
+
+// writeOut has the files read from the drive from now on. A failure ends the move, because the kernel
+// reports a lost write only once.
+func (a *arrival) writeOut() error {
+	for _, f := range a.files {
+		if !a.fills(f.File) {
+			continue
+		}
+		if err := cmp.Or(unix.SyncFileRange(f.fd(), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT), f.dropCache()); err != nil {
+			return fmt.Errorf("write %s on the destination: %w", f.Path, err)
+		}
+	}
+	return nil
+}
+
+// complete is for files that have been verified. It names the read-only ones, which the disk may need to be opened.
+func (a *arrival) complete() error {
+	err := a.whileFilling(func() error {
+		for _, f := range a.files {
+			if !a.fills(f.File) {
+				continue
+			}
+			if err := cmp.Or(f.Chown(int(f.UID), int(f.GID)), f.Chmod(os.FileMode(f.Mode&0o666))); err != nil {
+				return err
+			}
+			if a.unnamed[f.Path] {
+				// If another move has been first, the next attempt compares that file.
+				if err := unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", f.fd()), unix.AT_FDCWD, f.Path, unix.AT_SYMLINK_FOLLOW); err != nil {
+					return &os.PathError{Op: "link", Path: f.Path, Err: err}
+				}
+			}
+		}
+		if err := a.admit(a.ctx, a.set.find); err != nil {
+			return err
+		}
+		for _, f := range a.files {
+			if a.fills(f.File) {
+				if err := f.syncWithName(); err != nil {
+					return fmt.Errorf("flush %s on the destination: %w", f.Path, err)
+				}
+			}
+		}
+		return nil
+	})
+	a.freeze()
+	a.whole.Store(err == nil)
+	return err
+}
+
+func (f openFile) syncWithName() error { return cmp.Or(f.Sync(), durable.SyncDirOf(f.Path)) }

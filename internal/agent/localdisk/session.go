@@ -1,0 +1,173 @@
+package localdisk
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/move/keyed"
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/memory"
+)
+
+// A copy has one link for lines of JSON, and channels for package pages:
+//
+//	source                                 destination
+//	link:     Hello{DiskOffer} ──────────►
+//	                           ◄────────── {Has}: the read-only files that need no copy
+//	link:     {Digest} of those ─────────►
+//	                           ◄────────── {}, if they are the same
+//	channels: Hello{DiskChannel}, pages ─►
+//	link:     {Flush} ───────────────────►
+//	                           ◄────────── {}, once the files are durable
+//	channels: both hosts read their drives again
+//	link:     {Digest} ──────────────────►
+//	                           ◄────────── {}, and the copy may now arrive
+type message struct {
+	Alive   bool   `json:"alive,omitzero"` // the host is at work, and has nothing to send
+	Has     []int  `json:"has,omitzero"`   // by their places in the set
+	Flush   bool   `json:"flush,omitzero"`
+	Digest  uint64 `json:"digest,omitzero"`
+	Failure string `json:"failure,omitzero"`
+}
+
+// A session is one host's side of a copy. It ends, and closes its connections, once nothing has
+// happened for stallLimit.
+type session struct {
+	ctx      context.Context
+	end      context.CancelCauseFunc
+	peer     string
+	watchdog *time.Timer
+}
+
+func newSession(ctx context.Context, peer string) *session {
+	s := &session{peer: peer}
+	s.ctx, s.end = context.WithCancelCause(ctx)
+	s.watchdog = time.AfterFunc(stallLimit, func() {
+		s.end(fmt.Errorf("the copy has made no progress for %v; %s, a drive or the network has stalled", stallLimit, peer))
+	})
+	return s
+}
+
+func (s *session) noteProgress() { s.watchdog.Reset(stallLimit) }
+
+// explain prefers the reason for the session's end to an error that it has caused.
+func (s *session) explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return cmp.Or(context.Cause(s.ctx), err)
+}
+
+type watchedConn struct {
+	*stream.Conn
+	session *session
+}
+
+func (s *session) watch(conn *stream.Conn) watchedConn {
+	context.AfterFunc(s.ctx, func() { conn.Close() })
+	return watchedConn{conn, s}
+}
+
+func (c watchedConn) Read(into []byte) (int, error) {
+	defer c.session.noteProgress()
+	return c.Conn.Read(into)
+}
+
+type watchedSource struct {
+	pages.Source
+	session *session
+}
+
+func (s *session) watchSource(source pages.Source) pages.Source { return watchedSource{source, s} }
+
+func (w watchedSource) Visit(span memory.Span, each func(memory.Span, memory.View)) error {
+	return w.Source.Visit(span, func(run memory.Span, view memory.View) {
+		w.session.noteProgress()
+		each(run, view)
+	})
+}
+
+// divide returns the files that are to be copied, and those that the destination has. On the destination, writerOf is not nil.
+func divide(files []openFile, has []int, writerOf func(openFile) io.WriterAt) (copied, compared *pages.Blocks, err error) {
+	lists := map[bool][]pages.Block{}
+	for i, f := range files {
+		block, isThere := f.block(), f.ReadOnly && slices.Contains(has, i)
+		if writerOf != nil && !isThere {
+			block.Writer = writerOf(f)
+		}
+		lists[isThere] = append(lists[isThere], block)
+	}
+	if copied, err = pages.NewBlocks(lists[false]...); err == nil {
+		compared, err = pages.NewBlocks(lists[true]...)
+	}
+	return copied, compared, err
+}
+
+func (s *session) digest(files *pages.Blocks, keys keyed.Keys) (uint64, error) {
+	return pages.Digest(s.ctx, s.watchSource(files), keys.Check, channels)
+}
+
+type link struct {
+	conn    watchedConn
+	lines   *bufio.Scanner // which bounds their length
+	sending sync.Mutex
+}
+
+func (s *session) link(conn *stream.Conn) *link {
+	watched := s.watch(conn)
+	return &link{conn: watched, lines: bufio.NewScanner(watched)}
+}
+
+func (l *link) send(m message) error {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	return cmp.Or(json.NewEncoder(l.conn).Encode(m), l.conn.Flush())
+}
+
+func (l *link) keepAlive() {
+	for wait.For(l.conn.session.ctx, aliveInterval) {
+		if err := l.send(message{Alive: true}); err != nil {
+			l.conn.session.end(l.lost(err))
+		}
+	}
+}
+
+func (l *link) lost(err error) error {
+	return fmt.Errorf("lost the connection to %s: %w", l.conn.session.peer, err)
+}
+
+func (l *link) receive() (message, error) {
+	for l.lines.Scan() {
+		var m message
+		if err := json.Unmarshal(l.lines.Bytes(), &m); err != nil || !m.Alive {
+			return m, err
+		}
+	}
+	return message{}, l.lost(cmp.Or(l.lines.Err(), io.ErrUnexpectedEOF))
+}
+
+func (l *link) await() (message, error) {
+	answer, err := l.receive()
+	if err == nil && answer.Failure != "" {
+		return answer, errors.New(answer.Failure)
+	}
+	return answer, err
+}
+
+func (l *link) ask(m message) error {
+	if err := l.send(m); err != nil {
+		return l.lost(err)
+	}
+	_, err := l.await()
+	return err
+}

@@ -1,0 +1,167 @@
+package localdisk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// removeHidden is the only place where a disk is deleted. The caller holds a label that allows it.
+func removeHidden(set Set) (err error) {
+	for _, f := range set.hidden() {
+		err = errors.Join(err, os.Remove(f.hiddenPath()))
+	}
+	return err
+}
+
+// DeleteSpare deletes a set's files if they are a spare, and keeps their label.
+func (h *Host) DeleteSpare(set Set, why string) error {
+	_, err := h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
+		set := c.latest(set)
+		if !label.MayDelete() || len(set.hidden()) == 0 {
+			return label, nil
+		}
+		h.config.Log.Info("deleting the spare of a local disk", "vm", set.VM, "because", why)
+		return label, removeHidden(set)
+	})
+	return err
+}
+
+// A Use says what the ledger makes of a spare.
+type Use int
+
+const (
+	Usual   Use = iota // it is kept for spareLifetime
+	Awaited            // the host is in maintenance, or the ledger cannot be read, so the VM may come back
+	Useless            // the VM has been deleted, or has a new disk
+)
+
+// Tend finishes what a power cut or a failed move has left, and deletes spares, until ctx ends.
+func (h *Host) Tend(ctx context.Context, useOf func(context.Context, Set) Use) {
+	for ok := true; ok; ok = wait.For(ctx, tendInterval) {
+		for _, known := range h.Known() {
+			if !known.IsUnsettled() && len(known.hidden()) == 0 {
+				continue
+			}
+			if err := h.tend(ctx, known.Set, useOf, time.Now()); err != nil {
+				h.config.Log.Warn("cannot tidy a local disk", "vm", known.VM, "error", err)
+			}
+		}
+	}
+}
+
+func (h *Host) tend(ctx context.Context, set Set, useOf func(context.Context, Set) Use, now time.Time) error {
+	label, err := h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
+		// A whole copy waits to hear whether its source has left.
+		if a := c.arrival.Load(); label.State != handover.DiskIncoming || a != nil && (a.ctx.Err() == nil || a.whole.Load() && now.Sub(lastChange(set)) < spareLifetime) {
+			return label, nil
+		}
+		c.endArrival()
+		return label.Drop(), nil
+	})
+	if err != nil || !label.MayDelete() || len(set.hidden()) == 0 {
+		return err
+	}
+	switch use := useOf(ctx, set); {
+	case use == Useless:
+		return h.DeleteSpare(set, "the VM no longer has that disk")
+	case use == Usual && now.Sub(lastChange(set)) > spareLifetime:
+		return h.DeleteSpare(set, "the VM has not come back")
+	}
+	return nil
+}
+
+// lastChange is when a hidden copy was last written, or got its name.
+func lastChange(set Set) time.Time {
+	var status unix.Stat_t
+	_ = unix.Lstat(set.Files[0].hiddenPath(), &status) // a copy that lacks its first file counts as old
+	return time.Unix(status.Ctim.Unix())
+}
+
+// makeRoom deletes other VMs' spares, oldest first, until the files fit. The caller holds makingRoom.
+func (h *Host) makeRoom(set Set, files []File) error {
+	spares := slices.DeleteFunc(h.Known(), func(other Labelled) bool { return !other.Label.MayDelete() || other.ID == set.ID })
+	slices.SortFunc(spares, func(a, b Labelled) int { return lastChange(a.Set).Compare(lastChange(b.Set)) })
+	for _, f := range files {
+		drive := driveOf(f)
+		needed := h.promisedOn(drive, set)
+		for _, other := range files {
+			if driveOf(other) == drive {
+				needed += max(0, other.Allocated-allocated(other.hiddenPath()))
+			}
+		}
+		free, err := freeBeside(f)
+		var inSpares fleet.Bytes
+		for _, spare := range spares {
+			inSpares += spare.allocatedOn(drive)
+		}
+		for _, spare := range spares {
+			if err == nil && free < needed && needed <= free+inSpares && spare.allocatedOn(drive) > 0 {
+				inSpares -= spare.allocatedOn(drive)
+				free += spare.allocatedOn(drive)
+				err = h.DeleteSpare(spare.Set, "its space is needed for "+set.VM)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if needed > 0 && free < needed {
+			return fmt.Errorf("the drive of %s has %v to spare, and the disks that are moving there need %v", filepath.Dir(f.Path), max(free+inSpares, 0), needed)
+		}
+	}
+	return nil
+}
+
+// promisedOn is what the copies under way, other than of that set, have yet to write to a drive.
+func (h *Host) promisedOn(drive uint64, but Set) (promised fleet.Bytes) {
+	for _, c := range h.allCopies() {
+		if a := c.arrival.Load(); a != nil && a.ctx.Err() == nil && a.set.ID != but.ID {
+			for _, f := range a.files {
+				if a.fills(f.File) && driveOf(f.File) == drive {
+					promised += max(0, f.Allocated-allocated(f.hiddenPath()))
+				}
+			}
+		}
+	}
+	return promised
+}
+
+func (s Set) allocatedOn(drive uint64) (total fleet.Bytes) {
+	for _, f := range s.writable() {
+		if driveOf(f) == drive {
+			total += allocated(f.hiddenPath())
+		}
+	}
+	return total
+}
+
+func allocated(path string) fleet.Bytes {
+	var status unix.Stat_t
+	_ = unix.Lstat(path, &status) // a missing file takes no room
+	return fleet.Bytes(status.Blocks) * 512
+}
+
+func driveOf(f File) uint64 {
+	var status unix.Stat_t
+	_ = unix.Stat(filepath.Dir(f.Path), &status) // a missing directory is on no drive
+	return status.Dev
+}
+
+// freeBeside leaves out the headroom of the file's drive.
+func freeBeside(f File) (fleet.Bytes, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(filepath.Dir(f.Path), &status); err != nil {
+		return 0, &os.PathError{Op: "statfs", Path: filepath.Dir(f.Path), Err: err}
+	}
+	return fleet.Bytes((float64(status.Bavail) - headroom*float64(status.Blocks)) * float64(status.Bsize)), nil
+}

@@ -1,0 +1,230 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/agent/localdisk"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
+)
+
+// This file answers a controller that moves the local disks of a VM that does not run. It knows
+// which files each kind of VM has. Package localdisk does the rest.
+
+// findDisks returns the set that has a label for an ID, or could have one.
+func (a *api) findDisks(vm fleet.Spec, id string) (set localdisk.Set, found bool) {
+	for _, known := range a.disks.Known() {
+		if known.ID == id {
+			return known.Set, true
+		}
+	}
+	set = localdisk.Set{VM: vm.Name, ID: id, Files: []localdisk.File{{Path: filepath.Clean(vm.Guest.Disk)}}}
+	return set, vm.Guest.Disk != "" && vm.DisksID() == id && disk.AwaitStorage(vm.Guest.Disk, func() error {
+		if !disk.IsLocal(filepath.Dir(vm.Guest.Disk)) {
+			return errors.ErrUnsupported
+		}
+		return nil
+	}) == nil
+}
+
+// describeDisks returns a set without files unless this host has the VM's own disks, on its own
+// drives. With files, an error says why they cannot move.
+func (a *api) describeDisks(ctx context.Context, vm fleet.VM) (set localdisk.Set, visible bool, err error) {
+	set = localdisk.Set{VM: vm.Name, ID: vm.DisksID()}
+	add := func(path string, readOnly bool) {
+		file, obstacle := localdisk.Describe(path, readOnly)
+		set.Files, err = append(set.Files, file), cmp.Or(err, obstacle)
+	}
+	if vm.Hypervisor == fleet.Libvirt {
+		files, shutOff, obstacle := a.domains.DescribeShutOff(ctx, vm.Spec)
+		for _, f := range files {
+			add(f.Path, f.ReadOnly)
+		}
+		set.OnLive, _ = json.Marshal(shutOff) // both are of plain fields, so this cannot fail
+		set.OnSpare, _ = json.Marshal(vm.Spec)
+		return set, false, cmp.Or(obstacle, err)
+	}
+	g := vm.Guest
+	paths, err := disk.Paths(a.guestDirs, g.Disk, g.DiskID)
+	if err != nil || g.DiskID.IsDevice() || !disk.IsLocal(g.Disk) {
+		return set, err == nil, err
+	}
+	for layer, path := range paths {
+		if disk.IsLocal(path) {
+			add(path, layer > 0)
+		}
+	}
+	return set, true, cmp.Or(err, disk.CheckBoot(a.guestDirs, g.Disk, g.DiskID, vm.DiskGeneration))
+}
+
+func (a *api) ShowDisks(ctx context.Context, req *connect.Request[agentv1.ShowDisksRequest]) (*connect.Response[agentv1.ShowDisksResponse], error) {
+	record, err := a.records.Read(ctx, req.Msg.Vm)
+	var label handover.DiskLabel
+	if set, found := a.findDisks(record.VM.Spec, req.Msg.Id); found && err == nil {
+		label, err = a.disks.Show(set)
+	}
+	answer := &agentv1.ShowDisksResponse{Label: agentv1.DiskLabelOf(label)}
+	if err == nil && req.Msg.Inspect {
+		set, visible, obstacle := a.describeDisks(ctx, record.VM)
+		answer.Visible, answer.Local = visible, len(set.Files) > 0
+		if obstacle != nil {
+			answer.Obstacle = obstacle.Error()
+		}
+	}
+	return reply(answer, err)
+}
+
+func (a *api) OfferDisks(ctx context.Context, req *connect.Request[agentv1.OfferDisksRequest]) (*connect.Response[agentv1.OfferDisksResponse], error) {
+	record, err := a.records.Read(ctx, req.Msg.Vm)
+	if err != nil {
+		return reply[agentv1.OfferDisksResponse](nil, err)
+	}
+	vm := record.VM
+	set, _, err := a.describeDisks(ctx, vm)
+	if err == nil && (vm.Host != a.self || !vm.IsShutDown() || len(set.Files) == 0) {
+		err = fmt.Errorf("%s is not a stopped VM of %s that has local disks", req.Msg.Vm, a.self)
+	}
+	if err != nil {
+		return reply[agentv1.OfferDisksResponse](nil, err)
+	}
+	answer := new(agentv1.OfferDisksResponse)
+	for _, f := range set.Files {
+		answer.Size += int64(f.Allocated)
+	}
+	answer.Set, _ = json.Marshal(set) // of plain fields, so it cannot fail
+	set.OnLive = nil
+	// A permit's serial counts microseconds, and so outruns the epochs of any earlier label.
+	label, err := a.disks.Offer(set, req.Msg.Move, req.Msg.To, uint64(vm.Permit.Serial))
+	answer.Label = agentv1.DiskLabelOf(label)
+	return reply(answer, err)
+}
+
+func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.AcceptDisksRequest]) (*connect.Response[agentv1.AcceptDisksResponse], error) {
+	record, err := a.records.Read(ctx, req.Msg.Vm)
+	vm := record.VM
+	var offered localdisk.Set
+	if err := cmp.Or(err, json.Unmarshal(req.Msg.Set, &offered), a.kernel.CheckMTUs(vm.NICs())); err != nil {
+		return reply[agentv1.AcceptDisksResponse](nil, err)
+	}
+	if vm.Host != req.Msg.From || vm.DisksID() != offered.ID || len(offered.Files) == 0 {
+		return reply[agentv1.AcceptDisksResponse](nil, fmt.Errorf("the ledger does not give those disks of %s to %s", req.Msg.Vm, req.Msg.From))
+	}
+	set := localdisk.Set{VM: vm.Name, ID: offered.ID, Files: offered.Files}
+	var admit localdisk.Admit
+	if vm.Hypervisor == fleet.Libvirt {
+		set.OnLive, admit, err = a.expectDomain(ctx, vm, offered)
+	} else {
+		admit, err = a.expectGuest(vm, offered)
+	}
+	if err == nil {
+		err = a.disks.Accept(set, req.Msg.From, req.Msg.Label.Handover(), admit)
+	}
+	return reply(&agentv1.AcceptDisksResponse{}, err)
+}
+
+func (a *api) expectGuest(vm fleet.VM, offered localdisk.Set) (localdisk.Admit, error) {
+	writes := func(f localdisk.File) bool { return !f.ReadOnly }
+	if offered.Files[0].Path != filepath.Clean(vm.Guest.Disk) || slices.ContainsFunc(offered.Files[1:], writes) {
+		return nil, fmt.Errorf("%s has offered other disks than that of %s", vm.Host, vm.Name)
+	}
+	diskless := vm.Spec
+	diskless.Guest.Disk, diskless.Guest.DiskID = "", ""
+	return func(_ context.Context, find func(string) string) error {
+		return disk.Adopt(a.guestDirs, find(offered.Files[0].Path), vm.Guest.DiskID, vm.DiskGeneration)
+	}, keeper.Admit(diskless, a.guestDirs)
+}
+
+func (a *api) expectDomain(ctx context.Context, vm fleet.VM, offered localdisk.Set) (onLive json.RawMessage, _ localdisk.Admit, err error) {
+	arrival := domain.Arrival{VM: vm.Spec}
+	if err := json.Unmarshal(offered.OnLive, &arrival.ShutOff); err != nil {
+		return nil, nil, err
+	}
+	for _, f := range offered.Files {
+		if arrival.Paths = append(arrival.Paths, f.Path); f.ReadOnly {
+			arrival.ReadOnly = append(arrival.ReadOnly, f.Path)
+		}
+	}
+	onLive, _ = json.Marshal(arrival) // of plain fields, so it cannot fail
+	err = a.domains.AdmitShutOff(ctx, arrival, func(string) string { return "" })
+	return onLive, func(ctx context.Context, find func(string) string) error {
+		return a.domains.AdmitShutOff(ctx, arrival, find)
+	}, err
+}
+
+// followDisks is the localdisk.Config's Conclude. It has a domain's definition follow its disks.
+func followDisks(ctx context.Context, domains domain.Config) func(handover.DiskLabel, json.RawMessage) error {
+	return func(label handover.DiskLabel, owed json.RawMessage) error {
+		var arrival domain.Arrival
+		if label.MayBoot() {
+			if err := json.Unmarshal(owed, &arrival); err != nil {
+				return err
+			}
+			return domains.Define(ctx, arrival)
+		}
+		if err := json.Unmarshal(owed, &arrival.VM); err != nil {
+			return err
+		}
+		return domains.Undefine(ctx, arrival.VM)
+	}
+}
+
+func (a *api) SendDisks(ctx context.Context, req *connect.Request[agentv1.SendDisksRequest]) (*connect.Response[agentv1.SendDisksResponse], error) {
+	to, err := a.records.Host(ctx, req.Msg.To)
+	if err != nil {
+		return reply[agentv1.SendDisksResponse](nil, err)
+	}
+	set, found := a.findDisks(fleet.Spec{}, req.Msg.Id)
+	if !found {
+		return nil, a.notHere("offer of those disks")
+	}
+	label, sent, err := a.disks.Send(ctx, set, localdisk.Order{Move: req.Msg.Move, To: to, Rate: fleet.Rate(req.Msg.Rate)})
+	return reply(&agentv1.SendDisksResponse{Label: agentv1.DiskLabelOf(label), Sent: int64(sent)}, err)
+}
+
+func (a *api) SettleDisks(ctx context.Context, req *connect.Request[agentv1.SettleDisksRequest]) (*connect.Response[agentv1.SettleDisksResponse], error) {
+	record, err := a.records.Read(ctx, req.Msg.Vm)
+	var label handover.DiskLabel
+	switch set, found := a.findDisks(record.VM.Spec, req.Msg.Id); {
+	case err != nil || !found:
+	case req.Msg.LoseWrites:
+		label, err = a.disks.LoseWrites(set, req.Msg.Peer)
+	default:
+		label, err = a.disks.Settle(set, req.Msg.Peer, req.Msg.Label.Handover())
+	}
+	return reply(&agentv1.SettleDisksResponse{Label: agentv1.DiskLabelOf(label)}, err)
+}
+
+func (a *api) unsettledDisks() (all []*agentv1.UnsettledDisks) {
+	for _, known := range a.disks.Known() {
+		if known.IsUnsettled() {
+			all = append(all, &agentv1.UnsettledDisks{Vm: known.VM, Id: known.ID, Label: agentv1.DiskLabelOf(known.Label)})
+		}
+	}
+	return all
+}
+
+func (a *api) useOfSpare(ctx context.Context, spare localdisk.Set) localdisk.Use {
+	record, errVM := a.records.Read(ctx, spare.VM)
+	self, errHost := a.records.Host(ctx, a.self)
+	switch {
+	case errVM != nil || errHost != nil:
+		return localdisk.Awaited
+	case record.VM.DisksID() != spare.ID:
+		return localdisk.Useless
+	case self.Cordoned:
+		return localdisk.Awaited
+	}
+	return localdisk.Usual
+}

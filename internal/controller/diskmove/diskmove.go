@@ -1,0 +1,245 @@
+// Package diskmove takes the local disks of a stopped VM to another host, and has the VM's record follow them.
+//
+// It only carries each host's label to the other, and the hosts decide by handover.DiskLabel. So no
+// write is lost if a controller dies or is deposed. Hosts report the labels that have not settled,
+// and any leader finishes those.
+package diskmove
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// A Mover is safe for concurrent use.
+type Mover struct {
+	Fleet *inventory.Inventory
+
+	// Give changes the record of a VM that does not run, so that it is stopped on another host.
+	Give func(ctx context.Context, vm fleet.VM, to string) error
+
+	busy   sync.Map // by VM: the *work on its disks
+	drives sync.Map // by host: a channel that is full while the host copies a disk
+}
+
+// work is the one thing that this controller is doing to a VM's disks.
+type work struct {
+	cancel context.CancelCauseFunc
+	done   chan struct{}
+}
+
+// begin waits for other work on the VM's disks. If interruption is not nil, it ends that work first.
+func (m *Mover) begin(ctx context.Context, vm string, interruption error) (_ context.Context, end func(), err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	this := &work{cancel, make(chan struct{})}
+	for {
+		other, taken := m.busy.LoadOrStore(vm, this)
+		if !taken {
+			return ctx, func() {
+				cancel(nil)
+				m.busy.Delete(vm)
+				close(this.done)
+			}, nil
+		}
+		if interruption != nil {
+			other.(*work).cancel(interruption)
+		}
+		select {
+		case <-other.(*work).done:
+		case <-ctx.Done():
+			return nil, nil, context.Cause(ctx)
+		}
+	}
+}
+
+// Reassign is a jobs.Reassigner. It moves the VM's disks if they are local, and then gives the VM to a host.
+func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, copying func(fleet.Bytes)) error {
+	if vm.DisksID() == "" {
+		return m.Give(ctx, vm, to)
+	}
+	ctx, end, err := m.begin(ctx, vm.Name, nil)
+	if err != nil {
+		return err
+	}
+	defer end()
+	here, err := m.inspect(ctx, vm, vm.Host)
+	if err != nil {
+		return err
+	}
+	switch label := here.GetLabel().Handover(); {
+	case label.State == handover.DiskDamaged:
+		return fmt.Errorf("%w: its disk is %v", jobs.ErrMustStay, label)
+	case label.State != "" && !label.MayBoot():
+		return cmp.Or(m.locate(ctx, vm), errors.New("an earlier move of its disks has only just ended"))
+	case vm.Hypervisor == fleet.Libvirt && !here.GetLocal() && here.GetObstacle() == "":
+		return jobs.ErrNoLocalDisks
+	case to == "":
+		return nil
+	case vm.Hypervisor == fleet.Libvirt && here.Obstacle != "":
+		return fmt.Errorf("%w: %s", jobs.ErrMustStay, here.Obstacle)
+	case here.GetVisible() && !here.Local:
+		return m.Give(ctx, vm, to)
+	}
+	there, err := m.inspect(ctx, vm, to)
+	switch {
+	case err != nil:
+		return err
+	case there.GetVisible(), there == nil && here == nil:
+		return m.Give(ctx, vm, to)
+	case there == nil:
+		return fmt.Errorf("%w: the agent of %s is too old to take a local disk", jobs.ErrUnfitHost, to)
+	case !here.GetLocal():
+		return fmt.Errorf("%w: %s lacks its disk, and %s cannot send it: %s", jobs.ErrUnfitHost, to, vm.Host, cmp.Or(here.GetObstacle(), there.Obstacle))
+	case here.Obstacle != "":
+		return fmt.Errorf("%w: %s", jobs.ErrMustStay, here.Obstacle)
+	}
+	return m.move(ctx, vm, to, copying)
+}
+
+// inspect returns nil for a host that cannot say, because it is powered off or its agent is too old.
+func (m *Mover) inspect(ctx context.Context, vm fleet.VM, host string) (*agentv1.ShowDisksResponse, error) {
+	if m.isOff(host) {
+		return nil, nil
+	}
+	shown, err := call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.ShowDisks, &agentv1.ShowDisksRequest{Vm: vm.Name, Id: vm.DisksID(), Inspect: true})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil, nil
+	}
+	return shown, err
+}
+
+func (m *Mover) isOff(name string) bool {
+	host, registered := m.Fleet.Host(name)
+	return !registered || host.Down && host.Report.Silent()
+}
+
+var errCopyFailed = errors.New("the copy of its disks failed")
+
+func (m *Mover) move(ctx context.Context, vm fleet.VM, to string, copying func(fleet.Bytes)) (err error) {
+	for _, host := range slices.Sorted(slices.Values([]string{vm.Host, to})) {
+		drive, _ := m.drives.LoadOrStore(host, make(chan struct{}, 1))
+		select {
+		case drive.(chan struct{}) <- struct{}{}:
+			defer func() { <-drive.(chan struct{}) }()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	for range attempts {
+		if err = m.attempt(ctx, vm, to, copying); !errors.Is(err, errCopyFailed) || !wait.For(ctx, retryInterval) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %w", jobs.ErrUnfitHost, err)
+}
+
+func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, copying func(fleet.Bytes)) error {
+	move, began := rand.Text(), time.Now()
+	offer, err := call(ctx, m, vm.Host, callTimeout, agentv1.AgentServiceClient.OfferDisks, &agentv1.OfferDisksRequest{Vm: vm.Name, Move: move, To: to})
+	if err != nil {
+		return asRefusal(err, jobs.ErrMustStay, vm.Host)
+	}
+	_, err = call(ctx, m, to, callTimeout, agentv1.AgentServiceClient.AcceptDisks, &agentv1.AcceptDisksRequest{Vm: vm.Name, From: vm.Host, Label: offer.Label, Set: offer.Set})
+	if err != nil {
+		return asRefusal(err, jobs.ErrUnfitHost, to)
+	}
+	copying(fleet.Bytes(offer.Size))
+	sent, err := m.send(ctx, vm, move, to)
+	if err != nil {
+		err = asRefusal(err, errCopyFailed, vm.Host)
+	}
+
+	// The labels must settle even if the job has ended.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+	defer cancel()
+	d := disks{vm.Name, vm.DisksID()}
+	if err == nil {
+		err = m.checkHosts(vm.Host, to)
+	}
+	if err != nil {
+		_, _ = m.tell(ctx, d, to, vm.Host, handover.DiskLabel{}) // that drops the copy, as the host would by itself
+		return err
+	}
+	if err := m.settle(ctx, d, vm.Host); err != nil {
+		return err
+	}
+	if now, _ := m.Fleet.VM(vm.Name); now.Host != to {
+		return fmt.Errorf("the disks of %s were copied, but %s did not take the VM", vm.Name, to)
+	}
+	slog.Info("a stopped VM's local disks have moved", "vm", vm.Name, "from", vm.Host, "to", to, "size", fleet.Bytes(offer.Size), "sent", fleet.Bytes(sent.Sent), "took", time.Since(began))
+	return nil
+}
+
+// send stops the copy if a host falls silent, or the destination is closed.
+func (m *Mover) send(ctx context.Context, vm fleet.VM, move, to string) (*agentv1.SendDisksResponse, error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for wait.For(ctx, checkInterval) {
+			if err := m.checkHosts(vm.Host, to); err != nil {
+				stop(err)
+			}
+		}
+	}()
+	source, _ := m.Fleet.Host(vm.Host)
+	destination, _ := m.Fleet.Host(to)
+	request := &agentv1.SendDisksRequest{Id: vm.DisksID(), Move: move, To: to, Rate: linkShare * float64(min(source.Link, destination.Link))}
+	sent, err := call(ctx, m, vm.Host, fleet.Forever, agentv1.AgentServiceClient.SendDisks, request)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return sent, nil
+}
+
+func (m *Mover) checkHosts(from, to string) error {
+	for _, name := range []string{from, to} {
+		if host, _ := m.Fleet.Host(name); host.Report.Silent() && time.Since(host.Report.Failing) > silenceLimit {
+			return fmt.Errorf("the agent of %s does not answer", name)
+		}
+	}
+	destination, _ := m.Fleet.Host(to)
+	if hold, sealed := destination.Seal(); sealed {
+		return fmt.Errorf("%s is held by %v", to, hold)
+	}
+	return nil
+}
+
+// asRefusal wraps kind if the error is a host's own refusal.
+func asRefusal(err, kind error, host string) error {
+	if refusal, is := errors.AsType[*connect.Error](err); is && connect.IsWireError(err) && refusal.Code() == connect.CodeFailedPrecondition {
+		return fmt.Errorf("%w: on %s, %s", kind, host, refusal.Message())
+	}
+	return err
+}
+
+func call[Request, Response any](
+	ctx context.Context, m *Mover, host string, limit time.Duration,
+	method func(agentv1.AgentServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error), request *Request,
+) (*Response, error) {
+	agent, err := m.Fleet.Agent(host)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	answer, err := method(agent, ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return answer.Msg, nil
+}

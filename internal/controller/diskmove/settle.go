@@ -1,0 +1,209 @@
+package diskmove
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// disks names a VM's, even if the VM has been deleted.
+type disks struct{ vm, id string }
+
+func (m *Mover) labelOn(ctx context.Context, d disks, host string) (handover.DiskLabel, error) {
+	shown, err := call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.ShowDisks, &agentv1.ShowDisksRequest{Vm: d.vm, Id: d.id})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return handover.DiskLabel{}, nil
+	}
+	return shown.GetLabel().Handover(), err
+}
+
+// tell gives a host the label of its peer, and returns its own.
+func (m *Mover) tell(ctx context.Context, d disks, host, peer string, label handover.DiskLabel) (handover.DiskLabel, error) {
+	if h, _ := m.Fleet.Host(host); h.Report.Silent() {
+		return handover.DiskLabel{}, fmt.Errorf("the agent of %s does not answer", host)
+	}
+	settled, err := call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.SettleDisks, &agentv1.SettleDisksRequest{Vm: d.vm, Id: d.id, Peer: peer, Label: agentv1.DiskLabelOf(label)})
+	return settled.GetLabel().Handover(), err
+}
+
+// settle carries labels between a host and its peer, until neither waits for the other. The record
+// follows before the source becomes a spare, so some host reports the move until all of it is done.
+func (m *Mover) settle(ctx context.Context, d disks, host string) error {
+	label, err := m.labelOn(ctx, d, host)
+	if err != nil || !label.AwaitsPeer() {
+		return err
+	}
+	peer := label.Peer
+	for range 4 { // the longest exchange begins at an arrived copy whose source is leaving
+		theirs, err := m.tell(ctx, d, peer, host, m.withheldUntilRecorded(ctx, d, host, label))
+		if err != nil {
+			return err
+		}
+		host, peer, label = peer, host, theirs
+	}
+	return nil
+}
+
+// withheldUntilRecorded returns the label that the peer may be told, or else the zero label. It first
+// gives the VM to a host whose copy has arrived.
+func (m *Mover) withheldUntilRecorded(ctx context.Context, d disks, host string, label handover.DiskLabel) handover.DiskLabel {
+	if label.State != handover.DiskArrived {
+		return label
+	}
+	source, err := m.labelOn(ctx, d, label.Peer)
+	if err == nil && source.Peer == host && source.Move == label.Move && source.Settle(label).State == handover.DiskSpare {
+		err = m.follow(ctx, d, label.Peer, host)
+	}
+	// The store gives no VM to a sealed host. The source's label then leads the next start to the disks.
+	record, _ := m.Fleet.Host(host)
+	if _, sealed := record.Seal(); err != nil && !sealed {
+		slog.Warn("a VM's local disks have arrived, but its record could not follow them yet", "vm", d.vm, "host", host, "error", err)
+		return handover.DiskLabel{}
+	}
+	return label
+}
+
+// follow gives the VM to the host of its true disks, if the ledger gives it to the other.
+func (m *Mover) follow(ctx context.Context, d disks, from, to string) error {
+	if err := m.Fleet.Sync(ctx); err != nil {
+		return err
+	}
+	if vm, _ := m.Fleet.VM(d.vm); vm.DisksID() == d.id && vm.Host == from {
+		return m.Give(ctx, vm, to)
+	}
+	return nil
+}
+
+// Run settles the labels that hosts report, until ctx ends.
+func (m *Mover) Run(ctx context.Context) {
+	var settling sync.WaitGroup
+	defer settling.Wait()
+	for wait.For(ctx, checkInterval) {
+		for _, found := range m.Fleet.UnsettledDisks() {
+			if _, busy := m.busy.Load(found.Vm); busy {
+				continue
+			}
+			settling.Go(func() {
+				if ctx, end, err := m.begin(ctx, found.Vm, nil); err == nil {
+					defer end()
+					if err := m.settle(ctx, disks{found.Vm, found.Id}, found.Host); err != nil {
+						slog.Debug("the move of a local disk cannot end yet", "vm", found.Vm, "host", found.Host, "error", err)
+					}
+				}
+			})
+		}
+	}
+}
+
+// Locate comes before a VM is started. It ends any move of the VM's disks, and gives the VM to the host
+// that has the true ones. It fails if that must wait for a host. A silent owner is left to the caller.
+func (m *Mover) Locate(ctx context.Context, vm fleet.VM) error {
+	if vm.DisksID() == "" {
+		return nil
+	}
+	ctx, end, err := m.begin(ctx, vm.Name, errors.New("the VM is being started"))
+	if err != nil {
+		return err
+	}
+	defer end()
+	for _, found := range m.Fleet.UnsettledDisks() {
+		if found.Id == vm.DisksID() && found.Label.GetPeer() == vm.Host {
+			if _, err := m.settleOrExplain(ctx, disks{vm.Name, found.Id}, found.Host); err != nil {
+				return err
+			}
+		}
+	}
+	vm, _ = m.Fleet.VM(vm.Name)
+	if owner, _ := m.Fleet.Host(vm.Host); !owner.Report.Answered() {
+		return nil
+	}
+	if label, _ := m.labelOn(ctx, disks{vm.Name, vm.DisksID()}, vm.Host); label.State == "" {
+		return nil // a host that could not answer makes its own check when it boots the VM
+	}
+	return m.locate(ctx, vm)
+}
+
+// locate follows the labels from the VM's host, since a restored ledger may be several moves behind.
+func (m *Mover) locate(ctx context.Context, vm fleet.VM) error {
+	d, asked := disks{vm.Name, vm.DisksID()}, map[string]bool{}
+	for host := vm.Host; ; {
+		asked[host] = true
+		label, err := m.settleOrExplain(ctx, d, host)
+		switch {
+		case err != nil:
+			return err
+		case host == vm.Host && (label.MayBoot() || label.State == ""):
+			return nil
+		case label.MayBoot():
+			return m.follow(ctx, d, vm.Host, host)
+		case label.Peer == "" || asked[label.Peer]:
+			return refusal("the copy of the disks of %s on %s is %v, and no label leads to a live one\n  try: see \"Local disks\" in the manual", vm.Name, host, label)
+		}
+		if peer, _ := m.Fleet.Host(label.Peer); !peer.Report.Answered() {
+			return refusal("%s has only an old copy of the disks of %s; its label points to %s, whose agent does not answer\n  try: power %[3]s on, and repeat this command", host, vm.Name, label.Peer)
+		}
+		host = label.Peer
+	}
+}
+
+// settleOrExplain returns a host's label once that waits for nobody.
+func (m *Mover) settleOrExplain(ctx context.Context, d disks, host string) (handover.DiskLabel, error) {
+	label, err := m.labelOn(ctx, d, host)
+	if err == nil && label.AwaitsPeer() {
+		_ = m.settle(ctx, d, host) // the label shows whether that worked
+		label, err = m.labelOn(ctx, d, host)
+	}
+	switch {
+	case err != nil:
+		return label, refusal("%s could not show the label of the disks of %s: %v", host, d.vm, err)
+	case label.AwaitsPeer():
+		blocker := inventory.UnsettledDisks{Host: host, UnsettledDisks: &agentv1.UnsettledDisks{Vm: d.vm, Label: agentv1.DiskLabelOf(label)}}.Blocker()
+		return label, refusal("%s\n  try: %s", blocker.Reason, blocker.Cure)
+	}
+	return label, nil
+}
+
+// LoseWrites makes the copy of a VM's disks live that has been waiting for a host, and gives the VM to
+// that copy's host. It reports false if that host could still answer, so that nothing was given up.
+func (m *Mover) LoseWrites(ctx context.Context, vm fleet.VM, lost string) (gaveUp bool, err error) {
+	ctx, end, err := m.begin(ctx, vm.Name, errors.New("the VM is being recovered"))
+	if err != nil {
+		return false, err
+	}
+	defer end()
+	d := disks{vm.Name, vm.DisksID()}
+	for _, found := range m.Fleet.UnsettledDisks() {
+		if found.Id != d.id || found.Label.GetPeer() != lost {
+			continue
+		}
+		if label, err := m.settleOrExplain(ctx, d, found.Host); !label.AwaitsPeer() {
+			return false, err
+		}
+		if !m.isOff(lost) {
+			if theirs, err := m.labelOn(ctx, d, lost); err != nil || theirs.MayBoot() || theirs.Move == found.Label.GetMove() {
+				return false, refusal("%s may have the true disks of %s, and is not declared down\n  try: power %[1]s on, and the move ends by itself; or confirm that it is off for good, run ferry host down %[1]s, and repeat this command", lost, vm.Name)
+			}
+		}
+		if err := m.follow(ctx, d, lost, found.Host); err != nil {
+			return false, err
+		}
+		slog.Warn("an operator has given up a host's copy of a VM's disks", "vm", vm.Name, "host", lost, "for", found.Host)
+		_, err = call(ctx, m, found.Host, callTimeout, agentv1.AgentServiceClient.SettleDisks, &agentv1.SettleDisksRequest{Vm: d.vm, Id: d.id, Peer: lost, LoseWrites: true})
+		return true, err
+	}
+	return false, refusal("no copy of the disks of %s is waiting for %s, so there are no writes to give up\n  try: ferry vm start %[1]s, which says what the VM is waiting for", vm.Name, lost)
+}
+
+func refusal(format string, args ...any) error {
+	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(format, args...))
+}

@@ -1,0 +1,21 @@
+package diskmove
+
+import "time"
+
+// All of these are guesses. No write depends on them.
+const (
+	// callTimeout bounds every call but the copy. One may have to delete a large spare.
+	callTimeout = 30 * time.Second
+
+	// attempts is how often a copy may fail in a row before another host is tried.
+	attempts      = 3
+	retryInterval = time.Second
+
+	checkInterval = time.Second
+
+	// silenceLimit is how long a host may be silent before its copy is stopped. The next attempt must read both drives again.
+	silenceLimit = 3 * time.Second
+
+	// linkShare is how much of a host's link a copy may take. The copy has the lowest priority, too.
+	linkShare = 0.8
+)

@@ -1,0 +1,48 @@
+package inventory
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+)
+
+// UnsettledDisks are a VM's local disks whose move has not ended on a host.
+type UnsettledDisks struct {
+	Host string
+	*agentv1.UnsettledDisks
+}
+
+// UnsettledDisks lists those of the hosts that answer.
+func (inv *Inventory) UnsettledDisks() (all []UnsettledDisks) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	for name, h := range inv.hosts { // any order
+		for _, disks := range h.report.UnsettledDisks {
+			if h.report.Answered() {
+				all = append(all, UnsettledDisks{name, disks})
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b UnsettledDisks) int { return cmp.Or(cmp.Compare(a.Vm, b.Vm), cmp.Compare(a.Host, b.Host)) })
+	return all
+}
+
+// Blocker says why the VM cannot start, and why neither host may lose power.
+func (u UnsettledDisks) Blocker() *ferryv1.Blocker {
+	label := u.Label.Handover()
+	if !label.AwaitsPeer() {
+		return &ferryv1.Blocker{
+			Kind: ferryv1.BlockedByCopy, Subject: u.Vm,
+			Reason: fmt.Sprintf("the disks of %s have moved, but the libvirt of %s has not taken or given up its definition", u.Vm, u.Host),
+			Cure:   "see the log of that host's agent",
+		}
+	}
+	return &ferryv1.Blocker{
+		Kind: ferryv1.BlockedByCopy, Subject: u.Vm,
+		Reason: fmt.Sprintf("the copy of the disks of %s on %s is %v, and only both hosts together can tell which copy is true", u.Vm, u.Host, label),
+		Cure:   fmt.Sprintf("wait until the agent of %s answers; if that host is lost for good, ferry recover %s --lose-writes %[1]s", label.Peer, u.Vm),
+	}
+}

@@ -1,0 +1,102 @@
+package domain
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file has the definition of a domain that is shut off follow its local disks.
+
+func (c Config) withDaemon(ctx context.Context, vm fleet.Spec, do func(*libvirt.Conn, virt.Domain) error) error {
+	ctx, hangUp := context.WithTimeout(ctx, libvirt.CallTimeout)
+	defer hangUp()
+	daemon, err := c.Daemon.Dial(ctx)
+	if err != nil {
+		return err
+	}
+	return do(daemon, libvirt.Handle(vm.Name, vm.Domain.UUID))
+}
+
+// DescribeShutOff returns no files if the domain writes no local disk. With files, an error says why the domain must stay.
+func (c Config) DescribeShutOff(ctx context.Context, vm fleet.Spec) (files []libvirt.File, s libvirt.ShutOff, err error) {
+	err = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
+		if files, err = daemon.LocalFiles(domain); len(files) > 0 && err == nil {
+			s, err = daemon.DescribeShutOff(domain, c.Addr, files)
+		}
+		return err
+	})
+	if len(files) == 0 && virt.IsNotFound(err) {
+		err = nil
+	}
+	return files, s, err
+}
+
+// An Arrival is a domain that is shut off, and whose local files have been copied to this host.
+type Arrival struct {
+	VM       fleet.Spec      `json:"vm"`
+	ShutOff  libvirt.ShutOff `json:"shut_off"`
+	Paths    []string        `json:"paths"`              // of those files
+	ReadOnly []string        `json:"read_only,omitzero"` // those of them that other domains may use
+}
+
+// AdmitShutOff says why this host would not define the domain. It reads each image at the path that find gives.
+func (c Config) AdmitShutOff(ctx context.Context, a Arrival, find func(path string) string) error {
+	return c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
+		_, err := c.admitShutOff(daemon, domain, a, find)
+		return err
+	})
+}
+
+func (c Config) admitShutOff(daemon *libvirt.Conn, domain virt.Domain, a Arrival, find func(string) string) (string, error) {
+	reception := c.NewReception()
+	reception.Rules.GuestDirs = slices.Concat(reception.Rules.GuestDirs, a.Paths)
+	text, err := reception.AdmitShutOff(daemon, a.ShutOff, find)
+	if err != nil {
+		return "", err
+	}
+	definition, err := libvirt.Parse(text)
+	if err != nil {
+		return "", err
+	}
+	if definition.Name() != a.VM.Name || definition.UUID() != a.VM.Domain.UUID {
+		return "", fmt.Errorf("the definition is of %s, and not of %s", definition.Name(), a.VM.Name)
+	}
+	for _, path := range definition.WritableFiles() {
+		if slices.Contains(a.ReadOnly, filepath.Clean(path)) {
+			return "", fmt.Errorf("the definition writes %s, which was offered as read-only", path)
+		}
+	}
+	return text, daemon.CheckName(domain)
+}
+
+// Define gives this host the domain, now that it has the true disks.
+func (c Config) Define(ctx context.Context, a Arrival) error {
+	return c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
+		text, err := c.admitShutOff(daemon, domain, a, func(path string) string { return path })
+		if err := cmp.Or(err, c.noteJoined(a.VM)); err != nil {
+			return err
+		}
+		if _, err := daemon.DomainDefineXML(text); err != nil {
+			return fmt.Errorf("libvirt cannot define %s: %w", a.VM.Name, err)
+		}
+		return cmp.Or(libvirt.SyncDefinitions(), daemon.SetAutostart(domain, a.ShutOff.Autostart))
+	})
+}
+
+// Undefine takes the domain from a host whose disks have become spares.
+func (c Config) Undefine(ctx context.Context, vm fleet.Spec) error {
+	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error {
+		if err := c.keepDeparted(daemon, vm); err != nil {
+			return err
+		}
+		return cmp.Or(daemon.Undefine(domain), libvirt.SyncDefinitions())
+	})
+}

@@ -1,0 +1,207 @@
+package libvirt
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+
+	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
+)
+
+// This file takes the definition of a domain that is shut off to the host that gets its local disks.
+
+// ImagesDir is where libvirt keeps images by default.
+const ImagesDir = "/var/lib/libvirt/images"
+
+// maxChain is libvirt's own limit on an image's backing files.
+const maxChain = 200
+
+// A ShutOff is all that another host needs of such a domain, besides its files' contents.
+type ShutOff struct {
+	Definition string    `json:"definition"`
+	Autostart  Autostart `json:"autostart,omitzero"`
+	Origin     Origin    `json:"origin,omitzero"`
+}
+
+// LocalFiles lists those of a domain's images that are on this host's own drives, the writable ones
+// first. It lists none unless the domain writes one of them.
+func (c *Conn) LocalFiles(domain virt.Domain) ([]File, error) {
+	definition, err := c.Definition(domain)
+	if err != nil {
+		return nil, err
+	}
+	files, err := c.imagesOf(definition)
+	writable, readOnly := divide(slices.DeleteFunc(files, func(f File) bool {
+		status, err := os.Stat(f.Path)
+		return err != nil || !status.Mode().IsRegular() || !disk.IsLocal(f.Path) || definition.shares(f.Path)
+	}))
+	if len(writable) == 0 {
+		return nil, nil
+	}
+	return append(writable, readOnly...), err
+}
+
+// shares reports whether the operator has said that other hosts or domains write an image too.
+func (d *Definition) shares(path string) bool {
+	for _, drive := range d.xml.Devices.Disks {
+		if drive.Shareable != nil && drive.Source != nil && drive.Source.File != nil && drive.Source.File.File == path {
+			return true
+		}
+	}
+	return false
+}
+
+// imagesOf is pathsOf with the backing files that only the images' headers name. After an error it
+// still lists all that it could find.
+func (c *Conn) imagesOf(d *Definition) (files []File, failures error) {
+	named, failures := c.pathsOf(d)
+	host, err := c.thisHost()
+	if err != nil {
+		return named, err
+	}
+	for _, drive := range d.xml.Devices.Disks {
+		if drive.Driver == nil {
+			continue
+		}
+		image := vet.Backing{Format: drive.Driver.Type}
+		image.Path, err = c.pathOf(drive.Source)
+		for depth := 0; err == nil && image.Path != "" && depth < maxChain; depth++ {
+			if named = append(named, File{Path: image.Path, ReadOnly: depth > 0 || drive.ReadOnly != nil}); image.Format != "qcow2" {
+				break
+			}
+			image, err = host.BackingFile(image.Path)
+		}
+		failures = errors.Join(failures, err)
+	}
+	for _, f := range named {
+		if !slices.Contains(files, f) {
+			files = append(files, f)
+		}
+	}
+	return files, failures
+}
+
+// DescribeShutOff fails if the domain would leave some of its state behind, or take another's file with it.
+func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []File) (s ShutOff, err error) {
+	if s.Definition, err = c.DomainGetXMLDesc(domain, virt.DomainXMLInactive|virt.DomainXMLSecure|virt.DomainXMLMigratable); err != nil {
+		return s, err
+	}
+	definition, err := Parse(s.Definition)
+	active, errActive := c.DomainIsActive(domain)
+	saved, errSaved := c.DomainHasManagedSaveImage(domain, 0)
+	snapshots, errSnapshots := c.DomainSnapshotNum(domain, 0)
+	checkpoints, _, errCheckpoints := c.DomainListAllCheckpoints(domain, 1, 0)
+	switch err := cmp.Or(err, errActive, errSaved, errSnapshots, errCheckpoints); {
+	case err != nil:
+		return s, err
+	case active != 0:
+		return s, errors.New("the domain has been started")
+	case saved != 0 || snapshots > 0 || len(checkpoints) > 0:
+		return s, errors.New("the domain has saved memory, snapshots or checkpoints, which Ferry does not copy")
+	case len(definition.xml.Devices.TPMs) > 0 || definition.xml.OS != nil && (definition.xml.OS.NVRam != nil || definition.xml.OS.Firmware == "efi"):
+		return s, errors.New("the domain has UEFI variables or a TPM, which Ferry copies only while a domain runs")
+	}
+	for _, drive := range definition.xml.Devices.Disks {
+		path, _ := c.pathOf(drive.Source) // LocalFiles has found each
+		if slices.ContainsFunc(files, func(f File) bool { return f.Path == path }) && drive.Source.Volume != nil {
+			return s, fmt.Errorf("the domain names %s as a volume of a pool; name it as a file, with virsh edit", path)
+		}
+	}
+	if err := cmp.Or(definition.CheckMovable(), c.checkNobodyElseUses(domain, files)); err != nil {
+		return s, err
+	}
+	if s.Autostart, err = c.Autostart(domain); err != nil {
+		return s, err
+	}
+	s.Origin, err = c.originOf(domain, agent, "", s.Definition)
+	maps.DeleteFunc(s.Origin.Surroundings, func(name string, _ Properties) bool {
+		return slices.ContainsFunc(files, func(copied File) bool { return strings.HasSuffix(name, " "+copied.Path) })
+	})
+	return s, err
+}
+
+// checkNobodyElseUses keeps a template from being taken from under its linked clones.
+func (c *Conn) checkNobodyElseUses(domain virt.Domain, files []File) error {
+	writable, _ := divide(files)
+	others, _, err := c.ConnectListAllDomains(1, 0)
+	if err != nil {
+		return err
+	}
+	for _, other := range slices.DeleteFunc(others, func(other virt.Domain) bool { return other.UUID == domain.UUID }) {
+		definition, err := c.Definition(other)
+		if virt.IsNotFound(err) {
+			continue
+		}
+		var theirs []File
+		if err == nil {
+			theirs, err = c.imagesOf(definition)
+		}
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("cannot tell whether the domain %s uses the same images: %w", other.Name, err)
+		}
+		for _, ours := range writable {
+			if slices.ContainsFunc(theirs, func(f File) bool { return isSameFile(f.Path, ours.Path) }) {
+				return fmt.Errorf("the domain %s uses %s too", other.Name, ours.Path)
+			}
+		}
+	}
+	return nil
+}
+
+func isSameFile(a, b string) bool {
+	first, errFirst := os.Stat(a)
+	second, errSecond := os.Stat(b)
+	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
+}
+
+// AdmitShutOff returns the definition that this host is to use. It reads the header of each
+// image that is copied at the path that find gives. If that is empty, the image has yet to come.
+func (r *Reception) AdmitShutOff(c *Conn, s ShutOff, find func(path string) string) (string, error) {
+	host, err := c.thisHost()
+	if err != nil {
+		return "", err
+	}
+	text, err := r.Rules.Persistent(hostWithCopies{host, find}, s.Definition)
+	if err == nil {
+		text, err = s.Origin.Listeners.rewrite(r.Agent, text)
+	}
+	if err != nil {
+		return "", err
+	}
+	definition, err := Parse(text)
+	if err != nil {
+		return "", err
+	}
+	if _, err := c.capabilities(definition.platform()); err != nil {
+		return "", fmt.Errorf("this host's libvirt cannot run the domain's machine: %w", err)
+	}
+	return text, cmp.Or(checkNoSavedMemory(Offer{Persistent: text}), c.checkSurroundings("", text, s.Origin.Surroundings))
+}
+
+// hostWithCopies reads the headers of images that do not have their names yet.
+type hostWithCopies struct {
+	thisHost
+	find func(path string) string
+}
+
+func (h hostWithCopies) BackingFile(image string) (vet.Backing, error) {
+	if h.find(image) == "" {
+		return vet.Backing{}, nil
+	}
+	return h.thisHost.BackingFile(h.find(image))
+}
+
+func (h hostWithCopies) DataFile(image string) (string, error) {
+	if h.find(image) == "" {
+		return "", nil
+	}
+	return h.thisHost.DataFile(h.find(image))
+}
