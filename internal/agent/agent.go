@@ -51,6 +51,8 @@ type Config struct {
 	Memory       fleet.Bytes
 	VCPUs        int // zero for vcpusPerCPU for each of the host's
 	Link, Uplink fleet.Rate
+	Pod          string
+	PodUplink    fleet.Rate
 	Reflectors   []netip.Addr
 
 	// CompressionCores is how many cores all the moves from this host may spend on compressing.
@@ -115,6 +117,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 	}
 
 	self := fleet.Host{Name: node.Name, Rack: config.Rack, Addr: node.Addr, Memory: config.Memory, Link: config.Link, Uplink: config.Uplink, Accelerator: platform.Accelerator}
+	self.Pod, self.PodUplink = config.Pod, config.PodUplink
 	self.VCPUs = cmp.Or(config.VCPUs, vcpusPerCPU*runtime.NumCPU())
 	metrics, phases, hooks := newMetrics(node.Metrics), startPhaseLog(ctx, node.Log), rehearsal.Start(ctx, config.Rehearsal)
 	compression := compress.NewBudget(config.CompressionCores)
@@ -172,7 +175,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 
 	answers := &api{
 		self: self.Name, addr: self.Addr, vms: mover.vms, sender: mover.sender, receiver: mover.receiver, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, domains: domains,
-		run: thisRun, disks: mover.disks, identity: node.Identity,
+		run: thisRun, disks: mover.disks, identity: node.Identity, pathRate: platform.PathRate,
 		ledgerTime:   newTimeKeeper(filepath.Join(config.Run, "ledger-time")),
 		registration: registration, hostList: openHostList(filepath.Join(node.Data, "host-list"), node.Log), kernel: kernel, routes: routes, metrics: metrics, log: node.Log,
 	}

@@ -46,6 +46,7 @@ type api struct {
 	registration *registration
 	hostList     *hostList
 	kernel       Kernel
+	pathRate     func(to string) fleet.Rate // see Platform
 	routes       *endpoint.Endpoint
 	metrics      *metrics
 	log          *slog.Logger

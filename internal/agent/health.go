@@ -48,6 +48,10 @@ func (a *api) MeasurePath(ctx context.Context, req *connect.Request[agentv1.Meas
 	if err != nil {
 		return reply[agentv1.MeasurePathResponse](nil, err)
 	}
+	if a.pathRate != nil {
+		conn.Close()
+		return reply(&agentv1.MeasurePathResponse{Rate: float64(a.pathRate(req.Msg.To))}, nil)
+	}
 	rate, err := conn.Probe(ctx, fleet.Rate(req.Msg.WantedRate))
 	return reply(&agentv1.MeasurePathResponse{Rate: float64(rate)}, err)
 }

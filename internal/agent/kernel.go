@@ -27,10 +27,11 @@ type Platform struct {
 	OpenKernel  func(endpoint.Config) (Kernel, *endpoint.Endpoint, error)
 	Accelerator fleet.Accelerator
 
-	// These two are nil on a real host. Modelled hosts share a network stack, so each must
-	// connect from its own address.
-	Keepers localvm.ModelledKeepers
-	Dial    daemon.Dial
+	// The rest are nil on a real host. Modelled hosts share a network stack, so each must
+	// connect from its own address, and no probe could measure their paths.
+	Keepers  localvm.ModelledKeepers
+	Dial     daemon.Dial
+	PathRate func(to string) fleet.Rate
 }
 
 // openKernel takes over the host's forwarding as the last agent left it. It also returns the

@@ -34,6 +34,10 @@ func agentCommand() *cobra.Command {
 	// Set it if the rack's hosts together can send more than the uplink carries. The gain was not measured by itself.
 	// See journal/schedule.md.
 	flags.Var(rateValue(&config.Uplink), "uplink", "the rate of the rack's uplink, if that can be the bottleneck")
+	// --pod and --pod-uplink do the same for a link that several racks share, and are unset for the same reason. Set them
+	// if several racks of one pod are drained at once. See journal/work-follows-changes.md for the gain.
+	flags.StringVar(&config.Pod, "pod", "", "the `name` of the pod that the host's rack belongs to")
+	flags.Var(rateValue(&config.PodUplink), "pod-uplink", "the rate between the pod and all other racks, if that can be the bottleneck")
 	flags.Var((*daemon.Addrs)(&config.Reflectors), "reflectors", "the pair of reflectors that serves this host")
 	flags.Float64Var(&config.CompressionCores, "compression-cores", compress.DefaultCores, "how many `cores` the moves from this host may spend on compressing memory; 0 turns compression off")
 	flags.StringVar(&config.Run, "run", "/run/ferry", "a `directory` for runtime state, which must last until the host reboots")

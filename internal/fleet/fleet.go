@@ -37,6 +37,10 @@ type Host struct {
 	Link   Rate       `json:"link,omitzero"`   // wire rate, each way
 	Uplink Rate       `json:"uplink,omitzero"` // of its rack; zero if never the bottleneck
 
+	// A pod is the racks that reach all others through one uplink.
+	Pod       string `json:"pod,omitzero"`
+	PodUplink Rate   `json:"pod_uplink,omitzero"` // zero if never the bottleneck
+
 	Accelerator Accelerator `json:"accelerator,omitzero"` // what a QEMU guest gets if it boots here
 
 	// ThirdParty means that the host is another EVPN speaker, and has no agent.

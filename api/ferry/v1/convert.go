@@ -21,7 +21,7 @@ import (
 func HostOf(h fleet.Host) *Host {
 	out := &Host{
 		Name: h.Name, Rack: h.Rack, Addr: h.Addr.String(),
-		Memory: int64(h.Memory), Vcpus: int32(h.VCPUs), Link: float64(h.Link), Uplink: float64(h.Uplink),
+		Memory: int64(h.Memory), Vcpus: int32(h.VCPUs), Link: float64(h.Link), Uplink: float64(h.Uplink), Pod: h.Pod, PodUplink: float64(h.PodUplink),
 		Cordoned: h.Cordoned, Down: h.Down, ThirdParty: h.ThirdParty,
 	}
 	for _, hold := range h.Holds {

@@ -40,6 +40,9 @@ type Host struct {
 	Link float64 `protobuf:"fixed64,7,opt,name=link,proto3" json:"link,omitempty"`
 	// Its rack's; zero if that is never the bottleneck.
 	Uplink float64 `protobuf:"fixed64,8,opt,name=uplink,proto3" json:"uplink,omitempty"`
+	// The pod that its rack belongs to, if any, and the rate between that and all other racks.
+	Pod       string  `protobuf:"bytes,60,opt,name=pod,proto3" json:"pod,omitempty"`
+	PodUplink float64 `protobuf:"fixed64,61,opt,name=pod_uplink,json=podUplink,proto3" json:"pod_uplink,omitempty"`
 	// It takes no more VMs, because something holds it.
 	Cordoned bool `protobuf:"varint,9,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	// It is declared powered off, and nobody waits for it.
@@ -142,6 +145,20 @@ func (x *Host) GetLink() float64 {
 func (x *Host) GetUplink() float64 {
 	if x != nil {
 		return x.Uplink
+	}
+	return 0
+}
+
+func (x *Host) GetPod() string {
+	if x != nil {
+		return x.Pod
+	}
+	return ""
+}
+
+func (x *Host) GetPodUplink() float64 {
+	if x != nil {
+		return x.PodUplink
 	}
 	return 0
 }
@@ -1253,7 +1270,7 @@ var File_api_ferry_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xde\x03\n" +
+	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\x04\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -1263,7 +1280,10 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"memoryUsed\x12\x10\n" +
 	"\x03vms\x18\x06 \x01(\x05R\x03vms\x12\x12\n" +
 	"\x04link\x18\a \x01(\x01R\x04link\x12\x16\n" +
-	"\x06uplink\x18\b \x01(\x01R\x06uplink\x12\x1a\n" +
+	"\x06uplink\x18\b \x01(\x01R\x06uplink\x12\x10\n" +
+	"\x03pod\x18< \x01(\tR\x03pod\x12\x1d\n" +
+	"\n" +
+	"pod_uplink\x18= \x01(\x01R\tpodUplink\x12\x1a\n" +
 	"\bcordoned\x18\t \x01(\bR\bcordoned\x12\x12\n" +
 	"\x04down\x18\n" +
 	" \x01(\bR\x04down\x12 \n" +

@@ -28,7 +28,12 @@ func (c *Copy) Domain() *domain.Copy {
 }
 
 // UnmanagedDomains returns the domains that libvirt runs on this host without Ferry.
-func (h *Host) UnmanagedDomains() []libvirt.Active { return h.config.Domains.Unmanaged() }
+func (h *Host) UnmanagedDomains() []libvirt.Active {
+	if h.config.Modelled != nil {
+		return nil // the machine's domains are not this host's
+	}
+	return h.config.Domains.Unmanaged()
+}
 
 // RunsUnmanaged reports whether one of those has that name. It may be a copy whose keeper and note are both lost.
 func (h *Host) RunsUnmanaged(vm string) bool {

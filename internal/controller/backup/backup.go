@@ -235,7 +235,9 @@ func (b *Backup) putBackRacks(ctx context.Context, state recovery.State) error {
 		if h, recorded := b.fleet.Host(known.Name); !recorded || h.Forgotten || h.Rack == known.Rack {
 			continue
 		}
-		err := b.ledger.UpdateHosts(ctx, []string{known.Name}, func(h *fleet.Host) { h.Rack, h.Uplink = known.Rack, known.Uplink })
+		err := b.ledger.UpdateHosts(ctx, []string{known.Name}, func(h *fleet.Host) {
+			h.Rack, h.Uplink, h.Pod, h.PodUplink = known.Rack, known.Uplink, known.Pod, known.PodUplink
+		})
 		if err = cmp.Or(err, b.fleet.Sync(ctx)); err != nil {
 			return err
 		}

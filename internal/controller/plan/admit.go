@@ -184,7 +184,7 @@ func wireBound(f Fleet, moves []*Transfer) (bound time.Duration) {
 			path[destinationLink] = n.none
 		}
 		if m.Within == "" {
-			path[destinationUplink] = n.none
+			path[sourcePodUplink], path[destinationPodUplink], path[destinationUplink] = n.none, n.none, n.none
 			if open[f[m.From].Rack] {
 				path[sourceUplink] = n.none
 			}

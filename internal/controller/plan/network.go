@@ -12,7 +12,7 @@ import (
 
 var unlimited = fleet.Rate(math.Inf(1))
 
-// A link is one direction of a host's link or of a rack's uplink, or a job's
+// A link is one direction of a host's link or of a rack's or a pod's uplink, or a job's
 // bandwidth cap.
 type link struct {
 	owner, kind string
@@ -40,11 +40,13 @@ func (l *link) busyFor(more fleet.Bytes) float64 {
 
 // A path is the links that a move crosses. In place of a link that the move does not
 // cross, it has an unlimited one.
-type path [5]*link
+type path [7]*link
 
 const (
 	sourceLink = iota
 	sourceUplink
+	sourcePodUplink
+	destinationPodUplink
 	destinationUplink
 	destinationLink
 	jobLimit
@@ -97,149 +99,6 @@ func (p *path) give(r fleet.Rate) {
 	}
 }
 
-// A node is a host with its links, and what a plan has booked there.
-type node struct {
-	*Host
-	in, out *link
-	rack    *rack
-
-	free      fleet.Bytes    // memory, after bookings
-	freeVCPUs int            // likewise
-	joined    map[string]int // how many VMs of each spread group are booked to arrive or leave
-
-	arrivals []*flow // in a Book: the flows that are bound for the host
-
-	// For a placer.
-	sender  *node   // the source that sends to the host, or the host itself if several do
-	targets []*node // the hosts to which it sends
-}
-
-// isIn is In, without a copy of the host's record.
-func (n *node) isIn(place string) bool { return place == "" || n.Name == place || n.Rack == place }
-
-// holds reports whether a VM of the group is on the host, or is booked to be.
-func (n *node) holds(group string) bool { return n.Groups[group]+n.joined[group] > 0 }
-
-// keepsApart reports whether the move's VM would be as far from the rest of its group, on
-// this host, as its policy asks.
-func (n *node) keepsApart(m *Transfer) bool {
-	switch {
-	case !m.VM.MustSpread():
-		return true
-	case !m.VM.Policy.SpreadRacks:
-		return !n.holds(m.VM.Group)
-	}
-	others := n.rack.count(m.VM.Group)
-	if n.rack.hosts[m.From] != nil {
-		others-- // the VM itself
-	}
-	return others <= 0
-}
-
-// canBook reports whether the move can be booked on the host now.
-func (n *node) canBook(m *Transfer) bool {
-	return n.free >= m.VM.Memory && n.hasVCPUsFor(m) && n.keepsApart(m)
-}
-
-func (n *node) hasVCPUsFor(m *Transfer) bool { return max(n.freeVCPUs, 0) >= m.VM.Guest.CPUs }
-
-// fullness is the share of the host's memory or of its vCPUs that is booked, whichever is greater.
-func (n *node) fullness() float64 {
-	free := float64(n.free) / float64(n.Memory)
-	if n.VCPUs > 0 {
-		free = min(free, float64(n.freeVCPUs)/float64(n.VCPUs))
-	}
-	return 1 - free
-}
-
-// A room is what a VM takes of a host.
-type room struct {
-	memory fleet.Bytes
-	vcpus  int
-	group  string // empty unless the group is to be spread
-}
-
-func roomFor(vm *fleet.Spec) room {
-	if vm.MustSpread() {
-		return room{vm.Memory, vm.Guest.CPUs, vm.Group}
-	}
-	return room{vm.Memory, vm.Guest.CPUs, ""}
-}
-
-// book adds the VM to the host's bookings, or with a count of -1 takes it away.
-func (n *node) book(vm *fleet.Spec, count int) { n.take(roomFor(vm), count) }
-
-func (n *node) take(r room, count int) {
-	n.free -= fleet.Bytes(count) * r.memory
-	n.freeVCPUs -= count * r.vcpus
-	if r.group == "" {
-		return
-	}
-	if n.joined == nil {
-		n.joined = map[string]int{}
-	}
-	n.joined[r.group] += count
-	n.rack.groups[r.group] = n.rack.count(r.group) + count
-}
-
-// addSender notes that a source sends to the host.
-func (n *node) addSender(from *node) {
-	if n.sender == nil {
-		from.targets = append(from.targets, n)
-	}
-	if n.sender != nil && n.sender != from {
-		from = n
-	}
-	n.sender = from
-}
-
-// hasOtherSender reports whether any other source sends to the host.
-func (n *node) hasOtherSender(from *node) bool { return n.sender != nil && n.sender != from }
-
-type rack struct {
-	in, out           *link
-	tenants           traffic
-	shortIn, shortOut float64 // see Shortfall
-	hosts             Fleet
-	groups            map[string]int // for the groups that count has been asked about
-}
-
-// count is how many VMs of the group are in the rack, or are booked to be.
-func (r *rack) count(group string) int {
-	if _, counted := r.groups[group]; !counted {
-		total := 0
-		for _, h := range r.hosts { // any order
-			total += h.Groups[group]
-		}
-		r.groups[group] = total
-	}
-	return r.groups[group]
-}
-
-// uplink is the median of what the rack's hosts say of it, so that no single host decides. Of
-// two in the middle it is the faster, and zero, which is no limit, counts as the fastest. A host
-// that takes no VMs has no say.
-func (r *rack) uplink() fleet.Rate {
-	var limits []fleet.Rate
-	hosts := 0
-	for _, h := range r.hosts { // any order
-		if h.Memory == 0 && h.Used == 0 {
-			continue
-		}
-		hosts++
-		if h.Uplink > 0 {
-			limits = append(limits, h.Uplink)
-		}
-	}
-	if hosts/2 >= len(limits) {
-		return 0
-	}
-	slices.Sort(limits)
-	return limits[hosts/2]
-}
-
-type traffic struct{ in, out fleet.Rate }
-
 // A network is a fleet's links. Each is made when it is first asked for, since most
 // schedules touch only a few of 4,000 hosts.
 type network struct {
@@ -247,6 +106,7 @@ type network struct {
 	names   []string // of the hosts, in order
 	nodes   map[string]*node
 	racks   map[string]*rack
+	pods    map[string]*pod
 	limits  map[*Job]*link
 	links   []*link
 	none    *link // stands in for a link that a path lacks
@@ -254,7 +114,7 @@ type network struct {
 }
 
 func newNetwork(f Fleet) *network {
-	n := &network{fleet: f, names: slices.Sorted(maps.Keys(f)), nodes: map[string]*node{}, racks: map[string]*rack{}, limits: map[*Job]*link{}}
+	n := &network{fleet: f, names: slices.Sorted(maps.Keys(f)), nodes: map[string]*node{}, racks: map[string]*rack{}, pods: map[string]*pod{}, limits: map[*Job]*link{}}
 	n.none = n.link("", "", 0, 0, 0)
 	for _, name := range n.names {
 		h := f[name]
@@ -268,15 +128,27 @@ func newNetwork(f Fleet) *network {
 		r.tenants = traffic{r.tenants.in + h.In, r.tenants.out + h.Out}
 		n.tenants = traffic{n.tenants.in + h.In, n.tenants.out + h.Out}
 	}
+	for _, r := range n.racks { // any order
+		n.addToPod(r, r.agreedPod())
+	}
 	return n
+}
+
+func (n *network) addToPod(r *rack, name string) {
+	if n.pods[name] == nil {
+		n.pods[name] = &pod{name: name}
+	}
+	r.pod = n.pods[name]
+	r.pod.racks = append(r.pod.racks, r)
 }
 
 // fork returns a network of the same fleet, on which nothing is booked. Several may be used at once.
 func (n *network) fork() *network {
-	empty := &network{fleet: n.fleet, names: n.names, tenants: n.tenants, nodes: map[string]*node{}, racks: map[string]*rack{}, limits: map[*Job]*link{}}
+	empty := &network{fleet: n.fleet, names: n.names, tenants: n.tenants, nodes: map[string]*node{}, racks: map[string]*rack{}, pods: map[string]*pod{}, limits: map[*Job]*link{}}
 	empty.none = empty.link("", "", 0, 0, 0)
 	for name, r := range n.racks { // any order
 		empty.racks[name] = &rack{tenants: r.tenants, shortIn: r.shortIn, shortOut: r.shortOut, hosts: r.hosts, groups: map[string]int{}}
+		empty.addToPod(empty.racks[name], r.pod.name)
 	}
 	return empty
 }
@@ -301,9 +173,15 @@ func (n *network) node(name string) *node {
 		// Hosts do not say where their tenants' traffic goes. No more of it can cross the
 		// uplink than the rest of the fleet sends or receives. Perhaps none does, so the
 		// guess is also capped.
-		uplink := r.uplink()
+		uplink := agreedRate([]*rack{r}, func(h *Host) fleet.Rate { return h.Uplink })
 		r.in = n.link(h.Rack, "uplink", uplink, min(r.tenants.in, n.tenants.out-r.tenants.out, maxTenantFraction*uplink), r.shortIn)
 		r.out = n.link(h.Rack, "uplink", uplink, min(r.tenants.out, n.tenants.in-r.tenants.in, maxTenantFraction*uplink), r.shortOut)
+	}
+	if p := r.pod; p.in == nil { // its rate is what the operator leaves to moves, since nothing shows how much tenants take
+		p.in, p.out = n.none, n.none
+		if uplink := agreedRate(p.racks, func(h *Host) fleet.Rate { return h.PodUplink }); uplink > 0 && p.name != "" {
+			p.in, p.out = n.link("pod "+p.name, "uplink", uplink, 0, 0), n.link("pod "+p.name, "uplink", uplink, 0, 0)
+		}
 	}
 	n.nodes[name] = &node{
 		Host: h, rack: r, free: h.Memory - h.Used, freeVCPUs: h.FreeVCPUs(),
@@ -335,10 +213,14 @@ func (n *network) finishingLimit(job *Job) *link {
 }
 
 func (n *network) path(from, to *node, limit *link) path {
-	if from.rack == to.rack {
-		return path{from.out, n.none, n.none, to.in, limit}
+	p := path{from.out, n.none, n.none, n.none, n.none, to.in, limit}
+	if from.rack != to.rack {
+		p[sourceUplink], p[destinationUplink] = from.rack.out, to.rack.in
 	}
-	return path{from.out, from.rack.out, to.rack.in, to.in, limit}
+	if from.rack.pod != to.rack.pod {
+		p[sourcePodUplink], p[destinationPodUplink] = from.rack.pod.out, to.rack.pod.in
+	}
+	return p
 }
 
 // Crosses returns a test of whether a move of the job, between two hosts, uses

@@ -89,7 +89,8 @@ type placer struct {
 	*network
 	hosts   []*node            // by name
 	within  map[string][]*node // the hosts of a place
-	leaving []*Transfer        // booked, and still counted at their sources
+	inPod   map[*pod][]*node
+	leaving []*Transfer // booked, and still counted at their sources
 	wave    int
 	sampled int // how many hosts sample has drawn
 
@@ -98,10 +99,11 @@ type placer struct {
 }
 
 func (n *network) placer() *placer {
-	p := &placer{network: n, within: map[string][]*node{}}
+	p := &placer{network: n, within: map[string][]*node{}, inPod: map[*pod][]*node{}}
 	for _, name := range n.names {
 		h := n.node(name)
 		p.hosts = append(p.hosts, h)
+		p.inPod[h.rack.pod] = append(p.inPod[h.rack.pod], h)
 		p.someAreSick = p.someAreSick || h.Health != Sound && h.Open()
 	}
 	p.within[""] = p.hosts
@@ -357,7 +359,7 @@ func (p *placer) bestHost(m *Transfer, sources int, hasRoom func(*node, *Transfe
 }
 
 // sample yields every one of the hosts. If they are many, it begins with those that the source
-// already sends to and those in the source's own rack. It then goes on where the last sample
+// already sends to, those in its rack, and a few in its pod. It then goes on where the last sample
 // stopped, in long strides, since hosts that are neighbours by name share an uplink.
 func (p *placer) sample(hosts []*node, from *node) iter.Seq[*node] {
 	if len(hosts) <= smallFleet {
@@ -371,20 +373,29 @@ func (p *placer) sample(hosts []*node, from *node) iter.Seq[*node] {
 				}
 			}
 		}
-		const stride = 2654435761 // a prime, so that every host has its turn
-		for range hosts {
-			if p.sampled++; !yield(hosts[p.sampled*stride%len(hosts)]) {
-				return
+		draw := func(from []*node, count int) bool {
+			const stride = 2654435761 // a prime, so that every host has its turn
+			for range count {
+				if p.sampled++; !yield(from[p.sampled*stride%len(from)]) {
+					return false
+				}
 			}
+			return true
+		}
+		if near := p.inPod[from.rack.pod]; len(near) == len(p.hosts) || draw(near, min(len(near), hostsCompared/4)) {
+			draw(hosts, len(hosts))
 		}
 	}
 }
 
 // penalty chooses among hosts with which the plan would take equally long. It prefers an
-// empty host in a quiet rack, and above all one that no other source sends to: sources that
-// share no destination never wait for each other.
+// empty host in a quiet rack of the same pod, and above all one that no other source sends to:
+// sources that share no destination never wait for each other.
 func (p *placer) penalty(from, to *node, busy float64, scarce bool) float64 {
 	d := fullHostPenalty*to.fullness() + busyRackPenalty*to.rack.in.busyFor(0)/busy
+	if to.rack.pod != from.rack.pod {
+		d += otherPodPenalty
+	}
 	switch {
 	case to.DrainPrepared || to.CutOff:
 		d += movesAgainPenalty

@@ -154,6 +154,7 @@ const (
 const (
 	fullHostPenalty  = 0.2 // times the part of the host's memory that is used
 	busyRackPenalty  = 0.2 // times how busy the rack's uplink is, beside the path's busiest link
+	otherPodPenalty  = 0.2 // the move would leave its pod
 	sharedPenalty    = 0.6 // another source sends to the host too
 	unclaimedPenalty = 0.3 // no source sends to the host yet, and hosts are scarce
 

@@ -175,7 +175,8 @@ func (l *Layout) Daemons() []Node {
 func (l *Layout) HostRecord(n Node) fleet.Host {
 	h := fleet.Host{Name: n.Name, Rack: cmp.Or(n.Rack, record.OwnRack), Addr: n.Addr, Memory: n.memory, Link: n.Link}
 	if n.Rack != "" {
-		h.Uplink = l.Scenario.Fleet.RackUplink
+		f := l.Scenario.Fleet
+		h.Uplink, h.Pod, h.PodUplink = f.RackUplink, f.PodOf(n.Rack), f.PodUplink
 	}
 	if n.Modelled {
 		h.VCPUs = modelled.VCPUs

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent"
 	"github.com/tallowmere/ferry/internal/daemon"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/pki"
 )
@@ -72,10 +73,11 @@ func (h *host) startAgent() error {
 		return err
 	}
 	config := agent.Config{
-		Rack: self.Rack, Memory: self.Memory, VCPUs: self.VCPUs, Link: self.Link, Uplink: self.Uplink,
+		Rack: self.Rack, Memory: self.Memory, VCPUs: self.VCPUs, Link: self.Link, Uplink: self.Uplink, Pod: self.Pod, PodUplink: self.PodUplink,
 		Reflectors: h.rack.Reflectors, Run: h.Run, Rehearsal: h.rack.Rehearsal,
 	}
 	platform := agent.Platform{OpenKernel: h.kernel.Load().open, Keepers: agentsKeepers{h.keepers, alive}, Dial: dialFrom(alive, self.Addr)}
+	platform.PathRate = func(to string) fleet.Rate { return h.keepers.links.path(self.Name, to).rate() }
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)

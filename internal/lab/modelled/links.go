@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -17,8 +18,8 @@ import (
 	"github.com/tallowmere/ferry/internal/system/uptime"
 )
 
-// Links is every host's link and every rack's uplink, as queues that hold only numbers. They are in
-// a file that the lab and all the racks map. It is safe for concurrent use.
+// Links is every host's link and every rack's and pod's uplink, as queues that hold only numbers.
+// They are in a file that the lab and all the racks map. It is safe for concurrent use.
 type Links struct {
 	fleet  scenario.Fleet
 	names  []string
@@ -61,7 +62,13 @@ func OpenLinks(path string, f scenario.Fleet) (*Links, error) {
 		return nil, err
 	}
 	defer file.Close()
-	size := len(l.names) * int(unsafe.Sizeof(link{}))
+	withPods := slices.Clone(l.names)
+	for _, rack := range f.RackNames() {
+		if pod := f.PodOf(rack); pod != "" && pod != withPods[len(withPods)-1] {
+			withPods = append(withPods, pod)
+		}
+	}
+	size := len(withPods) * int(unsafe.Sizeof(link{}))
 	if err := file.Truncate(int64(size)); err != nil {
 		return nil, err
 	}
@@ -69,8 +76,8 @@ func OpenLinks(path string, f scenario.Fleet) (*Links, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map the modelled links: %w", err)
 	}
-	all := unsafe.Slice((*link)(unsafe.Pointer(&mapped[0])), len(l.names))
-	for i, name := range l.names {
+	all := unsafe.Slice((*link)(unsafe.Pointer(&mapped[0])), len(withPods))
+	for i, name := range withPods {
 		l.byName[name] = &all[i]
 	}
 	return l, nil
@@ -117,13 +124,16 @@ type hop struct {
 func (h hop) rate() fleet.Rate { return cmp.Or(fleet.Rate(h.link.slowedTo.Load()), h.planned) }
 
 func (l *Links) path(from, to string) (p path) {
-	add := func(from, to string) {
+	add := func(from, to string, rate fleet.Rate) {
 		out, in := l.byName[from], l.byName[to]
-		p = append(p, hop{&out.out, out, l.plannedRate(from)}, hop{&in.in, in, l.plannedRate(to)})
+		p = append(p, hop{&out.out, out, rate}, hop{&in.in, in, rate})
 	}
-	add(from, to)
+	add(from, to, l.fleet.HostLink)
+	if from, to := l.fleet.PodOf(from), l.fleet.PodOf(to); from != to {
+		add(from, to, l.fleet.PodUplink)
+	}
 	if from, to := scenario.RackOf(from), scenario.RackOf(to); from != to {
-		add(from, to)
+		add(from, to, l.fleet.RackUplink)
 	}
 	return p
 }

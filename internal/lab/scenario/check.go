@@ -73,6 +73,10 @@ func (f *Fleet) complete(vms int) error {
 		return fmt.Errorf("a store has 1, 3 or 5 members, not %d", f.StoreMembers)
 	case f.Drives && f.Modelled:
 		return errors.New("modelled hosts have no drives")
+	case (f.RacksPerPod > 0) != (f.PodUplink > 0):
+		return errors.New("pods need both racks_per_pod and pod_uplink")
+	case f.RacksPerPod > 0 && !f.Modelled:
+		return errors.New("only modelled hosts can have pods; add modelled: true")
 	case f.Endpoints < hosts:
 		return fmt.Errorf("endpoints counts the racks' %d hosts too, so it cannot be %d", hosts, f.Endpoints)
 	case f.Routes < vms:

@@ -27,6 +27,15 @@ func RackOf(place string) string {
 // IsRack reports whether place, a rack or a host, is a rack.
 func IsRack(place string) bool { return RackOf(place) == place }
 
+// PodOf names the pod of a rack or a host, such as p0. It is empty if the fleet has no pods.
+func (f Fleet) PodOf(place string) string {
+	rack, err := strconv.Atoi(strings.TrimPrefix(RackOf(place), "r"))
+	if err != nil || f.RacksPerPod == 0 {
+		return ""
+	}
+	return "p" + strconv.Itoa(rack/f.RacksPerPod)
+}
+
 // RackNames lists the racks.
 func (f Fleet) RackNames() []string {
 	names := make([]string, f.Racks)

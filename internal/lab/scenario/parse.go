@@ -83,6 +83,8 @@ func readFleet(f *Fleet) strict.Reader {
 		"host_memory":    size(&f.HostMemory),
 		"host_link":      linkRate(&f.HostLink),
 		"rack_uplink":    linkRate(&f.RackUplink),
+		"racks_per_pod":  strict.Number(&f.RacksPerPod, 1, maxRacks),
+		"pod_uplink":     linkRate(&f.PodUplink),
 		"priorities":     strict.Bool(&f.Priorities),
 		"endpoints":      strict.Number(&f.Endpoints, 0, maxEndpoints),
 		"routes":         strict.Number(&f.Routes, 0, maxRoutes),

@@ -35,6 +35,8 @@ type Fleet struct {
 	HostMemory   fleet.Bytes `json:"host_memory"`
 	HostLink     fleet.Rate  `json:"host_link"`
 	RackUplink   fleet.Rate  `json:"rack_uplink"`
+	RacksPerPod  int         `json:"racks_per_pod,omitzero"` // only modelled hosts have pods
+	PodUplink    fleet.Rate  `json:"pod_uplink,omitzero"`
 	Priorities   bool        `json:"priorities"`        // if not, every link is one queue, whatever a packet's DSCP
 	Endpoints    int         `json:"endpoints"`         // in all, the racks' hosts included
 	Routes       int         `json:"routes"`            // in all, the groups' VMs included
@@ -239,6 +241,9 @@ func (f Fault) String() string {
 // the times of steps and faults by it: the same story, on slower machines.
 func (s *Scenario) Scale(f float64) {
 	rates := []*fleet.Rate{&s.Fleet.HostLink, &s.Fleet.RackUplink}
+	if s.Fleet.PodUplink > 0 {
+		rates = append(rates, &s.Fleet.PodUplink)
+	}
 	var times []*time.Duration
 	for i := range s.Groups {
 		dirty := &s.Groups[i].Dirty

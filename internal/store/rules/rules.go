@@ -207,7 +207,8 @@ func checkHost(name string, host versions[fleet.Host]) error {
 	if host.old != nil {
 		old = *host.old
 	}
-	reshaped := next.Memory > old.Memory || next.Link > old.Link || next.Rack != old.Rack || next.Uplink != old.Uplink
+	reshaped := next.Memory > old.Memory || next.Link > old.Link || next.Rack != old.Rack || next.Uplink != old.Uplink ||
+		next.Pod != old.Pod || next.PodUplink != old.PodUplink
 	switch {
 	case next.Name != name:
 		return errors.New("the record is another host's")
@@ -215,20 +216,22 @@ func checkHost(name string, host versions[fleet.Host]) error {
 		return errors.New("only an operator says that a host is cordoned, down, simulated or a third party")
 	case !next.Addr.Is4() || next.Addr.IsUnspecified() || next.Addr.IsMulticast():
 		return fmt.Errorf("a host needs an IPv4 unicast address, not %v", next.Addr)
-	case next.Memory < 0 || next.Link < 0 || next.Uplink < 0 || next.Memory > 0 && next.Link == 0:
+	case next.Memory < 0 || min(next.Link, next.Uplink, next.PodUplink) < 0 || next.Memory > 0 && next.Link == 0:
 		return errors.New("a host's memory and rates cannot be negative, and one that takes VMs needs a link")
-	case next.Memory > maxHostMemory || max(next.Link, next.Uplink) > maxLinkRate:
+	case next.Memory > maxHostMemory || max(next.Link, next.Uplink, next.PodUplink) > maxLinkRate:
 		return fmt.Errorf("a host has at most %v of memory, and links of at most %s", maxHostMemory, maxLinkRate.Bits())
+	case next.PodUplink > 0 && next.Pod == "":
+		return errors.New("a pod's uplink needs the pod's name; set pod in the agent's configuration")
 	case next.Rack == next.Name:
 		return errors.New("a rack cannot have a host's name; give the rack another")
-	case len(next.Rack) > maxNameBytes || len(next.Accelerator) > maxNameBytes:
-		return fmt.Errorf("a rack's name has at most %d bytes", maxNameBytes)
-	case strings.ContainsFunc(next.Rack+string(next.Accelerator), func(r rune) bool { return !unicode.IsPrint(r) }):
-		return errors.New("a rack's name cannot hold control characters")
+	case max(len(next.Rack), len(next.Pod)) > maxNameBytes || len(next.Accelerator) > maxNameBytes:
+		return fmt.Errorf("the name of a rack or a pod has at most %d bytes", maxNameBytes)
+	case strings.ContainsFunc(next.Rack+next.Pod+string(next.Accelerator), func(r rune) bool { return !unicode.IsPrint(r) }):
+		return errors.New("the name of a rack or a pod cannot hold control characters")
 	case host.old != nil && next.Addr != old.Addr:
 		return fmt.Errorf("%s has the address %s, and only an operator can give it another; if this machine is meant to be that host, run `ferry host readdress %[1]s --addr %[3]s`", name, old.Addr, next.Addr)
 	case host.old != nil && reshaped && !old.Cordoned:
-		return fmt.Errorf("a host must be cordoned to get more memory or a faster link, or another rack or uplink; run `ferry cordon %s`, and uncordon it once `ferry host list` shows the change", name)
+		return fmt.Errorf("a host must be cordoned to get more memory or a faster link, or another rack, pod or uplink; run `ferry cordon %s`, and uncordon it once `ferry host list` shows the change", name)
 	}
 	return nil
 }

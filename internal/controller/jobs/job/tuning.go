@@ -67,9 +67,9 @@ const (
 // How much a turn does that no change has asked for (journal/work-follows-changes.md).
 const (
 	// A routine turn sweeps so many hosts and VMs, which takes about 3 ms. Each VM of ten racks is
-	// then reviewed every 1.2 s.
+	// then reviewed every 2.4 s.
 	hostsPerSweep = 256
-	vmsPerSweep   = 1000
+	vmsPerSweep   = 500
 
 	// The book lasts bookLifetimePerEntry for each host and VM, which is over 20 times as long as it takes to make.
 	bookLifetimePerEntry = 40 * time.Microsecond
