@@ -192,7 +192,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		return
 	}
 	inv.reportPoll(h, asked, response)
-	inv.feed.noteHost(name, true)
+	defer func() { inv.feed.noteHost(name, !h.report.saysSameOfVMs(before)) }()
 	h.report.Asked = asked
 	h.report.Err = err
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
@@ -52,6 +53,12 @@ func (f *feed) noteVM(vm fleet.VM) {
 	}
 	f.vms[vm.Name] = true
 	f.noteHost(vm.Host, false)
+}
+
+// saysSameOfVMs reports whether a report adds nothing to an earlier one but its time, which the jobs' sweep sees to.
+func (r *Report) saysSameOfVMs(earlier Report) bool {
+	same := func(a, b *agentv1.Copy) bool { return a.Vm == b.Vm && a.Gate == b.Gate && a.InDoubt == b.InDoubt }
+	return !earlier.Asked.IsZero() && r.Silent() == earlier.Silent() && r.Incarnation == earlier.Incarnation && slices.EqualFunc(r.Copies, earlier.Copies, same)
 }
 
 // ChangeAll makes the next call of Changes show everything.

@@ -68,7 +68,7 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 	case job.ForgetProfile:
 		r.profiler.forget(a.VM)
 	case job.ForecastNow:
-		r.startOnce("forecast", r.forecast)
+		r.startOnce("forecast", func() { r.forecast() })
 	case job.TurnAgain:
 		r.wakeLoop()
 	case *job.Placement:

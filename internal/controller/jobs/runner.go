@@ -248,7 +248,7 @@ func (r *Runner) Run() {
 	}
 	r.work.Go(func() { r.pacer.giveTurns(r.term) })
 	r.work.Go(func() { r.pacer.keepMeasuring(r.term) })
-	r.work.Go(func() { r.every(forecastInterval, r.forecast) })
+	r.work.Go(func() { r.every(forecastInterval, func() { wait.For(r.term, r.forecast()) }) })
 	r.work.Go(func() { r.every(watchInterval, r.watchSchedules) })
 	r.work.Go(func() { r.every(preparedProfileInterval, r.profilePrepared) })
 	r.work.Go(func() { r.every(damageInterval, r.collectChecks) })
@@ -305,8 +305,9 @@ func (r *Runner) every(interval time.Duration, do func()) {
 	}
 }
 
-// forecast brings each job's expected end up to date. It simulates without holding the lock.
-func (r *Runner) forecast() {
+// forecast brings each job's expected end up to date. It simulates without holding the lock, and on
+// all cores, so it returns how long to rest besides.
+func (r *Runner) forecast() (rest time.Duration) {
 	var forecast job.Forecast
 	r.with(func(s *job.State, now time.Time) {
 		if s.IsBusy() {
@@ -315,6 +316,7 @@ func (r *Runner) forecast() {
 	})
 	forecast.Simulate()
 	r.with(func(*job.State, time.Time) { forecast.Apply() })
+	return time.Duration(forecast.Moves()) * forecastRestPerMove
 }
 
 // watchSchedules repeats the dry run of each schedule, so that one which would be refused is

@@ -59,6 +59,9 @@ const (
 	// restPerWork is how many times as long as a routine task took it then rests, at least.
 	restPerWork = 4
 
+	// A forecast takes about 60 µs of a core for each move.
+	forecastRestPerMove = 500 * time.Microsecond
+
 	repeatInstructionsInterval = time.Second            // to each source
 	repeatToPreparedInterval   = 5 * time.Second        // about a move that may not finish
 	surveyInterval             = 500 * time.Millisecond // while a drain's hosts are unaccounted for

@@ -140,14 +140,15 @@ type Grant struct {
 }
 
 // Schedule says which moves to start now, and which shares to change. It decides the lanes in which
-// a move has changed, or with all, every lane. The caller must Update each move that is to start,
-// whether or not it does start it.
-func (b *Book) Schedule(all bool) (grants []Grant) {
+// a move has changed, or with all, every lane. It lets no more moves begin than keeps about maxOpen open.
+//
+// The caller must Update each move that is to start, whether or not it does start it.
+func (b *Book) Schedule(all bool, maxOpen int) (grants []Grant) {
 	for _, l := range b.lanes {
 		if !all && !l.due {
 			continue
 		}
-		l.decide()
+		l.decide(maxOpen)
 		l.setExpectations()
 		for _, f := range l.started {
 			if f.Stage == Queued || f.Stage != Paused && f.next.differs(f.Share) {
@@ -156,6 +157,14 @@ func (b *Book) Schedule(all bool) (grants []Grant) {
 		}
 	}
 	return grants
+}
+
+// OpenMoves counts the moves that have started and have yet to pause, without the prepared ones that only wait.
+func (b *Book) OpenMoves() (n int) {
+	for _, l := range b.lanes {
+		n += l.openMoves()
+	}
+	return n
 }
 
 // differs reports whether the change is worth a message to the source.

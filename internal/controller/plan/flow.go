@@ -15,8 +15,9 @@ type flow struct {
 	order int // in its book
 
 	standing standing
-	givesWay bool // its hot passes are to be given up, if flows of a better standing want its path
-	hurried  bool // one of its links is overdue
+	givesWay bool    // its hot passes are to be given up, if flows of a better standing want its path
+	lot      float64 // see drawLot; zero goes first
+	hurried  bool    // one of its links is overdue
 
 	// What the flow has booked.
 	started bool        // it holds its room, and is not among the queued flows

@@ -1,6 +1,10 @@
 package plan
 
-import "github.com/tallowmere/ferry/internal/fleet"
+import (
+	"math"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
 
 // A lane is the moves that leave one rack. It owns that rack's links, and shares them out without
 // looking at any other lane. Racks that compete for a link, such as a job's cap or a pod's uplink,
@@ -13,8 +17,9 @@ type lane struct {
 	queues  []*sourceQueue
 	started flowList
 
-	maxStaging int  // its part of maxStaging
-	due        bool // a flow has changed since the last decision
+	part    float64 // of the book's flows
+	mayOpen int     // how many more flows may be, in the present decision
+	due     bool    // a flow has changed since the last decision
 }
 
 // A sourceQueue is the flows of one job from one source.
@@ -29,7 +34,7 @@ type sourceQueue struct {
 func (b *Book) divideIntoLanes() (lanes []*lane) {
 	leaders := b.joinCompetingRacks()
 	for _, flows := range groupBy(b.flows, func(f *flow) *rack { return leaders.of(f.from.rack) }) {
-		l := &lane{network: b.network, flows: flows, due: true, maxStaging: max(maxStaging*len(flows)/len(b.flows), minStagingPerLane)}
+		l := &lane{network: b.network, flows: flows, due: true, part: float64(len(flows)) / float64(len(b.flows))}
 		type source struct {
 			from *node
 			job  *Job
@@ -131,8 +136,9 @@ func groupBy[T any, K comparable](items []T, key func(T) K) (groups [][]T) {
 }
 
 // decide starts queued flows, and sets the next share of every flow that has started.
-func (l *lane) decide() {
+func (l *lane) decide(maxOpen int) {
 	l.due = false
+	l.mayOpen = int(math.Ceil(l.part*float64(maxOpen))) - l.openMoves()
 	l.pickStarts()
 	for _, f := range l.started {
 		f.release()
@@ -140,9 +146,18 @@ func (l *lane) decide() {
 	l.share()
 }
 
-// open makes the links of some flows ready to be shared out. What is still given of them belongs
+func (l *lane) openMoves() (n int) {
+	for _, f := range l.started {
+		if f.Stage != Paused && (!f.prepared || f.begun() && !f.Job.Ahead) {
+			n++
+		}
+	}
+	return n
+}
+
+// resetLinks makes the links of some flows ready to be shared out. What is still given of them belongs
 // to other lanes.
-func open(flows []*flow) {
+func resetLinks(flows []*flow) {
 	for _, f := range flows {
 		for _, l := range f.path {
 			l.copies, l.spent = 0, false

@@ -58,19 +58,19 @@ func TestAChangeDecidesOnlyItsOwnRack(t *testing.T) {
 	w := tenRacks(3)
 	Place(w.Fleet, w.moves)
 	b := NewBook(w.Fleet, w.moves)
-	starts := b.Schedule(true)
+	starts := b.Schedule(true, math.MaxInt32)
 	for _, g := range starts {
 		g.Transfer.Stage = Staging // and each lacks its share, so any decision would grant one
 		b.Update(g.Transfer)
 	}
-	if b.Schedule(false); len(b.Schedule(false)) > 0 {
+	if b.Schedule(false, math.MaxInt32); len(b.Schedule(false, math.MaxInt32)) > 0 {
 		t.Fatal("a lane was decided although nothing has changed")
 	}
 	changed := starts[0].Transfer
 	changed.Stage = Staged
 	b.Update(changed)
 	racks := map[string]bool{}
-	for _, g := range b.Schedule(false) {
+	for _, g := range b.Schedule(false, math.MaxInt32) {
 		racks[w.Fleet[g.Transfer.From].Rack] = true
 	}
 	if len(racks) != 1 || !racks[w.Fleet[changed.From].Rack] {
@@ -84,10 +84,13 @@ func TestOverloadStartsFewerMoves(t *testing.T) {
 		"no source can be reached": func(m *Transfer) { m.Stage, m.OutOfTouch = Paused, true },
 	} {
 		w := tenRacks(4)
+		for _, h := range w.Fleet {
+			h.Uplink = 0
+		}
 		Place(w.Fleet, w.moves)
 		b, started := NewBook(w.Fleet, w.moves), 0
 		for range 10 {
-			for _, g := range b.Schedule(true) {
+			for _, g := range b.Schedule(true, math.MaxInt32) {
 				if g.Transfer.Stage == Queued {
 					started++
 					fate(g.Transfer)
@@ -95,7 +98,7 @@ func TestOverloadStartsFewerMoves(t *testing.T) {
 				}
 			}
 		}
-		if started == 0 || started > maxStaging {
+		if started == 0 || started > 4*40*minStaged || name == "no move gets set up" && started > maxStaging {
 			t.Errorf("%d moves have started while %s", started, name)
 		}
 	}
@@ -110,7 +113,7 @@ func TestNoBookingLeaks(t *testing.T) {
 		Place(w.Fleet, w.moves)
 		b := NewBook(w.Fleet, w.moves)
 		for range rapid.IntRange(1, 60).Draw(t, "changes") {
-			for _, g := range b.Schedule(false) {
+			for _, g := range b.Schedule(false, math.MaxInt32) {
 				if m := g.Transfer; m.Stage != Queued || rapid.Bool().Draw(t, "starts") {
 					m.Stage, m.Share = max(m.Stage, Staging), g.Share
 				}
@@ -151,4 +154,13 @@ func TestNoBookingLeaks(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Ten racks need 140 handovers a second on average. Their smallest VMs alone would make 460.
+func TestABigDrainSpreadsItsHandoversEvenly(t *testing.T) {
+	w := tenRacks(10)
+	w.job.Pace = 160
+	if v := Admit(w.Fleet, nil, w.moves); v.Estimate.Seconds() > 1.1*v.WireBound.Seconds() {
+		t.Errorf("the drain takes %v, and its wire bound is %v", v.Estimate, v.WireBound)
+	}
 }

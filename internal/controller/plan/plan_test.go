@@ -105,4 +105,6 @@ func (w *world) rackOfAll(hosts int, scale fleet.Bytes) {
 }
 
 // Schedule is the first decision of a new book.
-func Schedule(f Fleet, moves []*Transfer) []Grant { return NewBook(f, moves).Schedule(true) }
+func Schedule(f Fleet, moves []*Transfer) []Grant {
+	return NewBook(f, moves).Schedule(true, math.MaxInt32)
+}

@@ -27,14 +27,14 @@ func (l *lane) share() {
 		case f.Bursting:
 			bursting = append(bursting, f)
 		case f.begun() || !f.Job.Paused:
-			if f.last = f.goesLast(); f.begun() || f.queue.offered.admits(f) {
+			if f.last = f.goesLast(); f.begun() || f.queue.offered.admits(f) && (!f.prepared || l.mayOpen > 0) {
 				flows = append(flows, f)
 			}
 		}
 	}
-	open(flows)
-	open(bursting)
-	open(ahead)
+	resetLinks(flows)
+	resetLinks(bursting)
+	resetLinks(ahead)
 	for _, f := range flows {
 		if f.begun() && f.standing == inTurn { // the others must not keep such a flow from beginning
 			f.countCopy()

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -59,7 +60,7 @@ func (s *simulation) step() bool {
 		r.refresh()
 	}
 	for _, l := range filter(s.lanes, func(l *lane) bool { return l.due }) {
-		l.decide()
+		l.decide(math.MaxInt32)
 		for _, f := range l.started {
 			f.Share = f.next
 			if f.Stage == Queued || f.Stage == Staged && f.Share.Rate > 0 || f.Stage == Copied && f.Share.Finish {

@@ -12,11 +12,15 @@ import (
 // Only so many moves are being set up at a time. So if the store, the controller or the hosts
 // are overloaded, and take longer over each, fewer moves start.
 func (l *lane) pickStarts() {
-	allowed := l.maxStaging
+	allowed := max(int(l.part*maxStaging), minStagingPerLane)
+	waiting := stagedAtUplinks{}
 	for _, f := range l.started {
-		if f.Stage == Staging {
+		if waiting.add(f); f.Stage == Staging {
 			allowed--
 		}
+	}
+	if allowed = min(allowed, l.mayOpen); allowed <= 0 {
+		return
 	}
 	queues := filter(l.queues, func(q *sourceQueue) bool {
 		return len(q.queued) > 0 && !q.job.Paused && q.from.CanSend() && !q.hasEnoughStaged(inTurn)
@@ -27,14 +31,42 @@ func (l *lane) pickStarts() {
 	for len(queues) > 0 {
 		queues = slices.DeleteFunc(queues, func(q *sourceQueue) bool {
 			f := q.next()
-			if f == nil || allowed <= 0 {
+			if f == nil || allowed == 0 || waiting.suffice(f) {
 				return true
 			}
 			f.setStarted(true)
+			waiting.add(f)
 			allowed--
 			return false
 		})
 	}
+}
+
+// stagedAtUplinks counts the moves of each job that are set up, and wait for each rack's uplink.
+type stagedAtUplinks map[jobAtUplink]stagedWorkload
+
+type jobAtUplink struct {
+	job    *Job
+	uplink *link
+}
+
+type stagedWorkload struct {
+	moves int
+	bytes fleet.Bytes
+}
+
+func (s stagedAtUplinks) add(f *flow) {
+	if key := (jobAtUplink{f.Job, f.path[sourceUplink]}); !f.begun() && !f.prepared && !f.Bursting && f.standing == inTurn {
+		s[key] = stagedWorkload{s[key].moves + 1, s[key].bytes + f.cost.Bytes()}
+	}
+}
+
+// suffice reports whether the flow's uplink has enough moves to choose from without it. A flow
+// that spreads is always wanted, for the sake of its source's cores.
+func (s stagedAtUplinks) suffice(f *flow) bool {
+	uplink := f.path[sourceUplink]
+	staged := s[jobAtUplink{f.Job, uplink}]
+	return staged.moves >= minStagedPerUplink && uplink.wire > 0 && !f.spreads() && uplink.rate.Time(staged.bytes) >= stagedWorkPerUplink
 }
 
 // next is the flow that the queue should stage now, or nil.

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -35,6 +36,11 @@ func (b *Book) triage() {
 			f.path.add(f.wireLeft())
 		}
 	}
+	if len(racing) > minMovesToMix {
+		for _, f := range racing {
+			f.drawLot()
+		}
+	}
 	someAreLate := slices.ContainsFunc(racing, func(f *flow) bool { return f.path.busyFor(0) > f.Job.Deadline.Seconds() })
 	if !someAreLate {
 		return
@@ -60,6 +66,19 @@ func (b *Book) triage() {
 	}
 	for _, f := range racing {
 		f.hurried = slices.ContainsFunc(f.path[:], func(l *link) bool { return l.overdue })
+	}
+}
+
+// drawLot gives a flow a place in its queue that does not depend on its size, unless the flow is large
+// beside what its path has left to carry. Largest first would leave most of a big drain's handovers
+// to its last seconds, in which they would come faster than the reflectors and the store allow.
+func (f *flow) drawLot() {
+	if f.cost.Time.Seconds() > maxMixedFraction*f.path.busyFor(0) {
+		return
+	}
+	f.lot = 1 + float64(splitMix64(uint64(crc32.ChecksumIEEE([]byte(f.VM.Name))))>>32)
+	if f.demanding() {
+		f.lot *= demandingDoneBy
 	}
 }
 
@@ -112,14 +131,14 @@ func (f *flow) wireLeft() fleet.Bytes { return f.compressed(f.toSend(f.cost)) }
 
 // byStart orders flows as they should begin. Demanding flows go first, while there are others to
 // fill the gaps around them. Then come the largest, so that small ones are left to even out the
-// end. But where some flows may never finish, the smallest go first.
+// end. But where some flows may never finish, the smallest go first, and a big drain draws lots.
 func byStart(a, b *flow) int {
 	unsure := func(f *flow) bool { return f.hurried || f.standing != inTurn }
 	order := cmp.Or(cmp.Compare(a.Job.Rank, b.Job.Rank), cmp.Compare(a.standing, b.standing), trueFirst(unsure(a), unsure(b)))
 	if order != 0 || unsure(a) {
 		return cmp.Or(order, cmp.Compare(a.Setbacks, b.Setbacks), cmp.Compare(a.cost.Bytes(), b.cost.Bytes()))
 	}
-	return cmp.Or(trueFirst(a.demanding(), b.demanding()), cmp.Compare(b.cost.Bytes(), a.cost.Bytes()))
+	return cmp.Or(cmp.Compare(a.lot, b.lot), trueFirst(a.demanding(), b.demanding()), cmp.Compare(b.cost.Bytes(), a.cost.Bytes()))
 }
 
 // setExpectations says what each move should achieve with its next share, if the links carry what

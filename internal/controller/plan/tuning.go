@@ -90,6 +90,11 @@ const (
 	minStaged  = 2
 	maxStaged  = 6
 	stagedWork = 200 * time.Millisecond
+
+	// An uplink carries only a few of a rack's forty sources at a time. Once minStagedPerUplink moves
+	// wait for it, and would fill it for stagedWorkPerUplink, no more are set up.
+	minStagedPerUplink  = 24
+	stagedWorkPerUplink = time.Second
 )
 
 // Large fleets (journal/work-follows-changes.md).
@@ -101,6 +106,12 @@ const (
 
 	// Racks share a lane if they would keep one link busy for contendedLoad of the time.
 	contendedLoad = 0.5
+
+	// Among over minMovesToMix moves, those that take under maxMixedFraction of the time that is left go
+	// in mixed order. The demanding ones are spread over the first demandingDoneBy of that.
+	minMovesToMix    = 500
+	maxMixedFraction = 0.1
+	demandingDoneBy  = 0.9
 
 	// A lane of more moves than this is simulated one rack at a time.
 	maxSimulatedTogether = 1500

@@ -22,6 +22,7 @@ func Serve(in io.Reader, out io.WriteCloser) error {
 	runtime.GOMAXPROCS(threadsPerRack)
 	debug.SetGCPercent(gcPercent)
 	priority.RenounceRealtime()
+	priority.SetLowLatency() // as an agent is, or the store and the controllers would starve the hosts
 	server := rpc.NewServer()
 	if err := server.RegisterName(serviceName, &service{hosts: map[string]*host{}}); err != nil {
 		return err

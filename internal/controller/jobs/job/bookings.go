@@ -100,7 +100,7 @@ func (s *State) renewBookings(t turn) {
 
 // shareLinks starts moves and changes their shares of the links, as the schedule says.
 func (s *State) shareLinks(t turn) {
-	for _, grant := range s.bookings.Schedule(s.routine) {
+	for _, grant := range s.bookings.Schedule(s.routine, s.throttle.review(s.bookings.OpenMoves, t.now)) {
 		switch task := s.holder(grant.Transfer.VM.Name); {
 		case task == nil || &task.Transfer != grant.Transfer:
 			s.bookings.Remove(grant.Transfer)

@@ -33,6 +33,9 @@ func (s *State) Forecast(v *View, pace float64, now time.Time) Forecast {
 	return f
 }
 
+// Moves is how many moves the forecast covers.
+func (f *Forecast) Moves() int { return len(f.moves) }
+
 // Simulate works the forecast out. It touches no job, so the caller need hold no lock.
 func (f *Forecast) Simulate() {
 	f.left = map[*Job]time.Duration{}

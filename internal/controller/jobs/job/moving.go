@@ -310,6 +310,7 @@ func (s *State) revise(t *Task, report trace.Report) {
 
 // commit ends a task whose VM has moved.
 func (s *State) commit(t *Task) {
+	s.throttle.moved++
 	if t.Parent.byHand() {
 		s.book.ForgetHome(t.VM.Name)
 		for _, j := range s.running {
@@ -351,6 +352,7 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 		return
 	}
 	t.Failures++
+	s.throttle.noteFailure(a.From, a.To)
 	path := health.Path{From: a.From, To: a.To}
 	didNotConverge := !report.DestinationFailed && a.HasReport() && report.Sent > 0
 	if didNotConverge {

@@ -47,6 +47,7 @@ type State struct {
 	health        *health.Tracker
 	healthVersion int // at the last turn
 	placer        placer
+	throttle      throttle
 	out           outbox
 	newMoveID     func() string
 }

@@ -75,6 +75,18 @@ const (
 	bookLifetimePerEntry = 40 * time.Microsecond
 )
 
+// Overload (journal/work-follows-changes.md).
+const (
+	// The open moves are halved, down to minOpenMoves, if in one throttlePeriod a move fails for every
+	// movesPerFailure that succeed, with at least widespreadHosts at each end. After any other period
+	// their limit grows by a quarter, and above maxThrottled it is lifted.
+	throttlePeriod  = 2 * time.Second
+	movesPerFailure = 10
+	widespreadHosts = 6
+	minOpenMoves    = 32
+	maxThrottled    = 4000
+)
+
 // How destinations are chosen.
 const (
 	// Destinations are checked every placementInterval, plus placementRestFactor times as
