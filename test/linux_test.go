@@ -191,3 +191,10 @@ func TestTheComparisonWithQEMURuns(t *testing.T) {
 		t.Error(table)
 	}
 }
+
+func TestFerryAndQEMUWithTLSBothMoveTheTinyGuest(t *testing.T) {
+	table := newLab(t, "fleet: {racks: 1, hosts_per_rack: 1, host_memory: 1GiB}").ferry("bench", "qemu", "tiny", "--runs", "1", "--json", "--only", "^ferry$|multifd tls")
+	if strings.Count(table, `"moved":1`) != 2 || strings.Count(table, "cpu_per_gib") != 2 {
+		t.Error(table)
+	}
+}

@@ -29,17 +29,18 @@ func benchQEMUCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "qemu [CASE...]",
 		Short: "Compare Ferry with QEMU's own live migration",
-		Long: `Move the same Linux guests over the same 10Gbit link, with Ferry and with QEMU's
+		Long: `Move the same guests over the same 10Gbit link, with Ferry and with QEMU's
 own migration in several tunings, in turn. Then move them as libvirt's domains, with
-Ferry and with virsh migrate --live in the same tunings.
+Ferry and with virsh migrate --live in the same tunings. Both use the QEMU on the PATH.
 
+  tiny   1GiB with no operating system, so that only the move causes silence; needs gcc
   quiet  1GiB, writing nothing
   busy   1GiB, writing 900MB/s
   eight  8 guests of 512MiB, each writing 900MB/s
 
 With no case it runs them all, which takes root, 24 cores, 12GiB and an hour.`,
 		Example:   "  ferry bench qemu busy --only 'ferry|5ms' --runs 1",
-		ValidArgs: []string{"quiet", "busy", "eight"},
+		ValidArgs: []string{"tiny", "quiet", "busy", "eight"},
 		Args:      cobra.OnlyValidArgs,
 	}
 	runs := cmd.Flags().Int("runs", 3, "how many times each contender runs each case")

@@ -41,6 +41,7 @@ type Config struct {
 	Scenario       *scenario.Scenario // as it is to be played: scaled, and with its Seed
 	Record         string             // where a run writes its record; empty for a lab that only stays up
 	IsolatedGuests bool               // see linux.Image
+	TinyGuests     bool               // see linux.BuildTiny
 	WatchDelays    bool               // see package delays
 	AgentFlags     []string           // beyond those that the scenario asks for
 

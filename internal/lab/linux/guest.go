@@ -48,6 +48,10 @@ func (i Image) Guest(name string, w fleet.Workload) fleet.Guest {
 	text, _ := json.Marshal(orders{name, w}) // a scenario's numbers are finite
 	g := fleet.DefaultGuest
 	g.Kernel, g.Initrd, g.CPUs = i.Kernel, i.Initrd, 1+max(1, guest.Writers(w.Dirty))
+	if i.tiny {
+		g.CPUs = 1
+		return g
+	}
 	isolation := " pti=off mitigations=off"
 	if i.Isolated {
 		isolation = fmt.Sprint(" pti=on nohz_full=", g.CPUs-1)

@@ -72,6 +72,8 @@ type Image struct {
 	// FlushesTLB turns only the isolation on. A move then knows to which pages QEMU 7.2 can have missed
 	// a write. See journal/relay.md.
 	FlushesTLB bool
+
+	tiny bool // see BuildTiny
 }
 
 // Check says what this machine lacks to make and run the guest, or returns nil.
@@ -109,6 +111,14 @@ func (r Recipe) Build(path string) (Image, error) {
 		}
 		a.Add("/init", fmt.Appendf(nil, initScript, modules, r.Script, strings.Join(standin.RuntimeSettings, " ")))
 	})
+}
+
+// BuildForLab builds a lab's guest in dir: Linux with this very program, or the tiny guest.
+func BuildForLab(dir string, tiny bool) (Image, error) {
+	if tiny {
+		return BuildTiny(filepath.Join(dir, "kernel"))
+	}
+	return Recipe{Ferry: fmt.Sprintf("/proc/%d/exe", os.Getpid())}.Build(filepath.Join(dir, "initrd"))
 }
 
 // diskBootScript takes the modules.

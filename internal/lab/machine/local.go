@@ -112,7 +112,7 @@ func (m *Local) buildGuest() (err error) {
 	if !m.layout.Scenario.HasLinuxGuests() {
 		return nil
 	}
-	m.image, err = linux.Recipe{Ferry: fmt.Sprintf("/proc/%d/exe", os.Getpid())}.Build(filepath.Join(sandbox.RunDir, "initrd"))
+	m.image, err = linux.BuildForLab(sandbox.RunDir, m.layout.TinyGuests)
 	m.image.Isolated = m.layout.IsolatedGuests
 	if m.layout.Scenario.SharesDomainsDisks() {
 		err = cmp.Or(err, os.MkdirAll(layout.SharedDisks, 0o755), libvirtd.Share(layout.SharedDisks, m.layout.DomainDisksDir()))

@@ -1,6 +1,6 @@
 // Package qemubench compares Ferry with QEMU's own live migration.
 //
-// Both move the same freshly booted Linux guests over the same shaped link, are
+// Both move the same freshly booted guests over the same shaped link, are
 // probed by the same client, and are measured by the same code from its record.
 // Ferry's side is an ordinary run of the lab. QEMU's is built in rival.go. Each side
 // also moves the guests as libvirt's domains.
@@ -12,6 +12,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -32,6 +35,7 @@ type Case struct {
 	Memory string
 	Rate   string
 	Rivals []Tuning
+	Tiny   bool // the guest is not Linux: see linux.BuildTiny
 }
 
 // A Tuning is one way to use QEMU's migration. Its cap on bandwidth is always
@@ -40,6 +44,7 @@ type Tuning struct {
 	DowntimeLimit int // in milliseconds; zero for the default, 300
 	AutoConverge  bool
 	Multifd       bool
+	TLS           bool // with Ferry's cipher, AES-128-GCM
 	InTurn        bool // one guest at a time, and not all at once
 }
 
@@ -49,6 +54,13 @@ var (
 		{DowntimeLimit: 20, AutoConverge: true},
 		{DowntimeLimit: 5, AutoConverge: true},
 		{DowntimeLimit: 5, AutoConverge: true, Multifd: true},
+		{DowntimeLimit: 5, AutoConverge: true, Multifd: true, TLS: true},
+	}
+	forTiny = []Tuning{
+		{TLS: true},
+		{DowntimeLimit: 1},
+		{DowntimeLimit: 1, TLS: true},
+		{DowntimeLimit: 1, Multifd: true, TLS: true},
 	}
 	together = []Tuning{
 		{},
@@ -62,9 +74,10 @@ var (
 
 	// Cases are what is compared.
 	Cases = []Case{
-		{"quiet", 1, "1GiB", "0MB/s", alone},
-		{"busy", 1, "1GiB", "900MB/s", alone},
-		{"eight", 8, "512MiB", "900MB/s", together},
+		{Name: "tiny", Count: 1, Memory: "1GiB", Rate: "0MB/s", Rivals: forTiny, Tiny: true},
+		{Name: "quiet", Count: 1, Memory: "1GiB", Rate: "0MB/s", Rivals: alone},
+		{Name: "busy", Count: 1, Memory: "1GiB", Rate: "900MB/s", Rivals: alone},
+		{Name: "eight", Count: 8, Memory: "512MiB", Rate: "900MB/s", Rivals: together},
 	}
 )
 
@@ -82,6 +95,9 @@ func (t Tuning) words() (s string) {
 	}
 	if t.Multifd {
 		s += " multifd"
+	}
+	if t.TLS {
+		s += " tls"
 	}
 	if t.InTurn {
 		s += " in-turn"
@@ -107,7 +123,8 @@ func (c Case) Trials(seed uint64, limit time.Duration, dir string) (trials []Tri
 			trials = append(trials, Trial{c, &rival, libvirt, seed, limit, dir})
 		}
 	}
-	return trials
+	// A domain's NIC lacks the interface that the tiny guest drives, and the lab's libvirt has no certificates.
+	return slices.DeleteFunc(trials, func(t Trial) bool { return t.Libvirt && (c.Tiny || t.Rival != nil && t.Rival.TLS) })
 }
 
 // Contender names who is on trial.
@@ -163,12 +180,22 @@ func (t Trial) Run(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	if t.Rival == nil && !t.Libvirt { // QEMU's own copy may damage an emulated guest
-		if report := judge.Judge(run, judge.Options{SafetyOnly: true}); !report.Passed() {
-			return Result{}, fmt.Errorf("a promise was broken:\n%s", report.Table())
-		}
-	}
 	result := measure(run)
 	result.Case, result.Contender = t.Case.Name, t.Contender()
-	return result, nil
+	switch {
+	case t.Libvirt: // is not judged, because QEMU's own copy may damage an emulated guest
+	case t.Rival == nil:
+		report := judge.Judge(run, judge.Options{SafetyOnly: true})
+		if !report.Passed() {
+			return Result{}, fmt.Errorf("a promise was broken:\n%s", report.Table())
+		}
+		result.CPUPerGiB = report.CPU.Total
+	default:
+		text, unread := os.ReadFile(t.cpuFile())
+		err = cmp.Or(unread, json.Unmarshal(text, &result.CPUPerGiB))
+	}
+	return result, err
 }
+
+// cpuFile is where a rival's trial leaves its CPU seconds for each GiB.
+func (t Trial) cpuFile() string { return filepath.Join(t.Dir, "cpu-per-gib") }

@@ -23,6 +23,9 @@ type Result struct {
 	Silences  []float64 `json:"silence_ms"` // each guest's longest
 	Lost      int       `json:"lost"`       // requests
 	Slowdown  float64   `json:"slowdown"`   // of any guest in any one second
+
+	// CPUPerGiB is the seconds that both hosts spent for each GiB that was sent. It is not measured for domains.
+	CPUPerGiB float64 `json:"cpu_per_gib,omitzero"`
 }
 
 // afterwards is how long a move's silence is looked for after its end.
@@ -82,19 +85,22 @@ func Table(results []Result) string {
 
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "case\tcontender\tmoved\tseconds\tsilence ms: median\tworst\tlost\tslowdown")
+	fmt.Fprintln(table, "case\tcontender\tmoved\tseconds\tsilence ms: median\tworst\tlost\tslowdown\tCPU s/GiB")
 	for _, row := range rows {
 		var all Result
-		var times []string
+		var times, cpu []string
 		for _, r := range row {
 			all.Guests, all.Moved, all.Lost = all.Guests+r.Guests, all.Moved+r.Moved, all.Lost+r.Lost
 			all.Silences, all.Slowdown = append(all.Silences, r.Silences...), max(all.Slowdown, r.Slowdown)
 			times = append(times, fmt.Sprintf("%.1f", r.Seconds))
+			if r.CPUPerGiB > 0 {
+				cpu = append(cpu, fmt.Sprintf("%.2f", r.CPUPerGiB))
+			}
 		}
 		slices.Sort(all.Silences)
 		n := len(all.Silences)
-		fmt.Fprintf(table, "%s\t%s\t%d/%d\t%s\t%.0f\t%.0f\t%d\t%.2f\n", row[0].Case, row[0].Contender, all.Moved, all.Guests,
-			strings.Join(times, " "), (all.Silences[(n-1)/2]+all.Silences[n/2])/2, all.Silences[n-1], all.Lost, all.Slowdown)
+		fmt.Fprintf(table, "%s\t%s\t%d/%d\t%s\t%.0f\t%.0f\t%d\t%.2f\t%s\n", row[0].Case, row[0].Contender, all.Moved, all.Guests,
+			strings.Join(times, " "), (all.Silences[(n-1)/2]+all.Silences[n/2])/2, all.Silences[n-1], all.Lost, all.Slowdown, strings.Join(cpu, " "))
 	}
 	table.Flush()
 	return text.String()

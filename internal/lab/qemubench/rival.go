@@ -2,6 +2,7 @@ package qemubench
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -35,8 +36,9 @@ type mover interface {
 type guest struct {
 	spec     fleet.Spec
 	port     int
-	from, to *qemu.Monitor
+	from, to process
 	arrived  bool
+	cost     cost
 }
 
 // Inside is a rival's trial, within the sandbox that Run has made. It leaves a
@@ -79,11 +81,14 @@ func Inside(ctx context.Context, t Trial) error {
 	log.Add(record.Entry{Setup: &setup})
 	log.Add(record.Entry{Step: &step})
 	log.Add(record.Entry{Span: &span})
-	return errors.Join(err, clients.Stop(), log.Close())
+	return errors.Join(err, clients.Stop(), log.Close(), os.WriteFile(t.cpuFile(), fmt.Append(nil, cpuPerGiB(guests)), 0o644))
 }
 
 func (t Trial) bootAll(ctx context.Context, s *scenario.Scenario, h *hosts) (specs []fleet.Spec, guests []mover, err error) {
-	image, err := linux.Recipe{Ferry: fmt.Sprintf("/proc/%d/exe", os.Getpid())}.Build(filepath.Join(sandbox.RunDir, "initrd"))
+	image, err := linux.BuildForLab(sandbox.RunDir, t.Case.Tiny)
+	if err == nil && t.Rival.TLS {
+		err = os.WriteFile(filepath.Join(sandbox.RunDir, "keys.psk"), fmt.Appendf(nil, "qemu:%x\n", rand.Text()), 0o600)
+	}
 	if err == nil && t.Libvirt {
 		err = h.startLibvirt(ctx)
 	}
@@ -132,32 +137,40 @@ func (g *guest) uri() qemu.Object {
 
 // start gives QEMU what it likes best: private memory in huge pages, and the TAP itself.
 // The memory is touched beforehand, for the reason that a lab warms Ferry's.
-func (g *guest) start(h *host, tuning Tuning, more ...string) (*qemu.Monitor, error) {
+func (g *guest) start(h *host, tuning Tuning, more ...string) (process, error) {
 	c := qemu.NewCommandLine(g.spec, guestfile.Anywhere)
 	tap, noTAP := h.newTAP(g.spec.Name)
 	socket, noMonitor := c.AddMonitor()
 	if err := errors.Join(c.Err(), noTAP, noMonitor); err != nil {
-		return nil, err
+		return process{}, err
 	}
 	c.Add("-object", fmt.Sprintf("memory-backend-ram,id=ram,prealloc=on,size=%d", g.spec.Memory), "-netdev", fmt.Sprintf("tap,id=net,fd=%d", c.Pass(tap)))
 	c.Add(more...)
+	credentials := ""
+	if tuning.TLS {
+		credentials = "client"
+		if h.Addr == destinationAddr {
+			credentials = "server"
+		}
+		c.Add("-object", fmt.Sprintf("tls-creds-psk,id=%[1]s,endpoint=%[1]s,dir=%s,priority=NORMAL:-CIPHER-ALL:+AES-128-GCM", credentials, sandbox.RunDir))
+	}
 	c.Stdout, c.Stderr = os.Stderr, os.Stderr // a guest that crashes says so
 	err := h.ns.Start(c.Cmd)
 	ipc.CloseAll(c.ExtraFiles)
 	if err != nil {
-		return nil, err
+		return process{}, err
 	}
 	monitor, err := qemu.NewMonitor(socket, func(e qemu.Event) { g.arrived = g.arrived || e.Name == "RESUME" && h.Addr == destinationAddr })
 	if err != nil {
-		return nil, err
+		return process{}, err
 	}
-	return monitor, monitor.Run(
+	return process{monitor, c.Process.Pid}, monitor.Run(
 		qemu.Command{Name: "migrate-set-capabilities", Arguments: qemu.Object{"capabilities": []qemu.Object{
 			{"capability": "auto-converge", "state": tuning.AutoConverge},
 			{"capability": "multifd", "state": tuning.Multifd},
 		}}},
 		qemu.Command{Name: "migrate-set-parameters", Arguments: qemu.Object{
-			"downtime-limit": tuning.downtimeLimit(), "max-bandwidth": 1 << 40, "multifd-channels": multifdChannels,
+			"downtime-limit": tuning.downtimeLimit(), "max-bandwidth": 1 << 40, "multifd-channels": multifdChannels, "tls-creds": credentials,
 		}},
 	)
 }
@@ -193,7 +206,8 @@ func (g *guest) move(ctx context.Context) (arrived bool, err error) {
 	if ctx.Err() != nil {
 		return false, nil
 	}
-	if err := g.from.Run(qemu.Command{Name: "migrate", Arguments: g.uri()}); err != nil {
+	cpuBefore, err := g.cpuSeconds()
+	if err := errors.Join(err, g.from.Run(qemu.Command{Name: "migrate", Arguments: g.uri()})); err != nil {
 		return false, err
 	}
 	for !g.arrived && ctx.Err() == nil {
@@ -202,5 +216,8 @@ func (g *guest) move(ctx context.Context) (arrived bool, err error) {
 			return false, fmt.Errorf("migrate %s: %w", g.spec.Name, err)
 		}
 	}
-	return g.arrived, nil
+	if g.arrived {
+		g.cost, err = g.costSince(cpuBefore)
+	}
+	return g.arrived, err
 }
