@@ -30,6 +30,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [VMs that write in bursts](bursts.md) | A cheap history finds a VM's rhythm, and its move waits for a quiet spell without holding the link. |
 | [Which heuristics earn their place](heuristics.md) | Rules were taken out one at a time, and three were deleted. |
 | [The seam for hypervisors](hypervisor-seam.md) | A keeper knows a VM only through a driver, of which one part depends on who copies the memory. |
+| [The cipher of a move's pages](cipher.md) | Pages travel in records of standard AES-GCM under keys from TLS, sealed by one loop of AVX-512. |
 | [Compression and deltas](encoding.md) | Whole frames get zstd, S2 or nothing, by whether the link or the CPU is short, and every source's cores take part. |
 | [Keeping a prepared copy fresh](refreshing.md) | The least-written pages are resent as patches, within a budget, and both memories are compared meanwhile. |
 | [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |

@@ -21,7 +21,7 @@ type Format []Feature
 const Relay Feature = "relay"
 
 // Known lists the features that this program can both send and receive.
-var Known = Format{Relay}
+var Known = append(Format{Relay}, ofThisHost()...)
 
 // Has reports whether the format includes a feature.
 func (f Format) Has(feature Feature) bool { return slices.Contains(f, feature) }

@@ -31,6 +31,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/records"
 	"github.com/tallowmere/ferry/internal/move/relay"
 	"github.com/tallowmere/ferry/internal/pki"
 )
@@ -110,10 +111,11 @@ type Conn struct {
 	socket *buffered
 	id     *pki.Identity
 
-	// records encrypts what is written into socket, and decrypts what is read from it. It is tls,
-	// unless the format names another cipher.
-	records io.ReadWriter
-	format  format.Format
+	// writer encrypts into socket, and reader decrypts from it. Both are tls, unless the format has
+	// the pages travel in records of package records.
+	writer io.Writer
+	reader io.Reader
+	format format.Format
 
 	takesDevices atomic.Bool
 
@@ -164,6 +166,9 @@ func sendHello(ctx context.Context, socket net.Conn, id *pki.Identity, host stri
 	if err != nil {
 		c.Close()
 		return nil, fmt.Errorf("open a connection to %s: %w", host, err)
+	}
+	if c.format.Has(format.Records) {
+		c.writer = records.NewWriter(&c.socket.out, c.exporter())
 	}
 	c.id = id
 	go c.closeOnRevocation()
@@ -219,6 +224,9 @@ func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hell
 		c.Close()
 		return nil, "", hello, fmt.Errorf("refuse the connection from %v: %w", socket.RemoteAddr(), err)
 	}
+	if c.format.Has(format.Records) {
+		c.reader = records.NewReader(c.socket.takeInput(), c.exporter())
+	}
 	socket.SetDeadline(time.Time{})
 	c.id = id
 	go c.closeOnRevocation()
@@ -230,7 +238,7 @@ func newConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config
 	config.DynamicRecordSizingDisabled = true
 	b := &buffered{Conn: socket, in: bufio.NewReaderSize(socket, readBufferSize)}
 	c := &Conn{tls: side(b, config), socket: b}
-	c.records = c.tls
+	c.writer, c.reader = c.tls, c.tls
 	c.open, c.end = context.WithCancelCause(context.Background())
 	c.outlastCuts()
 	return c
@@ -239,6 +247,7 @@ func newConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config
 // useFormat switches a channel to its format, once the greetings have ended at this end. A link
 // opens before the hosts have agreed on one, and has none.
 func (c *Conn) useFormat(hello Hello) error {
+	c.socket.greeted = true
 	if hello.Purpose == Offer || hello.Purpose == Ask {
 		return nil
 	}
@@ -249,6 +258,11 @@ func (c *Conn) useFormat(hello Hello) error {
 	return nil
 }
 
+func (c *Conn) exporter() records.Exporter {
+	state := c.tls.ConnectionState()
+	return state.ExportKeyingMaterial
+}
+
 // Format is what the hosts have agreed on for a channel.
 func (c *Conn) Format() format.Format { return c.format }
 
@@ -257,13 +271,13 @@ func (c *Conn) Format() format.Format { return c.format }
 func (c *Conn) ExpectDevices() { c.takesDevices.Store(true) }
 
 func (c *Conn) Read(p []byte) (int, error) {
-	n, err := c.records.Read(p)
+	n, err := c.reader.Read(p)
 	return n, c.explain(err)
 }
 
 func (c *Conn) Write(p []byte) (int, error) {
 	c.socket.corked = true
-	return c.records.Write(p)
+	return c.writer.Write(p)
 }
 
 // Flush sends what was written.
@@ -295,23 +309,4 @@ func (c *Conn) Close() error {
 // Peer is the address of the other host.
 func (c *Conn) Peer() netip.Addr {
 	return c.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
-}
-
-// buffered lies under TLS, which would otherwise make a system call for every
-// record of 16 KiB. It passes the handshake's writes straight through.
-type buffered struct {
-	net.Conn
-	in     *bufio.Reader
-	out    []byte
-	corked bool
-}
-
-func (b *buffered) Read(p []byte) (int, error) { return b.in.Read(p) }
-
-func (b *buffered) Write(p []byte) (int, error) {
-	if !b.corked {
-		return b.Conn.Write(p)
-	}
-	b.out = append(b.out, p...)
-	return len(p), nil
 }
