@@ -3,6 +3,10 @@ package test
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -10,6 +14,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // In these tests Ferry carries a domain's pages, and QEMU's stream is only their dirty log.
@@ -156,18 +161,74 @@ func TestADomainWhoseStreamIsUnknownMovesAndIsSaidToBeUnverified(t *testing.T) {
 	l.expect(0, "move web --to "+there.name, "does not verify the memory: web")
 }
 
-func TestADomainIsNotPausedWhileItsLibvirtIsFrozen(t *testing.T) {
+// Only a controller gives a VM of a spread group its turn, and a pause needs libvirtd and the keeper to end.
+func TestADomainIsPausedOnlyInItsTurnAndWhileItsHostAnswers(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
-	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
-	daemon, frozen := here.pids("libvirtd")[0], make(chan struct{})
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""), "--group", "quorum", "--spread")
+	for i, victims := range []func() []int{
+		func() []int { return here.pids("libvirtd") },
+		func() []int { return here.pids("ferry-domain-keeper") },
+		func() []int { return []int{l.pid("controller0"), l.pid("controller1")} },
+	} {
+		var pids []int
+		frozen := make(chan struct{})
+		l.at(trace.Copying, func() {
+			defer close(frozen)
+			here.sh("until %s; do sleep 0.05; done", isSending)
+			pids = victims()
+			for _, pid := range pids {
+				l.freeze(pid)
+			}
+		})
+		job := fmt.Sprint("move-", i)
+		l.ferry("move", "db", "--to", there.name, "--id", job, "--detach")
+		l.eventually("the move has come to the copy", func() bool { return l.hasStruck(result{}) })
+		<-frozen
+		time.Sleep(2 * time.Second) // in which QEMU would come to the pause
+		here.awaitTicks("db")
+		for _, pid := range pids {
+			syscall.Kill(pid, syscall.SIGCONT)
+		}
+		for _, attempt := range l.moveDomain("attach", job).Attempts {
+			if attempt.Pauses > 1 {
+				t.Errorf("a pause was called off: %+v", attempt)
+			}
+		}
+		here, there = there, here
+	}
+}
+
+// scribbler is a boot sector that prints a byte, and then keeps filling 448 KiB with random numbers.
+var scribbler = []byte{
+	0xba, 0xf8, 0x03, 0xee, 0xfa, 0xfc, 0x31, 0xff, // print; cli; cld; xor di,di
+	0xbb, 0x00, 0x10, // mov bx,0x1000
+	0x8e, 0xc3, // mov es,bx
+	0x66, 0x69, 0xc0, 0x0d, 0x66, 0x19, 0x00, 0x66, 0x40, 0x66, 0xab, // imul eax,1664525; inc eax; stosd
+	0x85, 0xff, 0x75, 0xf1, // until di is zero again
+	0x80, 0xc7, 0x10, 0x79, 0xea, // add bh,0x10, up to 0x8000
+	0xeb, 0xe5, // and again
+}
+
+// No throttle makes this guest fit its link.
+func TestADomainThatOutrunsItsLinkIsThrottledUntilItsAgentDies(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	path := l.image("db.raw", 'A')
+	disk := must.Get(os.ReadFile(filepath.Join(l.behind, "db.raw")))
+	copy(disk, scribbler)
+	must.Do(t, os.WriteFile(filepath.Join(l.behind, "db.raw"), disk, 0o644))
+	here.adopt(diskXML(path, "raw", "vda", ""), "--max-silence", "1s")
+	qemu := here.pids(qemuProgram)[0]
+	isStalled := func() bool {
+		return slices.ContainsFunc(must.Get(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", qemu))), func(thread string) bool {
+			status, _ := os.ReadFile(thread)
+			return bytes.Contains(status, []byte("State:\tt"))
+		})
+	}
 	l.at(trace.Copying, func() {
-		here.sh("until %s; do sleep 0.05; done", isSending)
-		l.freeze(daemon)
-		close(frozen)
+		here.sh(`tc qdisc replace dev $(ip route get 10.2.0.1 | sed -n 's/.* dev \([^ ]*\).*/\1/p') root tbf rate 4mbit burst 64k latency 50ms`)
 	})
-	l.moveUntil(frozen)
-	time.Sleep(3 * time.Second) // in which QEMU would come to the pause
-	here.awaitTicks("db")
-	syscall.Kill(daemon, syscall.SIGCONT)
-	there.awaitTicks("db")
+	l.ferry("move", "db", "--to", there.name, "--detach")
+	l.eventually("the guest is throttled", isStalled)
+	here.kill(here.pids("ferry-domain-keeper", l.bin)...)
+	l.eventually("the guest runs free", func() bool { return len(here.pids("ferry-domain-throttle")) == 0 && !isStalled() })
 }

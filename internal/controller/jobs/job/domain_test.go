@@ -86,3 +86,17 @@ func TestADomainWhoseSourceHasDiedHoldsUpNoOtherOfItsGroup(t *testing.T) {
 		t.Error("b waits for a move whose copy has been discarded")
 	}
 }
+
+func TestADomainIsCopiedAheadAndThrottledOnlyIfFerryCarriesItsPages(t *testing.T) {
+	for _, test := range []struct{ relayed, toOldAgent, piped bool }{{true, false, false}, {false, false, true}, {true, true, true}} {
+		s := newStory(&ferryv1.Order{Drain: "r0", Prepare: true, Keep: durationpb.New(time.Hour)})
+		s.vm.Hypervisor, s.task.ToOldAgent = fleet.Libvirt, test.toOldAgent
+		s.SetProfile(s.task, precopy.Profile{Memory: s.vm.Memory, NonZero: s.vm.Memory, Curve: []precopy.Point{{Within: time.Second}}, Relayed: test.relayed})
+		for range 3 {
+			s.turn(time.Second)
+		}
+		if (s.task.Attempt == nil) != test.piped || (s.task.VM.Policy.MaxSlowdown == 0) != test.piped || s.task.Describe().Domain.Relayed == test.piped {
+			t.Errorf("%+v gave %v", test, s.task.Describe())
+		}
+	}
+}
