@@ -32,7 +32,10 @@ QEMU 7.2 pauses whenever the rest is below a threshold, and only the first pass 
 - **A page of zeros takes 9 bytes,** so an ordinary socket can hold 100 MiB of them, and QEMU would finish unread. The relay borrows QEMU's end of the socket, and shrinks its buffer as the hold nears.
 - **QEMU takes the rate of memory for that of the link,** and would pause with milliseconds of it left. The relay rests twice for 105 ms before the hold, so that QEMU measures next to nothing.
 
-Past the hold, such a QEMU is read only during the move's turn. It then converges within its turns, and not before them.
+We first held only QEMU 7.2. But QEMU 10 needs no leave once anything else has stopped the guest: a test's suspended guest was moved and ran, and one that had powered off was killed.
+So every QEMU is held until it says that its guest runs, and a pause that comes before its leave is the operator's.
+
+Past the hold, QEMU 7.2 is read only during the move's turn. It then converges within its turns, and not before them.
 
 With a threshold of next to nothing, QEMU makes thousands of passes a second, and each is an event for libvirt and for the keeper. On an overloaded machine, attempts then failed with "the keeper has died".
 By reading, its messages had filled their socket. The keeper now passes none on to a relay, and the relay allows 2,000 passes a second.

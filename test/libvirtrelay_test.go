@@ -232,3 +232,27 @@ func TestADomainThatOutrunsItsLinkIsThrottledUntilItsAgentDies(t *testing.T) {
 	here.kill(here.pids("ferry-domain-keeper", l.bin)...)
 	l.eventually("the guest runs free", func() bool { return len(here.pids("ferry-domain-throttle")) == 0 && !isStalled() })
 }
+
+// A QEMU that waits for leave to pause needs none once its guest is stopped.
+func TestASuspendWhileADomainWaitsForItsTurnEndsItsMove(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(here.qcow2("db", 'A'), "qcow2", "vda", ""), "--group", "quorum", "--spread")
+	frozen := make(chan struct{})
+	l.at(trace.Copying, func() {
+		defer close(frozen)
+		l.freeze(l.pid("controller0"))
+		l.freeze(l.pid("controller1"))
+	})
+	l.moveUntil(frozen)
+	here.sh("sleep 1; virsh suspend db") // after the first pass
+	console := here.console("db")
+	here.sh("virsh blockresize db vda 4M") // which waits for the job, and needs the disk active
+	l.signal("controller0", syscall.SIGCONT)
+	l.signal("controller1", syscall.SIGCONT)
+	l.eventually("the domain is listed as suspended", func() bool { return l.vm("db").State == "suspended" })
+	if here.ticks("db"); here.console("db") != console || there.console("db") != "" {
+		t.Error("the guest has run again")
+	}
+	here.sh("virsh resume db")
+	l.eventually("the guest runs", func() bool { return here.ticks("db")+there.ticks("db") != "" })
+}

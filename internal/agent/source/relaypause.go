@@ -83,7 +83,7 @@ type convergence struct {
 	throttle domainThrottle
 	downtime time.Duration // that the rule allows; zero while it wants more passes
 	took     time.Duration // by this pass so far, without its waits
-	fitAt    time.Time     // when the domain was last found fit to pause
+	fitAt    time.Time     // when the domain was last found fit to pause; zero after a wait
 	warnedAt time.Time     // when the destination was last told that the pause is near
 }
 
@@ -115,7 +115,7 @@ func (c *convergence) step() error {
 	case now.preparing():
 		return errors.New("the drain was called off, and libvirt's jobs cannot wait for the next")
 	case !grant.MayFinish():
-		c.throttle.end()
+		c.rest()
 		return c.awaitGrant(q.running, control.Copied, func(p Progress) bool { return p.Grant.MayFinish() || p.preparing() })
 	case timeLeft < 0:
 		return errors.New("the move's deadline came before its pause")
@@ -123,11 +123,10 @@ func (c *convergence) step() error {
 		if c.awaitTurn(); q.MayPause() {
 			return nil
 		}
+	case c.fitAt.IsZero(), wantsPause && !q.isAllowed() && time.Since(c.fitAt) > fitLasts:
+		return c.awaitFit() // after which the grant may be another
 	case wantsPause:
-		if c.setLimits(policy); time.Since(c.fitAt) > fitLasts {
-			defer func() { c.fitAt = time.Now() }()
-			return q.AwaitFitToPause() // after which the grant may be another
-		}
+		c.setLimits(policy)
 		if err := c.allowPause(); err != nil {
 			return err
 		}
@@ -138,6 +137,20 @@ func (c *convergence) step() error {
 		}
 	}
 	return c.advance(grant.Rate, policy, timeLeft)
+}
+
+// rest comes before a wait in which no pass is made.
+func (c *convergence) rest() {
+	c.throttle.end()
+	c.fitAt = time.Time{}
+}
+
+func (c *convergence) awaitFit() error {
+	err := c.qemu.AwaitFitToPause()
+	if c.fitAt = time.Now(); c.qemu.Paused() { // by an earlier leave
+		return nil
+	}
+	return cmp.Or(context.Cause(c.qemu.sending), err)
 }
 
 // setLimits lowers the downtime only for another policy. Each change is a call that a pause could wait behind.
@@ -158,7 +171,7 @@ func (c *convergence) awaitTurn() {
 	rest := c.rule.HeldBack()
 	if c.qemu.MayPause() { // so no pass follows
 		rest = turnPoll
-		c.throttle.end()
+		c.rest()
 	}
 	if now, _ := c.progress.read(); now.Stage != control.Ready {
 		c.progress.enter(control.Ready)
@@ -177,6 +190,9 @@ func (c *convergence) allowPause() error {
 	}
 	if q.isAllowed() {
 		return nil
+	}
+	if err := q.ExpectPause(); err != nil {
+		return err
 	}
 	c.reached(trace.Event{Phase: trace.Pausing})
 	q.mu.Lock()

@@ -158,8 +158,8 @@ const (
 	// turnPoll is the longest rest of a move that waits for its turn, which can open without a new grant.
 	turnPoll = 10 * time.Millisecond
 
-	// A domain is asked again whether it is fit to pause once fitLasts has passed.
-	fitLasts = time.Second
+	// QEMU gets leave to pause a domain within fitLasts of its being found fit for that.
+	fitLasts = 100 * time.Millisecond
 
 	// domainScanRate is how fast a copy that waits looks for changed pages, on average. It has to hash
 	// them all, which takes about a twentieth of a core at this rate. Just before its drain it looks more often.

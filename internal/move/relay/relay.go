@@ -45,8 +45,8 @@ func NewDestination(memory []Block, key keyed.Key) *Destination {
 // QEMU logs writes to a page before it sends the page. So whoever reads a page after Take has
 // named it either sees a write, or will be told of the page again.
 //
-// QEMU does not pause its guest before AllowPause. One that needs no leave for that is kept short
-// of the end of its first pass. Afterwards QEMU pauses only during Advance, or a moment later.
+// QEMU is kept short of the end of its first pass until Advance, and does not pause a running guest
+// before AllowPause. Afterwards it pauses only during Advance, or a moment later.
 type Relay struct {
 	source      Source
 	destination *Destination
@@ -140,14 +140,15 @@ func (r *Relay) run() {
 	defer r.mu.Unlock()
 	defer r.changed.Broadcast()
 	for p := r.parser; !r.paused && p.err == nil; {
-		r.paused = p.beginSection()
+		if r.paused = p.beginSection(); r.paused && r.source.NeedsLeave && !r.allowed {
+			r.paused, p.err = false, fmt.Errorf("%w: something else has stopped the guest", ErrBroken) // and QEMU then needs no leave
+		}
 		empty := true
 		p.readRecords(func(block, index int, data []byte) {
 			empty = false
 			r.notePage(block, index, data)
 		})
-		// A QEMU that is to be held could end a section early for other reasons.
-		if p.err == nil && (r.paused || empty && (r.source.NeedsLeave || !r.inFirstPhase)) {
+		if p.err == nil && (r.paused || empty && !r.inFirstPhase) {
 			r.endPass()
 		}
 	}
@@ -232,14 +233,16 @@ func (r *Relay) endPass() {
 
 // read is called when the parser has dealt with every whole record that it had.
 func (r *Relay) read(into []byte) (n int, err error) {
-	buffer, rest := lastBuffer, time.Duration(0)
+	buffer, rests := lastBuffer, false
 	if r.inFirstPhase && !r.paused && !r.draining {
-		buffer, rest = r.approachHold()
+		buffer, rests = r.approachHold()
 	} else if r.shortPasses {
 		buffer = shortPassBuffer
 	}
-	if rest > 0 {
-		r.unlocked(func() { time.Sleep(rest) })
+	if rests {
+		if !r.source.NeedsLeave {
+			r.unlocked(func() { time.Sleep(rateWindow) })
+		}
 		if r.braked > 0 {
 			r.inFirstPhase, buffer = false, lastBuffer
 			r.noteUnnamed() // so that they cross the link before the move's turn
@@ -269,7 +272,7 @@ func (r *Relay) read(into []byte) (n int, err error) {
 	if r.err != nil { // another relay may have the destination by now
 		return 0, r.err
 	}
-	if r.advanced += fleet.Bytes(n); rest > 0 || r.braked > 0 {
+	if r.advanced += fleet.Bytes(n); rests || r.braked > 0 {
 		r.braked += n
 	}
 	return n, err
@@ -284,10 +287,7 @@ func (r *Relay) mayRead() bool {
 //
 // QEMU pauses by the rate of its stream, which must therefore not be the rate of memory. So the relay
 // rests once, lets QEMU measure that, and rests again before it holds.
-func (r *Relay) approachHold() (buffer int, rest time.Duration) {
-	if r.source.NeedsLeave {
-		return widestBuffer, 0
-	}
+func (r *Relay) approachHold() (buffer int, rests bool) {
 	const buffersAhead = 3 // one is read, and a socket takes up to half more than its size
 	left := r.total - r.place - heldPages - buffersAhead*narrowestBuffer/smallestRecord
 	for buffer = widestBuffer; buffer > narrowestBuffer && buffersAhead*buffer/smallestRecord > left-brakePages; {
@@ -295,9 +295,9 @@ func (r *Relay) approachHold() (buffer int, rest time.Duration) {
 	}
 	beginsBrake := r.total > 0 && r.braked == 0 && left <= brakePages
 	if beginsBrake || r.braked > 0 && (left <= 0 || r.braked >= brakeBytes) {
-		rest = rateWindow
+		rests = true
 	}
-	return buffer, rest
+	return buffer, rests
 }
 
 func (r *Relay) unlocked(wait func()) {
@@ -316,7 +316,7 @@ func (r *Relay) await(met func() bool) error {
 }
 
 // AwaitFirstPass waits for something to Take. It reports whether the relay has read all of the first
-// pass that it can without leave to pause.
+// pass that it will before Advance.
 func (r *Relay) AwaitFirstPass() (done bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -264,6 +264,16 @@ func TestOnlyAStreamWithAnUnknownPartIsLeftToQEMU(t *testing.T) {
 	}
 }
 
+func TestAGuestThatIsStoppedWithoutLeaveIsNotTakenForPaused(t *testing.T) {
+	var answers bytes.Buffer
+	stream := recordedStream{bytes.NewReader(smallStream("\x08"+openReturnPath, nil)), &answers}
+	r := New(Source{Stream: stream, SetBuffer: func(int) error { return nil }, TakesLeave: true, NeedsLeave: true}, NewDestination(small.Blocks[:1], keyed.Key{}))
+	must.Get(r.Open())
+	if _, err := r.Devices(); err == nil || r.Paused() || answers.Len() > 0 {
+		t.Errorf("the relay has answered %x, and gave %v", answers.Bytes(), err)
+	}
+}
+
 func FuzzStream(f *testing.F) {
 	f.Add(smallStream("\x08"+openReturnPath, AppendPage(nil, "pc.bios", 0, zeros[:])))
 	for _, stream := range unknownStreams {

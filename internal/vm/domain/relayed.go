@@ -25,10 +25,9 @@ func (s *Sending) StartRelayed(cookie []byte, noteHeld func(bool)) (relay.Source
 		return relay.Source{}, err
 	}
 	go s.cutIfGuestEnds(stream.Conn.(*net.UnixConn))
-	takesLeave := libvirt.OffersSwitchoverAck(s.cookie)
 	return relay.Source{
 		Stream: stream, SetBuffer: func(size int) error { return n.QEMU.setSendBuffer(s.copy.files.stream(), size) },
-		TakesLeave: takesLeave, NeedsLeave: takesLeave && libvirt.OffersSwitchoverAck(cookie),
+		TakesLeave: libvirt.OffersSwitchoverAck(s.cookie), NeedsLeave: libvirt.OffersSwitchoverAck(s.cookie, cookie),
 	}, nil
 }
 
@@ -44,14 +43,14 @@ func (s *Sending) AwaitFitToPause() error {
 		} else if state != libvirt.GuestRuns {
 			unfit = fmt.Errorf("QEMU says that the guest of %s is %s", s.copy.spec.Name, state)
 		}
-		if unfit == nil {
-			return libvirt.NoteUnpausable(s.copy.spec.Name, false)
-		}
-		if !wait.For(ctx, redialInterval) { // a keeper that hears of a stop ends the attempt, and says why
+		if unfit == nil || !wait.For(ctx, redialInterval) { // a keeper that hears of a stop ends the attempt, and says why
 			return unfit
 		}
 	}
 }
+
+// ExpectPause must come before QEMU is given leave to pause the guest.
+func (s *Sending) ExpectPause() error { return libvirt.NoteUnpausable(s.copy.spec.Name, false) }
 
 func (s *Sending) runState(ctx context.Context) (libvirt.RunState, error) {
 	ctx, hangUp := context.WithCancel(ctx)

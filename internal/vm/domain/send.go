@@ -120,6 +120,9 @@ func (k *domainKeeper) sendAndSeal(s *sending, n note) error {
 		return err
 	}
 	go k.obeyAgent(s, n.handle())
+	if err := k.lockAndEdit(func(n *note) { n.NeedsLeave = libvirt.OffersSwitchoverAck(s.offered.Cookie, cookie) }); err != nil {
+		return err
+	}
 	if err := k.watchFrames(n); err != nil {
 		return err
 	}
@@ -217,7 +220,7 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	s.offered = offer
 	restartsAs := n.restartsAs(offer)
 	if err := k.lockAndEdit(func(n *note) {
-		n.RestartsAs = restartsAs
+		n.RestartsAs, n.NeedsLeave = restartsAs, false
 		n.SharesFiles = offer.SharesFiles
 		n.Disks = libvirt.Disks{Files: offer.Files, User: user, Elsewhere: offer.WritesElsewhere}
 		n.Stamps, n.Layout = nil, s.layout

@@ -35,7 +35,7 @@ func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Dom
 			k.notePoweredOff()
 		}
 		switch byCommand := s.stops.hear(event); {
-		case byCommand, event == libvirt.GuestStopped && s.performing == nil:
+		case byCommand, event == libvirt.GuestStopped && (s.performing == nil || !s.stops.ended && k.note.cannotHavePaused()):
 			k.keepSuspended(s)
 		case k.sending != s:
 		case event == libvirt.GuestStopped:
@@ -49,6 +49,9 @@ func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Dom
 		}
 	})
 }
+
+// cannotHavePaused reports whether QEMU is known to have stopped no guest for the move so far.
+func (n note) cannotHavePaused() bool { return n.NeedsLeave && libvirt.IsUnpausable(n.Spec.Name) }
 
 // askWhoStopped returns once it is known who has stopped the guest, if it is stopped.
 func (k *domainKeeper) askWhoStopped(s *sending, domain virt.Domain) {
@@ -103,6 +106,11 @@ func (k *domainKeeper) askForLastKeeper(now situation, phase libvirt.Phase) {
 	missed := now.daemon.UnreadEvents(now.Anchor)
 	if slices.Contains(missed, libvirt.GuestPoweredOff) {
 		k.update(k.notePoweredOff)
+	}
+	if now.cannotHavePaused() { // so its switchover says no more of a stop than a pass would
+		if i := slices.Index(missed, libvirt.SwitchingOver); i >= 0 {
+			missed[i] = libvirt.PassBegan
+		}
 	}
 	if state == libvirt.StoppedByCommand || isSuspendedAfter(missed) {
 		k.noteStoppedByCommand()

@@ -131,8 +131,8 @@ func hexadecimal(digits string) uint64 {
 	return value
 }
 
-// OffersSwitchoverAck reports whether the daemon that made a cookie has a QEMU with that capability. libvirt turns it
-// on if both have.
-func OffersSwitchoverAck(cookie []byte) bool {
-	return bytes.Contains(cookie, []byte("<cap name='switchover-ack'"))
+// OffersSwitchoverAck reports whether the daemons that made some cookies all have that capability of
+// QEMU's. libvirt turns it on if both of a move's have.
+func OffersSwitchoverAck(cookies ...[]byte) bool {
+	return !slices.ContainsFunc(cookies, func(cookie []byte) bool { return !bytes.Contains(cookie, []byte("<cap name='switchover-ack'")) })
 }

@@ -60,3 +60,9 @@ func NoteUnpausable(name string, is bool) error {
 	}
 	return errors.Join(os.MkdirAll(unpausable, 0o700), os.WriteFile(path, nil, 0o600))
 }
+
+// IsUnpausable returns what NoteUnpausable has said.
+func IsUnpausable(name string) bool {
+	_, err := os.Stat(filepath.Join(unpausable, name))
+	return err == nil
+}
