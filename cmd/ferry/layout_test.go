@@ -22,6 +22,7 @@ var pure = []string{
 	"internal/controller/jobs/health",
 	"internal/controller/jobs/job",
 	"internal/controller/jobs/maintenance",
+	"internal/controller/lifecycle",
 	"internal/controller/plan",
 	"internal/controller/recovery",
 	"internal/controller/jobs/turns",

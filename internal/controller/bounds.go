@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/pki"
 )
@@ -50,7 +51,7 @@ func checkLists(message protoreflect.Message) (err error) {
 	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		switch {
 		case field.IsList() && value.List().Len() > maxListLength, field.IsMap() && value.Map().Len() > maxListLength:
-			err = errorf(connect.CodeInvalidArgument, "%s may have at most %d entries; make several calls", field.Name(), maxListLength)
+			err = outcome.Errorf(connect.CodeInvalidArgument, "%s may have at most %d entries; make several calls", field.Name(), maxListLength)
 		case field.IsMap(), field.Message() == nil:
 		case field.IsList():
 			for i := 0; i < value.List().Len() && err == nil; i++ {

@@ -11,30 +11,23 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/daemon"
 )
 
 // ListEvents lists who changed what and when, and each move's notice and outcome.
-func (c *Controller) ListEvents(ctx context.Context, req *ferryv1.ListEventsRequest) (*ferryv1.ListEventsResponse, error) {
-	t, err := c.leading()
-	if err != nil {
-		return nil, err
-	}
-	return t.events.List(ctx, req)
+func (t *term) ListEvents(ctx context.Context, req *ferryv1.ListEventsRequest) (*ferryv1.ListEventsResponse, error) {
+	return t.Events.List(ctx, req)
 }
 
 // recordEvent gives an event to every call that is not declared to only read, so that a
 // new call cannot forget to. Nor can one be answered with a refusal after it has changed something.
-func (c *Controller) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
+func (t *term) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		// A session on a console is recorded once, and without what is typed: that may be a password.
 		console, _ := request.Any().(*ferryv1.UseConsoleRequest)
 		if onlyReads(request) || console.GetAfter() != nil && len(console.Input) == 0 {
 			return next(ctx, request)
-		}
-		t, err := c.leading()
-		if err != nil {
-			return nil, err
 		}
 		// The caller's word that it continues a session is not enough.
 		session := consoleSession{daemon.Caller(ctx).Name, console.GetName()}
@@ -43,14 +36,14 @@ func (c *Controller) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		command := events.Command{Author: daemon.Caller(ctx).Name, Method: path.Base(request.Spec().Procedure), Request: request.Any().(proto.Message)}
 		received := time.Now()
-		err = t.events.Record(ctx, command, func() (any, error) {
+		err = t.Events.Record(ctx, command, func() (any, error) {
 			if submit, isOrder := request.Any().(*ferryv1.SubmitJobRequest); isOrder {
 				// A slow store must not put off the order's deadline.
 				submit.Waited = durationpb.New(submit.Waited.AsDuration() + time.Since(received))
 			}
 			response, err = next(ctx, request)
 			if err != nil {
-				return nil, changesOf(ctx).qualify(err)
+				return nil, outcome.ChangesOf(ctx).Qualify(err)
 			}
 			if console != nil {
 				t.consoles.Store(session, true)

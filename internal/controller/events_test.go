@@ -10,6 +10,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/controller/leader"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -38,8 +39,7 @@ func TestASlowWriteOfAnOrdersEventCountsAgainstItsDeadline(t *testing.T) {
 	member := &slowMember{LedgerClient: ledgerv1.NewLedgerClient(daemon.Client(id, pki.Store, ""), daemon.URL(store.Addrs[0], fleet.StorePort))}
 	eventLog := must.Get(events.Open(t.Context(), ledger.Over(id, member), "c0"))
 	go eventLog.Run(nil, nil)
-	c := new(Controller)
-	c.term.Store(&term{ctx: t.Context(), events: eventLog})
+	c := &term{Term: &leader.Term{Ctx: t.Context(), Events: eventLog}}
 
 	member.delay.Store(int64(delay))
 	var waited time.Duration

@@ -13,51 +13,35 @@ import (
 )
 
 // SubmitJob starts a drain or a move, or says what it would do.
-func (c *Controller) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobRequest) (*ferryv1.SubmitJobResponse, error) {
-	t, err := c.leading()
-	if err != nil {
-		return nil, err
-	}
-	if _, unknown := t.jobs.Get(req.GetOrder().GetId()); unknown != nil {
+func (t *term) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobRequest) (*ferryv1.SubmitJobResponse, error) {
+	if _, unknown := t.Jobs.Get(req.GetOrder().GetId()); unknown != nil {
 		began := time.Now()
-		if err := c.checkAllToMoveAreKnown(ctx, req.GetOrder().GetMove()); err != nil {
+		if err := t.proof.CheckAllToMoveAreKnown(ctx, req.GetOrder().GetMove()); err != nil {
 			return nil, err
 		}
 		// The wait for the hosts' reports must not put off the order's deadline.
 		req.Waited = durationpb.New(req.Waited.AsDuration() + time.Since(began))
 	}
-	job, err := t.jobs.Submit(ctx, req, daemon.Caller(ctx).Name)
+	job, err := t.Jobs.Submit(ctx, req, daemon.Caller(ctx).Name)
 	return &ferryv1.SubmitJobResponse{Job: job}, err
 }
 
 // WatchJob follows a job to its end.
-func (c *Controller) WatchJob(ctx context.Context, req *ferryv1.WatchJobRequest, stream *connect.ServerStream[ferryv1.WatchJobResponse]) error {
-	t, err := c.leading()
-	if err != nil {
-		return err
-	}
-	return t.jobs.Watch(ctx, req.Id, func(job *ferryv1.Job) error { return stream.Send(&ferryv1.WatchJobResponse{Job: job}) })
+func (t *term) WatchJob(ctx context.Context, req *ferryv1.WatchJobRequest, stream *connect.ServerStream[ferryv1.WatchJobResponse]) error {
+	return t.Jobs.Watch(ctx, req.Id, func(job *ferryv1.Job) error { return stream.Send(&ferryv1.WatchJobResponse{Job: job}) })
 }
 
 // SteerJob pauses, resumes, cancels or caps a job.
-func (c *Controller) SteerJob(ctx context.Context, req *ferryv1.SteerJobRequest) (*ferryv1.SteerJobResponse, error) {
-	t, err := c.leading()
-	if err != nil {
-		return nil, err
-	}
-	job, err := t.jobs.Steer(ctx, req, daemon.Caller(ctx).Name)
+func (t *term) SteerJob(ctx context.Context, req *ferryv1.SteerJobRequest) (*ferryv1.SteerJobResponse, error) {
+	job, err := t.Jobs.Steer(ctx, req, daemon.Caller(ctx).Name)
 	return &ferryv1.SteerJobResponse{Job: job}, err
 }
 
 // GetJob returns a job as it is now.
-func (c *Controller) GetJob(ctx context.Context, req *ferryv1.GetJobRequest) (*ferryv1.GetJobResponse, error) {
-	t, err := c.leading()
-	if err != nil {
-		return nil, err
-	}
-	job, err := t.jobs.Get(req.Id)
+func (t *term) GetJob(ctx context.Context, req *ferryv1.GetJobRequest) (*ferryv1.GetJobResponse, error) {
+	job, err := t.Jobs.Get(req.Id)
 	if unknown := new(connect.Error); errors.As(err, &unknown) && unknown.Code() == connect.CodeNotFound {
-		current, err := c.backup.Update(ctx, nil)
+		current, err := t.Backup.Update(ctx, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -69,10 +53,11 @@ func (c *Controller) GetJob(ctx context.Context, req *ferryv1.GetJobRequest) (*f
 }
 
 // ListJobs lists jobs, newest first.
-func (c *Controller) ListJobs(_ context.Context, req *ferryv1.ListJobsRequest) (*ferryv1.ListJobsResponse, error) {
-	t, err := c.leading()
-	if err != nil {
-		return nil, err
-	}
-	return &ferryv1.ListJobsResponse{Jobs: t.jobs.List(req.Vm, int(req.Limit))}, nil
+func (t *term) ListJobs(_ context.Context, req *ferryv1.ListJobsRequest) (*ferryv1.ListJobsResponse, error) {
+	return &ferryv1.ListJobsResponse{Jobs: t.Jobs.List(req.Vm, int(req.Limit))}, nil
+}
+
+// ListMaintenances lists the maintenances that have not ended, oldest first.
+func (t *term) ListMaintenances(context.Context, *ferryv1.ListMaintenancesRequest) (*ferryv1.ListMaintenancesResponse, error) {
+	return &ferryv1.ListMaintenancesResponse{Maintenances: t.Jobs.Maintenances(), SomeMayBeLost: t.Fleet.StoreHasEverForgotten()}, nil
 }

@@ -3,6 +3,8 @@ package controller
 import (
 	"time"
 
+	"github.com/tallowmere/ferry/internal/controller/hosts"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -42,16 +44,16 @@ func (c *Controller) Metrics() prometheus.Collector {
 			return
 		}
 		c.measureFleet(emit)
-		measureJobs(emit, t.jobs.List("", 0))
-		emit(backlogGauge, float64(t.events.Backlog(c.Webhooks)))
-		for _, m := range t.jobs.Maintenances() {
+		measureJobs(emit, t.Jobs.List("", 0))
+		emit(backlogGauge, float64(t.Events.Backlog(c.Webhooks)))
+		for _, m := range t.Jobs.Maintenances() {
 			emit(stageGauge, 1, m.Name, m.Place, m.Stage)
 			emit(riskGauge, truth(m.AtRisk != ""), m.Name, m.Place)
 		}
-		if version, err := c.ledger.Version(t.ctx); err == nil {
+		if version, err := c.ledger.Version(t.Ctx); err == nil {
 			emit(unmigratedGauge, float64(len(migration.Pending(version, c.fleet))))
 		}
-		if _, laggards := c.confirmed.Lagging(t.ctx); t.ctx.Err() == nil {
+		if _, laggards := c.confirmed.Lagging(t.Ctx); t.Ctx.Err() == nil {
 			emit(laggingGauge, float64(len(laggards)))
 		}
 	})
@@ -60,15 +62,15 @@ func (c *Controller) Metrics() prometheus.Collector {
 type emitter func(desc *prometheus.Desc, value float64, labels ...string)
 
 func (c *Controller) measureFleet(emit emitter) {
-	hosts := map[string]float64{"ready": 0, "cordoned": 0, "unreachable": 0, "down": 0}
+	byState := map[string]float64{"ready": 0, "cordoned": 0, "unreachable": 0, "down": 0}
 	var free int64
-	for _, h := range describeHosts(c.fleet.Hosts(""), nil) {
-		hosts[h.State()]++
+	for _, h := range hosts.DescribeHosts(c.fleet.Hosts(""), nil) {
+		byState[h.State()]++
 		if h.State() == "ready" {
 			free += max(h.Memory-h.MemoryUsed, 0)
 		}
 	}
-	for state, n := range hosts {
+	for state, n := range byState {
 		emit(hostsGauge, n, state)
 	}
 	emit(freeGauge, float64(free))

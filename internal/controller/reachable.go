@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/confirm"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/controller/poweroff"
 	"github.com/tallowmere/ferry/internal/controller/reach"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -94,10 +95,10 @@ func (f reachableFleet) answers(ctx context.Context, name string) bool {
 type openJobs struct {
 	runner    *jobs.Runner
 	inventory *inventory.Inventory
-	checks    *atomic.Int32
+	checks    *poweroff.Checker
 }
 
-func (o openJobs) Busy() bool { return o.checks.Load() > 0 || len(o.runner.OpenOrders()) > 0 }
+func (o openJobs) Busy() bool { return o.checks.IsAwaited() || len(o.runner.OpenOrders()) > 0 }
 
 // Needed has the hosts of the VMs that are to move, and any host that an order names
 // as their destination. Other destinations can be replaced.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
@@ -69,6 +70,16 @@ func (c *Client) PutDocuments(ctx context.Context, documents []Document) error {
 	err := c.update(ctx, keys, func(i int, _ []byte) ([]byte, error) { return documents[i].Value, nil })
 	if err != nil {
 		return fmt.Errorf("write %d documents: %w", len(keys), err)
+	}
+	return nil
+}
+
+// PutAllDocuments is PutDocuments for any number of documents, which change 500 at a time.
+func (c *Client) PutAllDocuments(ctx context.Context, documents []Document) error {
+	for some := range slices.Chunk(documents, batch) {
+		if err := c.PutDocuments(ctx, some); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ var wrongAnswers = []struct {
 		{jobs + "job/holds.go", "!s.isNamedDestination(v.Fleet[name])", "true"},
 	}},
 	{"safe, although the empty rack is open", []rule{ruleSafe}, []edit{
-		{"controller/poweroff.go", "if len(open) > 0 {", "if len(open) < 0 {"},
+		{"controller/poweroff/poweroff.go", "if len(open) > 0 {", "if len(open) < 0 {"},
 	}},
 	{"a plain drain overrides a schedule", []rule{ruleWindow}, []edit{
 		{jobs + "job/draft.go", "case draft.Order.Now:\n\t\treturn false", "case draft.Order.At == nil:\n\t\treturn false"},

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -136,22 +135,13 @@ func (t *Taker) storePlans(ctx context.Context) error {
 	}
 	t.plans.mu.Unlock()
 
-	err := t.putDocuments(ctx, documents)
+	err := t.ledger.PutAllDocuments(ctx, documents)
 	if err != nil {
 		t.plans.mu.Lock()
 		defer t.plans.mu.Unlock()
 		maps.Copy(t.plans.unstored, sources)
 	}
 	return err
-}
-
-func (t *Taker) putDocuments(ctx context.Context, documents []ledger.Document) error {
-	for some := range slices.Chunk(documents, documentsPerWrite) {
-		if err := t.ledger.PutDocuments(ctx, some); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // InheritPlans tells the inventory what earlier leaders had planned. It must succeed before Run, and
@@ -179,7 +169,7 @@ func (t *Taker) keepPlans() {
 		for _, key := range t.fleet.TakeSpentPlans() {
 			spent = append(spent, ledger.Document{Key: key})
 		}
-		if err := errors.Join(t.storePlans(t.term), t.putDocuments(t.term, spent)); err != nil {
+		if err := errors.Join(t.storePlans(t.term), t.ledger.PutAllDocuments(t.term, spent)); err != nil {
 			slog.Debug("cannot withdraw the plans that no longer matter", "error", err)
 		}
 	}

@@ -26,6 +26,4 @@ const (
 	planInterval   = time.Second
 	planLifetime   = time.Minute
 	renewReserveAt = 4 * time.Second
-
-	documentsPerWrite = 500 // the most that PutDocuments takes
 )

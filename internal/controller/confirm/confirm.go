@@ -35,7 +35,6 @@ type Reflectors interface {
 type Tracker struct {
 	reflectors Reflectors
 	fleet      *inventory.Inventory
-	moved      func() []location.Route
 
 	noneLastTime atomic.Bool
 
@@ -50,10 +49,9 @@ type confirmation struct {
 	at         time.Time
 }
 
-// New returns a tracker that knows of no confirmation. moved returns the present route of every VM
-// that may have moved.
-func New(reflectors Reflectors, hosts *inventory.Inventory, moved func() []location.Route) *Tracker {
-	return &Tracker{reflectors: reflectors, fleet: hosts, moved: moved, confirmed: map[netip.Addr]confirmation{}}
+// New returns a tracker that knows of no confirmation.
+func New(reflectors Reflectors, hosts *inventory.Inventory) *Tracker {
+	return &Tracker{reflectors: reflectors, fleet: hosts, confirmed: map[netip.Addr]confirmation{}}
 }
 
 // BeginTerm is for a controller that begins to lead. A host's silence counts only from now.
@@ -94,7 +92,7 @@ func (t *Tracker) Refresh(ctx context.Context) (asked int, lagging []inventory.H
 	hosts := t.fleet.Hosts("")
 	endpoints := slices.DeleteFunc(slices.Clone(hosts), inventory.Host.IsOff)
 	behind := map[string]bool{}
-	for _, name := range t.ask(ctx, t.moved(), endpoints) {
+	for _, name := range t.ask(ctx, t.fleet.MovedRoutes(), endpoints) {
 		behind[name] = true
 	}
 	for _, h := range hosts {

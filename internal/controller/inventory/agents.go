@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"net/netip"
 	"slices"
 	"sync"
@@ -64,6 +65,33 @@ func (r Report) CopyOf(vm string) *agentv1.Copy {
 	return nil
 }
 
+// Runs reports whether the host has just said that it runs a VM.
+func (r Report) Runs(vm string) bool {
+	return !r.Silent() && r.CopyOf(vm).GetGate() == string(fleet.Running)
+}
+
+// Holders names the hosts that may hold a copy of the VM.
+func Holders(vm fleet.VM) []string {
+	if vm.Move.UnderWay() {
+		return []string{vm.Move.From, vm.Move.To}
+	}
+	return []string{vm.Host}
+}
+
+// AgentOf is Agent for a caller to whom a host that is not known is one that does not answer.
+func (inv *Inventory) AgentOf(name string) agentv1.AgentServiceClient {
+	agent, err := inv.Agent(name)
+	if err != nil {
+		return agentv1.NewAgentServiceClient(unknownHost{err}, "https://unregistered.invalid")
+	}
+	return agent
+}
+
+// An unknownHost fails every call, and sends nothing.
+type unknownHost struct{ err error }
+
+func (u unknownHost) Do(*http.Request) (*http.Response, error) { return nil, u.err }
+
 // Agent returns the client of a host's agent.
 func (inv *Inventory) Agent(name string) (agentv1.AgentServiceClient, error) {
 	inv.mu.Lock()
@@ -87,7 +115,7 @@ func (inv *Inventory) Poll(ctx context.Context, reconnect func(context.Context, 
 		for _, h := range inv.due() {
 			polls.Go(func() {
 				inv.ask(ctx, h)
-				for _, vm := range slices.Concat(inv.disconnected(h), inv.restarted(h), inv.lostInMoves(h)) {
+				for _, vm := range inv.toReconnect(h) {
 					reconnect(ctx, vm)
 				}
 				inv.mu.Lock()
@@ -316,14 +344,17 @@ func (inv *Inventory) Damaged() (vms []fleet.VM) {
 	return vms
 }
 
-// disconnected lists the External VMs that the host's agent should have and has not.
-func (inv *Inventory) disconnected(name string) (vms []fleet.VM) {
+func (inv *Inventory) toReconnect(name string) []fleet.VM {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
-	h := inv.hosts[name]
-	if h == nil || h.report.Silent() {
-		return nil
+	if h := inv.hosts[name]; h != nil && !h.report.Silent() {
+		return slices.Concat(inv.disconnected(h), inv.restarted(h), inv.lostInMoves(h))
 	}
+	return nil
+}
+
+// disconnected lists the External VMs that the host's agent should have and has not.
+func (inv *Inventory) disconnected(h *host) (vms []fleet.VM) {
 	for name, changed := range h.vms {
 		vm := inv.vms[name]
 		if vm.Hypervisor == fleet.External && inv.booting[name] == 0 && h.report.Asked.After(changed) && h.report.CopyOf(name) == nil {

@@ -3,7 +3,9 @@ package inventory
 import (
 	"slices"
 
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/network/location"
 )
 
 // departures remembers which tenants' VMs have left which hosts. A host that has not heard of a
@@ -150,4 +152,29 @@ func (inv *Inventory) CountNICs(vnis []uint32) (count int) {
 		}
 	}
 	return count
+}
+
+// MovedRoutes says where every VM that ever moved is now. The ledger keeps only
+// a VM's last move, so any of them may have come from the rack that is about to
+// lose power. A fresh boot erases even that move, and leaves only a higher sequence.
+func (inv *Inventory) MovedRoutes() (routes []location.Route) {
+	incarnation := inv.Incarnation()
+	mayHaveMoved := func(vm fleet.VM) bool {
+		return vm.Move != (fleet.Move{}) || vm.Sequence > 1 && vm.Incarnation == incarnation && !vm.Stopped && vm.Hypervisor != fleet.External
+	}
+	for _, vm := range inv.VMs(mayHaveMoved) {
+		if home, known := inv.Host(vm.Host); known && !inv.orphaned(vm, home) {
+			for _, nic := range vm.NICs() {
+				routes = append(routes, location.At(nic, home.Addr, vm.Sequence))
+			}
+		}
+	}
+	return routes
+}
+
+// orphaned reports whether a record is from before the store began again, and has
+// no running copy to renew it. No reflector will ever spread its route.
+func (inv *Inventory) orphaned(vm fleet.VM, home Host) bool {
+	state := inv.State(vm)
+	return vm.Incarnation != inv.Incarnation() && (home.Down || vm.Stopped || state == ferryv1.Lost || state == ferryv1.InDoubt)
 }

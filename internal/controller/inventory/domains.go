@@ -67,7 +67,14 @@ func (inv *Inventory) mayBeReleased(domain *agentv1.UnmanagedDomain) bool {
 
 // HasRestarted reports whether Ferry may take the domain back with no order.
 func (inv *Inventory) HasRestarted(vm fleet.VM) bool {
-	return slices.ContainsFunc(inv.restarted(vm.Host), func(other fleet.VM) bool { return other.Name == vm.Name })
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.hasRestarted(vm)
+}
+
+func (inv *Inventory) hasRestarted(vm fleet.VM) bool {
+	h := inv.hosts[vm.Host]
+	return h != nil && !h.report.Silent() && slices.ContainsFunc(inv.restarted(h), func(other fleet.VM) bool { return other.Name == vm.Name })
 }
 
 // FormerName finds the record by which a host keeps a domain off its bridges, if the domain has been renamed since.
@@ -86,16 +93,10 @@ func (inv *Inventory) FormerName(host, name, uuid string) (old string, found boo
 
 // restarted lists a host's adopted domains that have ended, and that libvirt now runs there again. A
 // domain of another host is left to an operator, or any host could take a stopped VM's addresses.
-func (inv *Inventory) restarted(name string) (vms []fleet.VM) {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	h := inv.hosts[name]
-	if h == nil || h.report.Silent() {
-		return nil
-	}
+func (inv *Inventory) restarted(h *host) (vms []fleet.VM) {
 	for _, domain := range h.report.Unmanaged {
 		vm, adopted := inv.recordOf(domain)
-		if state := inv.state(vm); adopted && vm.Host == name && !inv.mayBeReleased(domain) && (state == ferryv1.Stopped || state == ferryv1.Lost) {
+		if state := inv.state(vm); adopted && vm.Host == h.Name && !inv.mayBeReleased(domain) && (state == ferryv1.Stopped || state == ferryv1.Lost) {
 			vms = append(vms, vm)
 		}
 	}
@@ -104,16 +105,10 @@ func (inv *Inventory) restarted(name string) (vms []fleet.VM) {
 
 // lostInMoves lists a host's domains that were lost in a move which is still open. The host lets libvirt
 // start none of them until the ledger shows that it has no other copy.
-func (inv *Inventory) lostInMoves(name string) (vms []fleet.VM) {
-	inv.mu.RLock()
-	defer inv.mu.RUnlock()
-	h := inv.hosts[name]
-	if h == nil || h.report.Silent() {
-		return nil
-	}
+func (inv *Inventory) lostInMoves(h *host) (vms []fleet.VM) {
 	for _, leftover := range h.report.Leftovers {
 		vm := inv.vms[leftover.Name]
-		if vm.Hypervisor == fleet.Libvirt && vm.Host == name && vm.Move.UnderWay() && inv.state(vm) == ferryv1.Lost {
+		if vm.Hypervisor == fleet.Libvirt && vm.Host == h.Name && vm.Move.UnderWay() && inv.state(vm) == ferryv1.Lost {
 			vms = append(vms, vm)
 		}
 	}
@@ -137,4 +132,24 @@ func LeftoverBlocker(host string, leftover *agentv1.Leftover) *ferryv1.Blocker {
 // RunsUnmanaged reports whether libvirt runs a domain of that name on the host, without Ferry.
 func (r Report) RunsUnmanaged(name string) bool {
 	return slices.ContainsFunc(r.Unmanaged, func(domain *agentv1.UnmanagedDomain) bool { return domain.Name == name })
+}
+
+// NoteEdited says that libvirt has started a domain again, and that Ferry has failed to take it back
+// because an interface has changed. Each leader finds that out for itself.
+func (inv *Inventory) NoteEdited(vm fleet.VM) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	inv.edited[vm.Name] = vm.Sequence
+}
+
+// RunsEdited reports whether the domain still runs as NoteEdited was told.
+func (inv *Inventory) RunsEdited(vm fleet.VM) bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.runsEdited(vm)
+}
+
+func (inv *Inventory) runsEdited(vm fleet.VM) bool {
+	sequence, failed := inv.edited[vm.Name]
+	return failed && sequence == vm.Sequence && inv.hasRestarted(vm)
 }

@@ -44,6 +44,8 @@ func (inv *Inventory) Quarantine() recovery.Quarantine {
 // has no agent, so only the routes can bear out a restored record of it.
 func (inv *Inventory) shownState(vm fleet.VM) string {
 	switch h := inv.hosts[vm.Host]; {
+	case inv.runsEdited(vm):
+		return ferryv1.Unplugged
 	case vm.Incarnation == inv.incarnation:
 	case inv.quarantine.Check(vm) != nil:
 		return ferryv1.Quarantined

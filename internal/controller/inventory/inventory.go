@@ -38,12 +38,13 @@ type Inventory struct {
 	incarnation string
 	revision    int64
 	vms         map[string]fleet.VM
-	underWay    map[string]bool // VMs whose move is open
-	ahead       map[string]bool // by id: the moves that only copy ahead of a drain
-	stale       map[string]bool // VMs that no host has vouched for under this incarnation
-	booting     map[string]int  // how many calls are starting each VM
-	unbooted    map[string]bool // VMs whose records allow a boot that their hosts have not confirmed
-	rebooting   map[string]int  // how many are between a VM's stop and its start
+	underWay    map[string]bool   // VMs whose move is open
+	ahead       map[string]bool   // by id: the moves that only copy ahead of a drain
+	stale       map[string]bool   // VMs that no host has vouched for under this incarnation
+	booting     map[string]int    // how many calls are starting each VM
+	unbooted    map[string]bool   // VMs whose records allow a boot that their hosts have not confirmed
+	rebooting   map[string]int    // how many are between a VM's stop and its start
+	edited      map[string]uint32 // by domain: the sequence that NoteEdited was given
 	handingOver map[*fleet.VM]bool
 	arrived     map[string]time.Time // by VM: when its host may last have gained a copy
 	hosts       map[string]*host
@@ -106,7 +107,7 @@ func New(store *ledger.Client, dial Dial) *Inventory {
 	inv := &Inventory{
 		dial: dial, changed: make(chan struct{}, 1),
 		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, ahead: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, unbooted: map[string]bool{}, hosts: map[string]*host{},
-		spread: map[string]spreadCount{}, tenants: map[uint32]*tenant{}, handingOver: map[*fleet.VM]bool{}, arrived: map[string]time.Time{},
+		edited: map[string]uint32{}, spread: map[string]spreadCount{}, tenants: map[uint32]*tenant{}, handingOver: map[*fleet.VM]bool{}, arrived: map[string]time.Time{},
 	}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv
@@ -156,6 +157,7 @@ func (inv *Inventory) apply(u ledger.Update) {
 		inv.remove(name)
 		delete(inv.unbooted, name)
 		delete(inv.arrived, name)
+		delete(inv.edited, name)
 	}
 	for _, vm := range u.VMs {
 		inv.noteDeparture(vm.Name, vm, u.Reset)

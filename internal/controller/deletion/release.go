@@ -1,0 +1,73 @@
+package deletion
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/adoption"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// checkMayDelete keeps apart two requests that do the same in the ledger. A deletion promises that the
+// VM is gone, and a release that it is unharmed.
+func (r *Deleter) checkMayDelete(ctx context.Context, req *ferryv1.DeleteVMsRequest) error {
+	for _, name := range req.Names {
+		record, known := r.Fleet.VM(name)
+		if record.Hypervisor != fleet.Libvirt {
+			if known && req.Release {
+				return outcome.Refusef("%s is not one of libvirt's domains, so there is nobody to release it to", name)
+			}
+			continue
+		}
+		switch vm := r.CurrentVMs(ctx, name)[name]; {
+		case req.Release && vm.State == ferryv1.InDoubt:
+			return outcome.StillInDoubt(name)
+		case req.Release && vm.Move.UnderWay():
+			return outcome.StillMoving(vm.VM)
+		case req.Release && vm.Attached() && r.Fleet.HasRestarted(vm.VM):
+			if err := r.checkReleaseAfterRestart(ctx, vm.VM); err != nil {
+				return err
+			}
+		case !req.Release && r.libvirtRuns(vm):
+			return outcome.Refusef("libvirt runs %s, and so only libvirt can destroy it\n  try: ferry vm release %[1]s, and then virsh destroy %[1]s", name)
+		}
+	}
+	return nil
+}
+
+// libvirtRuns reports whether a domain is more than a record, or the paused copy that an open move has left.
+func (r *Deleter) libvirtRuns(vm inventory.VM) bool {
+	hasEnded := slices.Contains([]string{ferryv1.InDoubt, ferryv1.Stopped, ferryv1.Lost}, vm.State)
+	return !hasEnded || !vm.Move.UnderWay() && r.Fleet.HasRestarted(vm.VM)
+}
+
+// checkReleaseAfterRestart is for a domain that libvirt has started again, and Ferry has not taken back.
+func (r *Deleter) checkReleaseAfterRestart(ctx context.Context, vm fleet.VM) error {
+	domains, _ := r.DescribeDomains(ctx, vm.Host) // a release does not wait for libvirt
+	for _, domain := range domains {
+		if err := adoption.CheckRelease(vm.Spec, domain); err != nil && domain.Uuid == vm.Domain.UUID {
+			return connect.NewError(connect.CodeFailedPrecondition, err)
+		}
+	}
+	return nil
+}
+
+// announceRelease follows the removal of a domain's record. If the domain is shut off, its host keeps it off its
+// bridges until it has read that, and so would vouch for the record if a restore brought it back.
+func (r *Deleter) announceRelease(ctx context.Context, vm fleet.VM) error {
+	host, _ := r.Fleet.Host(vm.Host)
+	if vm.Hypervisor != fleet.Libvirt || !vm.Attached() || !host.HasAgent() || host.Down && host.Report.Silent() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, announceReleaseTimeout)
+	defer cancel()
+	if err := r.HaveRecordRead(ctx, vm); err != nil && connect.CodeOf(err) != connect.CodeNotFound { // as it is with no copy
+		return outcome.Failf("%s is no longer Ferry's, but %s may still keep it off its bridges: %v\n  try: see that the agent and libvirt run there; the agent then gives them back by itself", vm.Name, vm.Host, outcome.MessageOf(err))
+	}
+	return nil
+}

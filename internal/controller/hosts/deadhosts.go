@@ -1,0 +1,54 @@
+package hosts
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// KeepReportingDeadHosts records an event when a host has stopped answering, and another when it
+// answers again. It returns when the term ends.
+func (r *Registry) KeepReportingDeadHosts() {
+	reported := map[string]bool{}
+	for wait.For(r.Ctx, deadHostAfter/10) {
+		var dead []string
+		for _, h := range r.Fleet.Hosts("") {
+			switch {
+			case reported[h.Name] && h.Report.Answered():
+				delete(reported, h.Name)
+				r.Events.Add(&ferryv1.Event{Author: events.Ferry, Kind: "host.reachable", Subjects: []string{h.Name}})
+			case !reported[h.Name] && seemsDead(h):
+				reported[h.Name] = true
+				dead = append(dead, h.Name)
+			}
+		}
+		if len(dead) > 0 {
+			r.reportDeadHosts(dead)
+		}
+	}
+}
+
+// seemsDead leaves out an empty host that is closed or declared down, as one in maintenance is.
+func seemsDead(h inventory.Host) bool {
+	expected := h.Used == 0 && (h.Cordoned || h.Down)
+	return h.Report.Silent() && time.Since(h.Report.Failing) >= deadHostAfter && !expected
+}
+
+func (r *Registry) reportDeadHosts(hosts []string) {
+	running := map[string][]string{}
+	for _, vm := range r.Fleet.VMs(func(vm fleet.VM) bool { return !vm.Stopped && slices.Contains(hosts, vm.Host) }) {
+		running[vm.Host] = append(running[vm.Host], vm.Name)
+	}
+	for _, host := range hosts {
+		r.Events.Add(&ferryv1.Event{
+			Author: events.Ferry, Kind: "host.unreachable", Subjects: append([]string{host}, running[host]...),
+			Reason: fmt.Sprintf("the agent of %s has not answered for %v", host, deadHostAfter),
+		})
+	}
+}

@@ -1,0 +1,15 @@
+package hosts
+
+import "time"
+
+const (
+	// retractDownInterval is how often the hosts that are declared down are compared with
+	// what their agents last said. It is as often as any agent is asked.
+	retractDownInterval = time.Second
+
+	// maxRackBytes is the longest name of a third party's rack. The store allows other hosts as much.
+	maxRackBytes = 64
+
+	// deadHostAfter is how long a host is silent before an event says so. It is a guess that outlasts a restart of its agent.
+	deadHostAfter = 5 * time.Second
+)

@@ -1,0 +1,73 @@
+// Package leader is one spell of leading: what the controller's services share, and the few
+// operations on records and agents that several of them need.
+//
+// Each service is made anew for a term, so nothing that it remembers outlasts the lead.
+package leader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/controller/backup"
+	"github.com/tallowmere/ferry/internal/controller/checkpoint"
+	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
+)
+
+// A Term is one spell of leading.
+type Term struct {
+	Ctx    context.Context // ends with the term, and fences writes to the ledger
+	Resign func()
+
+	Ledger      *ledger.Client
+	Fleet       *inventory.Inventory
+	Authority   *pki.Authority // signs permits
+	Backup      *backup.Backup
+	Checkpoints *checkpoint.Taker
+	Events      *events.Log
+	Jobs        *jobs.Runner
+}
+
+// Detach returns a context for work that must go on if the caller gives up. It ends with the term.
+func (t *Term) Detach(call context.Context) context.Context {
+	return outcome.ChangesOf(call).Track(t.Ctx)
+}
+
+// GiveOut calls write, which gives out a name, an address or a device. The caller holds the lock
+// that keeps other calls from finding the same thing free.
+//
+// A write that is given up may still land, after the lock has been let go. So the caller cannot
+// interrupt it, and if its outcome stays unknown the term ends, which fences it.
+func (t *Term) GiveOut(call context.Context, write func(context.Context) error) error {
+	if err := cmp.Or(call.Err(), t.Ctx.Err()); err != nil {
+		return err
+	}
+	ctx := t.Detach(call)
+	errWrite := write(ctx)
+	errCount := t.Fleet.Sync(ctx) // so that the checkpoint counts as covering the write
+	if errCount == nil {
+		errCount = t.Checkpoints.Take(ctx, (*recovery.State).Raise)
+	}
+	if errors.Is(errWrite, ledger.ErrUnavailable) || errCount != nil {
+		t.Resign()
+	}
+	return cmp.Or(errWrite, errCount)
+}
+
+// ForEach calls do for each item, several at a time, and returns the first error.
+func ForEach[T any](items []T, do func(i int, item T) error) error {
+	var calls errgroup.Group
+	calls.SetLimit(MaxParallelVMs)
+	for i, item := range items {
+		calls.Go(func() error { return do(i, item) })
+	}
+	return calls.Wait()
+}

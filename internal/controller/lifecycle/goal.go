@@ -1,0 +1,84 @@
+// Package lifecycle decides how a VM gets from the state that it is in to the one that is wanted.
+//
+// Creating, starting, stopping, rebooting and reassigning a VM are each a Goal. Next looks only at
+// the goal and at what is true now, so any leader can carry on from where another has stopped. The
+// package does no I/O and reads no clock. Package power stores the goals, and takes the steps.
+package lifecycle
+
+import (
+	"encoding/json"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A Goal is what a command wants of one VM.
+//
+//	              Ends  Running  At
+//	stop          yes   no
+//	start         no    yes      any place
+//	reboot        yes   yes      any place; another host makes it a cold move
+//	reassignment  no    no       a host
+type Goal struct {
+	VM string `json:"vm"`
+
+	Ends    bool          `json:"ends,omitzero"`    // the copy that runs now is to be shut down
+	Grace   time.Duration `json:"grace"`            // how long its guest has for that
+	Running bool          `json:"running,omitzero"` // a copy is to run afterwards
+	At      string        `json:"at,omitzero"`      // a host or rack; if empty, any host, and its own first
+
+	New     bool `json:"new,omitzero"`      // the record was made for this goal, and goes if no host boots the VM
+	NewDisk bool `json:"new_disk,omitzero"` // the VM takes whatever disk is now at its path
+	InPlace bool `json:"in_place,omitzero"` // a VM that is lost boots on its own host, or not at all
+
+	// The operator's word is about one moment, so these are not stored. Fenced means that the hosts
+	// which are declared down are powered off. Discards means that a copy in doubt may be destroyed.
+	Fenced, Discards bool `json:"-"`
+
+	// For sets these.
+	MAC         fleet.MAC `json:"of_mac"`            // tells the VM from a later one of its name
+	Sequence    uint32    `json:"sequence"`          // of the copy that is to end
+	MayStay     bool      `json:"may_stay,omitzero"` // the VM ran, and so may boot again even on a closed host
+	Incarnation string    `json:"incarnation"`       // of the store
+
+	// Ended is stored before the next boot, so a copy that runs afterwards is a new one.
+	Ended bool `json:"stopped,omitzero"`
+}
+
+// For binds the goal to a VM as it is now.
+func (g Goal) For(vm fleet.VM, state, incarnation string) Goal {
+	g.MAC, g.Sequence, g.Incarnation = vm.MAC, vm.Sequence, incarnation
+	g.MayStay = g.IsReboot() && g.At == "" && ferryv1.Runs(state)
+	return g
+}
+
+// IsReboot reports whether the goal replaces one copy by another.
+func (g Goal) IsReboot() bool { return g.Ends && g.Running }
+
+// A stored is a goal's document. The last release stored only reboots, which had "mac". Its leaders
+// finish a document that has that field, and delete any other.
+type stored struct {
+	Goal
+	RebootOf fleet.MAC `json:"mac,omitzero"`
+}
+
+// Encode returns the goal's document.
+func (g Goal) Encode() []byte {
+	s := stored{Goal: g}
+	if g.IsReboot() {
+		s.RebootOf = g.MAC
+	}
+	document, _ := json.Marshal(s) // of plain fields, so it cannot fail
+	return document
+}
+
+// Decode reads a goal's document, or that of a reboot which the last release has stored.
+func Decode(document []byte) (Goal, error) {
+	var s stored
+	err := json.Unmarshal(document, &s)
+	if s.RebootOf != (fleet.MAC{}) {
+		s.MAC, s.Ends, s.Running = s.RebootOf, true, true
+	}
+	return s.Goal, err
+}

@@ -1,0 +1,287 @@
+package power
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/images"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/leader"
+	"github.com/tallowmere/ferry/internal/controller/lifecycle"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/controller/routefeed"
+	"github.com/tallowmere/ferry/internal/controller/site"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// clearToBoot must pass before a goal changes anything in order to boot its VM. Until the try
+// ends, the VM's host is then not called safe to power off.
+func (d *Driver) clearToBoot(ctx context.Context, p *pursuit) error {
+	if p.endBoot != nil || p.goal.New && !p.resumed { // a new VM was cleared when its record was made
+		return nil
+	}
+	if err := d.checkMayBoot(ctx, p.vm, p.goal); err != nil {
+		return err
+	}
+	if !p.begun && p.vm.Hypervisor.Abilities().Boots {
+		if err := d.storeGoal(ctx, p); err != nil {
+			return err
+		}
+	}
+	if err := p.beginBoot(ctx); err != nil {
+		return err
+	}
+	booted := d.Fleet.Booting(p.goal.VM)
+	p.endBoot = func() {
+		booted()
+		<-p.booting
+	}
+	if p.calledOff.Load() {
+		return errCalledOff
+	}
+	return d.checkHostIsOpen(p.vm, p.goal) // again, since only now does the answer hold
+}
+
+// assign is steps 2 and 3. It chooses the host that is to boot a stopped VM.
+func (d *Driver) assign(ctx context.Context, p *pursuit) error {
+	if err := d.clearToBoot(ctx, p); err != nil {
+		return err
+	}
+	vm := p.vm.VM
+	if err := d.confirmAbsent(ctx, vm); err != nil {
+		return err
+	}
+	err := d.Jobs.WithRoom(func(room plan.Fleet) error {
+		// Under the lock, so that of two rivals which are started at once only one passes.
+		if err := d.checkNoRivalRuns(vm, p.goal.NewDisk); err != nil {
+			return err
+		}
+		host, err := site.New(room).Only(p.fitHosts).PlaceAgain(vm.Spec, p.goal.At, vm.Host)
+		if err == nil && host != vm.Host {
+			err = d.mender.CheckNoStrayWaits(ctx, fleet.VM{Spec: vm.Spec, Host: host})
+		}
+		if err != nil && p.goal.MayStay {
+			p.vm.VM, err = d.stay(ctx, vm)
+		} else if err == nil {
+			p.vm.VM, err = d.renew(ctx, vm, func(next *fleet.VM) { next.Host = host })
+		}
+		return err
+	})
+	p.assigned, p.permitted = p.assigned || err == nil, err == nil
+	return err
+}
+
+// stay lets a VM that a reboot has stopped boot on its own host, although that has been closed or
+// has given its room away since. The store lets no stopped VM onto a closed host, but does let
+// one stay that may be booting there. That is safe because the host has not been called safe to
+// power off since the VM last ran: see Inventory.Rebooting.
+func (d *Driver) stay(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
+	booting := vm
+	booting.MayBeBooting = true
+	booting, err := d.Replace(ctx, vm, booting)
+	if err != nil {
+		return vm, err
+	}
+	return d.renew(ctx, booting, func(*fleet.VM) {})
+}
+
+// renewInPlace lets a VM that is lost or in doubt boot again on its own host. That one agent sees
+// both the old copy and the new, and starts the new one only when the old one is gone.
+func (d *Driver) renewInPlace(ctx context.Context, p *pursuit) (err error) {
+	if err := d.clearToBoot(ctx, p); err != nil {
+		return err
+	}
+	slog.Warn("booting a VM again; its memory is discarded", "vm", p.vm.Name, "host", p.vm.Host)
+	p.vm.VM, err = d.renew(ctx, p.vm.VM, func(*fleet.VM) {})
+	p.permitted = err == nil
+	return err
+}
+
+// boot has the VM's host boot it. If that host cannot run the VM and others can, the VM counts as
+// lost, and the next steps give it to one of those.
+func (d *Driver) boot(ctx context.Context, p *pursuit) (err error) {
+	if host, _ := d.Fleet.Host(p.vm.Host); host.Report.CopyOf(p.vm.Name) == nil { // or else the agent boots nothing
+		if err := d.clearToBoot(ctx, p); err != nil {
+			return err
+		}
+	}
+	if p.goal.NewDisk && p.vm.Guest.Disk != "" && p.assigned && p.refusal == nil {
+		p.vm.VM, err = d.images.RecordDisk(ctx, p.vm.VM)
+	}
+	if err == nil {
+		p.vm.VM, err = d.start(ctx, p.vm.VM)
+	}
+	p.vm.State, p.permitted = ferryv1.Running, false
+	if err == nil {
+		p.goal.At = p.vm.Host // which may be outside the place, if the VM has had to stay
+		return nil
+	}
+	failure := outcome.FromAgent("boot "+p.vm.Name, p.vm.Host, err)
+	if p.vm.State = ferryv1.Lost; !images.BootWasRefused(err) {
+		p.refusal = nil // the VM may yet boot
+		return failure
+	}
+
+	// If its own host refuses a VM's disk, another host may see only an old copy of that.
+	keepsHost := p.goal.At == p.vm.Host || p.vm.Host == p.before.Host && (p.vm.Guest.Disk != "" && !p.goal.New || !p.assigned)
+	isFirst := p.refusal == nil
+	if p.refusal = failure; isFirst && !keepsHost && connect.IsWireError(err) && p.vm.Hypervisor.Abilities().Boots {
+		if p.fitHosts = d.findFitHosts(ctx, p.vm.VM, p.goal.At); len(p.fitHosts) > 0 {
+			return nil
+		}
+	}
+	return failure
+}
+
+// start is the only call that has an agent boot a VM. It returns the VM's record, which it may have completed, and the agent's own error.
+func (d *Driver) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
+	if host, known := d.Fleet.Host(vm.Host); known && !host.HasAgent() {
+		return vm, nil // the reflectors announce it from its record
+	}
+	d.Fleet.SetBooted(vm.Name, false)
+	vm, err := d.images.IdentifyDisk(ctx, vm)
+	if err == nil && vm.Hypervisor != fleet.External {
+		err = d.Checkpoints.Cover(ctx)
+	}
+	if err != nil {
+		return vm, err
+	}
+	if d.Fleet.IsBehind(vm.Host) {
+		err = (&routefeed.Arrival{To: vm.Host}).Feed(ctx, d.Fleet, vm.Spec)
+	}
+	if err == nil {
+		_, err = d.Fleet.AgentOf(vm.Host).Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name, Term: d.Fleet.Term()}))
+		outcome.NoteAction(ctx, vm.Name, err)
+		d.Fleet.SetBooted(vm.Name, err == nil)
+	}
+	return vm, err
+}
+
+// afterBoot ends a try, given its error. If the hosts have refused to boot the VM, a new VM's name
+// is freed again. Any other VM is left stopped, and not lost, on the host that it came from.
+func (d *Driver) afterBoot(ctx context.Context, p *pursuit, err error) error {
+	if p.assigned && p.refusal == nil && p.order.At != "" {
+		d.Jobs.ForgetHomes([]string{p.vm.Name})
+	}
+	if err == nil && p.endBoot != nil && (p.before.Stale || p.before.Reclaimed) {
+		d.mender.OutbidOldRoutes()
+	}
+	if err == nil || p.refusal == nil {
+		return err
+	}
+	var errUndo error
+	if p.goal.New {
+		errUndo = d.withdrawRecord(ctx, p.vm.VM)
+	} else if p.assigned {
+		if !p.vm.IsShutDown() {
+			p.vm.VM, errUndo = d.markStopped(ctx, p.vm.VM)
+		}
+		if errUndo == nil && p.before.IsShutDown() && p.vm.Host != p.before.Host {
+			_, errUndo = d.handOver(ctx, p.vm.VM, p.before.Host)
+		}
+	}
+	if errUndo != nil { // the call's error then says that the VM was changed
+		slog.Warn("cannot take back the record of a VM that failed to boot", "vm", p.vm.Name, "error", errUndo)
+	}
+	return p.refusal
+}
+
+// withdrawRecord deletes the record of a new VM that has not booted. A refusal can take many seconds, in
+// which another command may have booted the VM, or given its name to another. So this destroys no copy,
+// and leaves any later record alone.
+func (d *Driver) withdrawRecord(ctx context.Context, vm fleet.VM) error {
+	entry, err := d.Ledger.VM(ctx, vm.Name)
+	if err != nil || !entry.Exists || entry.VM.Permit != vm.Permit || entry.VM.Sequence != vm.Sequence || entry.VM.Move.ID != "" {
+		return err
+	}
+	if entry.VM.IsShutDown() && !vm.Stopped { // it has run meanwhile
+		return nil
+	}
+	entry, barred, err := d.BarBoots(ctx, entry)
+	if err != nil || !barred {
+		return err
+	}
+	if err := d.confirmAbsent(ctx, entry.VM); err != nil {
+		return err
+	}
+	_, _, err = d.Ledger.Delete(ctx, entry)
+	return errors.Join(err, d.CheckpointDeletions(vm.Name))
+}
+
+// awaitCopy is for a VM that is moving, and may be paused on its source with its destination gone.
+// It returns once one of the two has said that it runs the VM.
+func (d *Driver) awaitCopy(ctx context.Context, p *pursuit) (err error) {
+	for until := time.Now().Add(leader.ReportsTimeout); err == nil; err = d.observe(ctx, p) {
+		for _, name := range inventory.Holders(p.vm.VM) {
+			if host, _ := d.Fleet.Host(name); host.Report.Runs(p.vm.Name) && !host.Report.CopyOf(p.vm.Name).GetPaused() {
+				p.vm.State = ferryv1.Running
+				return nil
+			}
+		}
+		if p.vm.State == ferryv1.InDoubt {
+			return outcome.StillInDoubt(p.vm.Name)
+		}
+		if time.Now().After(until) || !wait.For(ctx, leader.ReportsInterval) {
+			return outcome.Failf("%s was moving, and no host says that it runs now\n  try: check `ferry vm list %[1]s`, and repeat this command", p.vm.Name)
+		}
+	}
+	return err
+}
+
+// TakeBack gives a domain's record to the host on which libvirt has started it again, by the same
+// three steps as any VM, and has that host adopt the copy.
+func (d *Driver) TakeBack(ctx context.Context, vm inventory.VM, spec fleet.Spec, host string) (err error) {
+	// That the domain runs elsewhere is the operator's word that a host which is down does not run it.
+	if err := d.checkNoCopyRuns(ctx, vm, lifecycle.Goal{Fenced: vm.Host != host}); err != nil {
+		return err
+	}
+	p := &pursuit{vm: vm, before: vm, endBoot: d.Fleet.Booting(vm.Name)}
+	defer p.endBoot()
+	if !vm.IsShutDown() {
+		p.vm.VM, err = d.markStopped(ctx, vm.VM)
+	} else {
+		err = d.confirmAbsent(ctx, vm.VM)
+	}
+	if err == nil {
+		p.vm.VM, err = d.renew(ctx, p.vm.VM, func(next *fleet.VM) { next.Spec, next.Host = spec, host })
+	}
+	if err != nil {
+		return err
+	}
+	if vm.Host != host {
+		d.Jobs.ForgetHomes([]string{vm.Name})
+	}
+	p.assigned, p.before.Host = true, host // where the domain is, whatever its agent says
+	if p.vm.VM, err = d.start(ctx, p.vm.VM); images.BootWasRefused(err) {
+		p.refusal = outcome.FromAgent("adopt "+vm.Name, host, err)
+	}
+	return d.afterBoot(ctx, p, outcome.FromAgent("adopt "+vm.Name, host, err))
+}
+
+// Reconnect puts an External VM back on its tenant's network, as after its host
+// has rebooted. Unlike a VM of Ferry's own, it has lost nothing that Ferry held.
+func (d *Driver) Reconnect(ctx context.Context, vm fleet.VM) {
+	ctx, cancel := context.WithTimeout(ctx, reconnectTimeout)
+	defer cancel()
+	var err error
+	if d.Fleet.IsUnproven(vm) {
+		err = cmp.Or(d.checkNoRivalRuns(vm, false), d.Fleet.Quarantine().Check(vm))
+	}
+	if err == nil {
+		_, err = d.start(ctx, vm)
+	}
+	if err != nil {
+		slog.Debug("cannot reconnect an external VM yet", "vm", vm.Name, "error", err)
+		return
+	}
+	slog.Info("reconnected an external VM", "vm", vm.Name, "host", vm.Host)
+}

@@ -1,0 +1,367 @@
+// Package power boots and stops VMs, and gives those that do not run to other hosts.
+//
+// Every such command is a lifecycle.Goal. The goal is stored before its first change, so a VM is
+// never left halfway because its leader has gone. Every boot passes the guards of guards.go, and no
+// step lets two hosts run one VM.
+package power
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/diskmove"
+	"github.com/tallowmere/ferry/internal/controller/images"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/leader"
+	"github.com/tallowmere/ferry/internal/controller/lifecycle"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/controller/proof"
+	"github.com/tallowmere/ferry/internal/controller/repair"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// A Driver takes VMs to their goals during one term. It is safe for concurrent use.
+type Driver struct {
+	*leader.Term
+	proof  *proof.Prover
+	mender *repair.Mender
+	images *images.Guard
+	goals  *goalBook
+
+	Disks *diskmove.Mover // takes a stopped VM's local disks along
+}
+
+// New returns a Driver that needs Resume.
+func New(t *leader.Term, prover *proof.Prover, mender *repair.Mender) *Driver {
+	d := &Driver{Term: t, proof: prover, mender: mender, images: images.New(t, prover), goals: newGoalBook(t.Ctx, t.Ledger)}
+	d.Disks = &diskmove.Mover{Fleet: t.Fleet, Give: d.reassign}
+	return d
+}
+
+var (
+	errCalledOff  = errors.New("another command has stopped or deleted it")
+	errFromBackup = errors.New("the command is from a backup, and the VM may have been stopped or deleted since; if it should run, use `ferry vm start`")
+	errStillRuns  = errors.New("something else is starting or moving it; repeat this command")
+)
+
+// A pursuit is one leader's work on one goal.
+type pursuit struct {
+	order     lifecycle.Goal // as it was given
+	resumed   bool           // from an earlier leader
+	calledOff atomic.Bool
+	document  []byte        // its goal as it was last stored; the goalBook guards it
+	booting   chan struct{} // holds a token from the last look at calledOff until the boot has ended
+	ended     chan struct{} // err is set by then
+	err       error
+
+	// Only the goroutine that pursues the goal uses the rest.
+	goal            lifecycle.Goal
+	vm, before      inventory.VM // as last seen or written, and as this try found it
+	begun           bool         // it may have changed something
+	told, permitted bool         // see lifecycle.Facts
+	assigned        bool         // this try has placed the VM
+	detach          func() bool  // lets it go on without its caller
+	endBoot         func()       // nil until this try's guards have passed
+
+	fitHosts []string // if there are any, the only hosts that may be chosen
+	refusal  error    // of the first host that would not boot the VM
+
+	errShutDown         error
+	graceEnds, giveUpAt time.Time // see mayPass
+}
+
+func newPursuit(goal lifecycle.Goal) *pursuit {
+	return &pursuit{order: goal, goal: goal, booting: make(chan struct{}, 1), ended: make(chan struct{})}
+}
+
+// Reach takes a VM to a goal, and returns the VM as it then is. The goal is stored before the first
+// change, so the next leader finishes it if this one cannot.
+//
+// A reboot's Sequence may be the VM's from before the command. A repeated call then reboots no VM twice.
+func (d *Driver) Reach(ctx context.Context, goal lifecycle.Goal) (inventory.VM, error) {
+	p := newPursuit(goal)
+	earlier := awaitEnds(ctx, d.goals.add(p))
+	if goal.IsReboot() {
+		defer d.Fleet.Rebooting(goal.VM)()
+	}
+	if goal.IsReboot() && outcome.IsRepeated(ctx) { // an earlier try may have pressed the power button
+		p.giveUpAt = time.Now().Add(persistFor)
+	}
+	err := d.pursue(ctx, p)
+	if earlier != nil && connect.CodeOf(err) == connect.CodeNotFound {
+		err = earlier // which says why an interrupted create was withdrawn
+	}
+	return p.vm, err
+}
+
+// A NewVM is a record that is about to be written, and the place in which its VM is to run.
+type NewVM struct {
+	*fleet.VM
+	At string
+}
+
+// A Boot boots a new VM. If no host of its place will have the VM, its name is freed again.
+type Boot func() (inventory.VM, error)
+
+// Create stores the goals of new VMs, and then their records. The caller holds the lock on the
+// fleet's room, and must call each VM's Boot once it has let go of that.
+func (d *Driver) Create(ctx context.Context, vms []NewVM) (map[string]Boot, error) {
+	var names []string
+	var records []fleet.VM
+	var writes []*wait.Batch
+	var failure error
+	boots := map[string]Boot{}
+	for _, vm := range vms {
+		names, records = append(names, vm.Name), append(records, *vm.VM)
+		p := newPursuit(lifecycle.Goal{VM: vm.Name, Running: true, New: true, At: vm.At}.For(*vm.VM, "", vm.Incarnation))
+		p.vm.VM, p.begun, p.permitted = *vm.VM, true, true
+		d.goals.add(p)
+		if host, _ := d.Fleet.Host(vm.Host); vm.Hypervisor.Abilities().Boots && host.HasAgent() {
+			writes = append(writes, d.goals.store(p))
+		}
+		booted := d.Fleet.Booting(vm.Name)
+		boots[vm.Name] = func() (inventory.VM, error) {
+			defer booted()
+			if failure != nil {
+				return p.vm, d.finish(p, failure)
+			}
+			err := d.pursue(d.Detach(ctx), p)
+			return p.vm, err
+		}
+	}
+	d.Jobs.ForgetHomes(names)
+	if failure = awaitAll(ctx, writes...); failure == nil {
+		failure = d.GiveOut(ctx, func(ctx context.Context) error { return d.Ledger.Create(ctx, records...) })
+	}
+	if failure == nil {
+		return boots, nil
+	}
+	wait.Do(names, func(name string) { _, _ = boots[name]() }) // which only removes the goal
+	if errors.Is(failure, ledger.ErrExists) {
+		return nil, connect.NewError(connect.CodeAlreadyExists, failure)
+	}
+	return nil, failure
+}
+
+// reassign leaves a VM that is stopped or lost as stopped on another host, and fails if its record
+// has changed. The job or the disks' labels that ask for this are stored, so the goal is not.
+func (d *Driver) reassign(ctx context.Context, vm fleet.VM, to string) error {
+	p := newPursuit(lifecycle.Goal{VM: vm.Name, At: to})
+	if !vm.Stopped {
+		if err := d.observe(ctx, p); err != nil {
+			return err
+		}
+	}
+	p.vm.VM = vm
+	return d.advance(ctx, p)
+}
+
+// Forget is for a VM that has been deleted.
+func (d *Driver) Forget(ctx context.Context, name string) error {
+	_, calledOff := d.goals.callOff(name, nil)
+	return awaitAll(ctx, calledOff, d.goals.writes.Add(ledger.Document{Key: rebootedPrefix + name}))
+}
+
+// Resume finishes in the background what earlier leaders have begun. It must return before the term
+// answers any call.
+func (d *Driver) Resume(background *sync.WaitGroup) error {
+	background.Go(d.goals.writes.Run)
+	documents, err := d.Ledger.Documents(d.Ctx, goalPrefix)
+	for _, document := range documents {
+		goal, err := lifecycle.Decode(document.Value)
+		if err != nil {
+			continue
+		}
+		p := newPursuit(goal)
+		p.resumed, p.begun = true, true
+		p.allowForGrace()
+		d.goals.add(p)
+		d.goals.store(p)
+		rebooted := d.Fleet.Rebooting(goal.VM)
+		background.Go(func() {
+			defer rebooted()
+			if err := d.pursue(d.Ctx, p); err != nil && d.Ctx.Err() == nil {
+				slog.Warn("cannot finish a command that an earlier leader began", "vm", goal.VM, "goal", string(document.Value), "error", outcome.MessageOf(err))
+			}
+		})
+	}
+	return err
+}
+
+// pursue tries until the goal is reached, or cannot be. A create or a reboot that has begun goes on
+// without its caller, who would otherwise leave a VM that should run and does not.
+func (d *Driver) pursue(call context.Context, p *pursuit) error {
+	ctx, cancel := context.WithTimeout(d.Detach(call), p.goal.Grace+pursuitTimeout)
+	defer cancel()
+	p.detach = context.AfterFunc(call, cancel)
+	defer p.detach()
+	if call.Err() != nil {
+		return d.finish(p, call.Err())
+	}
+	err := d.try(ctx, p)
+	for err != nil && p.mayPass(err) && wait.For(ctx, retryInterval) {
+		err = d.try(ctx, p)
+	}
+	switch {
+	case errors.Is(err, errStillRuns) && p.errShutDown != nil:
+		err = p.errShutDown
+	case err != nil && p.told && p.goal.Running:
+		err = outcome.Failf("%s was told to shut down, and has not been started again: %s\n  Once that is mended, run: ferry vm start %[1]s", p.goal.VM, outcome.MessageOf(err))
+	case errors.Is(err, errCalledOff):
+		err = outcome.Failf("%s was not started, because %w", p.goal.VM, err)
+	}
+	return d.finish(p, err)
+}
+
+// finish ends the term if it cannot remove the goal, and so leaves that to the next term. This one
+// might call the VM's host safe to power off, and the next boot the VM there.
+func (d *Driver) finish(p *pursuit, err error) error {
+	p.err = err
+	if err := d.goals.leave(d.Ctx, p); err != nil {
+		d.Resign()
+		return err
+	}
+	return err
+}
+
+// allowForGrace has a pursuit outlast the shutdown of a guest whose power button may have been pressed.
+func (p *pursuit) allowForGrace() {
+	if p.graceEnds = time.Now(); !p.goal.Ended {
+		p.graceEnds = p.graceEnds.Add(p.goal.Grace + time.Second)
+	}
+	p.giveUpAt = p.graceEnds.Add(persistFor)
+}
+
+// mayPass reports whether to try again. A boot for which no caller can be asked outlasts short
+// obstacles, such as an agent that restarts, or hosts that have yet to report to a restarted store.
+func (p *pursuit) mayPass(err error) bool {
+	switch {
+	case !p.goal.Running, errors.Is(err, errCalledOff), errors.Is(err, errFromBackup), connect.CodeOf(err) == connect.CodeNotFound:
+		return false
+	case p.refusal != nil && !p.goal.Ends:
+		return false
+	case p.begun && p.goal.Ends && !p.goal.Ended && (errors.Is(err, errStillRuns) || ferryv1.Runs(p.vm.State)):
+		return time.Now().Before(p.graceEnds)
+	}
+	return time.Now().Before(p.giveUpAt)
+}
+
+func (d *Driver) try(ctx context.Context, p *pursuit) error {
+	if !p.permitted {
+		if err := d.locate(ctx, p); err != nil {
+			return err
+		}
+	}
+	if !p.begun {
+		if isDone, err := d.wasRebooted(ctx, p); err != nil || isDone {
+			return err // even if the VM has been stopped since
+		}
+		p.goal = p.order.For(p.vm.VM, p.vm.State, d.Fleet.Incarnation())
+	}
+	p.assigned, p.endBoot, p.fitHosts, p.refusal = false, nil, nil, nil
+	err := d.afterBoot(ctx, p, d.advance(ctx, p))
+	if p.permitted = false; p.endBoot != nil {
+		p.endBoot()
+	}
+	return err
+}
+
+// locate is observe. A VM that is to boot is first given to the host that has its true local disks.
+func (d *Driver) locate(ctx context.Context, p *pursuit) error {
+	err := d.observe(ctx, p)
+	if err != nil || !p.goal.Running || p.goal.NewDisk || p.vm.DisksID() == "" || ferryv1.Runs(p.vm.State) || p.vm.Move.UnderWay() {
+		return err
+	}
+	if err := d.Disks.Locate(ctx, p.vm.VM); err != nil {
+		return err
+	}
+	return d.observe(ctx, p)
+}
+
+// observe asks the VM's hosts how it is now.
+func (d *Driver) observe(ctx context.Context, p *pursuit) (err error) {
+	p.vm, err = d.CurrentVM(ctx, p.goal.VM)
+	p.before = p.vm
+	switch state := d.Fleet.Recovery(); {
+	case p.resumed && state.Forgot && p.goal.Incarnation != state.Incarnation:
+		return errFromBackup
+	case err == nil && p.begun && p.vm.MAC != p.goal.MAC:
+		return errCalledOff
+	}
+	return err
+}
+
+// wasRebooted reports whether the VM has been rebooted since the first try of a call that is repeated.
+func (d *Driver) wasRebooted(ctx context.Context, p *pursuit) (bool, error) {
+	if !p.order.IsReboot() || !outcome.IsRepeated(ctx) || p.order.Sequence == 0 || p.vm.State == ferryv1.Lost {
+		return false, nil
+	}
+	document, err := d.Ledger.Document(ctx, rebootedPrefix+p.vm.Name)
+	last, errDecode := lifecycle.Decode(document)
+	return errDecode == nil && last.MAC == p.vm.MAC && last.Sequence >= p.order.Sequence, err
+}
+
+// advance takes steps until the goal is reached, or one fails.
+func (d *Driver) advance(ctx context.Context, p *pursuit) (err error) {
+	for name := p.goal.VM; err == nil; {
+		host, _ := d.Fleet.Host(p.vm.Host)
+		switch lifecycle.Next(p.goal, lifecycle.Facts{
+			VM: p.vm.VM, State: p.vm.State, Host: host.Host, Told: p.told, Permitted: p.permitted,
+			Silent: host.Report.Silent(), Runs: host.Report.Runs(name), Launching: host.Report.Answered() && slices.Contains(host.Report.Starting, name),
+		}) {
+		case lifecycle.ShutDown:
+			err = d.shutDown(ctx, p)
+		case lifecycle.NoteEnd:
+			err = d.noteEnd(ctx, p)
+		case lifecycle.MarkStopped:
+			err = d.stopRecord(ctx, p)
+		case lifecycle.Assign:
+			err = d.assign(ctx, p)
+		case lifecycle.Reassign:
+			p.vm.VM, err = d.handOver(ctx, p.vm.VM, p.goal.At)
+		case lifecycle.Renew:
+			err = d.renewInPlace(ctx, p)
+		case lifecycle.Boot:
+			err = d.boot(ctx, p)
+		case lifecycle.AwaitCopy:
+			err = d.awaitCopy(ctx, p)
+		case lifecycle.Done:
+			return nil
+		case lifecycle.InDoubt:
+			err = outcome.StillInDoubt(name)
+		case lifecycle.Moving:
+			err = outcome.StillMoving(p.vm.VM)
+		case lifecycle.Silent:
+			err = d.OwnerSilent(p.vm.VM)
+		case lifecycle.RunsElsewhere:
+			err = outcome.Refusef("%s is already running, on %s\n  try: ferry move %[1]s --to %[3]s", name, p.vm.Host, p.goal.At)
+		case lifecycle.StillRuns:
+			err = outcome.Failf("%s is %s, and not stopped: %w", name, p.vm.State, errStillRuns)
+		case lifecycle.Unsettled:
+			err = outcome.Failf("%s is %s, and not stopped: %v", name, p.vm.State, errStillRuns)
+		}
+	}
+	return err
+}
+
+// storeGoal must succeed before a pursuit's first change, and before a reboot's boot.
+func (d *Driver) storeGoal(ctx context.Context, p *pursuit) error {
+	if p.goal.IsReboot() {
+		p.detach()
+	}
+	p.begun = true
+	if write := d.goals.store(p); write != nil {
+		return write.Wait(ctx)
+	}
+	return errCalledOff
+}

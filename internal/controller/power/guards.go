@@ -1,0 +1,168 @@
+package power
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/lifecycle"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/controller/site"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// checkMayBoot has the guards of every boot of a VM that has a record. They come before the first
+// write, so that a refusal changes nothing. The three steps and renew hold the line afterwards.
+func (d *Driver) checkMayBoot(ctx context.Context, vm inventory.VM, goal lifecycle.Goal) error {
+	if err := d.checkNoCopyRuns(ctx, vm, goal); err != nil {
+		return err
+	}
+	if err := d.checkHostIsOpen(vm, goal); err != nil {
+		return err
+	}
+	if err := d.checkUncontested(ctx, vm.VM, goal.NewDisk); err != nil {
+		return err
+	}
+	if vm.Guest.Disk != "" && (vm.Guest.DiskID == "" || goal.NewDisk) {
+		if err := d.proof.CheckLedgerIsWhole(ctx, "the disk "+vm.Guest.Disk); err != nil {
+			return err
+		}
+	}
+	if vm.Stopped || goal.MayStay || goal.InPlace {
+		return nil
+	}
+	_, err := d.forecastHost(vm.VM, goal.At)
+	return err
+}
+
+// forecastHost names the host that would get a VM which still takes room on its own.
+func (d *Driver) forecastHost(vm fleet.VM, at string) (host string, err error) {
+	err = d.Jobs.WithRoom(func(room plan.Fleet) error {
+		host, err = site.New(room).Without(vm).PlaceAgain(vm.Spec, at, vm.Host)
+		return err
+	})
+	return host, err
+}
+
+// checkNoCopyRuns fails unless the VM is known not to run. A host that does not answer may only
+// be cut off, so for a VM that was running there that takes the operator's word.
+func (d *Driver) checkNoCopyRuns(ctx context.Context, vm inventory.VM, goal lifecycle.Goal) error {
+	if vm.State == ferryv1.InDoubt && goal.Discards {
+		return d.checkDestinationGone(ctx, vm, goal.Fenced)
+	} else if vm.State == ferryv1.InDoubt {
+		return outcome.StillInDoubt(vm.Name)
+	}
+	for _, name := range inventory.Holders(vm.VM) {
+		switch host, registered := d.Fleet.Host(name); {
+		case registered && !host.HasAgent(), host.Report.Answered() && host.Report.CopyOf(vm.Name) == nil:
+		case host.Report.Answered():
+			return outcome.Refusef("%s still holds a copy of %s\n  try: wait a few seconds, and check `ferry vm list %[2]s`", name, vm.Name)
+		case registered && !host.Down:
+			return outcome.Refusef("%s belongs to %s, whose agent does not answer\n  try: %s; then repeat this command", vm.Name, name, inventory.Revive(name))
+		case vm.IsShutDown() || goal.Fenced:
+		case goal.InPlace:
+			return outcome.Refusef("%s may be running on %s, which is declared down and does not answer\n  try: confirm that %[2]s is powered off, and then run ferry recover %[1]s --boot --fenced", vm.Name, name)
+		default:
+			return outcome.Refusef("%s was not shut down, and may still be running on %s, which is declared down and does not answer\n  try: confirm that %[2]s is powered off, and then run ferry vm start %[1]s --fenced", vm.Name, name)
+		}
+	}
+	return d.proof.CheckRunsNowhereElse(ctx, vm.VM, goal.Fenced)
+}
+
+// checkDestinationGone fails unless the destination of an in-doubt VM cannot be
+// running it. It asks for the same proof as a source that is told to resume.
+func (d *Driver) checkDestinationGone(ctx context.Context, vm inventory.VM, fenced bool) error {
+	to, _ := d.Fleet.Host(vm.Move.To)
+	answered := to.Report.Answered()
+	switch {
+	case answered && to.Report.CopyOf(vm.Name) != nil:
+		return outcome.Refusef("%s still holds a copy of %s, and its agent answers\n  try: restore the network between %[1]s and %[3]s, and the move finishes by itself", to.Name, vm.Name, vm.Host)
+	case fenced:
+		return nil
+	case vm.Stale:
+		return d.checkHasNotMovedOn(ctx, vm.VM)
+	case !answered:
+		return outcome.Refusef("%s may be running on %s, whose agent does not answer\n  try: reboot %[2]s; or power it off, confirm that it is off, and add --fenced", vm.Name, vm.Move.To)
+	}
+	return d.proof.CheckRunsNowhereElse(ctx, vm.VM, false)
+}
+
+// checkHostIsOpen is for a VM that is to boot where it was lost, which the store does not count as
+// an arrival. A copy in doubt needs no such check, since it has kept its host from being called safe.
+func (d *Driver) checkHostIsOpen(vm inventory.VM, goal lifecycle.Goal) error {
+	isLost := goal.InPlace && !vm.Stopped && vm.State != ferryv1.InDoubt && vm.Hypervisor != fleet.External
+	if host, _ := d.Fleet.Host(vm.Host); isLost && (host.Cordoned || host.Down) {
+		return outcome.Refusef(`%s is lost, and cannot be booted again because %s is cordoned or declared down
+  try: ferry status, to see what holds %[2]s; then reopen it, and repeat this command
+  To boot it on another host: ferry vm start %[1]s`, vm.Name, vm.Host)
+	}
+	return nil
+}
+
+// checkUncontested foresees, before a boot's first write, what renew would refuse.
+func (d *Driver) checkUncontested(ctx context.Context, vm fleet.VM, newDisk bool) error {
+	if err := d.checkNoRivalRuns(vm, newDisk); err != nil {
+		return err
+	}
+	return d.mender.CheckNotQuarantined(ctx, vm)
+}
+
+// checkNoRivalRuns is for a VM that a restore has brought back from its deletion. Another VM may
+// since have been given its addresses or its device.
+func (d *Driver) checkNoRivalRuns(vm fleet.VM, newDisk bool) error {
+	if rival, shared := d.mender.FindRival(vm, !newDisk); rival != "" {
+		return outcome.Refusef("%s cannot boot, because %s has its %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s; or stop %[2]s first", vm.Name, rival, shared)
+	}
+	return nil
+}
+
+// checkMayStartAgain foresees what would refuse the boot of a VM that is about to be shut down.
+func (d *Driver) checkMayStartAgain(ctx context.Context, vm inventory.VM, at string) error {
+	if err := d.proof.CheckRunsNowhereElse(ctx, vm.VM, false); err != nil {
+		return err
+	}
+	if err := cmp.Or(d.checkUncontested(ctx, vm.VM, false), d.checkSourceHasLetGo(ctx, vm.VM)); err != nil {
+		return err
+	}
+	if vm.Guest.Disk != "" && ferryv1.Runs(vm.State) {
+		if _, _, err := d.images.CheckDiskIsFree(ctx, vm.VM); err != nil {
+			return err
+		}
+	}
+	host, _ := d.Fleet.Host(vm.Host)
+	hasCopy := host.Report.CopyOf(vm.Name) != nil
+	if hasCopy { // even on a closed host, since the copy may hold a disk that no path leads to
+		if err := d.checkHostWouldBoot(ctx, vm.Host, vm.Name); err != nil {
+			return err
+		}
+	}
+	if !host.Cordoned && !host.Down && plan.In(host.Host, at) {
+		return nil
+	}
+	next, err := d.forecastHost(vm.VM, at)
+	if err != nil && at == "" {
+		return fmt.Errorf("%s is cordoned, and %s", vm.Host, outcome.MessageOf(err))
+	}
+	if other, _ := d.Fleet.Host(next); err != nil || !hasCopy || !other.HasAgent() {
+		return err
+	}
+	return d.checkHostWouldBoot(ctx, next, vm.Name)
+}
+
+// checkSourceHasLetGo fails if the copy that the VM's last move left behind may still lock the
+// VM's disk, with no agent there to delete it.
+func (d *Driver) checkSourceHasLetGo(ctx context.Context, vm fleet.VM) error {
+	if vm.Move.State != fleet.Settled || vm.Guest.Disk == "" {
+		return nil
+	}
+	d.Fleet.Ask(ctx, vm.Move.From)
+	source, _ := d.Fleet.Host(vm.Move.From)
+	neverHeard := !source.Report.Addr.IsValid()
+	if source.Report.Silent() && !source.Down && (neverHeard || source.Report.CopyOf(vm.Name) != nil) {
+		return fmt.Errorf("its last move may have left a copy on %s that locks its disk, and that host's agent does not answer\n  try: %s", source.Name, inventory.Revive(source.Name))
+	}
+	return nil
+}

@@ -1,0 +1,193 @@
+package power
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/leader"
+	"github.com/tallowmere/ferry/internal/controller/lifecycle"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// RecoverVM brings back a VM that is in doubt or lost, in one of two ways.
+//
+// Resuming runs the source's paused copy. That loses only what the VM did on the
+// destination, unless the VM has a disk: the destination's writes to the disk remain,
+// and the older memory's caches no longer match it. So the source first asks the storage. Booting discards the memory, and
+// the guest finds its disk as after a power cut.
+func (d *Driver) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMRequest) (*ferryv1.RecoverVMResponse, error) {
+	if req.Boot && req.Resume {
+		return nil, outcome.Errorf(connect.CodeInvalidArgument, "choose one of --boot and --resume")
+	}
+	if req.LoseWrites != "" && (req.Boot || req.Resume || req.Fenced) {
+		return nil, outcome.Errorf(connect.CodeInvalidArgument, "--lose-writes is for a stopped VM, and takes none of --boot, --resume and --fenced")
+	}
+	vm, known := d.CurrentVMs(ctx, req.Name)[req.Name]
+	switch {
+	case !known:
+		return nil, outcome.Errorf(connect.CodeNotFound, "no VM is named %q; see `ferry vm list`", req.Name)
+	case ferryv1.Runs(vm.State):
+		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm.VM, vm.State)}, nil
+	case req.LoseWrites != "":
+		gaveUp, err := d.Disks.LoseWrites(ctx, vm.VM, req.LoseWrites)
+		now, _ := d.Fleet.VM(vm.Name)
+		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(now, ferryv1.Stopped), LostWrites: gaveUp}, err
+	case vm.Hypervisor == fleet.Libvirt && (req.Boot || vm.State == ferryv1.Lost || vm.State == ferryv1.Stopped):
+		return nil, d.onlyLibvirtBoots(vm)
+	case vm.State == ferryv1.Stopped:
+		return nil, outcome.Refusef("%s was shut down, and needs no recovery\n  try: ferry vm start %[1]s", vm.Name)
+	case vm.State == ferryv1.Disconnected:
+		return nil, outcome.Refusef("%s is disconnected because %s has no interface %s\n  try: create that interface, and Ferry connects it by itself", vm.Name, vm.Host, vm.Interface)
+	case vm.State == ferryv1.Lost && !req.Boot:
+		return nil, outcome.Refusef("%s is lost, so there is no copy of its memory to resume\n  try: ferry recover %[1]s --boot, which boots it again on %s", vm.Name, vm.Host)
+	case req.Boot:
+		return d.recoverByBooting(ctx, vm, req.Fenced)
+	case vm.MayHaveDisk() && !req.Resume:
+		return nil, d.askForChoice(vm, req.Fenced)
+	}
+	return d.recoverByResuming(ctx, vm.VM, req.Fenced)
+}
+
+func (d *Driver) askForChoice(vm inventory.VM, fenced bool) error {
+	if vm.State != ferryv1.InDoubt {
+		return d.notRecoverable(vm)
+	}
+	flag := ""
+	if fenced {
+		flag = " --fenced"
+	}
+	if vm.Hypervisor == fleet.Libvirt {
+		return outcome.Refusef(`%s may have written to its disks while it ran on %s
+  Those writes are still on the disks. Resuming the older memory on %s would then corrupt its file systems.
+  try: once %[2]s is powered off, ferry vm delete %[1]s discards the memory; then define and start the domain with virsh, and adopt it again
+  To keep the memory, pass --resume%[4]s instead. Ferry refuses that unless the storage shows that the disks have not changed.`, vm.Name, vm.Move.To, vm.Host, flag)
+	}
+	return outcome.Refusef(`%s may have written to its disk, %s, while it ran on %s
+  Those writes are still on the disk. Resuming the older memory on %s would then corrupt its file systems.
+  try: ferry recover %[1]s --boot%[5]s, which is safe: it discards the memory and boots from the disk
+  To keep the memory, pass --resume instead. Ferry refuses that unless the storage shows that the disk has not changed.`,
+		vm.Name, vm.Guest.Disk, vm.Move.To, vm.Host, flag)
+}
+
+// notRecoverable is the refusal for a VM that is moving, or whose state is unknown.
+func (d *Driver) notRecoverable(vm inventory.VM) error {
+	to, _ := d.Fleet.Host(vm.Move.To)
+	switch host, _ := d.Fleet.Host(vm.Host); {
+	case host.Report.Silent():
+		return d.OwnerSilent(vm.VM)
+	case fleet.Gate(host.Report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
+		return outcome.Refusef("the keeper of %s on %s does not answer, and the VM may run there\n  try: see \"A keeper does not answer\" in the runbook", vm.Name, vm.Host)
+	case vm.State == ferryv1.Moving && host.Report.CopyOf(vm.Name) == nil && to.Report.Silent():
+		return outcome.Refusef("%s has no copy of %s, which may be running on %s, whose agent does not answer\n  try: %s", vm.Host, vm.Name, to.Name, inventory.Revive(to.Name))
+	case vm.State == ferryv1.Moving:
+		return outcome.Refusef("%s is moving from %s to %s, and is not in doubt\n  try: wait a few seconds, and check `ferry vm list %[1]s`", vm.Name, vm.Move.From, vm.Move.To)
+	}
+	return outcome.Refusef("Ferry does not yet know whether %s runs\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name)
+}
+
+// recoverByResuming asks the source to resume its copy. The source decides whether
+// that is safe.
+func (d *Driver) recoverByResuming(ctx context.Context, vm fleet.VM, fenced bool) (*ferryv1.RecoverVMResponse, error) {
+	if host, _ := d.Fleet.Host(vm.Host); host.Report.Silent() {
+		return nil, d.OwnerSilent(vm)
+	}
+	if err := d.checkNotStrayed(vm); err != nil {
+		return nil, err
+	}
+	if !fenced && vm.Move.UnderWay() && vm.Incarnation != d.Fleet.Incarnation() {
+		if err := d.checkHasNotMovedOn(ctx, vm); err != nil {
+			return nil, err
+		}
+		fenced = true // which the source cannot find out for itself
+	}
+	recovered, err := d.Fleet.AgentOf(vm.Host).Recover(ctx, connect.NewRequest(&agentv1.RecoverRequest{Vm: vm.Name, Fenced: fenced}))
+	outcome.NoteAction(ctx, vm.Name, err)
+	if err != nil {
+		return nil, outcome.FromAgent("recover "+vm.Name, vm.Host, err)
+	}
+	d.Fleet.Ask(ctx, vm.Host) // or a listing would still say in-doubt
+	resumed := recovered.Msg.Sequence != vm.Sequence || vm.Move.UnderWay()
+	vm.Sequence = recovered.Msg.Sequence
+	vm.Move = fleet.Move{}
+	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm, ferryv1.Running), Resumed: resumed}, nil
+}
+
+func (d *Driver) recoverByBooting(ctx context.Context, vm inventory.VM, fenced bool) (*ferryv1.RecoverVMResponse, error) {
+	if vm.State != ferryv1.InDoubt && vm.State != ferryv1.Lost {
+		return nil, d.notRecoverable(vm)
+	}
+	now, err := d.Reach(ctx, lifecycle.Goal{VM: vm.Name, Running: true, InPlace: true, Discards: true, Fenced: fenced})
+	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(now.VM, now.State), Booted: now.Permit != vm.Permit}, err
+}
+
+// checkHasNotMovedOn is for a VM whose move began before the store last did. It fails unless no host
+// but the source has a copy, by the word of every host.
+func (d *Driver) checkHasNotMovedOn(ctx context.Context, vm fleet.VM) error {
+	const cure = "try: once every host has reported, repeat this command; or once every other host has reported or is powered off, add --fenced"
+	if source, _ := d.Fleet.Host(vm.Host); !source.Report.CopyOf(vm.Name).GetInDoubt() {
+		return outcome.Refusef("%s is moving from %s to %s, and is not in doubt\n  try: wait a few seconds, and check `ferry vm list %[1]s`", vm.Name, vm.Move.From, vm.Move.To)
+	}
+	if to, _ := d.Fleet.Host(vm.Move.To); !to.Report.Answered() || !to.Vouched {
+		return outcome.Refusef("%s may be running on %s, which has not reported since the store began again\n  %s", vm.Name, vm.Move.To, cure)
+	}
+	if other, mayRun := d.Fleet.MayAlsoRun(vm); mayRun {
+		return outcome.Refusef("the store began again while %s was moving, so the VM may have moved on to %s, which has not reported since\n  %s", vm.Name, other.Name, cure)
+	}
+	if err := d.proof.CheckRunsNowhereElse(ctx, vm, false); err != nil {
+		return err
+	}
+	for _, h := range d.Fleet.Hosts("") {
+		if h.Name != vm.Host && h.Report.CopyOf(vm.Name) != nil {
+			return outcome.Refusef("%s holds a copy of %s\n  try: restore the network between %[1]s, %[3]s and the store, and the move finishes by itself", h.Name, vm.Name, vm.Host)
+		}
+	}
+	// A host that has vouched has first claimed the record of any copy that it runs.
+	if err := d.Fleet.Sync(ctx); err != nil {
+		return err
+	}
+	if now, _ := d.Fleet.VM(vm.Name); now != vm {
+		return outcome.Refusef("the record of %s has just changed\n  try: check `ferry vm list %[1]s`, and repeat this command", vm.Name)
+	}
+	return nil
+}
+
+// CloseLostMove gives a domain that runs nowhere back to its source, where libvirt may then start it.
+func (d *Driver) CloseLostMove(ctx context.Context, record fleet.VM) error {
+	ctx, cancel := context.WithTimeout(ctx, leader.FollowRestartTimeout)
+	defer cancel()
+	vm, err := d.CurrentVM(ctx, record.Name)
+	if err != nil || vm.VM != record || vm.State != ferryv1.Lost || vm.Stale || !vm.Move.UnderWay() {
+		return errors.Join(outcome.ErrRecordChanged, err)
+	}
+	if err := errors.Join(d.checkNoCopyRuns(ctx, vm, lifecycle.Goal{}), d.checkNotStrayed(record)); err != nil {
+		return err
+	}
+	_, err = d.renew(ctx, record, func(*fleet.VM) {})
+	return err
+}
+
+// checkNotStrayed fails if libvirt runs a domain on the destination of its move, without Ferry.
+func (d *Driver) checkNotStrayed(vm fleet.VM) error {
+	if slices.ContainsFunc(d.Fleet.Strayed(vm.Move.To), func(other fleet.VM) bool { return other.Name == vm.Name }) {
+		return outcome.Refusef("libvirt has started %s again on %s\n  try: ferry vm delete %[1]s discards the paused copy; then ferry vm adopt %[1]s --at %[2]s", vm.Name, vm.Move.To)
+	}
+	return nil
+}
+
+// onlyLibvirtBoots is the answer to a request to boot a domain.
+func (d *Driver) onlyLibvirtBoots(vm inventory.VM) error {
+	if vm.State == ferryv1.InDoubt {
+		return outcome.Refusef("only libvirt can boot the domain %s\n  try: once %s is powered off, ferry vm delete %[1]s discards the paused copy; then define and start the domain with virsh, and adopt it again", vm.Name, vm.Move.To)
+	}
+	if host, _ := d.Fleet.Host(vm.Host); host.Report.Silent() || vm.State == ferryv1.Unknown {
+		return outcome.Refusef("only libvirt can boot the domain %s, and %s does not answer\n  try: once that host is powered off and declared down, define and start the domain on another with virsh, and run ferry vm adopt %[1]s there", vm.Name, vm.Host)
+	}
+	return outcome.Refusef("only libvirt can boot the domain %s\n  try: virsh start %[1]s on %s, and Ferry takes it back by itself", vm.Name, vm.Host)
+}

@@ -1,0 +1,67 @@
+package power
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/controller/site"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file finds another host for a VM whose chosen host cannot run it. Only a host knows its
+// CPU's flags, its QEMU and its files, so the first choice is made without those.
+
+// findFitHosts names other hosts of a place that have room for the VM, and say that they could boot it.
+// It names none if the VM's own host could, whose refusal then had another cause.
+func (d *Driver) findFitHosts(ctx context.Context, vm fleet.VM, at string) []string {
+	if obstacle, _ := d.obstacleToBoot(ctx, vm.Host, vm.Name); obstacle == "" {
+		return nil
+	}
+	var hosts []string
+	_ = d.Jobs.WithRoom(func(room plan.Fleet) error { // if this fails, no host is asked
+		hosts = site.New(room).Without(vm).Others(vm, at)
+		return nil
+	})
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	hosts = hosts[:min(len(hosts), maxHostsAskedToBoot)]
+
+	ctx, cancel := context.WithTimeout(ctx, fitHostsTimeout)
+	defer cancel()
+	var asks sync.WaitGroup
+	for i, host := range hosts {
+		asks.Go(func() {
+			if obstacle, err := d.obstacleToBoot(ctx, host, vm.Name); obstacle != "" || err != nil {
+				hosts[i] = ""
+			}
+		})
+	}
+	asks.Wait()
+	return slices.DeleteFunc(hosts, func(host string) bool { return host == "" })
+}
+
+// obstacleToBoot has a host look at the VM's disk, kernel and machine, as it does for a boot.
+// It returns "" if the host could boot the VM.
+func (d *Driver) obstacleToBoot(ctx context.Context, host, vm string) (string, error) {
+	answer, err := d.Fleet.AgentOf(host).Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{Vms: []string{vm}, ToBoot: true}))
+	if err != nil {
+		return "", outcome.FromAgent("check that "+vm+" could boot", host, err)
+	}
+	return answer.Msg.Obstacles[vm], nil
+}
+
+// checkHostWouldBoot fails unless a host says that it could boot the VM.
+func (d *Driver) checkHostWouldBoot(ctx context.Context, host, vm string) error {
+	obstacle, err := d.obstacleToBoot(ctx, host, vm)
+	if obstacle != "" {
+		return fmt.Errorf("on %s, %s\n  try: mend that; or, to shut it down all the same, ferry vm stop %s", host, obstacle, vm)
+	}
+	return err
+}

@@ -1,0 +1,184 @@
+// Package proof says what may be relied on after the store has begun again.
+//
+// A missing record proves nothing. So whatever could lead to a second copy of a VM, or to two VMs
+// with one address or device, needs evidence from every host that could be running one: the host
+// has reported, or an operator has fenced it, or the store has been shown to be intact.
+package proof
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/leader"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/controller/recovery"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// A Prover gathers that evidence during one term. It is safe for concurrent use.
+type Prover struct {
+	*leader.Term
+	savingVouched sync.Mutex
+}
+
+// CheckLedgerIsWhole must pass before a name, an address or a device is taken to be free because no
+// record has it. subject is what the caller is about to give out. It waits a little for hosts that
+// are about to report.
+func (p *Prover) CheckLedgerIsWhole(ctx context.Context, subject string) error {
+	return awaitReports(ctx, func() (bool, error) { return p.FindGapInLedger(ctx, subject) })
+}
+
+// awaitReports repeats a check for a little while, if its failure may pass without an operator.
+func awaitReports(ctx context.Context, check func() (mayPass bool, err error)) error {
+	for until := time.Now().Add(leader.ReportsTimeout); ; {
+		mayPass, err := check()
+		if !mayPass || err == nil || time.Now().After(until) || !wait.For(ctx, leader.ReportsInterval) {
+			return cmp.Or(ctx.Err(), err)
+		}
+	}
+}
+
+// FindGapInLedger also says whether the gap may close without an operator.
+func (p *Prover) FindGapInLedger(ctx context.Context, subject string) (mayPass bool, err error) {
+	current, err := p.AdvanceRecovery(ctx)
+	if err == nil && !current.Recovering() && !current.Searched { // any host may have a newer list
+		p.Fleet.AskUnasked(ctx)
+		current, err = p.AdvanceRecovery(ctx)
+	}
+	if err != nil {
+		return false, err
+	}
+	if current.Recovering() {
+		return p.blameUnvouched(subject)
+	}
+	if current.Searched {
+		return false, nil
+	}
+	if unread := p.Checkpoints.UnreadLists(current); len(unread) > 0 {
+		return true, outcome.Refusef("%s may know of a forgotten host on which a VM has %s, and has not shown its list of hosts\n  try: repeat this command in a few seconds; if that does not help, run `ferry doctor` on %[1]s, or stop its agent", unread[0].Name, subject)
+	}
+	if unheard := p.Checkpoints.UnheardHeralds(); len(unheard) > 0 {
+		if unvouched := p.Fleet.Unvouched(); len(unvouched) > 0 && !p.Fleet.IsIntact() {
+			return !unvouched[0].Down, outcome.Refusef("the store has begun again, and most of the hosts that would know if it had forgotten a VM that has %s do not answer: %s\n  try: start their agents; or confirm that each host which has not reported, such as %s, is powered off, and run ferry host down %[3]s --fenced; then repeat this command", subject, strings.Join(unheard, ", "), unvouched[0].Name)
+		}
+	}
+	switch addr, searched, err := p.Fleet.FindForgottenVM(ctx); {
+	case err != nil:
+		return true, outcome.Refusef("Ferry cannot tell whether the store has forgotten a VM that has %s: %v\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", subject, err)
+	case addr != "":
+		return true, outcome.Refusef("routes lead to VMs at %s that the store has forgotten, and one of them may have %s\n  try: start that host's agent; or if it is powered off, ferry host down NAME --fenced, or ferry host add NAME --addr %[1]s if `ferry host list` lacks it; then repeat this command", addr, subject)
+	case searched:
+		_, err = p.Backup.Update(ctx, func(next *recovery.State) { next.Searched = true })
+		return false, err
+	}
+	return false, nil
+}
+
+// CheckGroupsAreWhole must pass before a command on a group takes its records for all of its VMs.
+func (p *Prover) CheckGroupsAreWhole(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if _, isVM := p.Fleet.VM(name); !isVM {
+			return p.awaitRecovery(ctx, "the name or the group "+name)
+		}
+	}
+	return nil
+}
+
+// CheckSettingsAreLatest must pass before settings are changed. A change to a restored record would
+// sign the rest of the backup's settings as the latest, although the VM's host may have later ones.
+func (p *Prover) CheckSettingsAreLatest(ctx context.Context, vms []fleet.VM) error {
+	for _, vm := range vms {
+		if vm.Incarnation != p.Fleet.Incarnation() {
+			return p.awaitRecovery(ctx, "later settings than the record of "+vm.Name)
+		}
+	}
+	return nil
+}
+
+// awaitRecovery returns once the store is not recovering, and the inventory shows what was put back.
+func (p *Prover) awaitRecovery(ctx context.Context, subject string) error {
+	if current, err := p.AdvanceRecovery(ctx); err != nil || !current.Recovering() {
+		return err
+	}
+	if err := p.CheckLedgerIsWhole(ctx, subject); err != nil {
+		return err
+	}
+	return p.Fleet.Sync(ctx)
+}
+
+// CheckAllToMoveAreKnown is checkGroupsAreWhole for a move, which its client orders again after a
+// wipe. It passes as soon as the records that it needs are back, whatever other hosts are silent.
+func (p *Prover) CheckAllToMoveAreKnown(ctx context.Context, names []string) error {
+	return awaitReports(ctx, func() (bool, error) {
+		unsure := slices.IndexFunc(names, func(name string) bool {
+			_, isVM := p.Fleet.VM(name)
+			return !isVM && !p.Fleet.HasAllOfGroup(name)
+		})
+		if unsure < 0 {
+			return false, nil
+		}
+		if current, err := p.AdvanceRecovery(ctx); err != nil || !current.Recovering() {
+			return false, err
+		}
+		return p.blameUnvouched("the name or the group " + names[unsure])
+	})
+}
+
+func (p *Prover) blameUnvouched(subject string) (mayPass bool, err error) {
+	hosts := p.Fleet.Unvouched()
+	if len(hosts) == 0 {
+		return true, outcome.Refusef("the store may have forgotten a VM that has %s, and the hosts are still reporting\n  try: repeat this command in a few seconds", subject)
+	}
+	h, others := hosts[0], ""
+	if len(hosts) > 1 {
+		others = fmt.Sprintf(", like %d more", len(hosts)-1)
+	}
+	cure := "start the agent of " + h.Name
+	if h.Report.Answered() {
+		cure = fmt.Sprintf("run ferry audit, since %s answers, and may hold a copy that the ledger refuses", h.Name)
+	}
+	return !h.Down, outcome.Refusef("the store has been wiped or restored, and may have forgotten a VM that has %s: %s has not reported since%s\n  try: %s; or confirm that it is powered off, and run ferry host down %[2]s --fenced; then repeat this command", subject, h.Name, others, cure)
+}
+
+func (p *Prover) IsUnvouched(host string) bool {
+	return slices.ContainsFunc(p.Fleet.Unvouched(), func(h inventory.Host) bool { return h.Name == host })
+}
+
+// CheckRunsNowhereElse must pass before a VM is booted afresh, and before its record gets a new
+// permit to run, which no host with an older one can overrule. A restored record does not show
+// where its VM has been started or moved since, and a host that is declared down may only be cut off.
+func (p *Prover) CheckRunsNowhereElse(ctx context.Context, vm fleet.VM, fenced bool) error {
+	if p.Fleet.IsUnproven(vm) {
+		_ = p.proveIntact(ctx) // without the proof, every host must have reported
+	}
+	switch other, mayRun := p.Fleet.MayAlsoRun(vm); {
+	case mayRun && !other.Down:
+		return outcome.Refusef("the store has restarted or been restored, and %s may run on a host that has not reported since, such as %s\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name, other.Name)
+	case mayRun && !fenced:
+		return outcome.Refusef("the store has restarted or been restored, and %s may run on %s, which is declared down and has not reported since\n  try: confirm that every host that is declared down is powered off, and then run ferry vm start %[1]s --fenced", vm.Name, other.Name)
+	}
+	switch addr, err := p.Fleet.FindForgottenHost(ctx, vm); {
+	case err != nil && ctx.Err() == nil:
+		return outcome.Refusef("the store has restarted or been restored, and Ferry cannot tell whether it has forgotten a host on which %s runs: %v\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name, err)
+	case addr != "":
+		return outcome.Refusef("the store has forgotten the host at %s, on which %s may run\n  try: start that host's agent; or if it is powered off, ferry host add NAME --addr %[1]s, and ferry host down NAME; then repeat this command", addr, vm.Name)
+	}
+	return ctx.Err() // a search that was cut short proves nothing
+}
+
+// CheckNamesAreKnownOrFree fails if a name has no record, and may belong to a VM that the store has forgotten.
+func (p *Prover) CheckNamesAreKnownOrFree(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if _, known := p.Fleet.VM(name); !known {
+			return p.CheckLedgerIsWhole(ctx, "the name or the addresses of "+name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+// Package settings changes VMs' policies and virtual IPs, and tenants' networks.
+//
+// It changes no record that may be older than what the VM's host knows, and tells the hosts of each change.
+package settings
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/leader"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/controller/proof"
+	"github.com/tallowmere/ferry/internal/controller/repair"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// An Editor changes settings during one term. It is safe for concurrent use.
+type Editor struct {
+	*leader.Term
+	proof  *proof.Prover
+	mender *repair.Mender
+}
+
+// New returns the Editor of a term.
+func New(t *leader.Term, prover *proof.Prover, mender *repair.Mender) *Editor {
+	return &Editor{Term: t, proof: prover, mender: mender}
+}
+
+// SetPolicy changes VMs' policies, one by one.
+func (e *Editor) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyRequest) (*ferryv1.SetPolicyResponse, error) {
+	if len(req.Names) == 0 {
+		return nil, outcome.Errorf(connect.CodeInvalidArgument, "name the VMs or groups whose policy is to change")
+	}
+	if err := e.proof.CheckGroupsAreWhole(ctx, req.Names); err != nil {
+		return nil, err
+	}
+	vms, err := e.Fleet.VMsNamed(req.Names)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.proof.CheckSettingsAreLatest(ctx, vms); err != nil {
+		return nil, err
+	}
+	response := &ferryv1.SetPolicyResponse{}
+	for _, vm := range vms {
+		if _, err := req.Policy.Apply(vm.Policy); err != nil { // before a prepared copy is thrown away for it
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		defer e.Jobs.Unprepare(ctx, vm.Name, "the VM's policy is being changed")()
+		vm, err := e.changeSettings(ctx, vm, "policy", func(vm *fleet.VM) (err error) {
+			vm.Policy, err = req.Policy.Apply(vm.Policy)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		response.Vms = append(response.Vms, e.DescribeVM(vm))
+	}
+	current, err := e.Backup.Update(ctx, nil)
+	e.Backup.SaveRecords(ctx, current)
+	e.announcePolicies(ctx, vms)
+	if err := cmp.Or(ctx.Err(), err); err != nil {
+		return nil, err // the register may lack the change, so the client asks the next leader
+	}
+	return response, nil
+}
+
+// announcePolicies has the VMs' hosts read their records again. A move reads its
+// VM's policy from the ledger anyway; this is so that a store that loses its disks
+// is given the new policy back, and not the old one. A host that does not answer
+// reads the record when its agent next starts, or the VM next moves.
+func (e *Editor) announcePolicies(ctx context.Context, vms []fleet.VM) {
+	ctx, cancel := context.WithTimeout(ctx, announcePolicyTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, vm := range vms {
+		if vm.Stopped {
+			continue // it reads its record when it starts
+		}
+		calls.Go(func() {
+			if err := e.HaveRecordRead(ctx, vm); err != nil {
+				slog.Warn("a host has not yet heard of a VM's new policy", "vm", vm.Name, "host", vm.Host, "error", err)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// changeSettings signs and writes a VM's settings as edit leaves them. A moving VM's cannot change,
+// because its destination has read the record already.
+func (e *Editor) changeSettings(ctx context.Context, checked fleet.VM, what string, edit func(*fleet.VM) error) (fleet.VM, error) {
+	entry, err := e.Ledger.VM(ctx, checked.Name)
+	for swapped := false; err == nil && !swapped; {
+		vm := entry.VM
+		switch {
+		case !entry.Exists || vm.NIC != checked.NIC:
+			return vm, outcome.Errorf(connect.CodeNotFound, "%s has just been deleted", checked.Name)
+		case vm.Move.UnderWay():
+			return vm, outcome.Refusef("%s is moving, and its %s cannot change meanwhile; repeat this command when the move has ended", vm.Name, what)
+		}
+		if err := edit(&vm); err != nil {
+			return vm, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		vm.Spec = e.Authority.SignSettings(vm.Spec)
+		entry, swapped, err = e.Ledger.Swap(ctx, entry, vm)
+	}
+	return entry.VM, err
+}
