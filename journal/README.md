@@ -332,6 +332,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 261: the dry run passes a destination whose network, secret or disk cannot be used](bug-261-a-dry-run-passes-unusable-things.md) | Fixed. |
 | [Bug 262: a domain moves to a host that has an old saved image of it](bug-262-an-old-saved-image.md) | Fixed. |
 | [Bug 275: a host that was passed over comes back without its agent](bug-275-a-link-returns-without-its-agent.md) | Open. |
+| [Bug 276: a host that flaps briefly is never on probation](bug-276-short-flaps.md) | Fixed. |
 | [Bug 278: a move is called aborted after its VM has died](bug-278-aborted-and-then-lost.md) | Fixed. |
 | [Bug 263: a damaged VM passes the dry run](bug-263-a-damaged-vm-passes-the-dry-run.md) | Fixed. |
 

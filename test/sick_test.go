@@ -31,6 +31,24 @@ faults:
 	}
 }
 
+// Bug 276. No poll is late by half a second in such flaps, but the hosts' beats are.
+func TestADrainKeepsOffHostsThatFlapBriefly(t *testing.T) {
+	report := newLab(t, `
+fleet: {racks: 3, hosts_per_rack: 3, host_memory: 512MiB, host_link: 1Gbit}
+vms:
+  - {group: web, count: 9, at: r0, memory: 16MiB, policy: {max_silence: 200ms}}
+  - {group: resident, count: 3, at: r1, memory: 64MiB, policy: {max_silence: 200ms}}
+steps: [{at: 20s, drain: r0, deadline: 60s}]
+faults:
+  - {when: {every: 3100ms}, do: cut, target: r2h0, for: 400ms}
+  - {when: {every: 4300ms}, do: freeze-all, target: r2h1, for: 400ms}`).run()
+	for _, m := range report.Moves {
+		if m.To == "r2h0" || m.To == "r2h1" {
+			t.Errorf("%s was sent to %s, and the move ended %s", m.VM, m.To, m.Outcome)
+		}
+	}
+}
+
 // Bug 172. The busy VMs could converge on the uplink that is configured, and cannot on half of it.
 func TestVMsThatCannotConvergeHoldUpNoOthers(t *testing.T) {
 	report := newLab(t, `

@@ -203,14 +203,14 @@ func describeCopy(spec fleet.Spec, now localvm.State) *agentv1.Copy {
 }
 
 func (a *api) NextHops(_ context.Context, req *connect.Request[agentv1.NextHopsRequest]) (*connect.Response[agentv1.NextHopsResponse], error) {
-	routes, err := a.kernel.Routes()
+	routes, err := a.kernel.AllRoutes()
 	hops, seen := &agentv1.NextHopsResponse{}, map[netip.Addr]bool{}
 	detailed := map[netip.Addr]bool{}
 	for _, text := range req.Msg.RoutesTo {
 		addr, _ := netip.ParseAddr(text) // no route leads to an invalid address
 		detailed[addr] = true
 	}
-	for _, route := range routes {
+	for route := range routes {
 		if detailed[route.Host] {
 			hops.Routes = append(hops.Routes, &agentv1.Route{Addr: route.Host.String(), Vni: route.VNI, Mac: route.MAC[:]})
 		}

@@ -1,7 +1,9 @@
 package agent
 
 import (
+	"iter"
 	"os"
+	"slices"
 
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -17,7 +19,7 @@ type Kernel interface {
 	AttachDomain(ifindex int, nic fleet.NIC, handOver func() error) (localvm.Port, error)
 
 	Counters() (map[string]uint64, error)
-	Routes() ([]location.Route, error)
+	AllRoutes() (iter.Seq[location.Route], error)
 	LinkMTU() uint32
 	CheckMTUs([]fleet.NIC) error
 }
@@ -63,4 +65,9 @@ func (k realKernel) Attach(ifname string, nic fleet.NIC) (localvm.Port, error) {
 
 func (k realKernel) AttachDomain(ifindex int, nic fleet.NIC, handOver func() error) (localvm.Port, error) {
 	return k.AttachForeignTAP(ifindex, nic, handOver)
+}
+
+func (k realKernel) AllRoutes() (iter.Seq[location.Route], error) {
+	routes, err := k.Routes()
+	return slices.Values(routes), err
 }

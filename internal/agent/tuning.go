@@ -62,3 +62,11 @@ const (
 	surveyInterval     = 100 * time.Millisecond
 	idleSurveyInterval = time.Second
 )
+
+// An agent beats at most every shortestBeat, and looks every digestInterval whether its status has
+// changed. Tenants' traffic counts as changed when it has doubled or halved, above notableTraffic.
+const (
+	shortestBeat   = 50 * time.Millisecond
+	digestInterval = time.Second
+	notableTraffic = 10e6 // bytes a second
+)

@@ -72,6 +72,8 @@ const (
 	AgentServiceDescribeDomainsProcedure = "/ferry.agent.v1.AgentService/DescribeDomains"
 	// AgentServiceStatusProcedure is the fully-qualified name of the AgentService's Status RPC.
 	AgentServiceStatusProcedure = "/ferry.agent.v1.AgentService/Status"
+	// AgentServicePulseProcedure is the fully-qualified name of the AgentService's Pulse RPC.
+	AgentServicePulseProcedure = "/ferry.agent.v1.AgentService/Pulse"
 	// AgentServiceKeepHostListProcedure is the fully-qualified name of the AgentService's KeepHostList
 	// RPC.
 	AgentServiceKeepHostListProcedure = "/ferry.agent.v1.AgentService/KeepHostList"
@@ -143,6 +145,8 @@ type AgentServiceClient interface {
 	DescribeDomains(context.Context, *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
+	// Pulse answers again and again, and so shows that the host is alive and when its status changes.
+	Pulse(context.Context, *connect.Request[PulseRequest]) (*connect.ServerStreamForClient[PulseResponse], error)
 	// KeepHostList has this host keep the controllers' list of hosts on its disk, in place of any other.
 	KeepHostList(context.Context, *connect.Request[KeepHostListRequest]) (*connect.Response[KeepHostListResponse], error)
 	// ShowHostList returns that list.
@@ -276,6 +280,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("Status")),
 			connect.WithClientOptions(opts...),
 		),
+		pulse: connect.NewClient[PulseRequest, PulseResponse](
+			httpClient,
+			baseURL+AgentServicePulseProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("Pulse")),
+			connect.WithClientOptions(opts...),
+		),
 		keepHostList: connect.NewClient[KeepHostListRequest, KeepHostListResponse](
 			httpClient,
 			baseURL+AgentServiceKeepHostListProcedure,
@@ -397,6 +407,7 @@ type agentServiceClient struct {
 	console         *connect.Client[ConsoleRequest, ConsoleResponse]
 	describeDomains *connect.Client[DescribeDomainsRequest, DescribeDomainsResponse]
 	status          *connect.Client[StatusRequest, StatusResponse]
+	pulse           *connect.Client[PulseRequest, PulseResponse]
 	keepHostList    *connect.Client[KeepHostListRequest, KeepHostListResponse]
 	showHostList    *connect.Client[ShowHostListRequest, ShowHostListResponse]
 	nextHops        *connect.Client[NextHopsRequest, NextHopsResponse]
@@ -484,6 +495,11 @@ func (c *agentServiceClient) DescribeDomains(ctx context.Context, req *connect.R
 // Status calls ferry.agent.v1.AgentService.Status.
 func (c *agentServiceClient) Status(ctx context.Context, req *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error) {
 	return c.status.CallUnary(ctx, req)
+}
+
+// Pulse calls ferry.agent.v1.AgentService.Pulse.
+func (c *agentServiceClient) Pulse(ctx context.Context, req *connect.Request[PulseRequest]) (*connect.ServerStreamForClient[PulseResponse], error) {
+	return c.pulse.CallServerStream(ctx, req)
 }
 
 // KeepHostList calls ferry.agent.v1.AgentService.KeepHostList.
@@ -602,6 +618,8 @@ type AgentServiceHandler interface {
 	DescribeDomains(context.Context, *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
+	// Pulse answers again and again, and so shows that the host is alive and when its status changes.
+	Pulse(context.Context, *connect.Request[PulseRequest], *connect.ServerStream[PulseResponse]) error
 	// KeepHostList has this host keep the controllers' list of hosts on its disk, in place of any other.
 	KeepHostList(context.Context, *connect.Request[KeepHostListRequest]) (*connect.Response[KeepHostListResponse], error)
 	// ShowHostList returns that list.
@@ -729,6 +747,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceStatusProcedure,
 		svc.Status,
 		connect.WithSchema(agentServiceMethods.ByName("Status")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServicePulseHandler := connect.NewServerStreamHandler(
+		AgentServicePulseProcedure,
+		svc.Pulse,
+		connect.WithSchema(agentServiceMethods.ByName("Pulse")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceKeepHostListHandler := connect.NewUnaryHandler(
@@ -863,6 +887,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceDescribeDomainsHandler.ServeHTTP(w, r)
 		case AgentServiceStatusProcedure:
 			agentServiceStatusHandler.ServeHTTP(w, r)
+		case AgentServicePulseProcedure:
+			agentServicePulseHandler.ServeHTTP(w, r)
 		case AgentServiceKeepHostListProcedure:
 			agentServiceKeepHostListHandler.ServeHTTP(w, r)
 		case AgentServiceShowHostListProcedure:
@@ -960,6 +986,10 @@ func (UnimplementedAgentServiceHandler) DescribeDomains(context.Context, *connec
 
 func (UnimplementedAgentServiceHandler) Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Status is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) Pulse(context.Context, *connect.Request[PulseRequest], *connect.ServerStream[PulseResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Pulse is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) KeepHostList(context.Context, *connect.Request[KeepHostListRequest]) (*connect.Response[KeepHostListResponse], error) {

@@ -94,12 +94,14 @@ func (u unknownHost) Do(*http.Request) (*http.Response, error) { return nil, u.e
 
 // Agent returns the client of a host's agent.
 func (inv *Inventory) Agent(name string) (agentv1.AgentServiceClient, error) {
-	inv.mu.Lock()
-	defer inv.mu.Unlock()
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
 	h := inv.hosts[name]
 	if h == nil || h.Name == "" {
 		return nil, fmt.Errorf("no host named %s has registered; check that its agent is running", name)
 	}
+	h.dialing.Lock()
+	defer h.dialing.Unlock()
 	if h.agent == nil {
 		h.agent = inv.dial(h.Host)
 	}
@@ -111,9 +113,11 @@ func (inv *Inventory) Agent(name string) (agentv1.AgentServiceClient, error) {
 func (inv *Inventory) Poll(ctx context.Context, reconnect func(context.Context, fleet.VM)) {
 	var polls sync.WaitGroup
 	defer polls.Wait()
+	polls.Go(func() { inv.noteStalls(ctx) })
 	for tick := time.Tick(pollTick); ; {
 		for _, h := range inv.due() {
 			polls.Go(func() {
+				defer inv.listen(ctx, h)
 				inv.ask(ctx, h)
 				for _, vm := range inv.toReconnect(h) {
 					reconnect(ctx, vm)
@@ -153,7 +157,7 @@ func (inv *Inventory) due() (names []string) {
 		case !h.HasAgent() || h.asking:
 		case !h.Down && (h.report.Silent() || inv.unsure(h)):
 			troubled = append(troubled, h)
-		case time.Since(h.polled) >= pollEvery || h.stopsChanged.After(h.report.Asked):
+		case time.Since(h.polled) >= inv.pollInterval(h) || h.stopsChanged.After(h.report.Asked):
 			others = append(others, h)
 		}
 	}
@@ -161,6 +165,7 @@ func (inv *Inventory) due() (names []string) {
 		slices.SortFunc(hosts, func(a, b *host) int { return a.polled.Compare(b.polled) })
 		for _, h := range hosts[:min(len(hosts), int(pollsPerSecond*pollTick/time.Second))] {
 			h.asking = true
+			h.pulse.changed.Store(false)
 			h.polled = time.Now()
 			names = append(names, h.Name)
 		}
@@ -202,12 +207,14 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	if err != nil {
 		return
 	}
-	asked := time.Now()
+	asked, stopped := time.Now(), inv.stoppedOn(name)
+	sent := time.Now() // the wait for the lock is no fault of the host's
 	call, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{
-		Stopped: inv.stoppedOn(name), Term: inv.Term(), HostsTimeNs: record.Report.Clock.atLeast(), LedgerTimeNs: inv.ledgerTime(),
+		Stopped: stopped, Term: inv.Term(), HostsTimeNs: record.Report.Clock.atLeast(), LedgerTimeNs: inv.ledgerTime(),
 	}))
+	ended := time.Now()
 	if ctx.Err() != nil {
 		return // the caller gave up, which says nothing about the host
 	}
@@ -219,7 +226,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	if before.Asked.After(asked) {
 		return
 	}
-	inv.reportPoll(h, asked, response)
+	inv.reportPoll(h, sent, ended, response)
 	defer func() { inv.feed.noteHost(name, !h.report.saysSameOfVMs(before)) }()
 	h.report.Asked = asked
 	h.report.Err = err
@@ -435,6 +442,7 @@ func (inv *Inventory) Booting(names ...string) (done func()) {
 			}
 			if vm, known := inv.vms[name]; known {
 				inv.host(vm.Host).vms[name] = time.Now()
+				inv.host(vm.Host).pulse.changed.Store(true)
 			}
 		}
 	}

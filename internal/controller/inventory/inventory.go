@@ -62,10 +62,11 @@ type Inventory struct {
 	quarantine  recovery.Quarantine
 	inherited   Vouched // from an earlier leader
 
-	term        atomic.Pointer[agentv1.Term]
-	requests    atomic.Int64
-	pollWatcher atomic.Pointer[func(health.Poll)] // see ReportPolls
-	clockTerm   context.Context                   // the last term whose clock has been set
+	term             atomic.Pointer[agentv1.Term]
+	requests         atomic.Int64
+	ranAt, stalledAt atomic.Pointer[time.Time]         // see noteStalls
+	pollWatcher      atomic.Pointer[func(health.Poll)] // see ReportPolls
+	clockTerm        context.Context                   // the last term whose clock has been set
 }
 
 // A spreadCount is how many VMs of a group ask for each kind of spread.
@@ -94,10 +95,12 @@ type host struct {
 
 	downSince time.Time // when the inventory heard that it is declared down
 
-	agent  agentv1.AgentServiceClient
-	report Report
-	asking bool
-	polled time.Time // when the last poll began
+	dialing sync.Mutex // guards agent among those that hold the read lock
+	agent   agentv1.AgentServiceClient
+	pulse   pulse
+	report  Report
+	asking  bool
+	polled  time.Time // when the last poll began
 
 	stopsChanged time.Time // the record of a stopped VM has come, gone or changed; the host is told at once
 }
@@ -138,6 +141,7 @@ func (inv *Inventory) apply(u ledger.Update) {
 		inv.feed.noteHost(record.Name, true)
 		if h.Addr != record.Addr {
 			h.agent = nil
+			h.pulse.end()
 		}
 		if record.Down && !h.Down {
 			h.downSince = time.Now()
@@ -150,6 +154,7 @@ func (inv *Inventory) apply(u ledger.Update) {
 	for _, name := range u.RemovedHosts {
 		inv.host(name).Host = fleet.Host{}
 		inv.host(name).removed = true
+		inv.host(name).pulse.end()
 		inv.feed.noteHost(name, true)
 	}
 	for _, name := range u.DeletedVMs {
@@ -208,6 +213,7 @@ func (inv *Inventory) reset(incarnation string) {
 	clear(inv.stale)
 	clear(inv.arrived)
 	for name, h := range inv.hosts {
+		h.pulse.end()
 		h.vms = map[string]time.Time{}
 		h.used = 0
 		h.usedVCPUs = 0
@@ -242,6 +248,10 @@ func (inv *Inventory) add(vm fleet.VM, changed time.Time) {
 		inv.stale[vm.Name] = true
 	}
 	h.vms[vm.Name] = changed
+	h.pulse.changed.Store(true)
+	if to := inv.hosts[vm.Move.To]; to != nil {
+		to.pulse.changed.Store(true)
+	}
 	h.heldVMs = h.heldVMs || vm.Memory > 0
 	h.count(vm, 1)
 	inv.countSpread(vm, 1)

@@ -17,11 +17,23 @@ func (inv *Inventory) ReportPolls(ctx context.Context, note func(health.Poll)) {
 }
 
 // reportPoll takes a nil response if the host has not answered. It needs the lock.
-func (inv *Inventory) reportPoll(h *host, asked time.Time, response *connect.Response[agentv1.StatusResponse]) {
-	p := health.Poll{Host: h.Name, Asked: asked, Ended: time.Now(), Held: h.Down || h.Cordoned && h.used == 0}
+func (inv *Inventory) reportPoll(h *host, asked, ended time.Time, response *connect.Response[agentv1.StatusResponse]) {
+	p := health.Poll{Host: h.Name, Asked: asked, Ended: ended}
 	if response != nil {
 		p.Answered, p.Run, p.AfterStop = true, response.Msg.Run, response.Msg.AfterStop
 	}
+	inv.tellWatcher(h, p)
+}
+
+// reportGap is for a spell in which the host's beats have not come.
+func (inv *Inventory) reportGap(h *host, began, ended time.Time) {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	inv.tellWatcher(h, health.Poll{Host: h.Name, Asked: began, Ended: ended, IsGap: true})
+}
+
+func (inv *Inventory) tellWatcher(h *host, p health.Poll) {
+	p.Held = h.Down || h.Cordoned && h.used == 0
 	if note := inv.pollWatcher.Load(); note != nil && h.Name != "" {
 		(*note)(p)
 	}

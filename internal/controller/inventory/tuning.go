@@ -8,12 +8,24 @@ const (
 	// a healthy agent answers from memory.
 	statusTimeout = time.Second
 
-	// Each agent is asked every pollEvery, or as often as pollsPerSecond allows,
-	// which is every 8s at 4,000 hosts. An agent that is in trouble is asked at
-	// every pollTick. All three are guesses.
+	// An agent whose host may have changed is asked every pollEvery, or as often as pollsPerSecond
+	// allows. An agent that is in trouble is asked at every pollTick. All three are guesses.
 	pollEvery      = time.Second
 	pollsPerSecond = 500
 	pollTick       = 200 * time.Millisecond
+
+	// The quiet hosts share quietPollsPerSecond, but each is asked at least every longestPollInterval.
+	quietPollsPerSecond = 100
+	longestPollInterval = time.Minute
+
+	// The hosts share beatsPerSecond, within these bounds for each. The longest spares a connection its pings.
+	beatsPerSecond = 1000
+	shortestBeat   = 100 * time.Millisecond
+	longestBeat    = 1500 * time.Millisecond
+
+	// A beat is late after lateBeat, which is a little more than TCP takes to resend one packet.
+	lateBeat           = 250 * time.Millisecond
+	stallCheckInterval = 50 * time.Millisecond
 
 	// A new leader asks clockWitnesses hosts at a time for the ledger's time, and gives up after clockTimeout.
 	// Answers within clockAgreement of each other agree. All three are guesses.

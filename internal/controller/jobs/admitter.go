@@ -262,7 +262,13 @@ func (r *Runner) admit(draft *job.Job, decide func(*job.Trial) error) error {
 
 func (r *Runner) plan(pending *job.Admission, draft *job.Job) (trial *job.Trial) {
 	r.with(func(s *job.State, now time.Time) {
-		trial = pending.NewTrial(s, r.fleet.View(s.ScopeToPlan(draft)), r.pacer.pace(), now)
+		view := r.fleet.View(s.ScopeToPlan(draft))
+		for _, other := range r.known {
+			if !other.isAdmitted() && other.HasPlace() && !other.Scheduled() {
+				view.ExpectDrainOf(other.Order.Places())
+			}
+		}
+		trial = pending.NewTrial(s, view, r.pacer.pace(), now)
 	})
 	trial.Plan()
 	return trial

@@ -169,6 +169,7 @@ func (r *Runner) refreshProfiles(tasks []*job.Task) (all bool) {
 
 func (r *Runner) survey(j *job.Job, places []string) {
 	var blockers []*ferryv1.Blocker
+	began := time.Now()
 	for _, place := range places {
 		_, isOneHost := r.fleet.Host(place)
 		for _, b := range r.fleet.Survey(r.term, place) {
@@ -181,7 +182,7 @@ func (r *Runner) survey(j *job.Job, places []string) {
 	err := r.fleet.Sync(r.term)
 	r.update(func(*job.State, time.Time) { j.NoteSurvey(blockers, err == nil) })
 	if len(blockers) > 0 {
-		wait.For(r.term, surveyInterval)
+		wait.For(r.term, max(surveyInterval, wait.Jitter(time.Since(began)))) // its hosts may be overloaded
 	}
 }
 

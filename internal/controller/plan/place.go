@@ -342,7 +342,7 @@ func (p *placer) bestHost(m *Transfer, sources int, hasRoom func(*node, *Transfe
 		busy := path.busyFor(bytes)
 		alone := float64(bytes) / float64(path.measured())
 		reluctance := p.reluctance(m, to, &path, bytes, busy)
-		if reluctance == Sound && !to.DrainPrepared && !to.CutOff {
+		if reluctance == Sound && !to.isLastResort() {
 			good++
 		}
 		if best != nil && (reluctance > healthiest || reluctance == healthiest && busy+alone >= least) {
@@ -397,7 +397,7 @@ func (p *placer) penalty(from, to *node, busy float64, scarce bool) float64 {
 		d += otherPodPenalty
 	}
 	switch {
-	case to.DrainPrepared || to.CutOff:
+	case to.isLastResort():
 		d += movesAgainPenalty
 	case to.hasOtherSender(from):
 		d += sharedPenalty + to.in.busyFor(0)/busy
@@ -406,3 +406,6 @@ func (p *placer) penalty(from, to *node, busy float64, scarce bool) float64 {
 	}
 	return d
 }
+
+// isLastResort reports whether a VM would soon have to leave the host again.
+func (h *Host) isLastResort() bool { return h.DrainPrepared || h.DrainOrdered || h.CutOff }

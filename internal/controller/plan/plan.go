@@ -39,6 +39,8 @@ type Host struct {
 	// DrainPrepared means that a drain of the host is being prepared. Nothing is copied ahead
 	// to it, and other moves go there only for want of a better host.
 	DrainPrepared bool
+	// DrainOrdered means that a drain of the host is waiting to be planned, which counts as CutOff does.
+	DrainOrdered bool
 
 	Health            Health
 	ShortIn, ShortOut Shortfall

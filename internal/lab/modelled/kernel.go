@@ -3,9 +3,9 @@ package modelled
 import (
 	"context"
 	"errors"
+	"iter"
 	"net/netip"
 	"os"
-	"slices"
 	"sync/atomic"
 
 	"github.com/tallowmere/ferry/internal/agent"
@@ -55,8 +55,14 @@ func (k *kernel) countRoutes() int {
 	return 0
 }
 
-func (k *kernel) Routes() ([]location.Route, error) {
-	return slices.DeleteFunc(slices.Collect(k.endpoint.Load().Table().All()), location.Route.Deleted), nil
+func (k *kernel) AllRoutes() (iter.Seq[location.Route], error) {
+	return func(yield func(location.Route) bool) {
+		for route := range k.endpoint.Load().Table().All() {
+			if !route.Deleted() && !yield(route) {
+				return
+			}
+		}
+	}, nil
 }
 
 // An installer is a kernel as an endpoint sees it. It has nothing to read back.

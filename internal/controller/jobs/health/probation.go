@@ -48,10 +48,11 @@ type onset struct {
 	judged         bool
 }
 
-// A Poll is one call for a host's status.
+// A Poll is one call for a host's status, or else a gap in its pulse.
 type Poll struct {
 	Host         string
 	Asked, Ended time.Time
+	IsGap        bool
 	Answered     bool
 	Run          uint64 // differs for each run of the agent; zero if it does not say
 	AfterStop    bool   // the run before this one was stopped on purpose
@@ -61,6 +62,12 @@ type Poll struct {
 // NotePoll takes in a poll. Each host's polls must come in the order in which they were asked.
 func (t *Tracker) NotePoll(p Poll) {
 	last, known := t.sightings[p.Host]
+	if p.IsGap {
+		if !p.Held && last.heldAt.IsZero() {
+			t.charge(p.Host, failure{stall, p.Asked, p.Ended}, p.Ended)
+		}
+		return
+	}
 	restarted := p.Answered && last.run != 0 && p.Run != last.run
 	r := t.records[p.Host]
 	switch {
@@ -131,6 +138,9 @@ func (t *Tracker) charge(host string, f failure, now time.Time) {
 		return
 	}
 	r.failures = append(r.failures[max(len(r.failures)-keptFailures+1, 0):], f)
+	if n := len(t.onsets); n > 0 && now.Before(t.onsets[n-1].noticed) {
+		now = t.onsets[n-1].noticed // so that they stay in order
+	}
 	t.onsets = append(t.onsets, onset{host: host, began: f.began, noticed: now, answering: t.answering})
 }
 

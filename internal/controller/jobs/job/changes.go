@@ -6,6 +6,7 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -173,7 +174,9 @@ func (s *State) takeInHosts(changes *View, now time.Time) {
 		if old == nil || h == nil || old.Rack != h.Rack {
 			v.racks = nil
 		}
-		s.touchArrivals(name)
+		if old == nil || h == nil || standingOf(old) != standingOf(h) || !maps.Equal(old.Groups, h.Groups) || v.sealed[name] != changes.sealed[name] {
+			s.touchArrivals(name)
+		}
 		copyEntry(v.Fleet, changes.Fleet, name)
 		copyEntry(v.SilentSince, changes.SilentSince, name)
 		copyEntry(v.Unsure, changes.Unsure, name)
@@ -181,6 +184,18 @@ func (s *State) takeInHosts(changes *View, now time.Time) {
 		copyEntry(v.sealed, changes.sealed, name)
 		copyEntry(v.edits, changes.edits, name)
 	}
+}
+
+// A standing is what decides whether a host is a good destination, apart from its room.
+type standing struct {
+	rack                                  string
+	holds                                 int
+	health                                plan.Health
+	cordoned, down, silent, drainPrepared bool
+}
+
+func standingOf(h *plan.Host) standing {
+	return standing{h.Rack, len(h.Holds), h.Health, h.Cordoned, h.Down, h.Silent, h.DrainPrepared}
 }
 
 // copyEntry makes one map agree with another about a key.

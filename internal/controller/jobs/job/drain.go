@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -67,6 +68,13 @@ func (vm VM) poweredOffReason() string {
 		return vm.Host + " is fenced; start each domain with virsh, there or on another host"
 	}
 	return vm.Host + " is fenced; `ferry vm start VM --fenced` boots each VM on another host"
+}
+
+// wantsSurvey reports whether a drain should search its place now. Each of its hosts has to read its
+// whole table of routes for that, so a big drain does it only as it nears its end, and not while
+// it gets under way or its leader changes.
+func (j *Job) wantsSurvey(now time.Time) bool {
+	return j.IsDrain() && !j.Surveyed && (len(j.Tasks) <= surveyAtOnceUpTo || j.Expected.Sub(now) < surveyLead || !j.hasWorkLeft())
 }
 
 // NoteSurvey takes in the result of a Survey, and whether the view will show all that it found.

@@ -57,17 +57,21 @@ type turn struct {
 
 // updateJobs brings the jobs' deadlines up to date, and finds the VMs that drains have to move.
 func (s *State) updateJobs(t turn) {
+	hosts := make([]string, len(t.vms))
+	for i, name := range t.vms {
+		hosts[i] = t.view.VMs[name].Host
+	}
 	for _, j := range s.running {
 		j.Deadline = j.Due.Sub(t.now)
 		j.UntilWindow = max(j.Opens.Sub(t.now), 0)
-		if j.IsDrain() && !j.Surveyed {
+		if j.wantsSurvey(t.now) {
 			s.out.add(Survey{j})
 		}
 		if !j.HasPlace() {
 			continue
 		}
-		for _, name := range t.vms {
-			if !j.Has(t.view.VMs[name].Host) {
+		for i, name := range t.vms {
+			if !j.Has(hosts[i]) {
 				continue
 			}
 			if added := j.addToDrain(t.view.VMs[name]); added {

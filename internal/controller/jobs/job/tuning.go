@@ -173,3 +173,9 @@ const maxStoppedRefusals = 64
 // A VM is behind its traffic once a frame has waited for behindAfter, whatever its max_silence: a
 // profile is too short to see a much longer wait. It is a guess.
 const behindAfter = 100 * time.Millisecond
+
+// A drain of over surveyAtOnceUpTo VMs searches its place surveyLead before it expects to end. Both are guesses.
+const (
+	surveyAtOnceUpTo = 500
+	surveyLead       = 5 * time.Second
+)

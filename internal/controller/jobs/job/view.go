@@ -129,3 +129,10 @@ func (v *View) assume(matches func(*plan.Host) bool, edit func(*plan.Host)) (ass
 	}
 	return assumed, differs
 }
+
+// ExpectDrainOf marks the hosts of some places, whose drain is yet to be planned.
+func (v *View) ExpectDrainOf(places []string) {
+	for _, h := range v.Fleet { // any order
+		h.DrainOrdered = h.DrainOrdered || slices.Contains(places, h.Rack) || slices.Contains(places, h.Name)
+	}
+}

@@ -1,0 +1,99 @@
+package inventory
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// This file listens to the agents' pulses. Each beat says that its host is alive, and has a digest
+// of the host's status. A host whose digest stands still is quiet, and is seldom polled. One whose
+// digest changes, or whose beat is late, is polled at once. Only polls make a Report.
+
+// A pulse is what is known of one host's beats. It needs no lock, so that no wait for one passes
+// for a late beat.
+type pulse struct {
+	isHeard atomic.Bool // a goroutine listens for them
+	beats   atomic.Bool // they are on time
+	changed atomic.Bool // the host, or the record of one of its VMs, since the last poll began
+	hangUp  atomic.Pointer[context.CancelFunc]
+}
+
+// end is for a host that is forgotten, or has another address.
+func (p *pulse) end() {
+	if hangUp := p.hangUp.Load(); hangUp != nil {
+		(*hangUp)()
+	}
+}
+
+// pollInterval is how long after its last poll the host is due for another. It needs the lock.
+func (inv *Inventory) pollInterval(h *host) time.Duration {
+	if !h.pulse.beats.Load() || h.pulse.changed.Load() {
+		return pollEvery
+	}
+	return min(max(time.Duration(len(inv.hosts))*time.Second/quietPollsPerSecond, pollEvery), longestPollInterval)
+}
+
+// listen follows a host's pulse until that ends, unless another call does.
+func (inv *Inventory) listen(ctx context.Context, name string) {
+	inv.mu.RLock()
+	h, interval := inv.hosts[name], min(max(time.Duration(len(inv.hosts))*time.Second/beatsPerSecond, shortestBeat), longestBeat)
+	answers := h != nil && h.report.Answered()
+	inv.mu.RUnlock()
+	agent, err := inv.Agent(name)
+	if err != nil || !answers || h.pulse.isHeard.Swap(true) {
+		return
+	}
+	defer h.pulse.isHeard.Store(false)
+	defer h.pulse.beats.Store(false)
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	stream, err := agent.Pulse(ctx, connect.NewRequest(&agentv1.PulseRequest{IntervalNs: int64(interval)}))
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	h.pulse.hangUp.Store(&hangUp)
+	overdue := time.AfterFunc(interval+lateBeat, func() { h.pulse.beats.Store(false) })
+	defer overdue.Stop()
+
+	var (
+		last   time.Time
+		digest uint64
+	)
+	for stream.Receive() {
+		now, wasLate := time.Now(), !overdue.Reset(interval+lateBeat)
+		if wasLate && !last.IsZero() && inv.hasRunSince(last) {
+			go inv.reportGap(h, last.Add(interval), now)
+		}
+		if wasLate || last.IsZero() || stream.Msg().Digest != digest {
+			h.pulse.changed.Store(true)
+			h.pulse.beats.Store(true)
+		}
+		last, digest = now, stream.Msg().Digest
+	}
+	if connect.CodeOf(stream.Err()) == connect.CodeUnimplemented {
+		wait.For(ctx, longestPollInterval) // the agent is of the last release, and is only polled
+	}
+}
+
+// noteStalls records when this controller was frozen or had no processor, until ctx ends.
+func (inv *Inventory) noteStalls(ctx context.Context) {
+	for last := time.Now(); wait.For(ctx, stallCheckInterval); last = time.Now() {
+		if time.Since(last) > 2*stallCheckInterval {
+			inv.stalledAt.Store(new(time.Now()))
+		}
+		inv.ranAt.Store(new(time.Now()))
+	}
+}
+
+// hasRunSince reports whether this controller would have read any beat at once, from then until now.
+func (inv *Inventory) hasRunSince(t time.Time) bool {
+	ran, stalled := inv.ranAt.Load(), inv.stalledAt.Load()
+	return ran != nil && time.Since(*ran) <= 2*stallCheckInterval && (stalled == nil || stalled.Before(t))
+}
