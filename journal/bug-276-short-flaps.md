@@ -25,4 +25,4 @@ A host whose beat is late, or whose digest or records have changed, is polled wi
 | Beat every 100 ms in any fleet | That is 40,000 messages a second at 4,000 hosts. At 1.5 s the beats take the place of the connections' pings. |
 | Have the agent report its own gaps | It would notice a freeze, but not a cut. |
 
-**Limit.** In a fleet of thousands, a flap of half a second is seen only about one time in six.
+**Limit.** In a fleet of thousands, a flap of half a second is seen only about one time in six. Among 300 modelled hosts, cuts of 400 ms were noticed, and cuts of 150 ms were not.

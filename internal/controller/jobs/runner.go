@@ -10,7 +10,7 @@
 //	turns        which VMs may be paused now?
 //
 // A job is in the ledger before anything is done for it, so the next leader can carry it on.
-// To follow one, read admitter.go, then Run below, executor.go and follower.go.
+// To follow one, read admitter.go, then Run and turn below, executor.go and follower.go.
 package jobs
 
 import (

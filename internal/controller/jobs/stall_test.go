@@ -120,3 +120,15 @@ func TestALeaderThatIsDeposedDuringAdmissionRefusesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestDrainsThatAreOrderedTogetherAvoidEachOthersRacks(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0", "b": "r1h0", "c": "r2h0"}, func(t *testing.T, s *stage) {
+		s.watch = func() []precopy.Point { time.Sleep(250 * time.Millisecond); return nil }
+		go s.submit(&ferryv1.Order{Id: "first", Drain: "r0"})
+		time.Sleep(100 * time.Millisecond)
+		s.submit(&ferryv1.Order{Id: "second", Drain: "r1"})
+		if tries := s.expect("first", ferryv1.Drained).Moves[0].Attempts; len(tries) != 1 || tries[0].To != "r2h0" {
+			t.Errorf("the first drain has made the moves %v", tries)
+		}
+	})
+}

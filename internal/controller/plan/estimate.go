@@ -118,7 +118,7 @@ func (b *Book) queueForLinks(ends []time.Duration) {
 		for _, l := range b.capped(f) {
 			if l.isContended() {
 				carried[l] += f.compressed(f.backlog)
-				ends[f.order] = max(ends[f.order], min(l.rate.Time(carried[l]), fleet.Forever))
+				ends[f.order] = max(ends[f.order], min(l.measured.Time(carried[l]), fleet.Forever))
 			}
 		}
 	}

@@ -110,8 +110,8 @@ func (s *simulation) setSpeeds() {
 	for _, r := range sending {
 		r.speed = r.Share.Rate
 		for _, l := range r.path {
-			if l.carried > l.rate {
-				r.speed = min(r.speed, r.Share.Rate*l.rate/l.carried)
+			if l.carried > l.measured {
+				r.speed = min(r.speed, r.Share.Rate*l.measured/l.carried)
 			}
 		}
 	}
@@ -119,7 +119,7 @@ func (s *simulation) setSpeeds() {
 	for _, r := range sending {
 		more := r.Share.Rate - r.speed
 		for _, l := range r.path {
-			more = max(min(more, l.rate-l.carried), 0)
+			more = max(min(more, l.measured-l.carried), 0)
 		}
 		r.speed += more
 		r.wire = r.speed

@@ -107,3 +107,26 @@ func TestARefusalIsPlannedAgainOnlyIfAProfileHasChangedIt(t *testing.T) {
 		t.Error("a VM that has calmed down is still refused")
 	}
 }
+
+// The VM takes 0.9 s at the configured rate, and 9 s at the measured one.
+func TestMeasuredRatesMakeTheEstimateAndRefuseNothing(t *testing.T) {
+	for deadline, want := range map[time.Duration]struct {
+		estimate time.Duration
+		atRisk   bool
+	}{time.Minute: {9 * time.Second, false}, 5 * time.Second: {time.Second, true}} {
+		s := newStory(&ferryv1.Order{Move: []string{"a"}, To: "r1h0"})
+		idle := newState()
+		idle.health.MarkSlow("r1h0", fleet.Gbit, s.now)
+		draft := New(&ferryv1.Order{Move: []string{"a"}, To: "r1h0", DryRun: true, Deadline: durationpb.New(deadline)}, "ann", s.now)
+		task := draft.Add(s.vm.Spec, "r0h0")
+		task.AssumeIdle()
+		task.Profiled = true
+		a := NewAdmission(draft)
+		trial := a.NewTrial(idle, s.view(), 0, s.now)
+		trial.Plan()
+		a.Conclude(trial, s.now)
+		if draft.Outcome != JobPlanned || trial.Estimate.Round(time.Second) != want.estimate || (draft.atRisk() != nil) != want.atRisk {
+			t.Errorf("with %v, the job is %s, with an estimate of %v and the risk %v", deadline, draft.Outcome, trial.Estimate, draft.atRisk())
+		}
+	}
+}

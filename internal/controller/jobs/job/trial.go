@@ -19,8 +19,9 @@ const busy plan.Kind = "busy"
 // shortWindow is the kind for a VM whose pause may last longer than its job's whole window.
 const shortWindow plan.Kind = "window"
 
-// A Trial is a new job planned beside those that are running. It goes by the link rates
-// that are configured, since measured ones change sooner than a job ends. It avoids sick hosts where it can.
+// A Trial is a new job planned beside those that are running. It avoids sick hosts where it can, and
+// its estimate goes by the rates that links have lately carried. Neither ever refuses a job, since
+// both are inferred, and may change before the job ends.
 type Trial struct {
 	plan.Verdict // set by Plan
 
@@ -51,6 +52,9 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 	s.showHolds(v)
 	s.showDraft(v, a.draft)
 	s.health.ShowHealth(v.Fleet, now)
+	if !a.draft.Scheduled() {
+		s.health.ShowRates(v.Fleet, now)
+	}
 	a.draft.excludeNewHosts(v)
 	t := &Trial{state: s, draft: a.draft, view: v, at: now, unmovable: s.conflicts(a.draft, v)}
 	a.draft.Deadline = a.draft.AnswerBy().Sub(now)
@@ -272,12 +276,23 @@ func (t *Trial) admit() {
 	t.blockedBySilentHost = t.awaitsReports || t.silentHostsWouldHelp()
 }
 
-// admitDespiteHealth plans again as if every host were sound, if that lifts a blocker: no job is refused
-// for the sake of avoiding a host. It takes copies of the trial's moves from before they were planned.
+// admitDespiteHealth plans again as if every host were sound and had its configured rate, if that
+// lifts a blocker. It takes copies of the trial's moves from before they were planned.
 func (t *Trial) admitDespiteHealth(clones, wanted []*plan.Transfer) {
-	sound, differs := t.view.assume(func(h *plan.Host) bool { return h.Health != plan.Sound && h.Open() }, func(h *plan.Host) { h.Health = plan.Sound })
+	var none plan.Shortfall
+	sound, differs := t.view.assume(
+		func(h *plan.Host) bool {
+			return h.Health != plan.Sound && h.Open() || h.ShortIn != none || h.ShortOut != none
+		},
+		func(h *plan.Host) { h.Health, h.ShortIn, h.ShortOut = plan.Sound, none, none })
 	if !differs || len(plan.Admit(sound, plan.Clone(clones), plan.Clone(wanted)).Blockers) >= len(t.Blockers) {
 		return
+	}
+	if t.Estimate > t.draft.Deadline {
+		t.risk = &ferryv1.Blocker{
+			Kind: string(plan.Deadline), Cure: "raise --deadline, or see `ferry host list` for a host that is slow",
+			Reason: fmt.Sprintf("at the rates that their links have lately carried, the moves would take %v", t.Estimate.Round(100*time.Millisecond)),
+		}
 	}
 	unplanned := slices.Concat(clones, wanted)
 	for i, m := range slices.Concat(t.clones, t.wanted) {
