@@ -58,7 +58,7 @@ faults:
 	},
 	{
 		"a page sent wrong and hashed as sent",
-		plant{"move/pages/send.go", "hash := hashPage(", "if index == 1000 { data[9]++ }; hash := hashPage("},
+		plant{"move/pages/send.go", "hash := copyPage(", "if index == 1000 { copy(data, original); data[9]++; original = data }; hash := copyPage("},
 		oneMove,
 		judge.IdenticalMemory, "the lab compared both memories",
 	},

@@ -35,10 +35,16 @@ func (c *copier) checkBeforeHotPasses() error {
 			<-shown
 		}
 	}()
-	if err := c.checkTracking(); err != nil || !c.checks.Fits(0, c.policy()) {
-		return err
+	return c.checkTracking()
+}
+
+// planCheck lets the check overlap the first pass, if no pause could have the time for it anyway.
+func (c *copier) planCheck() error {
+	allocated, err := c.region.Allocated()
+	if least := precopy.LeastCheckTime(allocated, len(c.supervisor.conns)); least > precopy.Watchdog(c.policy()) {
+		c.sender.TrailCheck(least)
 	}
-	return c.sender.MapMemory(c.ctx) // for the check in the pause
+	return err
 }
 
 // checkTracking looks for a missed write while it can still do no harm. That also shows whether a pause
@@ -71,11 +77,6 @@ func (c *copier) checkTracking() error {
 // Whether a pause has the time goes by a reading that copies the pages, although the pause reads them
 // in place. That gain is thus spent on shorter pauses, and not on reading larger VMs in them.
 func (c *copier) timeCheck(ctx context.Context, least time.Duration) error {
-	if c.hugePages && least > precopy.Watchdog(c.policy()) { // so the time decides nothing
-		if err := c.sender.MapMemory(ctx); err != nil {
-			return err
-		}
-	}
 	began := time.Now()
 	err := c.sender.CheckTracking(ctx)
 	if err == nil {

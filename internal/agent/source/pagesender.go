@@ -20,7 +20,7 @@ type PageSender interface {
 	Last(context.Context) error
 	WaitAcked(inFlight int) error
 
-	MapMemory(context.Context) error
+	TrailCheck(takes time.Duration)
 	CheckTracking(context.Context) error
 	CheckPaused(context.Context) error
 	CheckRecent(until time.Time) error

@@ -67,7 +67,6 @@ type copier struct {
 	rehearsed time.Duration // how long the next pause should take, by the latest pass
 	longHolds int           // that have left no time for a pause
 
-	hugePages       bool // the memory may be on huge pages
 	trackingChecked bool
 	checks          precopy.CheckRule
 	checkTook       time.Duration // in the latest pause
@@ -96,7 +95,7 @@ func (m *Outbound) newCopier(conns []*stream.Conn) (_ transfer, err error) {
 	sender.Compress(m.host.Compression)
 	m.cpu.checks = sender.CheckTime
 	c := m.copierOf(m.vm.Keeper(), region, tracker, sender, conns)
-	c.disk, c.endTracking, c.hugePages = disk, m.endDiskTracking, region.HugePages
+	c.disk, c.endTracking = disk, m.endDiskTracking
 	return c, nil
 }
 
@@ -137,6 +136,9 @@ func (c *copier) copyColdPages() error {
 		return err
 	}
 	c.supervisor.tune(stream.Bulk)
+	if err := c.planCheck(); err != nil {
+		return err
+	}
 	if c.reused {
 		return c.reuseEarlierCopy()
 	}

@@ -229,7 +229,7 @@ func (*sender) Rejoin(context.Context) error                        { return err
 func (*sender) Close()                                              {}
 func (*sender) SendAgain([]uint32)                                  {}
 func (*sender) CheckRecent(time.Time) error                         { return nil }
-func (*sender) MapMemory(context.Context) error                     { return nil }
+func (*sender) TrailCheck(time.Duration)                            {}
 
 // Digest is any number but zero, which would mean that none was made. The judge does not go by it.
 func (*sender) Digest() uint64 { return 1 }

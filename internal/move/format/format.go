@@ -20,8 +20,11 @@ type Format []Feature
 // channels of their own. See package relay.
 const Relay Feature = "relay"
 
+// HugePages lets a source name the blocks of its memory that have no holes. See package pages.
+const HugePages Feature = "huge-pages"
+
 // Known lists the features that this program can both send and receive.
-var Known = append(Format{Relay}, ofThisHost()...)
+var Known = append(Format{Relay, HugePages}, ofThisHost()...)
 
 // Has reports whether the format includes a feature.
 func (f Format) Has(feature Feature) bool { return slices.Contains(f, feature) }

@@ -90,9 +90,19 @@ func newAES(key []byte) cipher.Block {
 // two places.
 func (h *Hasher) Hash(place uint64, data []byte) uint64 {
 	h.nh.sum(&h.value, data)
+	return h.finish(place, len(data))
+}
+
+// CopyAndHash copies data, and returns the Hash of the copy, even if the data changes meanwhile.
+func (h *Hasher) CopyAndHash(place uint64, into, data []byte) uint64 {
+	h.nh.copyAndSum(&h.value, into[:len(data)], data)
+	return h.finish(place, len(data))
+}
+
+func (h *Hasher) finish(place uint64, length int) uint64 {
 	state := h.state[:]
 	binary.BigEndian.PutUint64(state, place)
-	binary.BigEndian.PutUint64(state[8:], uint64(len(data)))
+	binary.BigEndian.PutUint64(state[8:], uint64(length))
 	h.mac.Encrypt(state, state)
 	for at := 0; at < len(h.value); at += aes.BlockSize {
 		subtle.XORBytes(state, state, h.value[at:][:aes.BlockSize])

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	mathrand "math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -76,6 +77,10 @@ func FuzzEveryCPUComputesTheSameNH(f *testing.F) {
 			hasher.nh.sum(&got, message)
 			if hasher.nh.sumPortably(&want, message); got != want {
 				t.Errorf("%d bytes give %x, want %x", len(message), got, want)
+			}
+			copied := make([]byte, len(message)+2)
+			if hasher.CopyAndHash(7, copied[1:], message) != hasher.Hash(7, message) || !bytes.Equal(copied, slices.Concat([]byte{0}, message, []byte{0})) {
+				t.Errorf("%d bytes are copied wrongly, or give another hash as they are copied", len(message))
 			}
 		}
 	})

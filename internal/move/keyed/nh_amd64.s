@@ -32,12 +32,13 @@ GLOBL halves<>(SB), RODATA|NOPTR, $16
 	VPADDQ        X6, x, x;  \
 	VMOVQ         x, (8*pass)(DI)
 
-// func sumAVX512(key *nhKey, value *nhValue, data []byte)
-TEXT ·sumAVX512(SB), NOSPLIT, $0-40
+// func sumAVX512(key *nhKey, value *nhValue, data []byte, copied *byte)
+TEXT ·sumAVX512(SB), NOSPLIT, $0-48
 	MOVQ      key+0(FP), AX
 	MOVQ      value+8(FP), DI
 	MOVQ      data_base+16(FP), SI
 	MOVQ      data_len+24(FP), DX
+	MOVQ      copied+40(FP), BX
 	ADDQ      SI, DX                // the end of the data
 	VPMOVZXBQ halves<>+0(SB), Z10
 	VPMOVZXBQ halves<>+8(SB), Z11
@@ -52,6 +53,13 @@ step:
 	PREFETCHT1 (AHEAD+64)(SI)
 	VMOVDQU64  (SI), Z4
 	VMOVDQU64  64(SI), Z6
+	TESTQ      BX, BX
+	JZ         hash
+	VMOVDQU64  Z4, (BX)
+	VMOVDQU64  Z6, 64(BX)
+	ADDQ       $const_wideStep, BX
+
+hash:
 	VMOVDQA64  Z4, Z5
 	VPERMT2Q   Z6, Z10, Z4
 	VPERMT2Q   Z6, Z11, Z5

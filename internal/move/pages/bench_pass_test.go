@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/stream"
@@ -89,6 +91,7 @@ func timeMove(b *testing.B, from *keeper.Copy, steps map[string]time.Duration) (
 	defer tracker.Close()
 	conns := dialOverTLS(b, NewReceiver(NewMemorySink(to.Memory()), testKeys, usualChannels), usualChannels)
 	sender := NewSender(from.Memory(), tracker, testKeys, conns)
+	warmFreeMemory(from.Spec().Memory)
 	step("pass", func() error { return errors.Join(sender.Cold(b.Context(), func() {}), sender.WaitAcked(0)) })
 	step("check", func() error { return sender.CheckTracking(b.Context()) })
 	step("verify", func() error {
@@ -108,6 +111,14 @@ func timeMove(b *testing.B, from *keeper.Copy, steps map[string]time.Duration) (
 	step("free", from.Memory().Clear)
 	from.Destroy()
 	return to
+}
+
+// warmFreeMemory touches and frees some memory. If this machine is a VM, its host may have taken its free pages back.
+func warmFreeMemory(size fleet.Bytes) {
+	touched := must.Get(unix.Mmap(-1, 0, int(min(size, 2*fleet.GiB)*5/4), unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS))
+	unix.Madvise(touched, unix.MADV_HUGEPAGE)
+	unix.Madvise(touched, unix.MADV_POPULATE_WRITE)
+	unix.Munmap(touched)
 }
 
 func dialOverTLS(b *testing.B, receiver *Receiver, channels int) (conns []Conn) {

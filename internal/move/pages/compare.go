@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/vm/memory"
@@ -31,39 +32,29 @@ func (s *Sender) Compare(span memory.Span) error {
 	return s.channels[0].checkSink(span)
 }
 
-// CheckTracking reads the source's whole memory while the VM runs. Every page that is not known to be
+// CheckTracking reads the whole of a memory.Region while the VM runs. Every page that is not known to be
 // dirty must be what was sent, or the error is ErrMissedWrite. It must be called as Compare is.
 func (s *Sender) CheckTracking(ctx context.Context) error {
 	if err := s.WaitAcked(0); err != nil {
 		return err
 	}
-	return s.checkTracking(ctx, false)
+	if s.trailing == nil { // the caller may be timing a reading that copies
+		return s.checkSpan(ctx, s.region, s.whole, len(s.channels), false)
+	}
+	checked, err := s.trailing.end()
+	if err != nil {
+		return err
+	}
+	return s.checkSpan(ctx, s.source, memory.Span{First: checked, End: s.whole.End}, len(s.channels), false)
 }
 
 // CheckPaused is CheckTracking after the last pass, when it leaves no write unseen. The VM waits for it.
-func (s *Sender) CheckPaused(ctx context.Context) error { return s.checkTracking(ctx, true) }
-
-// MapMemory maps a memory.Region's allocated pages into this process, until Close. CheckTracking and
-// CheckPaused are two to four times as fast afterwards. It must not be called during either.
-func (s *Sender) MapMemory(ctx context.Context) (err error) {
-	region, isRegion := s.source.(memory.Region)
-	if s.mapped != nil || !isRegion {
-		return nil
-	}
-	if s.mapped, err = region.NewReader(); err != nil {
-		return err
-	}
-	return sweep(ctx, []memory.Span{s.whole}, s.keys.Check, len(s.channels), false, func(_ *keyed.Hasher, piece memory.Span) error {
-		return s.mapped.Populate(piece)
-	})
+func (s *Sender) CheckPaused(ctx context.Context) error {
+	return s.checkSpan(ctx, s.source, s.whole, s.pauseThreads(memoryPerChecker, runtime.NumCPU()/2), true)
 }
 
-func (s *Sender) checkTracking(ctx context.Context, paused bool) error {
-	from := s.source
-	if s.mapped != nil {
-		from = s.mapped
-	}
-	return sweep(ctx, []memory.Span{s.whole}, s.keys.Check, len(s.channels), paused, func(check *keyed.Hasher, piece memory.Span) error {
+func (s *Sender) checkSpan(ctx context.Context, from Source, span memory.Span, threads int, paused bool) error {
+	return sweep(ctx, []memory.Span{span}, s.keys.Check, threads, paused, func(check *keyed.Hasher, piece memory.Span) error {
 		return s.checking.Time(func() error { return s.checkPiece(check, from, piece, paused) })
 	})
 }

@@ -35,16 +35,16 @@ func TestTheWholeCheckFindsAMissedWriteInAnyPageAndFillsNoHole(t *testing.T) {
 	for name, mapped := range map[string]bool{"copied": false, "mapped": true} {
 		t.Run(name, func(t *testing.T) {
 			p := join(t, standin(16*fleet.MiB+3*page, fleet.Workload{Seed: 1, Fill: fleet.Fill{Zero: 0.5}}))
-			p.move(t, func() {})
+			must.Do(t, p.sender.Cold(t.Context(), func() {}))
+			p.finish(t)
 			region := p.from.Memory()
-			region.HugePages = mapped
 			allocated := must.Get(region.Allocated())
-			if mapped {
-				must.Do(t, p.sender.MapMemory(t.Context()))
-				defer p.sender.Close()
+			defer p.sender.Close()
+			if !mapped {
+				p.sender.Close()
 			}
 			must.Do(t, p.sender.CheckPaused(t.Context()))
-			if must.Get(DigestRegion(t.Context(), region, testKeys.Check, 3)) != p.sender.Digest() {
+			if must.Get(DigestRegion(t.Context(), region, testKeys.Check, 3)) != p.sender.Digest() || must.Get(Digest(t.Context(), region, testKeys.Check, 3)) != p.sender.Digest() {
 				t.Error("the memory does not have the digest of what was sent")
 			}
 			if now := must.Get(region.Allocated()); now != allocated {
@@ -82,5 +82,29 @@ func TestAPauseFindsAMissedWriteToARecentlyWrittenPage(t *testing.T) {
 	}
 	if err := p.sender.CheckRecent(time.Now().Add(-time.Second)); err != nil {
 		t.Errorf("the check went on after its time, and gave %v", err)
+	}
+}
+
+// Each write is missed just after its page was sent.
+func TestACheckThatTrailsTheFirstPassLeavesNoPageOut(t *testing.T) {
+	const size = 128 * fleet.MiB
+	for _, missed := range []int{-1, 1, int(size/page) - 1} {
+		p := join(t, standin(size, fleet.Workload{}))
+		defer p.sender.Close()
+		p.sender.TrailCheck(time.Minute)
+		must.Do(t, p.sender.Cold(t.Context(), func() {
+			if missed == 1 {
+				p.writeUnseen(missed)
+			}
+		}))
+		if p.sender.trailing.checked == 0 {
+			t.Error("no check has begun during the first pass")
+		}
+		if missed > 1 {
+			p.writeUnseen(missed)
+		}
+		if err := p.sender.CheckTracking(t.Context()); errors.Is(err, ErrMissedWrite) != (missed > 0) {
+			t.Errorf("after a write to page %d, the check gave %v", missed, err)
+		}
 	}
 }

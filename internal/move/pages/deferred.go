@@ -55,11 +55,10 @@ func (s *Sender) protectAll() error {
 func (s *Sender) Profile() (precopy.Profile, error) {
 	s.deferred.protecting.Lock()
 	defer s.deferred.protecting.Unlock()
-	region, isRegion := s.source.(memory.Region)
-	if !isRegion {
+	if s.region.File == nil {
 		return precopy.Profile{}, errors.New("only a VM's own memory can be profiled")
 	}
-	return Profile(region, deferringTracker{s})
+	return Profile(s.region, deferringTracker{s})
 }
 
 type deferringTracker struct{ sender *Sender }
@@ -76,6 +75,7 @@ func (t deferringTracker) Written(span memory.Span, runs []memory.Span) ([]memor
 // CatchUp is Cold for a copy that was made a while ago. It sends each page that has
 // been written since, unless the VM writes it again before its turn.
 func (s *Sender) CatchUp(ctx context.Context) error {
+	s.trailing.discard() // it may be hours old
 	var runs []memory.Span
 	for piece := range s.whole.Pieces(scanPiece) {
 		var err error

@@ -82,6 +82,19 @@ func hashPage(check *keyed.Hasher, index uint32, data []byte) uint64 {
 	return max(check.Hash(uint64(index), data), 1)
 }
 
+// copyPage copies a page that may be changing, and returns the hashPage of the copy.
+func copyPage(check *keyed.Hasher, index uint32, into, original []byte) uint64 {
+	if original == nil || bytes.Equal(original, zeros[:]) {
+		clear(into)
+		return 0
+	}
+	hash := check.CopyAndHash(uint64(index), into, original)
+	if bytes.Equal(into, zeros[:]) { // either comparison ends at the first byte that is not zero
+		return 0
+	}
+	return max(hash, 1)
+}
+
 // hashPages reads a span, and passes on the hash of each page.
 func hashPages(check *keyed.Hasher, from Source, span memory.Span, each func(index int, hash uint64)) error {
 	return visitPages(from, span, func(index int, data []byte) { each(index, hashPage(check, uint32(index), data)) })
@@ -123,11 +136,8 @@ func Digest(ctx context.Context, from Source, key keyed.Key, threads int) (uint6
 	return whole.value(), cmp.Or(err, ctx.Err()) // the VM may run again once ctx has ended
 }
 
-// DigestRegion is Digest by the cheapest way to read a region once.
+// DigestRegion is Digest through a mapping of the region.
 func DigestRegion(ctx context.Context, region memory.Region, key keyed.Key, threads int) (uint64, error) {
-	if !region.HugePages {
-		return Digest(ctx, region, key, threads)
-	}
 	mapped, err := region.NewReader()
 	if err != nil {
 		return 0, err

@@ -18,19 +18,21 @@ import (
 //   - A page is stored only if that changes it. So a store that goes to the wrong
 //     page leaves the right one wrong, and is noticed there.
 //   - A page is first stored through the hypervisor's mapping and read back through
-//     the agent's, which shows that both mappings agree on where it is.
+//     the agent's, which shows that both mappings agree on where it is. A huge page
+//     is allocated through the hypervisor's mapping, and then looked for in the file.
 //   - Pages that were never stored must be zeros. The kernel's count of allocated
 //     pages shows whether they are all still holes, without reading them.
 type MemorySink struct {
 	region    atomic.Pointer[memory.Region]
-	isHole    []bool       // by page
-	allocated atomic.Int64 // what region.Allocated should return
+	present   *pageSet // the pages that should not be holes
+	huge      *hugeAllocator
 	unmapping sync.Mutex
 }
 
 // NewMemorySink returns the sink for a region that is all holes, unless Reuse is called.
 func NewMemorySink(region memory.Region) *MemorySink {
-	m := &MemorySink{isHole: allHoles(region.Pages())}
+	m := &MemorySink{present: newPageSet(region.Pages())}
+	m.huge = newHugeAllocator(region.Pages(), m.allocateHuge)
 	m.Remap(region)
 	return m
 }
@@ -41,7 +43,11 @@ func (m *MemorySink) Reuse() error {
 	return err
 }
 
-func allHoles(pages int) []bool { return slices.Repeat([]bool{true}, pages) }
+func (m *MemorySink) allocateHuge(blocks memory.Span) (any bool) {
+	allocated := m.region.Load().AllocateHuge(blocks)
+	m.present.add(allocated...)
+	return slices.ContainsFunc(allocated, func(s memory.Span) bool { return s.Len() == memory.BlockPages })
+}
 
 // Remap tells the sink that another process maps the same memory now.
 func (m *MemorySink) Remap(region memory.Region) { m.region.Store(&region) }
@@ -64,26 +70,24 @@ func (m *MemorySink) Err() error {
 // is not always wrong: the kernel allocates a page of zeros when a hole is read through a mapping.
 // If there is none, that costs one system call.
 func (m *MemorySink) Disturbed() (disturbed []memory.Span, err error) {
+	m.huge.stop() // the first pass has ended
 	region := m.region.Load()
 	allocated, err := region.Allocated()
-	if err != nil || allocated == fleet.Bytes(m.allocated.Load()) {
+	if err != nil || allocated == fleet.Bytes(m.present.count.Load())*page {
 		return nil, err
 	}
 	spans, err := region.AllocatedSpans()
 	if err != nil {
 		return nil, err
 	}
-	isHole := allHoles(len(m.isHole))
-	for _, span := range spans {
-		clear(isHole[span.First:span.End])
-	}
-	for index := range isHole {
-		if isHole[index] != m.isHole[index] {
+	present := newPageSet(region.Pages())
+	present.add(spans...)
+	for index := range region.Pages() {
+		if present.has(index) != m.present.has(index) {
 			disturbed = appendPage(disturbed, index)
 		}
 	}
-	m.isHole = isHole
-	m.allocated.Store(int64(allocated))
+	m.present = present
 	return disturbed, nil
 }
 
@@ -103,22 +107,23 @@ type memoryStore struct {
 
 // Put fills each run of holes in one step, and replaces the other pages.
 func (m memoryStore) Put(first int, data []byte) (memory.View, error) {
-	pages, isHole := memory.View(data), m.isHole[first:][:len(data)/page]
-	for i, end := 0, 0; i < len(isHole); i = end {
-		if end = i + 1; !isHole[i] {
+	pages, count := memory.View(data), len(data)/page
+	m.huge.await(first)
+	m.huge.await(first + count - 1)
+	for i, end := 0, 0; i < count; i = end {
+		if end = i + 1; m.present.has(first + i) {
 			if !bytes.Equal(m.view.Page(first+i), pages.Page(i)) {
 				m.view.Replace(first+i, pages.Page(i))
 			}
 			continue
 		}
-		for end < len(isHole) && isHole[end] {
+		for end < count && !m.present.has(first+end) {
 			end++
 		}
 		if err := m.region.Load().Fill(first+i, data[i*page:end*page]); err != nil {
 			return nil, err
 		}
-		clear(isHole[i:end])
-		m.allocated.Add(int64(end-i) * page)
+		m.present.add(memory.Span{First: first + i, End: first + end})
 	}
 	return m.view[first*page:][:len(data)], nil
 }
@@ -128,6 +133,7 @@ func (m memoryStore) Get(index int) ([]byte, error) { return m.view.Page(index),
 // Close unmaps the channels' views after a delay, and one at a time. The channels end just as the
 // VM resumes, and unmapping would take its cores.
 func (m memoryStore) Close() {
+	m.huge.stop() // another move may get the memory
 	time.AfterFunc(unmapDelay, func() {
 		m.unmapping.Lock()
 		defer m.unmapping.Unlock()

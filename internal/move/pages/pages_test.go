@@ -95,6 +95,7 @@ func (p *pair) connect(t *testing.T, receiver *Receiver, keys keyed.Keys) {
 	p.receiver = receiver
 	p.sender = NewSender(p.from.Memory(), p.tracker, keys, dial(t, receiver, usualChannels))
 	p.sender.Compress(compress.NewBudget(1))
+	p.sender.scanners = 3 // as for a large VM
 	p.sender.Limit(2 * fleet.Gbit)
 }
 
@@ -285,6 +286,7 @@ func FuzzReceiver(f *testing.F) {
 	f.Add(append(batchOf(7), requestOf(blockHashesRequest, 7, 8, 1024)...))
 	f.Add(append(requestOf(sumRequest, 0, 1024), requestOf(sumRequest, 9, 3)...))
 	f.Add(append(batchOf(7), requestOf(checkHashesRequest, 0, 1024)...))
+	f.Add(slices.Concat(requestOf(fullBlocksRequest, 0, 512, 512, 1024), batchOf(511, 512), batchOf()))
 	region := launch(f, standin(4*fleet.MiB, fleet.Workload{}), true).Memory()
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		must.Do(t, region.Clear())

@@ -19,15 +19,15 @@ func (r *recentRuns) beginPass() {
 }
 
 // CheckRecent is CheckPaused for a pause that cannot read the whole memory. It reads the pages that
-// the VM has written most recently, until the given time: a device that writes late, or through a
+// the VM has written most recently, until the given time at most: a device that writes late, or through a
 // stale mapping, hits pages that were lately writable. It leaves out the last pass, which has read
 // its pages in the pause already.
 func (s *Sender) CheckRecent(until time.Time) error {
 	return s.eachChannel(func(c *channelSender) error {
-		checked := map[memory.Span]bool{} // the hottest pages are in every pass
+		checked := make(map[memory.Span]bool, min(c.recent.earlier, mostRecentPieces)) // the hottest pages are in every pass
 		for _, run := range slices.Backward(c.recent.runs[:c.recent.earlier]) {
 			for piece := range run.Pieces(recentCheckPages) {
-				if time.Now().After(until) {
+				if len(checked) == mostRecentPieces || time.Now().After(until) {
 					return nil
 				}
 				if checked[piece] {

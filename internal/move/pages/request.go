@@ -27,6 +27,7 @@ const (
 	sumRequest                                // of the hashes of the pages from one number up to a second
 	pageHashesRequest                         // of each page from one number up to a second: see rejoin.go
 	checkHashesRequest                        // the same, under the checking key alone; only for a feature that needs Learn
+	fullBlocksRequest                         // names spans of pages by their bounds, and has an empty answer: see huge.go
 
 	// maxAsked is the most numbers in a request. The pages behind them make 4MiB, which
 	// takes far longer to send than the round trip of asking.
@@ -81,7 +82,12 @@ func (r *Receiver) answer(conn Conn, rest io.Reader, kind request, store Store) 
 	if err != nil {
 		return &PeerError{err}
 	}
-	hashes, err := r.staged.hash(kind, numbers, store)
+	var hashes []byte
+	if kind == fullBlocksRequest {
+		err = r.staged.expectFullBlocks(numbers, r.channels)
+	} else {
+		hashes, err = r.staged.hash(kind, numbers, store)
+	}
 	if err != nil {
 		return err
 	}

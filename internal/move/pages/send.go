@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +26,8 @@ type Sender struct {
 	source   Source
 	whole    memory.Span
 	stripe   int            // pages
-	mapped   *memory.Reader // nil until MapMemory
+	region   memory.Region  // zero unless the source is one
+	mapped   *memory.Reader // of region
 	tracker  DirtyLog
 	keys     keyed.Keys
 	channels []*channelSender
@@ -35,6 +37,8 @@ type Sender struct {
 	budget   *compress.Budget
 
 	skipsUnchanged bool
+	scanners       int            // threads for each channel, in the last pass
+	trailing       *trailingCheck // nil unless TrailCheck was called
 
 	checking cputime.Timer
 	sent     atomic.Int64
@@ -54,12 +58,19 @@ func NewSender(source Source, log DirtyLog, keys keyed.Keys, conns []Conn) *Send
 	if log == nil {
 		s.tracker, s.stripe, s.skipsUnchanged = noLog{}, unscannedStripe, true
 	}
+	if region, isRegion := source.(memory.Region); isRegion {
+		s.region = region
+		if mapped, err := region.NewReader(); err == nil { // or else each page is copied out of the file
+			s.source, s.mapped = mapped, mapped
+		}
+	}
 	for i, conn := range conns {
 		s.channels = append(s.channels, &channelSender{
 			Sender: s, number: i, conn: conn, check: keys.Check.Hasher(), patcher: patcher{blocks: keys.Patch.Hasher()},
 			data: make([]byte, 0, maxBatch*page),
 		})
 	}
+	s.scanners = s.pauseThreads(memoryPerScanner, runtime.NumCPU()) / max(len(conns), 1)
 	return s
 }
 
@@ -79,12 +90,18 @@ func (s *Sender) UseDeltas(cache fleet.Bytes) {
 
 // Close leaves the connections open.
 func (s *Sender) Close() {
+	s.trailing.discard()
 	for _, c := range s.channels {
 		c.dropCache()
 	}
 	if s.mapped != nil {
-		go s.mapped.Close() // the move's report need not wait for that
-		s.mapped = nil
+		go func(mapped *memory.Reader) { // the move's report need not wait for this
+			var bulk priority.Bulk
+			bulk.Begin()
+			defer bulk.End()
+			mapped.Close()
+		}(s.mapped)
+		s.source, s.mapped = s.region, nil
 	}
 }
 
@@ -108,36 +125,48 @@ func (s *Sender) Digest() uint64 { return s.digest.value() }
 // VM writes before its turn: that one is likely to be written again, and stays
 // dirty for a later pass. It calls begun once, when it is under way.
 func (s *Sender) Cold(ctx context.Context, begun func()) error {
+	if err := s.announceFullBlocks(); err != nil {
+		return err
+	}
 	if err := s.protectAll(); err != nil {
 		return err
 	}
-	return s.pass(ctx, true, func(c *channelSender, stripe memory.Span) (err error) {
-		if c.runs, err = s.tracker.Written(stripe, c.runs[:0]); err != nil {
-			return err
-		}
-		clean := stripe.First
-		for _, written := range append(c.runs, memory.Span{First: stripe.End}) {
-			if err := c.add(memory.Span{First: clean, End: written.First}); err != nil {
+	return s.pass(ctx, true, func(c *channelSender) error {
+		return c.eachStripe(func(stripe memory.Span) error {
+			if err := c.addUnwritten(stripe); err != nil {
 				return err
 			}
-			clean = written.End
-		}
-		if stripe.First == 0 {
-			begun()
-		}
-		return nil
+			if c.notePassed(ctx, stripe); stripe.First == 0 {
+				begun()
+			}
+			return nil
+		})
 	})
+}
+
+func (c *channelSender) addUnwritten(stripe memory.Span) (err error) {
+	if c.runs, err = c.tracker.Written(stripe, c.runs[:0]); err != nil {
+		return err
+	}
+	clean := stripe.First
+	for _, written := range append(c.runs, memory.Span{First: stripe.End}) {
+		if err := c.add(memory.Span{First: clean, End: written.First}); err != nil {
+			return err
+		}
+		clean = written.End
+	}
+	return nil
 }
 
 // Hot sends the pages written since they were last sent. Each stripe is scanned
 // only when its turn comes, so a write made before then costs nothing.
 func (s *Sender) Hot(ctx context.Context) error {
-	return s.pass(ctx, true, (*channelSender).addWritten)
+	return s.pass(ctx, true, func(c *channelSender) error { return c.eachStripe(c.addWritten) })
 }
 
 // Last is Hot at full speed, for a paused VM.
 func (s *Sender) Last(ctx context.Context) error {
-	return s.pass(ctx, false, (*channelSender).addWritten)
+	return s.pass(ctx, false, (*channelSender).addLastWritten)
 }
 
 // WaitAcked waits until the destination has stored every pass but the latest
@@ -160,12 +189,12 @@ type PeerError struct{ Err error }
 func (e *PeerError) Error() string { return fmt.Sprintf("the connection for pages failed: %v", e.Err) }
 func (e *PeerError) Unwrap() error { return e.Err }
 
-func (s *Sender) pass(ctx context.Context, paced bool, choose func(*channelSender, memory.Span) error) error {
+func (s *Sender) pass(ctx context.Context, paced bool, addPages func(*channelSender) error) error {
 	s.passes++
 	return s.eachChannel(func(c *channelSender) error {
 		c.recent.beginPass()
 		c.beginPass(ctx, paced)
-		if err := c.eachStripe(func(stripe memory.Span) error { return choose(c, stripe) }); err != nil {
+		if err := addPages(c); err != nil {
 			return err
 		}
 		return c.send(true)
@@ -201,6 +230,7 @@ type channelSender struct {
 	wait   func(bytes int) error // for this pass's pace
 	runs   []memory.Span         // scratch
 	recent recentRuns
+	passed atomic.Int64 // in the first pass, the page below which this channel has nothing left to do
 
 	encoder
 	patcher
@@ -236,20 +266,6 @@ func (c *channelSender) eachStripe(do func(memory.Span) error) error {
 	return nil
 }
 
-func (c *channelSender) addWritten(stripe memory.Span) (err error) {
-	if c.runs, err = c.tracker.Harvest(stripe, c.runs[:0]); err != nil {
-		return err
-	}
-	c.runs = c.deferred.take(stripe, c.runs)
-	c.recent.runs = append(c.recent.runs, c.runs...)
-	for _, run := range c.runs {
-		if err := c.add(run); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // add reads pages into batches, and sends each batch that is full.
 func (c *channelSender) add(run memory.Span) error {
 	for run.Len() > 0 {
@@ -268,19 +284,15 @@ func (c *channelSender) add(run memory.Span) error {
 	return nil
 }
 
-// addPage copies a page into the batch, and only then hashes it: the VM may be writing to the
+// addPage copies a page into the batch, and hashes the copy: the VM may be writing to the
 // original, which is nil for zeros.
 func (c *channelSender) addPage(index uint32, original []byte) {
 	held := c.digest.get(index)
-	if original == nil {
-		if held == 0 {
-			return
-		}
-		original = zeros[:]
+	if original == nil && held == 0 {
+		return
 	}
 	data := c.data[len(c.data):][:page]
-	copy(data, original)
-	hash := hashPage(c.check, index, data)
+	hash := copyPage(c.check, index, data, original)
 	if hash == held && (hash == 0 || c.skipsUnchanged) {
 		return
 	}

@@ -132,6 +132,35 @@ const (
 	// keptRecentRuns is, for each channel, several times as many as it can read in the time that it gets.
 	keptRecentRuns = 4096
 
+	// mostRecentPieces is as many as a channel could copy out of the file in 2 ms, at best. Reading
+	// them in place takes a fraction of that.
+	mostRecentPieces = 2048
+
 	// recentCheckPages is how many pages are read between two looks at the clock: some 15 µs of work.
 	recentCheckPages = 16
 )
+
+// Huge pages at the destination. See journal/load-each-byte-once.md.
+const (
+	// The kernel waits for all cores once for each group of blocks.
+	blocksPerGroup        = 8
+	groupsAheadPerChannel = 1
+
+	// A block is taken for zeros if so many of its pages are. It is a guess.
+	samplesPerBlock = 4
+
+	// A move goes on with small pages after maxHugeFailures in a row, or once a channel has waited
+	// for longestHugeWait. The host's free memory is then fragmented, or its cores are held. Both are guesses.
+	maxHugeFailures = 4
+	longestHugeWait = 500 * time.Millisecond
+)
+
+// A pause gets a thread for each memoryPerScanner to scan, and for each memoryPerChecker to read.
+// Either is about half a millisecond of work or more, which is well over the time to wake a thread.
+const (
+	memoryPerScanner = fleet.GiB
+	memoryPerChecker = 16 * fleet.MiB
+)
+
+// A trailing check begins no sooner than one part in mostTrailedShare before the end of the first pass.
+const mostTrailedShare = 8

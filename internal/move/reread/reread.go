@@ -34,10 +34,9 @@ const (
 )
 
 type order struct {
-	Size      fleet.Bytes
-	Key       keyed.Key
-	Threads   int
-	HugePages bool
+	Size    fleet.Bytes
+	Key     keyed.Key
+	Threads int
 }
 
 type answer struct {
@@ -49,7 +48,7 @@ type answer struct {
 // Digest is pages.DigestRegion, and also returns the other process's CPU time. If that process fails,
 // the caller's does the work.
 func Digest(ctx context.Context, log *slog.Logger, vm string, region memory.Region, key keyed.Key, threads int) (digest uint64, cpu time.Duration, err error) {
-	a, err := delegate(ctx, vm, region.File, order{region.Size, key, threads, region.HugePages})
+	a, err := delegate(ctx, vm, region.File, order{region.Size, key, threads})
 	if err == nil || ctx.Err() != nil {
 		return a.Digest, a.CPU, errors.Join(err, ctx.Err())
 	}
@@ -119,7 +118,7 @@ func serve(agent *ipc.Conn) {
 	}()
 	priority.YieldFor(o.Size)
 	var a answer
-	a.Digest, err = pages.DigestRegion(context.Background(), memory.Region{File: files[0], Size: o.Size, HugePages: o.HugePages}, o.Key, o.Threads)
+	a.Digest, err = pages.DigestRegion(context.Background(), memory.Region{File: files[0], Size: o.Size}, o.Key, o.Threads)
 	if err != nil {
 		a.Error = err.Error()
 	}

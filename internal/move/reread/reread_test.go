@@ -24,7 +24,7 @@ func TestTheOtherProcessFindsTheSameDigest(t *testing.T) {
 	key := keyed.NewKeys().Check
 
 	want := must.Get(pages.Digest(t.Context(), region, key, 1))
-	if got, err := delegate(t.Context(), "db-0", region.File, order{region.Size, key, 2, true}); got.Digest != want || err != nil {
+	if got, err := delegate(t.Context(), "db-0", region.File, order{region.Size, key, 2}); got.Digest != want || err != nil {
 		t.Errorf("the digest is %x (%v), want %x", got.Digest, err, want)
 	}
 }

@@ -31,6 +31,17 @@ func (r Region) write(page int, data []byte) error {
 // into them without zeroing first, and maps them in the hypervisor, so that
 // the VM takes no faults when it resumes.
 func (r Region) Fill(page int, data []byte) error {
+	err := r.fillHoles(page, data)
+	if errors.Is(err, unix.EEXIST) || errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.ENOENT) {
+		return r.write(page, data) // the hypervisor or AllocateHuge has touched one of them
+	}
+	if err != nil {
+		return fmt.Errorf("fill the VM's memory at page %d: %w", page, err)
+	}
+	return nil
+}
+
+func (r Region) fillHoles(page int, data []byte) error {
 	arg := struct {
 		to           uint64
 		from         *byte
@@ -38,13 +49,7 @@ func (r Region) Fill(page int, data []byte) error {
 		copied       int64
 	}{to: r.address(page), from: &data[0], length: uint64(len(data))}
 	_, err := ioctl(r.Faults, ioctlUffdCopy, unsafe.Pointer(&arg))
-	if errors.Is(err, unix.EEXIST) || errors.Is(err, unix.EAGAIN) {
-		return r.write(page, data) // the hypervisor had touched one of them
-	}
-	if err != nil {
-		return fmt.Errorf("fill the VM's memory at page %d: %w", page, err)
-	}
-	return nil
+	return err
 }
 
 // MapAllocated maps every page that is not a hole in a hypervisor that has touched none

@@ -17,19 +17,20 @@ import (
 // memory at a multiple of this.
 const HugePageSize = 2 * fleet.MiB
 
-const blockPages = int(HugePageSize / fleet.PageSize)
+// BlockPages is the number of small pages in a block.
+const BlockPages = int(HugePageSize / fleet.PageSize)
 
-func blocksFor(pages int) int { return (pages + blockPages - 1) / blockPages }
+func blocksFor(pages int) int { return (pages + BlockPages - 1) / BlockPages }
 
 // blocks returns the pages from the block first up to, and without, the block end.
 func (r Region) blocks(first, end int) Span {
-	return Span{first * blockPages, min(end*blockPages, r.Pages())}
+	return Span{first * BlockPages, min(end*BlockPages, r.Pages())}
 }
 
 // watch starts tracking in the blocks of a span that this tracker has not used before.
 // Their pages then count as written, unless the caller is about to protect them anyway.
 func (t *Tracker) watch(s Span, aboutToProtect bool) error {
-	first, end := s.First/blockPages, blocksFor(s.End)
+	first, end := s.First/BlockPages, blocksFor(s.End)
 	if s.First < 0 || end > len(t.watched) {
 		return fmt.Errorf("track pages %d to %d: the VM has only %d pages", s.First, s.End, t.region.Pages())
 	}
@@ -46,7 +47,7 @@ func (t *Tracker) watch(s Span, aboutToProtect bool) error {
 		if err := t.region.beginTracking(run, staysProtected); err != nil {
 			return err
 		}
-		for block := run.First / blockPages; block < blocksFor(run.End); block++ {
+		for block := run.First / BlockPages; block < blocksFor(run.End); block++ {
 			t.watched[block].Store(true)
 		}
 	}
@@ -104,10 +105,9 @@ func (r Region) writeProtect(s Span, mode uint64) error {
 func (t *Tracker) Restore(s Span) error {
 	t.changing.Lock()
 	defer t.changing.Unlock()
-	for _, run := range t.unwatched(s.First/blockPages, min(blocksFor(s.End), len(t.watched))) {
-		arg := t.region.addresses(run)
-		if _, err := ioctl(t.region.Faults, ioctlUffdUnregister, unsafe.Pointer(&arg)); err != nil {
-			return fmt.Errorf("stop tracking pages %d to %d of process %d: %w", run.First, run.End, t.region.Pid, err)
+	for _, run := range t.unwatched(s.First/BlockPages, min(blocksFor(s.End), len(t.watched))) {
+		if err := t.region.unregister(run); err != nil {
+			return err
 		}
 		if t.region.HugePages {
 			t.region.collapse(run)
@@ -120,18 +120,53 @@ func (t *Tracker) Restore(s Span) error {
 // holes, so the others would take memory that the VM has not asked for. Only speed depends on
 // this, and the kernel declines when it has no huge page, or while a device writes to a block.
 func (r Region) collapse(s Span) {
+	for block := range s.Pieces(BlockPages) {
+		if r.residentPages(block) >= fewestPagesToCollapse {
+			r.adviseCollapse(block)
+		}
+	}
+}
+
+// adviseCollapse has the hypervisor's process ask for huge pages, so that they are charged to its
+// cgroup and mapped in it. The kernel gives them whatever its setting for shared memory is, except "deny".
+func (r Region) adviseCollapse(s Span) {
 	process, err := unix.PidfdOpen(r.Pid, 0)
 	if err != nil {
 		return
 	}
 	defer unix.Close(process)
-	for block := range s.Pieces(blockPages) {
-		if r.residentPages(block) >= fewestPagesToCollapse {
-			vector := r.addresses(block) // which is laid out as a struct iovec
-			_, _, _ = unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(process), uintptr(unsafe.Pointer(&vector)), 1, unix.MADV_COLLAPSE, 0, 0)
+	vector := r.addresses(s) // which is laid out as a struct iovec
+	_, _, _ = unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(process), uintptr(unsafe.Pointer(&vector)), 1, unix.MADV_COLLAPSE, 0, 0)
+}
+
+// AllocateHuge asks for huge pages of zeros for some whole blocks of a staged copy, if those are all
+// holes. It returns the pages that it has allocated: a block that gets no huge page keeps one small
+// page. Fill may be called meanwhile, and what it writes is kept.
+func (r Region) AllocateHuge(s Span) (allocated []Span) {
+	if r.Base%uintptr(HugePageSize) != 0 || !r.holdsOnly(s, 0) {
+		return nil
+	}
+	var zeros [fleet.PageSize]byte
+	for block := range s.Pieces(BlockPages) { // the kernel collapses no block that is all holes
+		if r.fillHoles(block.First, zeros[:]) == nil {
+			allocated = append(allocated, Span{block.First, block.First + 1})
 		}
 	}
+	if r.unregister(s) != nil { // nor does it map a registered block by a huge page
+		return allocated
+	}
+	r.adviseCollapse(s)
+	_ = r.register(s) // which joins the mapping's parts again; Fill works without it
+	for i, seed := range allocated {
+		if block := (Span{seed.First, seed.First + BlockPages}); r.IsFull(block) {
+			allocated[i] = block
+		}
+	}
+	return allocated
 }
+
+// IsFull reports whether every page of a span is known to be in RAM.
+func (r Region) IsFull(s Span) bool { return r.holdsOnly(s, s.Len()) }
 
 // residentPages counts the pages of a span that are neither holes nor swapped out. It is 0 after an error.
 func (r Region) residentPages(s Span) int {

@@ -20,7 +20,7 @@ func newGuestOnHugePages(t *testing.T, count int) guest {
 	region, ram, free, err := newHugePages(count)
 	if err != nil {
 		t.Log("using small pages:", err)
-		return newGuest(t, count*blockPages)
+		return newGuest(t, count*BlockPages)
 	}
 	t.Cleanup(free)
 	return guest{region, ram}
@@ -105,7 +105,7 @@ func TestNoOrderOfEventsLosesAWriteToAHugePage(t *testing.T) {
 }
 
 func TestOnlyTheBlocksThatAreWatchedStayRegistered(t *testing.T) {
-	g := newUnregisteredGuest(t, 4*blockPages+10)
+	g := newUnregisteredGuest(t, 4*BlockPages+10)
 	must.Do(t, EnableTracking(g.Faults))
 	want := func(when string, size fleet.Bytes) {
 		t.Helper()
@@ -115,7 +115,7 @@ func TestOnlyTheBlocksThatAreWatchedStayRegistered(t *testing.T) {
 	}
 	sampler, move := track(t, g.Region), track(t, g.Region)
 	want("at boot", 0)
-	window := Span{blockPages + 1, blockPages + 9}
+	window := Span{BlockPages + 1, BlockPages + 9}
 	must.Do(t, sampler.Protect(window))
 	want("while a window is sampled", HugePageSize)
 	must.Do(t, move.Protect(g.all()))

@@ -106,6 +106,14 @@ func (r Region) register(s Span) error {
 	return nil
 }
 
+func (r Region) unregister(s Span) error {
+	arg := r.addresses(s)
+	if _, err := ioctl(r.Faults, ioctlUffdUnregister, unsafe.Pointer(&arg)); err != nil {
+		return fmt.Errorf("stop tracking pages %d to %d of process %d: %w", s.First, s.End, r.Pid, err)
+	}
+	return nil
+}
+
 // HypervisorExited reports whether the process that mapped the region is gone. A
 // keeper frees the memory of a destroyed copy only after that.
 func (r Region) HypervisorExited() bool { return errors.Is(unix.Kill(r.Pid, 0), unix.ESRCH) }

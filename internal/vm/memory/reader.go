@@ -19,7 +19,7 @@ var copyBuffers = sync.Pool{New: func() any { return new([copiedPages * fleet.Pa
 func (r Region) Visit(s Span, each func(Span, View)) error {
 	buffer := copyBuffers.Get().(*[copiedPages * fleet.PageSize]byte)
 	defer copyBuffers.Put(buffer)
-	for piece := range s.Pieces(blockPages) {
+	for piece := range s.Pieces(BlockPages) {
 		if piece.Len() > copiedPages && r.holdsOnly(piece, 0) {
 			each(piece, nil)
 			continue
@@ -40,40 +40,20 @@ func (r Region) Visit(s Span, each func(Span, View)) error {
 // the memory's bandwidth (journal/mapped-hash.md).
 type Reader struct {
 	region Region
-	room   []byte // the addresses that are reserved for view
 	view   View
 }
 
 // NewReader costs nothing until pages are read.
 func (r Region) NewReader() (*Reader, error) {
-	room, view, err := reserveAligned(r.Size)
+	view, err := r.mapAligned(unix.PROT_READ)
 	if err != nil {
 		return nil, err
 	}
-	err = whileOpen(r.File, func(fd uintptr) error {
-		_, err := unix.MmapPtr(int(fd), 0, unsafe.Pointer(&view[0]), uintptr(len(view)), unix.PROT_READ, unix.MAP_SHARED|unix.MAP_FIXED)
-		return err
-	})
-	if err != nil {
-		unix.Munmap(room)
-		return nil, fmt.Errorf("map the VM's memory: %w", err)
-	}
-	unix.Madvise(view, unix.MADV_SEQUENTIAL) // as in Map
-	return &Reader{r, room, view}, nil
-}
-
-// reserveAligned reserves addresses at which a memory of that size can be mapped by huge pages.
-func reserveAligned(size fleet.Bytes) (room []byte, aligned View, err error) {
-	room, err = unix.Mmap(-1, 0, int(size+HugePageSize), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		return nil, nil, fmt.Errorf("reserve addresses for %v of memory: %w", size, err)
-	}
-	toAlignment := -uintptr(unsafe.Pointer(&room[0])) % uintptr(HugePageSize)
-	return room, room[toAlignment:][:size], nil
+	return &Reader{r, view}, nil
 }
 
 // Close must not be called during a Visit.
-func (r *Reader) Close() { View(r.room).Close() }
+func (r *Reader) Close() { r.view.Close() }
 
 // Pages is the size of the region in pages.
 func (r *Reader) Pages() int { return r.region.Pages() }
@@ -91,7 +71,7 @@ func (r *Reader) Visit(s Span, each func(Span, View)) (err error) {
 			panic(fault)
 		}
 	}()
-	for piece := range s.Pieces(blockPages) {
+	for piece := range s.Pieces(BlockPages) {
 		if err := r.readPiece(piece, each); err != nil {
 			return err
 		}
@@ -99,26 +79,19 @@ func (r *Reader) Visit(s Span, each func(Span, View)) (err error) {
 	return nil
 }
 
-// Populate maps the resident pages of a span, so that a later Visit takes no page fault.
-func (r *Reader) Populate(s Span) error {
-	return r.Visit(s, func(run Span, contents View) {
-		if contents != nil {
-			_ = unix.Madvise(contents, unix.MADV_POPULATE_READ) // only speed depends on it
-		}
-	})
-}
-
 // readPiece touches only the pages that are resident, because touching a hole would allocate it.
 func (r *Reader) readPiece(piece Span, each func(Span, View)) error {
-	var flags [blockPages]byte
+	var flags [BlockPages]byte
 	resident := flags[:piece.Len()]
-	// cachestat is quick for holes and mincore for mapped pages, so the first page decides which to ask.
-	count, err := r.findResident(piece.First, resident[:1])
-	if err == nil && count == 0 && r.region.holdsOnly(piece, 0) {
-		each(piece, nil)
-		return nil
+	if piece.Len() > copiedPages {
+		// cachestat is quick for holes and mincore for mapped pages, so the first page decides which to ask.
+		if count, err := r.findResident(piece.First, resident[:1]); err == nil && count == 0 && r.region.holdsOnly(piece, 0) {
+			each(piece, nil)
+			return nil
+		}
 	}
-	if count, err = r.findResident(piece.First, resident); err != nil {
+	count, err := r.findResident(piece.First, resident)
+	if err != nil {
 		return err
 	}
 	if count < piece.Len() && !r.region.holdsOnly(piece, count) {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestReadingGivesWhatTheFileHoldsAndAllocatesNoHole(t *testing.T) {
-	g := newUnregisteredGuest(t, 3*blockPages+5)
+	g := newUnregisteredGuest(t, 3*BlockPages+5)
 	mapped := must.Get(g.NewReader())
 	defer mapped.Close()
 	rapid.Check(t, func(t *rapid.T) {
@@ -27,7 +27,7 @@ func TestReadingGivesWhatTheFileHoldsAndAllocatesNoHole(t *testing.T) {
 		want := make([]byte, span.Len()*fleet.PageSize)
 		must.Work(g.Read(span.First, want))
 
-		must.Work(mapped.Populate(anySpan.Draw(t, "populated")))
+		must.Work(mapped.Visit(anySpan.Draw(t, "read before"), func(_ Span, contents View) { _ = bytes.Clone(contents) }))
 		for _, read := range []func(Span, func(Span, View)) error{g.Visit, mapped.Visit} {
 			got, next := make([]byte, len(want)), span.First
 			must.Work(read(span, func(run Span, contents View) {

@@ -14,25 +14,11 @@ import (
 
 // TestTracking returns nil only if this kernel has just been seen to find a written page.
 func TestTracking() error {
-	fd, err := unix.MemfdCreate("self-test", unix.MFD_CLOEXEC)
-	if err != nil {
-		return os.NewSyscallError("memfd_create", err)
-	}
-	r := Region{File: os.NewFile(uintptr(fd), "self-test"), Pid: os.Getpid(), Size: fleet.PageSize}
-	defer r.File.Close()
-	if r.Faults, err = OpenFaults(); err != nil {
-		return err
-	}
-	defer r.Faults.Close()
-	if err := errors.Join(EnableTracking(r.Faults), r.File.Truncate(fleet.PageSize)); err != nil {
-		return err
-	}
-	ram, err := r.Map()
+	r, ram, free, err := newOwnRegion(fleet.PageSize)
 	if err != nil {
 		return err
 	}
-	defer ram.Close()
-	r.Base = uintptr(unsafe.Pointer(&ram[0]))
+	defer free()
 	tracker, err := Track(r)
 	if err != nil {
 		return err
@@ -71,14 +57,14 @@ type story struct {
 	written []Span
 }
 
-var wholeBlock = Span{End: blockPages}
+var wholeBlock = Span{End: BlockPages}
 
 var hugePageStories = []story{
 	{"part of a written huge page is harvested", func(ram View, tracker *Tracker) error {
 		ram.Page(400)[0]++
 		_, err := tracker.Harvest(Span{End: 100}, nil)
 		return err
-	}, []Span{{100, blockPages}}},
+	}, []Span{{100, BlockPages}}},
 
 	{"a protected huge page is read, written in two places, and harvested in one", func(ram View, tracker *Tracker) error {
 		if err := tracker.Protect(wholeBlock); err != nil {
@@ -125,53 +111,37 @@ func (s story) try() error {
 // newHugePages returns a region of this process that is mapped by huge pages, and a
 // function that frees it.
 func newHugePages(count int) (r Region, ram View, free func(), err error) {
-	r = Region{Pid: os.Getpid(), Size: fleet.Bytes(count) * HugePageSize, HugePages: true}
-	room, ram, err := reserveAligned(r.Size)
-	if err != nil {
+	if r, ram, free, err = newOwnRegion(fleet.Bytes(count) * HugePageSize); err != nil {
 		return r, nil, nil, err
 	}
-	r.Base = uintptr(unsafe.Pointer(&ram[0]))
-	free = func() {
-		unix.Munmap(room)
-		r.File.Close()
-		r.Faults.Close()
-	}
-	if r.File, err = mapNewHugePages(ram); err == nil {
-		r.Faults, err = OpenFaults()
-	}
-	if err == nil {
-		err = EnableTracking(r.Faults)
-	}
-	if err != nil {
+	if r.HugePages, err = true, ram.MakeHuge(); err != nil {
 		free()
 	}
 	return r, ram, free, err
 }
 
-// mapNewHugePages replaces an aligned mapping by that of a new memfd. MADV_COLLAPSE gives that huge
-// pages whatever the kernel's setting for shared memory is, except "deny", and fails unless it has mapped them.
-func mapNewHugePages(ram View) (*os.File, error) {
+// newOwnRegion returns a region whose hypervisor is this process, and a function that frees it.
+func newOwnRegion(size fleet.Bytes) (r Region, ram View, free func(), err error) {
 	fd, err := unix.MemfdCreate("self-test", unix.MFD_CLOEXEC)
 	if err != nil {
-		return nil, os.NewSyscallError("memfd_create", err)
+		return r, nil, nil, os.NewSyscallError("memfd_create", err)
 	}
-	file := os.NewFile(uintptr(fd), "self-test")
-	if err := file.Truncate(int64(len(ram))); err != nil {
-		return file, err
+	r = Region{File: os.NewFile(uintptr(fd), "self-test"), Pid: os.Getpid(), Size: size}
+	free = func() {
+		ram.Close()
+		r.File.Close()
+		r.Faults.Close()
 	}
-	if _, err := unix.MmapPtr(fd, 0, unsafe.Pointer(&ram[0]), uintptr(len(ram)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
-		return file, os.NewSyscallError("mmap", err)
+	if r.Faults, err = OpenFaults(); err == nil {
+		err = errors.Join(EnableTracking(r.Faults), r.File.Truncate(int64(size)))
 	}
-	for block := range slices.Chunk(ram, int(HugePageSize)) {
-		block[0] = 1 // a block of nothing but holes is not collapsed
-	}
-	for range collapseTries {
-		if err = unix.Madvise(ram, unix.MADV_COLLAPSE); !errors.Is(err, unix.EAGAIN) {
-			break
-		}
+	if err == nil {
+		ram, err = r.Map()
 	}
 	if err != nil {
-		return file, fmt.Errorf("the kernel gives shared memory no huge page: %w", err)
+		free()
+		return r, nil, nil, err
 	}
-	return file, nil
+	r.Base = uintptr(unsafe.Pointer(&ram[0]))
+	return r, ram, free, nil
 }

@@ -8,7 +8,7 @@ const (
 	runsPerScan = 256
 
 	// A block becomes a huge page once fewestPagesToCollapse of its pages are in use.
-	fewestPagesToCollapse = blockPages / 2
+	fewestPagesToCollapse = BlockPages / 2
 
 	// collapseTries is how often the self-test asks for a huge page, while the kernel says to try again.
 	collapseTries = 10

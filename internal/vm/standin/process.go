@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"syscall"
 	"unsafe"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -55,11 +57,15 @@ func powerOn(keeper *ipc.Conn) (*machine, error) {
 	defer ipc.CloseAll(files)
 	spec := b.Machine.Spec
 
-	ram, err := unix.Mmap(int(memfd.Fd()), 0, int(spec.Memory), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	ram, err := memory.Region{File: memfd, Size: spec.Memory}.Map()
 	if err != nil {
-		return nil, fmt.Errorf("map %v of memory: %w", spec.Memory, err)
+		return nil, err
 	}
-	unix.Madvise(ram, unix.MADV_NOHUGEPAGE) // its zero pages are to stay holes
+	// A real guest is on huge pages. A stand-in with zero pages is not, since those are to stay holes.
+	onHugePages := spec.Workload.Fill.Zero == 0 && spec.Memory >= leastHugeMemory && memory.TestHugePages() == nil
+	if !onHugePages {
+		unix.Madvise(ram, unix.MADV_NOHUGEPAGE)
+	}
 	m := &machine{guest: guest.New(ram, spec.Name, spec.Workload), nic: spec.NIC}
 	own, err := unix.Dup(ipc.Descriptor(tap))
 	if err != nil {
@@ -85,6 +91,9 @@ func powerOn(keeper *ipc.Conn) (*machine, error) {
 
 	if !b.Machine.Staged {
 		runtime.GOMAXPROCS(runtime.NumCPU())
+		if onHugePages {
+			makeHuge(ram)
+		}
 		m.guest.Boot(func(pages []byte) { unix.Madvise(pages, unix.MADV_POPULATE_WRITE) })
 	}
 	priority.SetRealtime()
@@ -93,6 +102,20 @@ func powerOn(keeper *ipc.Conn) (*machine, error) {
 	}
 	m.startWriters()
 	return m, keeper.Send(booted{Base: uintptr(unsafe.Pointer(&ram[0]))}, faults)
+}
+
+// leastHugeMemory is the smallest stand-in for which huge pages pay for their self-test. It is a guess.
+const leastHugeMemory = 64 * fleet.MiB
+
+// makeHuge allocates the memory on all cores, as the guest's boot would.
+func makeHuge(ram memory.View) {
+	const piece = 32 * memory.HugePageSize
+	var allocating errgroup.Group
+	allocating.SetLimit(runtime.NumCPU())
+	for blocks := range slices.Chunk(ram, int(piece)) {
+		allocating.Go(blocks.MakeHuge)
+	}
+	_ = allocating.Wait() // the boot allocates small pages where there are no huge ones
 }
 
 // exposeMemory keeps open the files from which a lab learns what the copy arrived with.
