@@ -327,6 +327,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 228: a new leader does not finish a deletion](bug-228-a-deletion-is-cut-short.md) | Fixed. |
 | [Bug 229: a late request puts the ledger's clock back](bug-229-a-late-request-puts-the-clock-back.md) | Fixed. |
 | [Bug 240: a new leader gives a move to another job](bug-240-a-new-leader-gives-a-move-away.md) | Fixed. |
+| [Bug 241: a task that takes over a copy forgets its VM's group](bug-241-a-task-forgets-its-group.md) | Fixed. |
 | [Bug 255: a power cut brings back removed notes](bug-255-removed-notes-come-back.md) | Fixed. |
 | [Bug 260: a domain without vhost-net loses a frame in its move](bug-260-a-domain-swallows-two-frames.md) | Fixed. |
 | [Bug 261: the dry run passes a destination whose network, secret or disk cannot be used](bug-261-a-dry-run-passes-unusable-things.md) | Fixed. |

@@ -20,6 +20,10 @@ func (s *State) takeOverCopies(t turn) {
 		if task == nil || !task.CanTakeOver(earlier, t.view) {
 			continue
 		}
+		if vm, exists := t.view.VMs[name]; exists { // a task from an earlier leader's record has little of the VM's spec
+			task.VM = task.Parent.specOf(vm.Spec)
+		}
+		s.forgetSpreading(earlier)
 		task.TakeOver(earlier, t.now)
 		s.moving[name] = task
 		s.out.add(TakeOverMove{task, task.Attempt})

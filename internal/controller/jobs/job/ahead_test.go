@@ -160,3 +160,13 @@ func TestNoVMIsPausedOnceTheClockIsPutBackBeforeTheWindow(t *testing.T) {
 		t.Errorf("the source has the mode %v before the window, and %v in it", early, onTime)
 	}
 }
+
+// Bug 241. A task that a new leader has read from the ledger knows only its VM's name and size.
+func TestATaskThatTakesOverACopyKnowsItsVMsGroup(t *testing.T) {
+	s := newPreparedStory(t)
+	drain := s.submit(&ferryv1.Order{Drain: "r0"})
+	s.vm.Group, s.vm.GroupSpread = "db", true
+	if s.turn(0); drain.Attempt == nil || !drain.VM.MustSpread() {
+		t.Errorf("the move would get its turn as a VM of the group %q", drain.VM.Group)
+	}
+}

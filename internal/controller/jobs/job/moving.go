@@ -240,9 +240,7 @@ func (s *State) closeAttempt(t *Task, report trace.Report, now time.Time) {
 	delete(s.moving, t.VM.Name)
 	delete(s.destinations, t.VM.Name)
 	delete(s.view.Destinations, t.VM.Name)
-	if delete(s.spreading[t.VM.Group], t.VM.Name); len(s.spreading[t.VM.Group]) == 0 {
-		delete(s.spreading, t.VM.Group)
-	}
+	s.forgetSpreading(t)
 	s.bookings.Remove(&t.Transfer)
 	t.Attempt = nil
 	t.InDoubt = false

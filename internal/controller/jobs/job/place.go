@@ -17,6 +17,7 @@ type placer struct {
 	current  *Placement
 	isUrgent bool
 	dueAt    time.Time // of the next routine placement
+	inARow   int       // how many have begun since the last routine turn
 	isFresh  bool      // no turn has ended since the last placement was applied
 
 	usesUnhealthy bool // the last placement could not do without unhealthy hosts
@@ -72,7 +73,10 @@ func (t *Task) whereabouts() whereabouts {
 // placeIfDue asks for a placement when a task lacks a good destination. Now and then it has the
 // others checked too, since free memory and link rates change.
 func (s *State) placeIfDue(t turn) {
-	if s.placer.current != nil || !s.placer.isUrgent && (!s.routine || t.now.Before(s.placer.dueAt)) {
+	if s.routine {
+		s.placer.inARow = 0
+	}
+	if s.placer.current != nil || s.placer.inARow >= maxPlacementsInARow || !s.placer.isUrgent && (!s.routine || t.now.Before(s.placer.dueAt)) {
 		return
 	}
 	booked := s.booked(t.view)
@@ -88,6 +92,7 @@ func (s *State) placeIfDue(t turn) {
 		p.moves[i].Barred = task.barred(avoided[task.From])
 	}
 	s.placer.current = p
+	s.placer.inARow++
 	s.out.add(p)
 }
 
@@ -212,6 +217,8 @@ func (s *State) takePlan(task *Task, planned *plan.Transfer, p *Placement, now t
 			task.Profiled = false
 			task.NotBefore = now.Add(reprofileDelay) // the VM may be in a burst
 		}
+	} else if task.To == "" {
+		task.MarkBlocked("other jobs need the room for its copy", now)
 	}
 }
 

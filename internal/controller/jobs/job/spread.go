@@ -55,6 +55,12 @@ func (s *State) noteSpreading(t *Task) {
 	s.spreading[t.VM.Group][t.VM.Name] = true
 }
 
+func (s *State) forgetSpreading(t *Task) {
+	if delete(s.spreading[t.VM.Group], t.VM.Name); len(s.spreading[t.VM.Group]) == 0 {
+		delete(s.spreading, t.VM.Group)
+	}
+}
+
 // touchGroups touches the moving VMs of each spread group of which a host has gained a VM.
 func (s *State) touchGroups(before, now map[string]int) {
 	for group, count := range now { // any order

@@ -95,6 +95,9 @@ const (
 	placementRestFactor = 10
 	placementPatience   = 100 * time.Millisecond
 
+	// maxPlacementsInARow bounds the urgent checks between two routine turns.
+	maxPlacementsInARow = 8
+
 	// reprofileDelay is how long a VM that has become too hot to move is left to calm down.
 	reprofileDelay = 500 * time.Millisecond
 
