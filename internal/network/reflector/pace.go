@@ -3,13 +3,10 @@ package reflector
 import (
 	"context"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/network/evpn"
 	"github.com/tallowmere/ferry/internal/network/reflector/reflectorv1"
-	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // This file measures how many moves a second the reflector can tell all its peers of. The
@@ -40,6 +37,39 @@ func (s *speedometer) rate() fleet.Rate {
 		return 0
 	}
 	return fleet.Rate(s.bytes / s.seconds)
+}
+
+// A batchMeter remembers the largest writes that the link has lately carried. Where packets and not
+// bytes set the time, a small write takes as long as a large one, and so understates the link.
+type batchMeter struct {
+	bytes, writes float64 // forgotten as a speedometer forgets
+	at            time.Time
+
+	largest   float64 // bytes in a write
+	seconds   float64 // that each such write took
+	largestAt time.Time
+}
+
+// add takes in writes that have arrived, and the speed that has been measured with them.
+func (b *batchMeter) add(bytes fleet.Bytes, writes int, speed fleet.Rate, now time.Time) {
+	kept := math.Exp(-now.Sub(b.at).Seconds() / speedMemory.Seconds())
+	b.bytes, b.writes, b.at = kept*b.bytes+float64(bytes), kept*b.writes+float64(writes), now
+	if speed == 0 || b.writes < minBatchWrites {
+		return
+	}
+	size := b.bytes / b.writes
+	seconds := size / float64(speed)
+	if size >= sameBatch*b.largest && float64(bytes) >= sameBatch*size*float64(writes) || seconds > slowerWrites*b.seconds || now.Sub(b.largestAt) > batchMemory {
+		b.largest, b.seconds, b.largestAt = size, seconds, now
+	}
+}
+
+// rate is the link's speed with the largest writes, if those are no quicker than the latest.
+func (b *batchMeter) rate(latest fleet.Rate) fleet.Rate {
+	if b.largest == 0 || latest == 0 {
+		return latest
+	}
+	return max(latest, fleet.Rate(b.largest/max(b.seconds, b.bytes/b.writes/float64(latest))))
 }
 
 // A provenLimit is the speed at which a link last worked off a long queue. A shaper lets a burst through
@@ -89,36 +119,4 @@ func (r api) Pace(ctx context.Context, _ *reflectorv1.PaceRequest) (*reflectorv1
 		return &reflectorv1.PaceResponse{}, nil
 	}
 	return &reflectorv1.PaceResponse{MovesPerSecond: r.egress.pace(peers), Peers: uint32(peers)}, nil
-}
-
-// probe costs the network as much as the updates of probeMoves moves, and means nothing.
-var probe = slices.Repeat(evpn.AppendKeepalive(nil), probeMoves*updateSize/len(evpn.AppendKeepalive(nil)))
-
-// probeIfIdle sends every peer a probe, unless there has lately been something else to
-// measure the network with. It waits a while for the latest probe to be sent.
-func (r *Reflector) probeIfIdle(ctx context.Context) {
-	_, lastUsed := r.egress.measured()
-	r.mu.Lock()
-	if time.Since(lastUsed) > probeAfter && time.Since(r.probedAt) > probeAfter {
-		r.egress.forgetLimit()
-		r.appendToLog(probe)
-		r.probed.Store(r.log.Load().end())
-		r.probedAt = time.Now()
-	}
-	place := r.probed.Load()
-	ctx, cancel := context.WithDeadline(ctx, r.probedAt.Add(maxProbeWait))
-	r.mu.Unlock()
-	defer cancel()
-
-	for _, w := range r.workers {
-		for w.swept.Load() < place && wait.For(ctx, windowPoll) {
-		}
-	}
-}
-
-// skipProbe spares a peer the latest probe once a route waits behind that. The caller holds sending.
-func (p *peer) skipProbe() {
-	if end := p.r.probed.Load(); p.sent.Load()+uint64(len(probe)) == end && p.due() > end {
-		p.sent.Store(end)
-	}
 }

@@ -155,6 +155,41 @@ func TestASlowWayBackNeitherFloodsAThinLinkNorLeavesItIdle(t *testing.T) {
 	}
 }
 
+// sweep sends so many bytes to 4,000 peers, over a link that needs perWrite for each.
+func (w *window) sweep(now *time.Time, bytes fleet.Bytes, perWrite time.Duration) (pace float64) {
+	const peers = 4000
+	*now = now.Add(time.Second)
+	linkFree := *now
+	for range peers {
+		for !w.hasRoom(*now) {
+			*now = now.Add(windowPoll)
+		}
+		linkFree = now.Add(max(linkFree.Sub(*now), 0) + perWrite)
+		w.add(arrival{linkFree, now}, bytes, *now)
+	}
+	for w.hasTail(*now) {
+		*now = now.Add(windowPoll)
+	}
+	return w.pace(peers, *now)
+}
+
+func TestSmallSweepsLowerThePaceOnlyIfTheLinkHasSlowed(t *testing.T) {
+	const one, fifty, perPacket, thin = writeOverhead + updateSize, writeOverhead + 50*updateSize, 10 * time.Microsecond, 50 * fleet.Mbit
+	var w window
+	now := time.Unix(1e9, 0)
+	w.sweep(&now, fifty, perPacket)
+	for range 5 {
+		if pace := w.sweep(&now, one, perPacket); pace < amplePace {
+			t.Fatalf("a link that carries 50 moves in 40 ms has a pace of %.0f", pace)
+		}
+	}
+	for _, bytes := range []fleet.Bytes{one, fifty, one, one} {
+		if pace, want := w.sweep(&now, bytes, thin.Time(bytes)), movesPerSecond(thin, 4000); pace > 1.1*want {
+			t.Errorf("after writes of %v, a thin link has a pace of %.1f, want %.1f", bytes, pace, want)
+		}
+	}
+}
+
 // Only the reflectors tell endpoints of a route, so it can be no quicker than their links.
 func TestARouteDoesNotWaitForAReflectorsThinLink(t *testing.T) {
 	bug := knownbug.Expect(t, 56, "a route takes")
@@ -296,7 +331,7 @@ func TestARouteDoesNotWaitForTheRestOfAProbe(t *testing.T) {
 	p := s.allPeers()[0]
 	p.sending.Lock() // as if the sweep had yet to reach it
 	defer p.sending.Unlock()
-	for s.probed.Load() == 0 {
+	for s.probed.Load() == nil {
 		s.probeIfIdle(t.Context())
 	}
 	flood(s, addrNamed("A"), 1, 1)

@@ -68,7 +68,7 @@ type Reflector struct {
 	joined   int // sessions so far
 
 	probedAt time.Time
-	probed   atomic.Uint64 // the place in the log of the latest probe
+	probed   atomic.Pointer[probe] // the latest
 
 	lister      hostLister
 	rights      rightLister

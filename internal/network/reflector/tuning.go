@@ -108,6 +108,21 @@ const (
 	// A link lets a first burst through at once, which made a probe of one move seem 19% too fast.
 	probeMoves = 2
 
+	// Probes grow up to maxProbeMoves, until the pace is amplePace. Ten racks need about 200 moves a second.
+	maxProbeMoves = 64
+	amplePace     = 400
+
+	// With fewer than manyPeers, packets set no limit that matters. Fewer than minBatchWrites, as at
+	// the start of a sweep, are too few to time.
+	manyPeers      = 2 * minBatchWrites
+	minBatchWrites = 256
+
+	// The largest writes count for batchMemory, or until any write takes slowerWrites times as long.
+	// Those of sameBatch times their size measure them again.
+	batchMemory  = 30 * time.Second
+	slowerWrites = 3
+	sameBatch    = 0.9
+
 	// maxProbeWait is long enough to measure a network on which a probe takes longer.
 	maxProbeWait = 300 * time.Millisecond
 

@@ -19,6 +19,7 @@ type window struct {
 	speed    speedometer
 	limit    provenLimit
 	trip     roundTrip
+	batches  batchMeter
 	arrived  []write // within the last targetQueue, by when that was noticed
 
 	inFlightBytes, arrivedBytes fleet.Bytes
@@ -117,7 +118,7 @@ func (w *window) look(now time.Time) {
 	switch {
 	case arrived > 0:
 		w.trip.end(looked, now.Sub(w.inFlight[arrived-1].at))
-		w.measure(w.retire(arrived, now), now)
+		w.measure(w.retire(arrived, now), arrived, now)
 		w.peak = max(w.peak, w.arrivedBytes)
 	case now.Sub(w.lastProgress) > w.trip.base+windowTimeout:
 		w.retire(min(len(w.inFlight), writesPerTimeout), now)
@@ -125,7 +126,7 @@ func (w *window) look(now time.Time) {
 }
 
 // measure takes in writes that have just been found to have arrived.
-func (w *window) measure(arrived write, now time.Time) {
+func (w *window) measure(arrived write, writes int, now time.Time) {
 	queued := len(w.inFlight) >= minWindowWrites/2 && now.Sub(w.inFlight[0].at) >= w.trip.base+minQueue
 	if queued {
 		arrived.took = min(now.Sub(w.inFlight[0].at)-w.trip.base, now.Sub(w.speed.at))
@@ -134,12 +135,17 @@ func (w *window) measure(arrived write, now time.Time) {
 		w.lastQueued = now
 	}
 	w.speed.add(arrived.bytes, arrived.took, queued, now)
+	w.batches.add(arrived.bytes, writes, w.speed.rate(), now)
 	w.limit.add(arrived.bytes, arrived.took, queued, now)
 }
 
 // pace is how many moves a second the link can tell so many peers of.
 func (w *window) pace(peers int, now time.Time) float64 {
-	pace := movesPerSecond(w.speed.rate(), peers)
+	speed := w.speed.rate()
+	if peers >= manyPeers {
+		speed = w.batches.rate(speed)
+	}
+	pace := movesPerSecond(speed, peers)
 	if proven := movesPerSecond(w.limit.rate(now), peers); proven > 0 && proven < veryLowPace {
 		return min(pace, proven)
 	}
