@@ -68,7 +68,10 @@ type Hasher struct {
 	mac cipher.Block
 
 	value nhValue
-	state [aes.BlockSize]byte // of CBC-MAC
+
+	// The three blocks of CBC-MAC's message, for each hash that has been begun. The first is then the state.
+	blocks [3][MaxBegun * aes.BlockSize]byte
+	begun  int
 }
 
 // Hasher takes a few microseconds.
@@ -87,26 +90,58 @@ func newAES(key []byte) cipher.Block {
 }
 
 // Hash takes a multiple of 16 bytes, up to a page. The same data has unrelated hashes in
-// two places.
+// two places. No other hash may have been begun.
 func (h *Hasher) Hash(place uint64, data []byte) uint64 {
-	h.nh.sum(&h.value, data)
-	return h.finish(place, len(data))
+	h.Begin(place, data)
+	return h.finishOne()
 }
 
 // CopyAndHash copies data, and returns the Hash of the copy, even if the data changes meanwhile.
 func (h *Hasher) CopyAndHash(place uint64, into, data []byte) uint64 {
 	h.nh.copyAndSum(&h.value, into[:len(data)], data)
-	return h.finish(place, len(data))
+	h.queue(place, len(data))
+	return h.finishOne()
 }
 
-func (h *Hasher) finish(place uint64, length int) uint64 {
-	state := h.state[:]
-	binary.BigEndian.PutUint64(state, place)
-	binary.BigEndian.PutUint64(state[8:], uint64(length))
-	h.mac.Encrypt(state, state)
-	for at := 0; at < len(h.value); at += aes.BlockSize {
-		subtle.XORBytes(state, state, h.value[at:][:aes.BlockSize])
-		h.mac.Encrypt(state, state)
+// MaxBegun is how many hashes may be begun before Finish.
+const MaxBegun = 16
+
+// Begin reads the data for a Hash. Finishing several together is faster, because each block of
+// CBC-MAC waits for the one before, and the CPU can overlap those of different hashes.
+func (h *Hasher) Begin(place uint64, data []byte) {
+	h.nh.sum(&h.value, data)
+	h.queue(place, len(data))
+}
+
+func (h *Hasher) queue(place uint64, length int) {
+	at := h.begun * aes.BlockSize
+	binary.BigEndian.PutUint64(h.blocks[0][at:], place)
+	binary.BigEndian.PutUint64(h.blocks[0][at+8:], uint64(length))
+	for word := range nhPasses { // a wider load would wait for NH's narrow stores
+		binary.NativeEndian.PutUint64(h.blocks[1+word/2][at+word%2*8:], binary.NativeEndian.Uint64(h.value[word*8:]))
 	}
-	return binary.BigEndian.Uint64(state)
+	h.begun++
+}
+
+// Finish appends the hashes that have been begun, in order.
+func (h *Hasher) Finish(hashes []uint64) []uint64 {
+	states := h.blocks[0][:h.begun*aes.BlockSize]
+	for i := range h.blocks {
+		if i > 0 {
+			subtle.XORBytes(states, states, h.blocks[i][:])
+		}
+		for at := 0; at < len(states); at += aes.BlockSize {
+			h.mac.Encrypt(states[at:], states[at:])
+		}
+	}
+	for at := 0; at < len(states); at += aes.BlockSize {
+		hashes = append(hashes, binary.BigEndian.Uint64(states[at:]))
+	}
+	h.begun = 0
+	return hashes
+}
+
+func (h *Hasher) finishOne() uint64 {
+	var room [1]uint64
+	return h.Finish(room[:0])[0]
 }

@@ -130,3 +130,19 @@ func BenchmarkHash(b *testing.B) {
 		})
 	}
 }
+
+func TestHashesThatAreFinishedTogetherAreTheSame(t *testing.T) {
+	hasher, data := NewKeys().Check.Hasher(), bytes.Repeat([]byte("ferry"), 1000)
+	for count := range MaxBegun + 1 {
+		var want []uint64
+		for i := range count {
+			want = append(want, hasher.Hash(uint64(i), data[i:][:i*256]))
+		}
+		for i := range count {
+			hasher.Begin(uint64(i), data[i:][:i*256])
+		}
+		if got := hasher.Finish(nil); !slices.Equal(got, want) {
+			t.Errorf("together the hashes are %x, and alone %x", got, want)
+		}
+	}
+}

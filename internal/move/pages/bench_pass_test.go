@@ -1,8 +1,10 @@
 package pages
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -111,6 +113,33 @@ func timeMove(b *testing.B, from *keeper.Copy, steps map[string]time.Duration) (
 	step("free", from.Memory().Clear)
 	from.Destroy()
 	return to
+}
+
+// BenchmarkScatteredPages changes a few bytes in one page of every sixteen, and sends those pages whole or as patches.
+func BenchmarkScatteredPages(b *testing.B) {
+	const size, step = fleet.GiB, 16
+	for name, pass := range map[string]func(*Sender, context.Context) error{"hot": (*Sender).Hot, "patches": (*Sender).CatchUp} {
+		b.Run(name, func(b *testing.B) {
+			spec := standin(size, fleet.Workload{})
+			from, to := launch(b, spec, false).Memory(), launch(b, spec, true).Memory()
+			tracker := must.Get(memory.Track(from))
+			defer tracker.Close()
+			sender := NewSender(from, tracker, testKeys, dialOverTLS(b, NewReceiver(NewMemorySink(to), testKeys, usualChannels), usualChannels))
+			defer sender.Close()
+			must.Do(b, sender.Cold(b.Context(), func() {}))
+			var cpu time.Duration
+			for b.Loop() {
+				for first := step; first < from.Pages(); first += step {
+					writeAsGuest(b, from, first+rand.IntN(step), fmt.Append(nil, rand.Int()))
+				}
+				before := cpuTime()
+				must.Do(b, errors.Join(pass(sender, b.Context()), sender.WaitAcked(0)))
+				cpu += cpuTime() - before
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(1e3*cpu.Seconds()*step/float64(b.N), "cpu-ms/GiB")
+		})
+	}
 }
 
 // warmFreeMemory touches and frees some memory. If this machine is a VM, its host may have taken its free pages back.

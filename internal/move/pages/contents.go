@@ -58,8 +58,8 @@ func (c *Contents) Sample(now time.Time) error {
 	c.age = now.Sub(c.began)
 	number := 0
 	return c.read(c.windows, func(index int, data []byte) {
-		for block := range blocksPerPage {
-			if hash := hashBlock(c.hasher, uint32(index), data, block); hash != c.hashes[number] {
+		for _, hash := range hashBlocks(c.hasher, uint32(index), data) {
+			if hash != c.hashes[number] {
 				c.hashes[number] = hash
 				c.changedAt[number] = c.age
 			}

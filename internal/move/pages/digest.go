@@ -97,7 +97,32 @@ func copyPage(check *keyed.Hasher, index uint32, into, original []byte) uint64 {
 
 // hashPages reads a span, and passes on the hash of each page.
 func hashPages(check *keyed.Hasher, from Source, span memory.Span, each func(index int, hash uint64)) error {
-	return visitPages(from, span, func(index int, data []byte) { each(index, hashPage(check, uint32(index), data)) })
+	return from.Visit(span, func(run memory.Span, contents memory.View) { hashRun(check, run, contents, each) })
+}
+
+// hashRun passes on the hashPage of each page of a run. Nil contents stand for zeros.
+func hashRun(check *keyed.Hasher, run memory.Span, contents memory.View, each func(index int, hash uint64)) {
+	for some := range run.Pieces(keyed.MaxBegun) {
+		var hasData [keyed.MaxBegun]bool
+		var room [keyed.MaxBegun]uint64
+		hashes := room[:0]
+		if contents != nil {
+			for i := range some.Len() {
+				data := contents.Page(some.First + i - run.First)
+				if hasData[i] = !bytes.Equal(data, zeros[:]); hasData[i] {
+					check.Begin(uint64(some.First+i), data)
+				}
+			}
+			hashes = check.Finish(hashes)
+		}
+		for i := range some.Len() {
+			var hash uint64
+			if hasData[i] {
+				hash, hashes = max(hashes[0], 1), hashes[1:]
+			}
+			each(some.First+i, hash)
+		}
+	}
 }
 
 // visitPages passes on each page of a span, or nil for a hole. each must not change the data.

@@ -26,21 +26,25 @@ const (
 	blockHashesSize = blocksPerPage * 8
 )
 
-func hashBlock(patch *keyed.Hasher, index uint32, data []byte, block int) uint64 {
-	return patch.Hash(uint64(index)*blocksPerPage+uint64(block), data[block*blockSize:][:blockSize])
+func hashBlocks(patch *keyed.Hasher, index uint32, data []byte) (hashes [blocksPerPage]uint64) {
+	for block := range blocksPerPage {
+		patch.Begin(uint64(index)*blocksPerPage+uint64(block), data[block*blockSize:][:blockSize])
+	}
+	patch.Finish(hashes[:0])
+	return hashes
 }
 
 func appendBlockHashes(hashes []byte, patch *keyed.Hasher, index uint32, data []byte) []byte {
-	for block := range blocksPerPage {
-		hashes = binary.BigEndian.AppendUint64(hashes, hashBlock(patch, index, data, block))
+	for _, hash := range hashBlocks(patch, index, data) {
+		hashes = binary.BigEndian.AppendUint64(hashes, hash)
 	}
 	return hashes
 }
 
 // changedBlocks compares a page with the hashes of another version's blocks.
 func changedBlocks(patch *keyed.Hasher, index uint32, data, held []byte) (mask uint16) {
-	for i := range blocksPerPage {
-		if hashBlock(patch, index, data, i) != binary.BigEndian.Uint64(held[i*8:]) {
+	for i, hash := range hashBlocks(patch, index, data) {
+		if hash != binary.BigEndian.Uint64(held[i*8:]) {
 			mask |= 1 << i
 		}
 	}

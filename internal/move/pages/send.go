@@ -61,6 +61,7 @@ func NewSender(source Source, log DirtyLog, keys keyed.Keys, conns []Conn) *Send
 	if region, isRegion := source.(memory.Region); isRegion {
 		s.region = region
 		if mapped, err := region.NewReader(); err == nil { // or else each page is copied out of the file
+			mapped.RememberResident() // Ferry admits no device that frees a guest's pages
 			s.source, s.mapped = mapped, mapped
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
 // ErrNotIdentical means that the destination does not hold what the source sent. The cause is a
@@ -64,8 +65,9 @@ func (m *stagedCopy) store(b *batch, into Store, check *keyed.Hasher) error {
 				if !bytes.Equal(held.Page(i-first), b.page(i)) {
 					return fmt.Errorf("%w: page %d does not hold what was stored in it", ErrNotIdentical, b.index[i])
 				}
-				hashes[i] = hashPage(check, b.index[i], held.Page(i-first))
 			}
+			run := memory.Span{First: int(b.index[first]), End: int(b.index[end-1]) + 1}
+			hashRun(check, run, held, func(index int, hash uint64) { hashes[first+index-run.First] = hash })
 		}
 		m.digest.set(b.index, hashes[:len(b.index)])
 		m.stored.Add(int64(len(b.index)))

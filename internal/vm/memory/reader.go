@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -41,6 +42,7 @@ func (r Region) Visit(s Span, each func(Span, View)) error {
 type Reader struct {
 	region Region
 	view   View
+	full   []atomic.Bool // for each copiedPages, whether they were all found resident; nil if that is not remembered
 }
 
 // NewReader costs nothing until pages are read.
@@ -49,7 +51,34 @@ func (r Region) NewReader() (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{r, view}, nil
+	return &Reader{region: r, view: view}, nil
+}
+
+// RememberResident spares later visits a system call, where an earlier one has found no hole. It is
+// for memory in which nothing makes new holes, since a visit would then allocate them again.
+func (r *Reader) RememberResident() { r.full = make([]atomic.Bool, r.Pages()/copiedPages+1) }
+
+func (r *Reader) isKnownResident(s Span) bool {
+	for part := s.First / copiedPages; part*copiedPages < s.End; part++ {
+		if r.full == nil || !r.full[part].Load() {
+			return false
+		}
+	}
+	return true
+}
+
+// learnResident looks at the whole parts that a span touches.
+func (r *Reader) learnResident(s Span) {
+	var flags [BlockPages + 2*copiedPages]byte
+	first, end := s.First/copiedPages, min((s.End+copiedPages-1)/copiedPages, r.Pages()/copiedPages)
+	if r.full == nil || first >= end {
+		return
+	}
+	if count, _ := r.findResident(first*copiedPages, flags[:(end-first)*copiedPages]); count == (end-first)*copiedPages {
+		for part := first; part < end; part++ {
+			r.full[part].Store(true)
+		}
+	}
 }
 
 // Close must not be called during a Visit.
@@ -81,6 +110,10 @@ func (r *Reader) Visit(s Span, each func(Span, View)) (err error) {
 
 // readPiece touches only the pages that are resident, because touching a hole would allocate it.
 func (r *Reader) readPiece(piece Span, each func(Span, View)) error {
+	if r.isKnownResident(piece) {
+		each(piece, r.view[piece.First*fleet.PageSize:piece.End*fleet.PageSize])
+		return nil
+	}
 	var flags [BlockPages]byte
 	resident := flags[:piece.Len()]
 	if piece.Len() > copiedPages {
@@ -93,6 +126,9 @@ func (r *Reader) readPiece(piece Span, each func(Span, View)) error {
 	count, err := r.findResident(piece.First, resident)
 	if err != nil {
 		return err
+	}
+	if count == piece.Len() && count >= copiedPages/4 { // a shorter run says little of its neighbours
+		r.learnResident(piece)
 	}
 	if count < piece.Len() && !r.region.holdsOnly(piece, count) {
 		return r.region.Visit(piece, each) // some pages are swapped out, or have just been allocated

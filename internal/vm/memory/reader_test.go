@@ -28,7 +28,11 @@ func TestReadingGivesWhatTheFileHoldsAndAllocatesNoHole(t *testing.T) {
 		must.Work(g.Read(span.First, want))
 
 		must.Work(mapped.Visit(anySpan.Draw(t, "read before"), func(_ Span, contents View) { _ = bytes.Clone(contents) }))
-		for _, read := range []func(Span, func(Span, View)) error{g.Visit, mapped.Visit} {
+		remembering := must.Get(g.NewReader())
+		defer remembering.Close()
+		remembering.RememberResident()
+		must.Work(remembering.Visit(anySpan.Draw(t, "remembered"), func(Span, View) {}))
+		for _, read := range []func(Span, func(Span, View)) error{g.Visit, mapped.Visit, remembering.Visit, remembering.Visit} {
 			got, next := make([]byte, len(want)), span.First
 			must.Work(read(span, func(run Span, contents View) {
 				if run.First != next {
