@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime"
 	"testing"
 	"time"
 
@@ -35,11 +36,13 @@ func BenchmarkFirstPass(b *testing.B) {
 				tracker := must.Get(memory.Track(from.Memory()))
 				sender := NewSender(from.Memory(), tracker, testKeys, dialOverTLS(b, NewReceiver(NewMemorySink(to.Memory()), testKeys, channels), channels))
 
+				warmFreeMemory(size)
 				cpuBefore, began := cpuTime(), time.Now()
 				must.Do(b, sender.Cold(b.Context(), func() {}))
 				must.Do(b, sender.WaitAcked(0))
 				cpu, clock = cpu+cpuTime()-cpuBefore, clock+time.Since(began)
 
+				sender.Close()
 				tracker.Close()
 				from.Destroy()
 				to.Destroy()
@@ -138,6 +141,25 @@ func BenchmarkScatteredPages(b *testing.B) {
 			}
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(1e3*cpu.Seconds()*step/float64(b.N), "cpu-ms/GiB")
+		})
+	}
+}
+
+// BenchmarkLastPass times the last pass of an idle VM of 32 GiB, which is all scan, with one thread
+// for each channel and with as many as a pause uses.
+func BenchmarkLastPass(b *testing.B) {
+	spec := standin(32*fleet.GiB, fleet.Workload{Fill: fleet.Fill{Zero: 1}})
+	from, channels := launch(b, spec, false).Memory(), max(runtime.NumCPU()/2, 1)
+	tracker := must.Get(memory.Track(from))
+	defer tracker.Close()
+	sender := NewSender(from, tracker, testKeys, dial(b, NewReceiver(NewMemorySink(launch(b, spec, true).Memory()), testKeys, channels), channels))
+	defer sender.Close()
+	must.Do(b, sender.Cold(b.Context(), func() {}))
+	for _, sender.scanners = range []int{1, sender.scanners} {
+		b.Run(fmt.Sprintf("%d-threads", channels*sender.scanners), func(b *testing.B) {
+			for b.Loop() {
+				must.Do(b, errors.Join(sender.Last(b.Context()), sender.WaitAcked(0)))
+			}
 		})
 	}
 }

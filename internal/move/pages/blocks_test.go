@@ -120,6 +120,21 @@ func TestSyncSendsOnlyThePagesThatDiffer(t *testing.T) {
 	p.wantIdentical()
 }
 
+func TestPatchSendsOnlyTheChangedPartsOfPages(t *testing.T) {
+	p := newBlockPair(t)
+	p.sync(p.whole...)
+	for index := 1000; index < 1500; index++ {
+		p.from[0].bytes[index*page+index]++
+	}
+	p.from[3].bytes[70*page]++
+	before := p.sender.Sent()
+	must.Do(t, p.sender.Patch(t.Context(), must.Get(p.sender.Changed(t.Context(), p.whole, false))))
+	if sent := p.sender.Sent() - before; sent != 501*(maskSize+blockSize) {
+		t.Errorf("the patches took %d bytes", sent)
+	}
+	p.wantIdentical()
+}
+
 func TestAnotherAttemptLearnsWhatTheSinkHolds(t *testing.T) {
 	p := newBlockPair(t)
 	p.sync(p.whole...)

@@ -47,8 +47,8 @@ type Sender struct {
 	acked    int // passes that the destination has acknowledged
 }
 
-// NewSender returns a sender that is not yet limited to any rate. If the log is nil, its only pass
-// is Sync.
+// NewSender returns a sender that is not yet limited to any rate. If the log is nil, its passes are
+// Sync and Patch.
 func NewSender(source Source, log DirtyLog, keys keyed.Keys, conns []Conn) *Sender {
 	pages := source.Pages()
 	s := &Sender{

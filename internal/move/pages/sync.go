@@ -36,6 +36,17 @@ func (s *Sender) Sync(ctx context.Context, spans []memory.Span, paced bool) erro
 	})
 }
 
+// Patch is a paced Sync for pages that are known to differ. It sends only the blocks of a page that
+// have changed, where that saves bytes, and returns once the sink has stored them.
+func (s *Sender) Patch(ctx context.Context, spans []memory.Span) error {
+	if err := s.checkSpans(spans); err != nil {
+		return err
+	}
+	s.deferred.add(spans...)
+	_, err := s.Resend(ctx, func(int) bool { return true })
+	return cmp.Or(err, context.Cause(ctx))
+}
+
 func (s *Sender) checkSpans(spans []memory.Span) error {
 	end := 0
 	for _, span := range spans {
