@@ -32,6 +32,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [The seam for hypervisors](hypervisor-seam.md) | A keeper knows a VM only through a driver, of which one part depends on who copies the memory. |
 | [The cipher of a move's pages](cipher.md) | Pages travel in records of standard AES-GCM under keys from TLS, sealed by one loop of AVX-512. |
 | [Compression and deltas](encoding.md) | Whole frames get zstd, S2 or nothing, by whether the link or the CPU is short, and every source's cores take part. |
+| [A ladder of vector codecs](codecs.md) | Hosts with AVX-512 choose among four codecs of Ferry's own, by the bytes that each saves for a CPU second. |
 | [Keeping a prepared copy fresh](refreshing.md) | The least-written pages are resent as patches, within a budget, and both memories are compared meanwhile. |
 | [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |
 | [Fast links](fast-links.md) | A fast path gets one channel for every 6 Gb/s. At 50 Gb/s, cores and the kernel's locks are the limit. |

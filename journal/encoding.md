@@ -2,6 +2,7 @@
 
 **Decision.** Ferry gathers pages and patches into frames of 256 KiB, and gives each zstd, S2 or nothing, by whether the link or the CPU is short. It sends deltas only for
 VMs that keep changing small parts of their pages. The first design, which compressed a page at a time, is described first; [the second](#whole-frames) replaced it.
+Hosts with AVX-512 now use [other codecs](codecs.md) on the same frames.
 
 ## The problem
 

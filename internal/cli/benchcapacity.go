@@ -70,6 +70,7 @@ func capacityTables() [][]capacityColumn {
 		varied("no sweep", func(r *capacity.Rack) { r.Scheduled = false }),
 		varied("copies a day old", func(r *capacity.Rack) { r.CopyAge = 24 * time.Hour }),
 		varied("one core a host", func(r *capacity.Rack) { r.Cores = 1 }),
+		varied("one core, no AVX-512", func(r *capacity.Rack) { r.Cores, r.Scalar = 1, true }),
 		varied("nothing compresses", func(r *capacity.Rack) { r.Cores = 0 }),
 		varied("every VM churns", func(r *capacity.Rack) { r.Only = capacity.ChurningGuest }),
 	}}

@@ -3702,6 +3702,8 @@ type Profile struct {
 	// How many times zstd shrinks the memory, and how many cores the host may spend on compressing.
 	CompressionRatio float64 `protobuf:"fixed64,10,opt,name=compression_ratio,json=compressionRatio,proto3" json:"compression_ratio,omitempty"`
 	CompressionCores float64 `protobuf:"fixed64,11,opt,name=compression_cores,json=compressionCores,proto3" json:"compression_cores,omitempty"`
+	// The host has the faster codecs that need AVX-512.
+	VectorCodecs bool `protobuf:"varint,29,opt,name=vector_codecs,json=vectorCodecs,proto3" json:"vector_codecs,omitempty"`
 	// How the VM's frames fared at its port while it was measured.
 	DroppedFrames uint32 `protobuf:"varint,12,opt,name=dropped_frames,json=droppedFrames,proto3" json:"dropped_frames,omitempty"`
 	LongestWaitNs int64  `protobuf:"varint,13,opt,name=longest_wait_ns,json=longestWaitNs,proto3" json:"longest_wait_ns,omitempty"`
@@ -3816,6 +3818,13 @@ func (x *Profile) GetCompressionCores() float64 {
 		return x.CompressionCores
 	}
 	return 0
+}
+
+func (x *Profile) GetVectorCodecs() bool {
+	if x != nil {
+		return x.VectorCodecs
+	}
+	return false
 }
 
 func (x *Profile) GetDroppedFrames() uint32 {
@@ -5800,7 +5809,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bprofiles\x18\x01 \x03(\v2-.ferry.agent.v1.ProfileResponse.ProfilesEntryB\x0f\xbaH\f\x9a\x01\t\x10\x80 \"\x04r\x02(@R\bprofiles\x1aT\n" +
 	"\rProfilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xd7\x05\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.ferry.agent.v1.ProfileR\x05value:\x028\x01\"\xfc\x05\n" +
 	"\aProfile\x12(\n" +
 	"\x06memory\x18\x01 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x10(\x80 R\x06memory\x12*\n" +
 	"\bnon_zero\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
@@ -5820,7 +5829,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"long_curve\x18\t \x03(\v2\x17.ferry.agent.v1.WrittenB\b\xbaH\x05\x92\x01\x02\x10 R\tlongCurve\x12D\n" +
 	"\x11compression_ratio\x18\n" +
 	" \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00\x00\x00\x00\x00 @)\x00\x00\x00\x00\x00\x00\x00\x00R\x10compressionRatio\x12D\n" +
-	"\x11compression_cores\x18\v \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00\x00\x00\x00\x00\x90@)\x00\x00\x00\x00\x00\x00\x00\x00R\x10compressionCores\x122\n" +
+	"\x11compression_cores\x18\v \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00\x00\x00\x00\x00\x90@)\x00\x00\x00\x00\x00\x00\x00\x00R\x10compressionCores\x12#\n" +
+	"\rvector_codecs\x18\x1d \x01(\bR\fvectorCodecs\x122\n" +
 	"\x0edropped_frames\x18\f \x01(\rB\v\xbaH\b*\x06\x18\xff\xff\xff\xff\aR\rdroppedFrames\x127\n" +
 	"\x0flongest_wait_ns\x18\r \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\rlongestWaitNs\x12\x18\n" +

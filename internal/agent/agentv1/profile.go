@@ -13,7 +13,7 @@ func ProfileOf(p precopy.Profile) *Profile {
 	msg := &Profile{
 		Memory: int64(p.Memory), NonZero: int64(p.NonZero), Channels: int32(p.Channels),
 		Relayed: p.Relayed, Changed: p.Changed, DevicesNs: int64(p.Devices), WarmUpNs: int64(p.WarmUp),
-		CompressionRatio: p.Compression.Ratio, CompressionCores: p.Compression.Cores,
+		CompressionRatio: p.Compression.Ratio, CompressionCores: p.Compression.Cores, VectorCodecs: p.Compression.Vector,
 		DroppedFrames: uint32(min(p.Frames.Dropped, math.MaxInt32)), LongestWaitNs: int64(p.Frames.LongestWait),
 	}
 	for _, point := range p.Curve {
@@ -36,7 +36,7 @@ func (msg *Profile) Precopy() precopy.Profile {
 	p := precopy.Profile{
 		Memory: fleet.Bytes(msg.GetMemory()), NonZero: fleet.Bytes(msg.GetNonZero()), Channels: int(msg.GetChannels()),
 		Relayed: msg.GetRelayed(), Changed: msg.GetChanged(), Devices: time.Duration(msg.GetDevicesNs()), WarmUp: time.Duration(msg.GetWarmUpNs()),
-		Compression: precopy.Compression{Ratio: msg.GetCompressionRatio(), Cores: msg.GetCompressionCores()},
+		Compression: precopy.Compression{Ratio: msg.GetCompressionRatio(), Cores: msg.GetCompressionCores(), Vector: msg.GetVectorCodecs()},
 		Frames:      fleet.Frames{Dropped: uint64(msg.GetDroppedFrames()), LongestWait: time.Duration(msg.GetLongestWaitNs())},
 	}
 	for _, point := range msg.GetCurve() {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
@@ -374,6 +375,7 @@ func (c *Copy) KeepProfile(profile precopy.Profile) {
 	costs := c.Allowance()
 	profile.Devices, profile.WarmUp = costs.Devices, costs.WarmUp
 	profile.Compression.Cores = c.host.Compression.Cores()
+	profile.Compression.Vector = format.Known.Has(format.VectorCodecs)
 	c.historian.addContents(&profile)
 	profile.Bursts = cmp.Or(profile.Bursts, c.State().Label.Bursts)
 	c.update(func(s *State) { s.Profile = profile })

@@ -38,7 +38,7 @@ type streamer struct {
 }
 
 func (m *Outbound) newStreamer(channels []*stream.Conn) (_ transfer, err error) {
-	s := &streamer{Outbound: m, sender: &pipe.Sender{Channel: channels[0], Budget: m.host.Compression}}
+	s := &streamer{Outbound: m, sender: &pipe.Sender{Channel: channels[0], Format: channels[0].Format(), Budget: m.host.Compression}}
 	s.supervisor = m.supervise(s.sender, channels)
 	if err := m.progress.awaitAt(m.copying, control.Staged, &m.stats, func(p Progress) bool { return p.Grant.Rate > 0 && !p.preparing() }); err != nil {
 		return nil, err

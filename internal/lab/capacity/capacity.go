@@ -33,6 +33,7 @@ type Rack struct {
 	MeanSize fleet.Bytes `json:"mean_size"` // of VMs from 4 to 64 GB
 	Uplink   fleet.Rate  `json:"uplink"`
 	Cores    float64     `json:"cores"`             // that each host spends on compression
+	Scalar   bool        `json:"scalar,omitzero"`   // the hosts lack AVX-512
 	Only     string      `json:"workload,omitzero"` // that every VM runs; empty for an equal mix of all
 
 	// CopyAge is how long the VMs' copies have waited, and zero for a drain that is not prepared.
@@ -76,7 +77,7 @@ func (r Rack) build(job *plan.Job) (f plan.Fleet, moves []*plan.Transfer) {
 	for i, size := range mix(mean, hostsPerRack*vmsPerHost) {
 		// Sizes are spread evenly over the hosts, and workloads over the hosts and the sizes.
 		m := &plan.Transfer{Job: job, From: fmt.Sprint("r0h", i%hostsPerRack), VM: fleet.Spec{Memory: size, Policy: fleet.DefaultPolicy}}
-		m.SetProfile(chosen[(i+i/hostsPerRack)%len(chosen)].profile(size, r.Cores))
+		m.SetProfile(chosen[(i+i/hostsPerRack)%len(chosen)].profile(size, r))
 		moves = append(moves, m)
 	}
 	f = plan.Fleet{}

@@ -40,9 +40,9 @@ const ChurningGuest = "a PostgreSQL guest"
 // busiestSize is the size beyond which a VM is taken to write no faster from second to second.
 const busiestSize = 16e9
 
-// profile is the workload in a VM of some size, on a host with so many cores for compression.
-func (w workload) profile(size fleet.Bytes, cores float64) precopy.Profile {
-	p := precopy.Profile{Memory: size, NonZero: size, Compression: precopy.Compression{Ratio: w.ratio, Cores: cores}}
+// profile is the workload in a VM of some size, on one of the rack's hosts.
+func (w workload) profile(size fleet.Bytes, r Rack) precopy.Profile {
+	p := precopy.Profile{Memory: size, NonZero: size, Compression: precopy.Compression{Ratio: w.ratio, Cores: r.Cores, Vector: !r.Scalar}}
 	for i, within := range shortTimes {
 		p.Curve = append(p.Curve, precopy.Point{Within: within, Written: fleet.Bytes(w.pages[i] / 100 * float64(min(size, busiestSize)))})
 	}

@@ -24,7 +24,7 @@ func BenchmarkCodecs(b *testing.B) {
 	for _, image := range must.Get(filepath.Glob(*images)) {
 		memory = append(memory, must.Get(os.ReadFile(image))...)
 	}
-	for codec := precopy.S2; codec <= precopy.Zstd; codec++ {
+	for codec := precopy.S2; codec <= precopy.LastCodec; codec++ {
 		b.Run(fmt.Sprint(codec), func(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()

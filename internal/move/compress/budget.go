@@ -1,23 +1,23 @@
 package compress
 
 import (
+	"math"
 	"runtime"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/system/cputime"
 )
 
 // A Budget is the CPU time that all the moves of a host may spend on compressing. A nil
 // Budget allows none. It is safe for concurrent use.
 //
-// The time is saved up as in a token bucket. Zstd may be used only while the bucket is more than
-// half full, and S2 until it is empty. So the bucket settles at the mix of two codecs that
-// spends all the time, and no other mix saves more bytes.
+// The time is saved up as in a token bucket. The fuller the bucket, the higher the rung of a
+// [precopy.Ladder] that may be used. So the bucket settles at the mix of two neighbouring codecs
+// that spends all the time, and no other mix saves more bytes.
 type Budget struct {
 	cores float64
 
@@ -64,13 +64,9 @@ func (b *Budget) choose(link Link, length int) precopy.Codec {
 	b.saved = time.Duration(min(float64(b.saved)+b.cores*float64(now.Sub(b.savedAt)), full))
 	b.savedAt = now
 
-	affordable := precopy.Uncompressed
-	if b.saved > time.Duration(full/2) {
-		affordable = precopy.Zstd
-	} else if b.saved > 0 {
-		affordable = precopy.S2
-	}
-	codec := precopy.FastestCodec(affordable, link.Rate, link.Channels, b.slowness)
+	ladder := precopy.LadderFor(link.Format.Has(format.VectorCodecs) && length >= shortestVectorFrame)
+	highest := int(math.Ceil(max(float64(b.saved), 0) / full * float64(len(ladder)-1)))
+	codec := ladder[:highest+1].Fastest(link.Rate, link.Channels, b.slowness)
 	if codec == precopy.Uncompressed {
 		b.slowness += (1 - b.slowness) * forgetSlowness // or a host that was crowded once would never try again
 	}
@@ -82,9 +78,9 @@ func (b *Budget) choose(link Link, length int) precopy.Codec {
 func (b *Budget) spend(codec precopy.Codec, into *buffer, data []byte) []byte {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	began, cpuBefore := time.Now(), threadTime()
+	began, cpuBefore := time.Now(), cputime.OfThread()
 	packed := encode(codec, into, data)
-	took, cpu := time.Since(began), threadTime()-cpuBefore
+	took, cpu := time.Since(began), cputime.OfThread()-cpuBefore
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -93,10 +89,4 @@ func (b *Budget) spend(codec precopy.Codec, into *buffer, data []byte) []byte {
 	slowness := min(took.Seconds()*float64(codec.Speed())/float64(len(data)), mostSlowness)
 	b.slowness += (slowness - b.slowness) * slownessGain * float64(len(data)) / MaxFrame
 	return packed
-}
-
-func threadTime() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // Linux always has this clock
-	return time.Duration(now.Nano())
 }

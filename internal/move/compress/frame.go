@@ -12,38 +12,22 @@
 package compress
 
 import (
-	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"sync"
 
-	"github.com/klauspost/compress/s2"
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/squeeze"
 )
 
 // MaxFrame is the most that a frame may hold, before it is compressed.
-const MaxFrame = 512 << 10
+const MaxFrame = squeeze.MaxFrame
 
 // buffers are lent for a frame at a time, so that a channel that waits for hours holds none.
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
-type buffer [MaxFrame + MaxFrame/64]byte // with room for a codec's worst case
-
-// The options are constants, so neither of these can fail.
-var (
-	encoders = sync.Pool{New: func() any {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(MaxFrame))
-		return encoder
-	}}
-	decoders = sync.Pool{New: func() any {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(2*MaxFrame), zstd.WithDecodeAllCapLimit(true))
-		return decoder
-	}}
-)
+type buffer = squeeze.Buffer
 
 func header(codec precopy.Codec, length int) []byte {
 	return binary.BigEndian.AppendUint32(nil, uint32(codec)<<24|uint32(length))
@@ -60,27 +44,6 @@ func Length(parts [][]byte) (length int) {
 		length += len(part)
 	}
 	return length
-}
-
-func encode(codec precopy.Codec, into *buffer, data []byte) []byte {
-	if codec == precopy.S2 {
-		return s2.Encode(into[:], data)
-	}
-	encoder := encoders.Get().(*zstd.Encoder)
-	defer encoders.Put(encoder)
-	return encoder.EncodeAll(data, into[:0])
-}
-
-func decode(codec precopy.Codec, into *buffer, packed []byte) ([]byte, error) {
-	if codec == precopy.S2 {
-		if length, err := s2.DecodedLen(packed); err != nil || length > MaxFrame {
-			return nil, cmp.Or(err, errors.New("the frame is too long"))
-		}
-		return s2.Decode(into[:], packed)
-	}
-	decoder := decoders.Get().(*zstd.Decoder)
-	defer decoders.Put(decoder)
-	return decoder.DecodeAll(packed, into[:0])
 }
 
 // Ratio is how many times Zstd shrinks a sample of up to MaxFrame bytes.
@@ -173,7 +136,7 @@ func (r *Reader) nextFrame() error {
 		return err
 	}
 	codec, length := precopy.Codec(r.header[0]), int(binary.BigEndian.Uint32(r.header[:])&(1<<24-1))
-	if codec > precopy.Zstd || length > MaxFrame {
+	if codec > precopy.LastCodec || length > MaxFrame {
 		return fmt.Errorf("no frame has codec %d and %d bytes", codec, length)
 	}
 	if codec == precopy.Uncompressed {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/compress"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/pace"
 )
 
@@ -66,6 +67,7 @@ func send(channel Channel, parts ...[]byte) error {
 // A Sender is the source's end. It is safe for concurrent use.
 type Sender struct {
 	Channel Channel
+	Format  format.Format // the channel's
 	Budget  *compress.Budget
 
 	frame      compress.Packer
@@ -120,7 +122,7 @@ func (s *Sender) Run(ctx context.Context, hypervisor io.ReadWriter) error {
 func (s *Sender) Send(ctx context.Context, stream []byte, paced bool) error {
 	for piece := range slices.Chunk(stream, frameSize) {
 		s.frame.Add(piece)
-		err := s.frame.Pack(s.Budget, compress.Link{Rate: s.pace.Rate(), Channels: 1}, func(parts [][]byte) error {
+		err := s.frame.Pack(s.Budget, compress.Link{Rate: s.pace.Rate(), Channels: 1, Format: s.Format}, func(parts [][]byte) error {
 			length := compress.Length(parts)
 			if paced {
 				if err := s.pace.Wait(ctx, length); err != nil {

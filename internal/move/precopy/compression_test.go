@@ -1,6 +1,7 @@
 package precopy
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -23,15 +24,37 @@ func TestTheCodecSuitsWhateverIsShort(t *testing.T) {
 		{"a link that outruns the threads", Zstd, 50 * fleet.Gbit, 1, Uncompressed},
 	}
 	for _, test := range tests {
-		if got := FastestCodec(test.strongest, test.link, 4, test.slowness); got != test.want {
+		if got := scalarLadder[:test.strongest+1].Fastest(test.link, 4, test.slowness); got != test.want {
 			t.Errorf("%s: codec %d, want %d", test.story, got, test.want)
 		}
 	}
 }
 
+func TestTheFasterTheLinkTheLighterTheVectorCodec(t *testing.T) {
+	for gbit, want := range map[fleet.Rate]Codec{0.1: MatchAll, 2.5: MatchAll, 5.5: MatchHalf, 8: MatchQuarter, 25: Sift, 50: Uncompressed} {
+		if got := vectorLadder.Fastest(gbit*fleet.Gbit, 4, 1); got != want {
+			t.Errorf("%v gets %v, want %v", (gbit * fleet.Gbit).Bits(), got, want)
+		}
+	}
+}
+
+func TestEachRungSavesLessForItsTimeThanTheOneBelow(t *testing.T) {
+	for _, ladder := range []Ladder{scalarLadder, vectorLadder} {
+		saving := func(rung int) fleet.Rate {
+			lower, upper := ladder[rung-1], ladder[rung]
+			return (1/lower.ratio(usualRatio) - 1/upper.ratio(usualRatio)) / (1/upper.Speed() - 1/lower.Speed())
+		}
+		for rung := 2; rung < len(ladder); rung++ {
+			if saving(rung) <= 0 || saving(rung) >= saving(rung-1) {
+				t.Errorf("%v does not belong in %v", ladder[rung], ladder)
+			}
+		}
+	}
+}
+
 func TestMoreWireCarriesMoreMemoryAndGainsLess(t *testing.T) {
-	for _, ratio := range []float64{0, 1, 1.2, 2.5, 50} {
-		c := Compression{Ratio: ratio, Cores: 4}
+	for i, ratio := range slices.Repeat([]float64{0, 1, 1.2, 2.5, 50}, 2) {
+		c := Compression{Ratio: ratio, Cores: 4, Vector: i >= 5}
 		lastGain, lastMemory := max(ratio, 1), fleet.Rate(0)
 		for wire := fleet.MBps; wire < 100*fleet.Gbit; wire *= 1.1 {
 			gain := c.Gain(wire)

@@ -242,16 +242,26 @@ const (
 	maxBurstWaits = 8
 )
 
-// Compression. The figures are those of PostgreSQL, Redis, a JVM and Go, in frames of 256 KiB
-// (journal/encoding.md).
-const (
-	s2Speed        = 550 * fleet.MBps
-	zstdSpeed      = 190 * fleet.MBps
-	unlimitedSpeed = 1e9 * fleet.MBps
+// codecs has the figures of PostgreSQL, Redis, a JVM and other real programs, in frames of 256 KiB
+// (journal/codecs.md).
+var codecs = [...]struct {
+	name     string
+	speed    fleet.Rate
+	strength float64 // the part of the way that its ratio goes from 1 to Zstd's
+}{
+	Uncompressed: {"none", 1e9 * fleet.MBps, 0},
+	Sift:         {"sift", 2700 * fleet.MBps, 0.45},
+	S2:           {"s2", 550 * fleet.MBps, 0.55},
+	MatchQuarter: {"match-quarter", 800 * fleet.MBps, 0.75},
+	MatchHalf:    {"match-half", 570 * fleet.MBps, 0.89},
+	MatchAll:     {"match-all", 430 * fleet.MBps, 0.99},
+	Zstd:         {"zstd", 190 * fleet.MBps, 1},
+}
 
-	// Zstd shrank their memory 2.3 to 3.2 times, and S2 went this part of the way from 1 to that.
+// Compression.
+const (
+	// Zstd shrank most of those programs' memory 2.3 to 3.2 times.
 	usualRatio = 2.5
-	s2Saving   = 0.55
 
 	// readAndSendSpeed is how fast one thread reads, hashes, encrypts and sends pages.
 	readAndSendSpeed = 1500 * fleet.MBps

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package squeeze
+
+func fastestLoops() *loops { return &portableLoops }
