@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -255,4 +256,23 @@ func TestASuspendWhileADomainWaitsForItsTurnEndsItsMove(t *testing.T) {
 	}
 	here.sh("virsh resume db")
 	l.eventually("the guest runs", func() bool { return here.ticks("db")+there.ticks("db") != "" })
+}
+
+// The destination looks for the source's lock on the disk only once that has gone, and the source has yet to hear of it.
+func TestADomainThatIsDestroyedAsItIsOfferedBlamesNoHost(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	l.ferry("drain", here.name, "--prepare")
+	sending, staged := here.pids("ferry-domain-keeper")[0], there.pids("ferry-domain-keeper")[0]
+	l.freeze(staged)
+	l.ferry("drain", here.name, "--id", "away", "--detach")
+	here.sh(`until grep -rqs '"layout"' --include '*.note' %s/run/%s; do sleep 0.05; done; sleep 1`, sandbox.RunDir, here.name)
+	l.freeze(sending)
+	defer syscall.Kill(sending, syscall.SIGCONT)
+	here.sh("virsh destroy db")
+	syscall.Kill(staged, syscall.SIGCONT)
+	l.awaitLog(here.name+"-agent", "move ended")
+	if l.countInLogs(here.name+"-agent", "does not share locks") > 0 {
+		t.Error("the source has taken the refusal for one that lasts")
+	}
 }

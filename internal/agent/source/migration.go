@@ -82,6 +82,18 @@ func (m *Outbound) beginMigration(layout domain.Layout) (_ *migration, err error
 	return g, nil
 }
 
+// offerDomain has the destination start a QEMU, and returns its libvirt's cookie. A refusal lasts only if the
+// source's QEMU has outlived it, since the destination looks for that QEMU's locks.
+func (m *Outbound) offerDomain(channel pipe.Channel, g *migration) (cookie []byte, err error) {
+	cookie, err = m.askDestination(channel, g.offer)
+	if fleet.IsIncompatible(err) {
+		if gone := g.CheckQEMUAnswers(); gone != nil {
+			return nil, fmt.Errorf("the QEMU of %s has ended, or does not answer: %w", m.spec.Name, gone)
+		}
+	}
+	return cookie, err
+}
+
 func (g *migration) setLimits(limits domain.Limits) {
 	if limits != g.limits {
 		g.limits = limits

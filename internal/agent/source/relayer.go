@@ -193,7 +193,7 @@ func (r *relayer) negotiate() error {
 		return fmt.Errorf("the domain %s was changed during its move", r.spec.Name)
 	case r.accepted == nil:
 		r.accepted = &g.offer
-		r.cookie, err = r.askDestination(r.pipe.Channel, g.offer)
+		r.cookie, err = r.offerDomain(r.pipe.Channel, g)
 	}
 	return err
 }

@@ -46,7 +46,7 @@ func (m *Outbound) newStreamer(channels []*stream.Conn) (_ transfer, err error) 
 	if s.sending, err = m.beginMigration(domain.Layout{}); err != nil {
 		return nil, err
 	}
-	if s.cookie, err = m.askDestination(channels[0], s.sending.offer); err != nil {
+	if s.cookie, err = m.offerDomain(channels[0], s.sending); err != nil {
 		s.close()
 		return nil, err
 	}

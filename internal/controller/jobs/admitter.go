@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -286,10 +287,13 @@ func (r *Runner) WithRoom(use func(plan.Fleet) error) error {
 
 // profile finds out how the tasks' VMs write. With useCache, a recent profile will do.
 func (r *Runner) profile(pending *job.Admission, tasks []*job.Task, useCache bool) {
-	maxAge := map[string]time.Duration{}
+	maxAge, hostOf := map[string]time.Duration{}, map[string]string{}
 	if useCache {
 		r.with(func(s *job.State, _ time.Time) {
 			for _, t := range tasks {
+				if t.VM.Hypervisor.Abilities().Engine == fleet.StreamEngine { // its profile says what its agent can do
+					hostOf[t.VM.Name] = t.From
+				}
 				switch {
 				case s.IsCopyingAhead(t.VM.Name):
 					maxAge[t.VM.Name] = preparedProfileLifetime
@@ -301,7 +305,7 @@ func (r *Runner) profile(pending *job.Admission, tasks []*job.Task, useCache boo
 			}
 		})
 	}
-	cached := r.profiler.cached(maxAge)
+	cached := r.profiler.cached(maxAge, hostOf)
 	byHost := map[string][]string{}
 	for _, t := range tasks {
 		host, _ := r.fleet.Host(t.From)

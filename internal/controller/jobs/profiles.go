@@ -27,6 +27,7 @@ type profiler struct {
 type cachedProfile struct {
 	precopy.Profile
 	measured time.Time
+	host     string
 }
 
 func newProfiler(hosts *inventory.Inventory) *profiler {
@@ -43,10 +44,10 @@ func (p *profiler) fetch(ctx context.Context, vmsByHost map[string][]string) map
 	defer p.mu.Unlock()
 	profiles := map[string]precopy.Profile{}
 	now := time.Now()
-	for _, answer := range answers {
+	for host, answer := range answers {
 		for vm, message := range answer.Profiles {
 			profiles[vm] = p.withAllowance(vm, message.Precopy(), agreed)
-			p.cache[vm] = cachedProfile{profiles[vm], now}
+			p.cache[vm] = cachedProfile{profiles[vm], now, host}
 		}
 	}
 	return profiles
@@ -66,13 +67,14 @@ func (p *profiler) withAllowance(vm string, profile precopy.Profile, agreed map[
 }
 
 // cached returns the profiles that it has of those VMs, if they are younger than the age given for each.
-func (p *profiler) cached(maxAge map[string]time.Duration) map[string]precopy.Profile {
+// A VM that is in hostOf gets only a profile from that host.
+func (p *profiler) cached(maxAge map[string]time.Duration, hostOf map[string]string) map[string]precopy.Profile {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	profiles := map[string]precopy.Profile{}
 	now := time.Now()
 	for vm, limit := range maxAge {
-		if c := p.cache[vm]; now.Sub(c.measured) < limit {
+		if c := p.cache[vm]; now.Sub(c.measured) < limit && (hostOf[vm] == "" || hostOf[vm] == c.host) {
 			c.Bursts.Phase += now.Sub(c.measured)
 			profiles[vm] = c.Profile
 		}

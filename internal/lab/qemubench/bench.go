@@ -183,7 +183,7 @@ func (t Trial) Run(ctx context.Context) (Result, error) {
 	result := measure(run)
 	result.Case, result.Contender = t.Case.Name, t.Contender()
 	switch {
-	case t.Libvirt: // is not judged, because QEMU's own copy may damage an emulated guest
+	case t.Libvirt && t.Rival != nil: // which leaves no figure for its CPU time
 	case t.Rival == nil:
 		report := judge.Judge(run, judge.Options{SafetyOnly: true})
 		if !report.Passed() {

@@ -49,6 +49,17 @@ func (s *Sending) AwaitFitToPause() error {
 	}
 }
 
+// CheckQEMUAnswers fails unless the domain still has the QEMU that it was offered with.
+func (s *Sending) CheckQEMUAnswers() error {
+	ctx, cancel := context.WithTimeout(s.copying, libvirt.CallTimeout)
+	defer cancel()
+	if _, err := s.runState(ctx); err != nil {
+		return err
+	}
+	_, _, err := s.copy.State() // or another QEMU has answered
+	return err
+}
+
 // ExpectPause must come before QEMU is given leave to pause the guest.
 func (s *Sending) ExpectPause() error { return libvirt.NoteUnpausable(s.copy.spec.Name, false) }
 

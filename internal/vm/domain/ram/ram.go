@@ -124,6 +124,9 @@ func (b Block) access(call func(int, []unix.Iovec, []unix.RemoteIovec, uint) (in
 // IsHole reports whether some whole pages are known to be zeros. Unlike reading them, it maps none.
 func (b Block) IsHole(offset, length int64) bool {
 	const presentOrSwapped = 3 << 62
+	if length < shortestHole {
+		return false
+	}
 	var entries [page]byte
 	for first, left := (int64(b.Address)+offset)/page, length/page; left > 0 && b.anonymous; {
 		read := entries[:min(8*left, page)]

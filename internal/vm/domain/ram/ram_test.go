@@ -85,7 +85,7 @@ func TestAProcessThatHasEndedHasNeitherMemoryNorHoles(t *testing.T) {
 	process.pid, block.process = os.Getpid(), process
 	_, writeErr := block.WriteAt([]byte{1}, page)
 	_, readErr := block.ReadAt(make([]byte, page), 0)
-	if !errors.Is(writeErr, unix.ESRCH) || !errors.Is(readErr, unix.ESRCH) || mapped[page] != 0 || block.IsHole(pieceSize, page) {
+	if !errors.Is(writeErr, unix.ESRCH) || !errors.Is(readErr, unix.ESRCH) || mapped[page] != 0 || block.IsHole(pieceSize, pieceSize) {
 		t.Errorf("a write gave %v, and a read %v", writeErr, readErr)
 	}
 }

@@ -60,7 +60,7 @@ func (s *Staged) Divide(sizes []fleet.Bytes) (blocks []Store, err error) {
 	var end int64
 	for i, size := range sizes {
 		pieces := (int64(size) + pieceSize - 1) / pieceSize
-		s.cached = append(s.cached, cachedBlock{s.cache, end, make([]atomic.Bool, pieces)})
+		s.cached = append(s.cached, cachedBlock{s.cache, end, make([]sync.Once, pieces)})
 		blocks = append(blocks, stagedBlock{s, i})
 		end += pieces * pieceSize
 	}
@@ -209,19 +209,22 @@ func (b stagedBlock) IsHole(offset, length int64) bool {
 type cachedBlock struct {
 	file  *os.File
 	start int64
-	inUse []atomic.Bool // for each piece
+	begun []sync.Once // for each piece
 }
 
 func (b cachedBlock) ReadAt(into []byte, offset int64) (int, error) {
 	return b.file.ReadAt(into, b.start+offset)
 }
 
+// WriteAt has other writers wait for the first to a piece, since the kernel collapses no page that is in use.
 func (b cachedBlock) WriteAt(data []byte, offset int64) (int, error) {
-	n, err := b.file.WriteAt(data, b.start+offset)
-	if piece := offset / pieceSize; err == nil && !b.inUse[piece].Swap(true) {
-		_ = control(b.file, func(fd int) error { return collapse(fd, b.start+piece*pieceSize) }) // only speed depends on it
-	}
-	return n, err
+	piece := offset / pieceSize
+	b.begun[piece].Do(func() {
+		if _, err := b.file.WriteAt(data[:1], b.start+offset); err == nil { // nor a piece that is all holes
+			_ = control(b.file, func(fd int) error { return collapse(fd, b.start+piece*pieceSize) }) // only speed depends on it
+		}
+	})
+	return b.file.WriteAt(data, b.start+offset)
 }
 
 // collapse puts one piece of a cache on a huge page. QEMU then gets the huge pages that pouring frees,
@@ -246,7 +249,7 @@ func (b cachedBlock) IsHole(offset, length int64) bool {
 
 // free takes the offset of a piece.
 func (b cachedBlock) free(offset int64) error {
-	b.inUse[offset/pieceSize].Store(false)
+	b.begun[offset/pieceSize] = sync.Once{}
 	return control(b.file, func(fd int) error {
 		return unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, b.start+offset, pieceSize)
 	})
