@@ -145,8 +145,8 @@ func BenchmarkScatteredPages(b *testing.B) {
 	}
 }
 
-// BenchmarkLastPass times the last pass of an idle VM of 32 GiB, which is all scan, with one thread
-// for each channel and with as many as a pause uses.
+// BenchmarkLastPass times the last pass of an idle VM of 32 GiB, which is all scan. The VM is first
+// untouched. It then counts as touched, with one thread for each channel and with as many as a pause uses.
 func BenchmarkLastPass(b *testing.B) {
 	spec := standin(32*fleet.GiB, fleet.Workload{Fill: fleet.Fill{Zero: 1}})
 	from, channels := launch(b, spec, false).Memory(), max(runtime.NumCPU()/2, 1)
@@ -155,12 +155,15 @@ func BenchmarkLastPass(b *testing.B) {
 	sender := NewSender(from, tracker, testKeys, dial(b, NewReceiver(NewMemorySink(launch(b, spec, true).Memory()), testKeys, channels), channels))
 	defer sender.Close()
 	must.Do(b, sender.Cold(b.Context(), func() {}))
+	last := func(b *testing.B) {
+		for b.Loop() {
+			must.Do(b, errors.Join(sender.Last(b.Context()), sender.WaitAcked(0)))
+		}
+	}
+	b.Run("untouched", last)
+	sender.touched.add(memory.Span{End: from.Pages() / sender.stripe})
 	for _, sender.scanners = range []int{1, sender.scanners} {
-		b.Run(fmt.Sprintf("%d-threads", channels*sender.scanners), func(b *testing.B) {
-			for b.Loop() {
-				must.Do(b, errors.Join(sender.Last(b.Context()), sender.WaitAcked(0)))
-			}
-		})
+		b.Run(fmt.Sprintf("%d-threads", channels*sender.scanners), last)
 	}
 }
 

@@ -54,7 +54,10 @@ func (s *Sender) CheckPaused(ctx context.Context) error {
 }
 
 func (s *Sender) checkSpan(ctx context.Context, from Source, span memory.Span, threads int, paused bool) error {
-	return sweep(ctx, []memory.Span{span}, s.keys.Check, threads, paused, func(check *keyed.Hasher, piece memory.Span) error {
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	return sweep(ctx, s.touchedParts(span), s.keys.Check, threads, paused, func(check *keyed.Hasher, piece memory.Span) error {
 		return s.checking.Time(func() error { return s.checkPiece(check, from, piece, paused) })
 	})
 }

@@ -108,3 +108,19 @@ func TestACheckThatTrailsTheFirstPassLeavesNoPageOut(t *testing.T) {
 		}
 	}
 }
+
+func TestMemoryThatWasUntouchedIsSentAndCheckedOnceItIsWritten(t *testing.T) {
+	p := join(t, standin(fleet.GiB, fleet.Workload{Fill: fleet.Fill{Zero: 1}}))
+	defer p.sender.Close()
+	must.Do(t, errors.Join(p.sender.Cold(t.Context(), func() {}), p.sender.Hot(t.Context())))
+	if touched := p.sender.touchedParts(p.sender.whole); len(touched) > 8 {
+		t.Errorf("%d stripes are scanned, of a VM that has written one page", len(touched))
+	}
+	writeAsGuest(t, p.from.Memory(), 100_001, pageOf(1))
+	p.finish(t)
+	must.Do(t, p.sender.CheckPaused(t.Context()))
+	p.writeUnseen(200_001)
+	if err := p.sender.CheckPaused(t.Context()); !errors.Is(err, ErrMissedWrite) {
+		t.Errorf("the check gave %v", err)
+	}
+}

@@ -37,6 +37,16 @@ func (d *digest) get(index uint32) uint64 {
 	return 0
 }
 
+// isBlank reports whether the pages of a span are known to have only ever been zeros.
+func (d *digest) isBlank(span memory.Span) bool {
+	for table := span.First / hashesPerTable; table*hashesPerTable < span.End; table++ {
+		if d.tables[table].Load() != nil {
+			return false
+		}
+	}
+	return true
+}
+
 // set records the hashes of some pages. No two callers may set the same page.
 func (d *digest) set(index []uint32, hashes []uint64) {
 	var change uint64
@@ -64,10 +74,15 @@ func (d *digest) value() uint64 { return max(d.sum.Load(), 1) }
 
 // changed reads a span, and appends to runs the pages that do not have the recorded hash.
 func (d *digest) changed(check *keyed.Hasher, from Source, span memory.Span, runs []memory.Span) ([]memory.Span, error) {
-	err := hashPages(check, from, span, func(index int, hash uint64) {
-		if hash != d.get(uint32(index)) {
-			runs = appendPage(runs, index)
+	err := from.Visit(span, func(run memory.Span, contents memory.View) {
+		if contents == nil && d.isBlank(run) {
+			return
 		}
+		hashRun(check, run, contents, func(index int, hash uint64) {
+			if hash != d.get(uint32(index)) {
+				runs = appendPage(runs, index)
+			}
+		})
 	})
 	return runs, err
 }
@@ -154,7 +169,11 @@ func Digest(ctx context.Context, from Source, key keyed.Key, threads int) (uint6
 	var whole digest
 	err := sweep(ctx, []memory.Span{{End: from.Pages()}}, key, threads, false, func(check *keyed.Hasher, piece memory.Span) error {
 		var sum uint64
-		err := hashPages(check, from, piece, func(_ int, hash uint64) { sum += hash })
+		err := from.Visit(piece, func(run memory.Span, contents memory.View) {
+			if contents != nil {
+				hashRun(check, run, contents, func(_ int, hash uint64) { sum += hash })
+			}
+		})
 		whole.sum.Add(sum)
 		return err
 	})

@@ -56,8 +56,31 @@ func (c *channelSender) addWritten(stripe memory.Span) (err error) {
 
 // harvest lists a stripe's written and deferred pages in scratch. The caller must send them all.
 func (s *Sender) harvest(stripe memory.Span, scratch []memory.Span) ([]memory.Span, error) {
+	if s.isUntouched(stripe) {
+		return s.deferred.take(stripe, scratch[:0]), nil
+	}
 	runs, err := s.tracker.Harvest(stripe, scratch[:0])
 	return s.deferred.take(stripe, runs), err
+}
+
+// isUntouched reports whether a stripe, or a part of one, is all holes here and all zeros in the
+// sink. It is then identical, whatever tracking says, and need be neither scanned nor read. One
+// system call shows that, where a scan would visit every page's entry.
+func (s *Sender) isUntouched(stripe memory.Span) bool {
+	number := stripe.First / s.stripe
+	if s.region.File == nil || s.touched.has(number) {
+		return false
+	}
+	if s.digest.isBlank(stripe) && s.region.IsEmpty(stripe) {
+		return true
+	}
+	s.touched.add(onePage(number))
+	return false
+}
+
+// touchedParts leaves the untouched stripes out of a span.
+func (s *Sender) touchedParts(span memory.Span) []memory.Span {
+	return slices.DeleteFunc(slices.Collect(stripes(span, s.stripe, 0, 1)), s.isUntouched)
 }
 
 func (c *channelSender) addRuns(runs []memory.Span) error {

@@ -36,6 +36,8 @@ type Sender struct {
 	pace     pace.Pacer
 	budget   *compress.Budget
 
+	touched *pageSet // the stripes for which isUntouched has been false
+
 	skipsUnchanged bool
 	scanners       int            // threads for each channel, in the last pass
 	trailing       *trailingCheck // nil unless TrailCheck was called
@@ -71,6 +73,7 @@ func NewSender(source Source, log DirtyLog, keys keyed.Keys, conns []Conn) *Send
 			data: make([]byte, 0, maxBatch*page),
 		})
 	}
+	s.touched = newPageSet(pages/s.stripe + 1)
 	s.scanners = s.pauseThreads(memoryPerScanner, runtime.NumCPU()) / max(len(conns), 1)
 	return s
 }
@@ -146,6 +149,9 @@ func (s *Sender) Cold(ctx context.Context, begun func()) error {
 }
 
 func (c *channelSender) addUnwritten(stripe memory.Span) (err error) {
+	if c.mapped != nil && c.region.IsEmpty(onePage(stripe.First)) && c.isUntouched(stripe) { // counting a full stripe's pages is slow
+		return nil
+	}
 	if c.runs, err = c.tracker.Written(stripe, c.runs[:0]); err != nil {
 		return err
 	}

@@ -165,6 +165,9 @@ func (r Region) AllocateHuge(s Span) (allocated []Span) {
 	return allocated
 }
 
+// IsEmpty reports whether a span is known to be all holes.
+func (r Region) IsEmpty(s Span) bool { return r.holdsOnly(s, 0) }
+
 // IsFull reports whether every page of a span is known to be in RAM.
 func (r Region) IsFull(s Span) bool { return r.holdsOnly(s, s.Len()) }
 
