@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -42,6 +43,19 @@ func TestRacksAreDecidedApartUnlessTheyCompete(t *testing.T) {
 				t.Errorf("the book has %d lanes, want %d", lanes, test.lanes)
 			}
 		})
+	}
+}
+
+// A plan that counts only the VMs' memory sends two of them out of the pod, and takes 12.3 s.
+func TestAPlanCountsWhatIsSentAgainOverAPodsUplink(t *testing.T) {
+	w := newWorld(8, 4, 64*gib, 0).inPods(4, 14*fleet.Gbit)
+	for _, h := range w.Fleet {
+		h.Link, h.Uplink = 25*fleet.Gbit, 25*fleet.Gbit
+	}
+	hot := w.run(kind{"hot", 4 * gib, 1500 * fleet.MBps, 0.9, fleet.Policy{MaxSilence: time.Second, MaxSlowdown: 0.5}}, 6, "r0h0", "r1h0", "r2h0")
+	w.drain(hot)
+	if v := Admit(w.Fleet, nil, w.moves); len(v.Blockers) > 0 || v.Estimate > 11*time.Second {
+		t.Errorf("the drain takes %v, with %d blockers", v.Estimate, len(v.Blockers))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 )
 
 // Place gives a destination to each queued move that lacks a good one, and
@@ -325,7 +326,7 @@ func (p *placer) balance(moves []*Transfer) (left []*Transfer) {
 func (p *placer) bestHost(m *Transfer, sources int, hasRoom func(*node, *Transfer) bool) (best *node) {
 	var (
 		from, limit = p.node(m.From), p.finishingLimit(m.Job)
-		bytes       = max(m.profile.NonZero, 1)
+		podToll     = m.resentOutsidePod(from, limit)
 		hosts       = p.candidates(m)
 		least       float64
 		healthiest  Health
@@ -338,7 +339,10 @@ func (p *placer) bestHost(m *Transfer, sources int, hasRoom func(*node, *Transfe
 		if !hasRoom(to, m) || !p.allows(m, to) {
 			continue
 		}
-		path := p.path(from, to, limit)
+		path, bytes := p.path(from, to, limit), max(m.profile.NonZero, 1)
+		if to.rack.pod != from.rack.pod {
+			bytes += podToll
+		}
 		busy := path.busyFor(bytes)
 		alone := float64(bytes) / float64(path.measured())
 		reluctance := p.reluctance(m, to, &path, bytes, busy)
@@ -356,6 +360,15 @@ func (p *placer) bestHost(m *Transfer, sources int, hasRoom func(*node, *Transfe
 		}
 	}
 	return best
+}
+
+// resentOutsidePod is how much more the move sends if its pod's uplink holds it back.
+func (m *Transfer) resentOutsidePod(from *node, limit *link) fleet.Bytes {
+	inside, outside := min(from.out.rate, from.rack.out.rate, limit.rate), from.rack.pod.out.rate
+	if outside >= inside {
+		return 0
+	}
+	return max(precopy.Estimate(m.profile, m.VM.Policy, outside).Hot-precopy.Estimate(m.profile, m.VM.Policy, inside).Hot, 0)
 }
 
 // sample yields every one of the hosts. If they are many, it begins with those that the source
