@@ -5,7 +5,6 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
-	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // turnUnplaced reconciles and answers probes, but only returns the placement that is asked for.
@@ -56,29 +55,23 @@ func TestAPlacementIsDroppedIfAMoveHasTakenTheRoomThatItFrees(t *testing.T) {
 	}
 }
 
-// The simulation found a leader that placed such a pair of jobs over and over, without a rest.
+// A plan takes the host from a copy that must give way to another job, and names no blocker for it.
+// The simulation found a leader that then asked for the same plan over and over.
 func TestACopyThatMustGiveWayIsNotPlacedWithoutEnd(t *testing.T) {
 	s := newStory(&ferryv1.Order{Drain: "r0", Prepare: true})
-	s.hosts["r2h0"].Used, s.hosts["r0h0"].Used = fleet.GiB, fleet.GiB
-	other := s.vm
-	other.Name, other.Host = "b", "r2h0"
-	move := New(&ferryv1.Order{Id: "later", Move: []string{"b"}}, "bob", s.now)
-	move.Add(other.Spec, other.Host).Incompatible = map[string]string{"r0h0": "it has another CPU"}
-	s.begin(move)
 	placements := 0
 	for range 10 {
-		v := s.view()
-		v.VMs["b"] = other
-		s.Reconcile(v, s.now)
+		s.Reconcile(s.view(), s.now)
 		for _, action := range s.TakeActions() {
 			if p, ok := action.(*Placement); ok {
 				p.Plan()
+				p.moves[0].To = ""
 				s.ApplyPlacement(p, s.now)
 				placements++
 			}
 		}
 	}
-	if placements > 2 || move.Tasks[0].To != "r1h0" {
-		t.Errorf("after %d placements, the move goes to %q", placements, move.Tasks[0].To)
+	if placements != 1 || !s.task.Blocked() {
+		t.Errorf("after %d placements, is the copy blocked? %t", placements, s.task.Blocked())
 	}
 }
