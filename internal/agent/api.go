@@ -210,13 +210,15 @@ func (a *api) NextHops(_ context.Context, req *connect.Request[agentv1.NextHopsR
 		addr, _ := netip.ParseAddr(text) // no route leads to an invalid address
 		detailed[addr] = true
 	}
+	var last netip.Addr // a host's routes often lie together
 	for route := range routes {
 		if detailed[route.Host] {
 			hops.Routes = append(hops.Routes, &agentv1.Route{Addr: route.Host.String(), Vni: route.VNI, Mac: route.MAC[:]})
 		}
-		if !seen[route.Host] {
+		if route.Host != last && !seen[route.Host] {
 			seen[route.Host], hops.Addrs = true, append(hops.Addrs, route.Host.String())
 		}
+		last = route.Host
 	}
 	return reply(hops, err)
 }

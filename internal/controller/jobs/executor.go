@@ -77,8 +77,7 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 			r.update(func(s *job.State, now time.Time) { s.ApplyPlacement(a, now) })
 		})
 	case job.Survey:
-		places := a.Job.Places()
-		r.startOnce("survey "+a.Job.ID(), func() { r.survey(a.Job, places) })
+		r.startOnce("survey "+a.Job.ID()+" "+a.Place, func() { r.survey(a.Job, a.Place) })
 	case job.OpenWindow:
 		r.startOnce("open "+a.Job.ID(), func() { r.openWindow(a.Job) })
 	case job.EditHosts:
@@ -167,20 +166,14 @@ func (r *Runner) refreshProfiles(tasks []*job.Task) (all bool) {
 	return len(profiles) >= len(tasks)
 }
 
-func (r *Runner) survey(j *job.Job, places []string) {
-	var blockers []*ferryv1.Blocker
+func (r *Runner) survey(j *job.Job, place string) {
 	began := time.Now()
-	for _, place := range places {
-		_, isOneHost := r.fleet.Host(place)
-		for _, b := range r.fleet.Survey(r.term, place) {
-			// A host that the store has forgotten may be in any rack, but it is not this host.
-			if !isOneHost || b.Kind != ferryv1.BlockedByStranger {
-				blockers = append(blockers, b)
-			}
-		}
-	}
+	_, isOneHost := r.fleet.Host(place)
+	blockers := slices.DeleteFunc(r.fleet.Survey(r.term, place), func(b *ferryv1.Blocker) bool {
+		return isOneHost && b.Kind == ferryv1.BlockedByStranger // which may be in any rack, but is not this host
+	})
 	err := r.fleet.Sync(r.term)
-	r.update(func(*job.State, time.Time) { j.NoteSurvey(blockers, err == nil) })
+	r.update(func(*job.State, time.Time) { j.NoteSurvey(place, blockers, err == nil) })
 	if len(blockers) > 0 {
 		wait.For(r.term, max(surveyInterval, wait.Jitter(time.Since(began)))) // its hosts may be overloaded
 	}

@@ -67,8 +67,11 @@ type (
 	// TurnAgain asks for another turn at once.
 	TurnAgain struct{}
 
-	// Survey searches a drain's place for VMs that the ledger does not show: see Job.NoteSurvey.
-	Survey struct{ Job *Job }
+	// Survey searches one of a drain's places for VMs that the ledger does not show: see Job.NoteSurvey.
+	Survey struct {
+		Job   *Job
+		Place string
+	}
 
 	// OpenWindow asks for the admission of a schedule's Redraft: see State.Replan.
 	OpenWindow struct{ Job *Job }

@@ -70,28 +70,42 @@ func (vm VM) poweredOffReason() string {
 	return vm.Host + " is fenced; `ferry vm start VM --fenced` boots each VM on another host"
 }
 
-// wantsSurvey reports whether a drain should search its place now. Each of its hosts has to read its
+// placesToSurvey are those that a drain should search now. Each of their hosts has to read its
 // whole table of routes for that, so a big drain does it only as it nears its end, and not while
 // it gets under way or its leader changes.
-func (j *Job) wantsSurvey(now time.Time) bool {
-	return j.IsDrain() && !j.Surveyed && (len(j.Tasks) <= surveyAtOnceUpTo || j.Expected.Sub(now) < surveyLead || !j.hasWorkLeft())
+func (j *Job) placesToSurvey(now time.Time) []string {
+	if !j.IsDrain() || len(j.Tasks) > surveyAtOnceUpTo && j.Expected.Sub(now) >= surveyLead && j.hasWorkLeft() {
+		return nil
+	}
+	return j.unsurveyed()
+}
+
+func (j *Job) unsurveyed() []string {
+	return slices.DeleteFunc(j.Places(), func(place string) bool { return j.surveyed[place] })
 }
 
 // NoteSurvey takes in the result of a Survey, and whether the view will show all that it found.
-func (j *Job) NoteSurvey(unaccounted []*ferryv1.Blocker, inSync bool) {
-	j.Unaccounted = unaccounted
-	j.Surveyed = len(unaccounted) == 0 && inSync
+func (j *Job) NoteSurvey(place string, unaccounted []*ferryv1.Blocker, inSync bool) {
+	if j.surveyed == nil {
+		j.surveyed, j.unaccounted = map[string]bool{}, map[string]*ferryv1.Blocker{}
+	}
+	j.surveyed[place] = len(unaccounted) == 0 && inSync
+	if delete(j.unaccounted, place); len(unaccounted) > 0 {
+		j.unaccounted[place] = unaccounted[0]
+	}
 }
 
 // findHoldup is for a drain whose tasks are all over. It says why the drain's place
 // may still not be empty and cordoned, or returns nil.
 func (s *State) findHoldup(j *Job, v *View) *ferryv1.Blocker {
-	place := strings.Join(j.Places(), ", ")
 	holdup := func(format string, args ...any) *ferryv1.Blocker {
 		return &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: fmt.Sprintf(format, args...)}
 	}
-	if len(j.Unaccounted) > 0 {
-		return j.Unaccounted[0]
+	unsurveyed := j.unsurveyed()
+	for _, place := range unsurveyed {
+		if blocker := j.unaccounted[place]; blocker != nil {
+			return blocker
+		}
 	}
 	for host, blocker := range fleet.InOrder(v.Unsure) {
 		if j.Has(host) {
@@ -109,10 +123,10 @@ func (s *State) findHoldup(j *Job, v *View) *ferryv1.Blocker {
 		}
 	}
 	switch {
-	case !j.Surveyed:
-		return holdup("the hosts of %s have not yet said which VMs they run", place)
+	case len(unsurveyed) > 0:
+		return holdup("the hosts of %s have not yet said which VMs they run", strings.Join(unsurveyed, ", "))
 	case slices.ContainsFunc(j.hosts, v.isOpen):
-		return holdup("the store has not yet recorded that %s is cordoned", place)
+		return holdup("the store has not yet recorded that %s is cordoned", strings.Join(j.Places(), ", "))
 	}
 	return nil
 }

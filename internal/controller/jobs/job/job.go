@@ -76,10 +76,10 @@ type Job struct {
 	Expected time.Time // its end, as last forecast
 	Version  int       // rises whenever a task changes
 
-	// A drain is Surveyed once the ledger is known to list every VM of its place. Until
-	// then, Unaccounted has a blocker for each host that may run others.
-	Surveyed    bool
-	Unaccounted []*ferryv1.Blocker
+	// A drain's place is surveyed once the ledger is known to list every VM there. Until then,
+	// unaccounted has the blocker of a host that may run others.
+	surveyed    map[string]bool
+	unaccounted map[string]*ferryv1.Blocker
 	// Holdup is what keeps a drain from ending although all its tasks are over.
 	Holdup *ferryv1.Blocker
 	// risk is why a schedule's latest dry run was refused.

@@ -64,8 +64,8 @@ func (s *State) updateJobs(t turn) {
 	for _, j := range s.running {
 		j.Deadline = j.Due.Sub(t.now)
 		j.UntilWindow = max(j.Opens.Sub(t.now), 0)
-		if j.wantsSurvey(t.now) {
-			s.out.add(Survey{j})
+		for _, place := range j.placesToSurvey(t.now) {
+			s.out.add(Survey{j, place})
 		}
 		if !j.HasPlace() {
 			continue

@@ -41,7 +41,7 @@ func newState() *State {
 // begin runs a job without admission. Its place, if it has one, is the given hosts.
 func (s *State) begin(j *Job, hosts ...string) {
 	s.Assign(j, map[string][]string{j.Order.Drain: hosts}, &View{})
-	j.Surveyed = true
+	j.NoteSurvey(j.Order.Drain, nil, true)
 	s.Accept(j, j.Started)
 	s.Start(j, j.Started)
 }
@@ -493,5 +493,18 @@ func TestANewLeaderLeavesAMoveWithTheJobThatOrderedIt(t *testing.T) {
 	s.FollowOwedMove(OwedMove{Move: s.vm.Move, VM: "a", Job: s.job}, s.view(), s.now)
 	if s.turn(2 * time.Minute); s.task.State != TaskUnknown {
 		t.Errorf("the job says that its move is %s, and the move may still hand the VM over", s.task.State)
+	}
+}
+
+// Among ten busy racks, some host is late in nearly every round of surveys.
+func TestAPlaceThatHasBeenSurveyedIsNotSurveyedAgain(t *testing.T) {
+	s := &story{State: newState(), now: time.Unix(1e9, 0)}
+	j := New(&ferryv1.Order{Id: "j", Drain: "r0", Also: []string{"r1"}, Deadline: durationpb.New(time.Minute)}, "ann", s.now)
+	s.Assign(j, map[string][]string{"r0": {"r0h0"}, "r1": {"r1h0"}}, &View{})
+	late := []*ferryv1.Blocker{{Reason: "r1h0 does not answer"}}
+	j.NoteSurvey("r0", nil, true)
+	j.NoteSurvey("r1", late, true)
+	if places, holdup := j.placesToSurvey(s.now), s.findHoldup(j, s.view()); !slices.Equal(places, []string{"r1"}) || holdup != late[0] {
+		t.Errorf("the drain would survey %v, and waits because %q", places, holdup.GetReason())
 	}
 }
