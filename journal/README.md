@@ -335,6 +335,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 262: a domain moves to a host that has an old saved image of it](bug-262-an-old-saved-image.md) | Fixed. |
 | [Bug 275: a host that was passed over comes back without its agent](bug-275-a-link-returns-without-its-agent.md) | Open. |
 | [Bug 276: a host that flaps briefly is never on probation](bug-276-short-flaps.md) | Fixed. |
+| [Bug 277: one dead host keeps its own rack unsafe](bug-277-a-dead-host-in-the-rack.md) | Open. |
 | [Bug 278: a move is called aborted after its VM has died](bug-278-aborted-and-then-lost.md) | Fixed. |
 | [Bug 263: a damaged VM passes the dry run](bug-263-a-damaged-vm-passes-the-dry-run.md) | Fixed. |
 | [Bug 264: a domain that is restarted as it is offered ends its drain](bug-264-a-refusal-of-a-domain-that-has-ended.md) | Fixed. |

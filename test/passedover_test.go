@@ -6,6 +6,7 @@ import (
 	"io"
 	"testing"
 
+	"github.com/tallowmere/ferry/internal/controller/confirm"
 	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -37,4 +38,19 @@ func TestAHostThatWasPassedOverCatchesUpWhenOnlyItsLinkReturns(t *testing.T) {
 	}
 	agent.start()
 	l.eventually("the client reaches idle-0 again", func() bool { return reachesWithin(1) })
+}
+
+// r0h1 has never had a VM, and loses power before the drain of its rack.
+func TestADeadHostThatWasEmptyDoesNotKeepItsRackUnsafe(t *testing.T) {
+	l := newLab(t, fourHosts).up()
+	bug := knownbug.Expect(t, 277, "the agent of r0h1 does not answer")
+	defer bug.End()
+	l.kill("r0h1").sh("nft 'add table ip cut; add chain ip cut out { type filter hook postrouting priority 0; policy drop; }'")
+	l.ferry("drain", "r0", "--id", "drain", "--detach")
+	l.awaitJob("drain", func(j listedJob) bool { return j.Outcome == "drained" })
+	if r := l.try("host", "check", "r0", "--wait", (2 * confirm.UnheardFor).String()); r.code != 0 {
+		bug.Error(r)
+	}
+	l.ferry("host", "down", "r0h1")
+	l.expect(0, "host check r0 --wait 1m", "is safe")
 }
