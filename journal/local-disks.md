@@ -54,3 +54,25 @@ would wait for each other. The FUSE mount has no path, and the loop device clear
 
 The drive tears writes at 4 KiB and not at 512 bytes, because ext4's superblock spans two sectors. Scenarios get drives only if they ask, or have a local disk, so that other scenarios
 need no FUSE. The drives found [bug 255](bug-255-removed-notes-come-back.md).
+
+## The copy
+
+| Option | Verdict |
+| --- | --- |
+| QEMU's NBD export, a dirty bitmap and a mirror job, into a storage daemon | Considered. It would serve running domains too. But a stalled mirror stops the guest's writes, and a forced cancel can crash QEMU. |
+| **The image's file, byte for byte, through the copy engine** | Chosen. It needs no other program and guesses no format, and qcow2's tables stay valid on both hosts. |
+
+A keeper already serves its guest's writes during a move, so it only has to log them. The guest never waits for the destination. A write is logged after it has ended, and each reading of the
+log is numbered, so a replaced keeper or a lost answer ends the move. The first pass runs before the keeper takes over, and a second pass of hashes finds what changed meanwhile.
+A domain's writes pass no keeper, so running domains are still refused. They need a log from QEMU's dirty bitmaps.
+
+A copy has its real name only while its label is `live`. The source hides its file *before* it writes `leaving`: in the other order, a power cut between the two lets libvirt's autostart boot the file.
+
+`TestNoPowerCutLosesAFlushedWriteOrBootsAStaleCopy` made 1,000 cuts at drawn requests to the drives (`-cuts 1000 -seed 2`). The disks moved in 562 rounds, and no write was lost.
+The same test fails without any one sync, which the compiler takes out. The exception is a pair, a copy's `fsync` and its directory's: on ext4 either commits the whole journal, so removing
+just the first went unnoticed for 1,000 cuts.
+
+The first drain under a power cut ended as "drained" within 0.4 s and moved nothing, because its only destination was silent. A drain now waits for such a host once a copy has begun.
+
+The silence of `scenarios/local-disk-guests.yaml` has been measured only on three busy cores, where it failed: 1.3 s at worst, against 0.6 s with shared disks. Writing each long run through
+and turning read-ahead off made no difference there. Both stay, since they bound what a copy queues in front of a guest's requests.

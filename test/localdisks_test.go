@@ -70,10 +70,14 @@ func (l *lab) lastSent() fleet.Bytes {
 	return fleet.Bytes(must.Get(strconv.Atoi(last[2])))
 }
 
-func (l *lab) awaitLabel(host, state string) {
+func (l *lab) awaitLabel(host, state string) { l.awaitLabelOf("db-0.raw", host, state) }
+
+// awaitLabelOf takes a pattern for the state.
+func (l *lab) awaitLabelOf(image, host, state string) {
 	l.t.Helper()
+	wanted := regexp.MustCompile(`"state":"(` + state + `)"`)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
-		if label, _ := os.ReadFile(l.onDrive(host, ".ferry-label.db-0.raw")); strings.Contains(string(label), fmt.Sprintf(`"state":%q`, state)) {
+		if label, _ := os.ReadFile(l.onDrive(host, ".ferry-label."+image)); wanted.Match(label) {
 			return
 		} else if time.Now().After(deadline) {
 			l.t.Fatalf("the label on %s is %.200q, and not %s", host, label, state)
@@ -83,9 +87,6 @@ func (l *lab) awaitLabel(host, state string) {
 
 func TestAStoppedGuestTakesItsLocalDiskAwayAndHome(t *testing.T) {
 	l := newLab(t, fleetWithLocalDisk("qemu")).up()
-	if r := l.try("drain", "r0"); r.code == 0 || l.vm("db-0").Host != "r0h0" {
-		t.Fatalf("a running guest with a local disk was not refused: %v", r)
-	}
 	l.ferry("vm", "stop", "db-0", "--force")
 	flushed := l.writeToDisk("r0h0")
 
@@ -181,24 +182,19 @@ func allocatedBytes(path string) int64 {
 
 func TestAShutOffDomainTakesItsDefinitionAndItsImagesAlong(t *testing.T) {
 	l := newLab(t, fleetWithLocalDisk("libvirt")).up()
-	virsh := func(host string, args ...string) (string, error) {
-		uri := "qemu+unix:///system?socket=" + must.Get(sandbox.Find(l.dir)).Path(libvirtd.Daemon(host).Socket())
-		out, err := exec.Command("virsh", append([]string{"--connect", uri}, args...)...).CombinedOutput()
-		if err != nil {
-			return "", fmt.Errorf("virsh %v on %s: %w: %s", args, host, err, out)
-		}
-		return string(out), nil
-	}
 	shutOff := func(host string) {
-		must.Get(virsh(host, "destroy", "db-0"))
+		must.Get(l.virshOn(host, "destroy", "db-0"))
 		if !soon(func() bool { return l.vm("db-0").State == "stopped" }) {
 			t.Fatalf("the domain is listed as %+v", l.vm("db-0"))
 		}
 	}
 	config := []byte(strings.Repeat("a config drive, ", 1024))
 	must.Do(t, os.WriteFile(l.onDrive("r0h0", "config.iso"), config, 0o644))
-	must.Get(virsh("r0h0", "attach-disk", "db-0", filepath.Join(l.dir, "nodes/local/config.iso"), "vdb", "--mode", "readonly", "--sourcetype", "file", "--config"))
-	must.Get(virsh("r0h0", "autostart", "db-0"))
+	must.Get(l.virshOn("r0h0", "attach-disk", "db-0", filepath.Join(l.dir, "nodes/local/config.iso"), "vdb", "--mode", "readonly", "--sourcetype", "file", "--config"))
+	must.Get(l.virshOn("r0h0", "autostart", "db-0"))
+	if r := l.try("drain", "r0"); r.code == 0 || l.vm("db-0").Host != "r0h0" {
+		t.Fatalf("a running domain with a local disk was not refused: %v", r)
+	}
 	shutOff("r0h0")
 	flushed := l.writeToDisk("r0h0")
 
@@ -206,16 +202,16 @@ func TestAShutOffDomainTakesItsDefinitionAndItsImagesAlong(t *testing.T) {
 		t.Errorf("the drain said:\n%s", said)
 	}
 	l.wantDiskOnlyOn("r1h0", flushed)
-	if _, err := virsh("r0h0", "dominfo", "db-0"); err == nil {
+	if _, err := l.virshOn("r0h0", "dominfo", "db-0"); err == nil {
 		t.Error("the source still has the definition")
 	}
-	if !regexp.MustCompile(`Autostart: +enable`).MatchString(must.Get(virsh("r1h0", "dominfo", "db-0"))) {
+	if !regexp.MustCompile(`Autostart: +enable`).MatchString(must.Get(l.virshOn("r1h0", "dominfo", "db-0"))) {
 		t.Error("the domain has lost its autostart flag")
 	}
 	if found, err := os.ReadFile(l.onDrive("r1h0", "config.iso")); !bytes.Equal(found, config) {
 		t.Errorf("the read-only image has not arrived: %v", err)
 	}
-	must.Get(virsh("r1h0", "start", "db-0"))
+	must.Get(l.virshOn("r1h0", "start", "db-0"))
 	if !soon(func() bool { return l.vm("db-0").State == "running" }) {
 		t.Fatalf("Ferry has not connected the domain on its new host: %+v", l.vm("db-0"))
 	}
@@ -223,7 +219,7 @@ func TestAShutOffDomainTakesItsDefinitionAndItsImagesAlong(t *testing.T) {
 	flushed = l.writeToDisk("r1h0")
 	t.Log(l.ferry("undrain", "r0", "--return"))
 	l.wantDiskOnlyOn("r0h0", flushed)
-	must.Get(virsh("r0h0", "start", "db-0"))
+	must.Get(l.virshOn("r0h0", "start", "db-0"))
 }
 
 // The guest has an overlay, whose base image only its first host has.
@@ -270,4 +266,13 @@ func TestARestoredStoreCannotBootTheSpareOfALocalDisk(t *testing.T) {
 	l.eventuallyRuns("vm", "start", "top")
 	l.ferry("vm", "stop", "top", "--force")
 	must.Do(t, overlay(l.vm("top").Host, "qemu-io", "-c", "read -P 7 0 4k"))
+}
+
+func (l *lab) virshOn(host string, args ...string) (string, error) {
+	uri := "qemu+unix:///system?socket=" + must.Get(sandbox.Find(l.dir)).Path(libvirtd.Daemon(host).Socket())
+	out, err := exec.Command("virsh", append([]string{"--connect", uri}, args...)...).CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("virsh %v on %s: %w: %s", args, host, err, out)
+	}
+	return string(out), nil
 }

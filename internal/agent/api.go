@@ -23,7 +23,6 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
-	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
@@ -272,6 +271,9 @@ func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileR
 		frames := watch.EndNow()
 		if now := vm.State(); now.Gate == fleet.Running && now.Profile.Memory > 0 {
 			now.Profile.Frames = frames
+			if vm.Keeper() != nil { // the plan takes a local disk for more cold pages
+				now.Profile.NonZero += a.files().ofRunning(ctx, vm).Allocated()
+			}
 			profiles[vm.Spec().Name] = agentv1.ProfileOf(now.Profile)
 		}
 	}
@@ -289,7 +291,7 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 		if record.VM.Hypervisor == fleet.Libvirt {
 			err = a.admitDomain(ctx, reception, record.VM.Spec, req.Msg.Needs[name])
 		} else {
-			err = keeper.Admit(record.VM.Spec, a.guestDirs)
+			err = a.admitGuest(record.VM, req.Msg.Needs[name])
 		}
 		if guest := record.VM.Guest; err == nil && req.Msg.ToBoot && guest.Disk != "" {
 			err = disk.CheckBoot(a.guestDirs, guest.Disk, guest.DiskID, record.VM.DiskGeneration)

@@ -3,12 +3,17 @@ package agent
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -57,12 +62,16 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 			if vm.State().Unplugged {
 				err = fmt.Errorf("an interface of %s that was on a tenant's network has been unplugged, or has lost Ferry's tc filter; run `ferry vm release %[1]s`, and adopt it again", name)
 			}
+			var answer any = needs
+			if vm.Domain() == nil {
+				answer = a.files().ofRunning(ctx, vm)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
 				response.Obstacles[name] = err.Error()
 			} else {
-				response.Needs[name], _ = json.Marshal(needs) // of plain fields, so it cannot fail
+				response.Needs[name], _ = json.Marshal(answer) // of plain fields, so it cannot fail
 			}
 		})
 	}
@@ -75,6 +84,16 @@ func (a *api) admitDomain(ctx context.Context, reception *libvirt.Reception, vm 
 	var needs libvirt.Needs
 	if json.Unmarshal(text, &needs) != nil {
 		return nil
+	}
+	var images localdisk.Set
+	for _, f := range needs.ReadOnlyFiles {
+		if _, err := os.Lstat(f.Path); errors.Is(err, os.ErrNotExist) && slices.Contains(needs.SendsImages, f.Path) {
+			images.Files = append(images.Files, localdisk.File{Path: filepath.Clean(f.Path), Allocated: fleet.Bytes(f.Size), ReadOnly: true})
+			reception.Coming = append(reception.Coming, f.Path)
+		}
+	}
+	if err := a.disks.CheckRoom(images); err != nil {
+		return err
 	}
 	return a.domains.Admit(ctx, reception, vm, needs)
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 
 	"connectrpc.com/connect"
 
@@ -16,7 +15,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/vm/domain"
-	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
@@ -25,10 +23,8 @@ import (
 
 // findDisks returns the set that has a label for an ID, or could have one.
 func (a *api) findDisks(vm fleet.Spec, id string) (set localdisk.Set, found bool) {
-	for _, known := range a.disks.Known() {
-		if known.ID == id {
-			return known.Set, true
-		}
+	if known, found := a.disks.Find(id); found {
+		return known.Set, true
 	}
 	set = localdisk.Set{VM: vm.Name, ID: id, Files: []localdisk.File{{Path: filepath.Clean(vm.Guest.Disk)}}}
 	return set, vm.Guest.Disk != "" && vm.DisksID() == id && disk.AwaitStorage(vm.Guest.Disk, func() error {
@@ -43,30 +39,19 @@ func (a *api) findDisks(vm fleet.Spec, id string) (set localdisk.Set, found bool
 // drives. With files, an error says why they cannot move.
 func (a *api) describeDisks(ctx context.Context, vm fleet.VM) (set localdisk.Set, visible bool, err error) {
 	set = localdisk.Set{VM: vm.Name, ID: vm.DisksID()}
-	add := func(path string, readOnly bool) {
-		file, obstacle := localdisk.Describe(path, readOnly)
-		set.Files, err = append(set.Files, file), cmp.Or(err, obstacle)
-	}
 	if vm.Hypervisor == fleet.Libvirt {
 		files, shutOff, obstacle := a.domains.DescribeShutOff(ctx, vm.Spec)
 		for _, f := range files {
-			add(f.Path, f.ReadOnly)
+			err = errors.Join(err, set.Add(f.Path, f.ReadOnly))
 		}
 		set.OnLive, _ = json.Marshal(shutOff) // both are of plain fields, so this cannot fail
 		set.OnSpare, _ = json.Marshal(vm.Spec)
 		return set, false, cmp.Or(obstacle, err)
 	}
-	g := vm.Guest
-	paths, err := disk.Paths(a.guestDirs, g.Disk, g.DiskID)
-	if err != nil || g.DiskID.IsDevice() || !disk.IsLocal(g.Disk) {
-		return set, err == nil, err
+	if set, visible, err = a.files().ofGuest(vm.Spec); err == nil && len(set.Files) > 0 {
+		err = disk.CheckBoot(a.guestDirs, vm.Guest.Disk, vm.Guest.DiskID, vm.DiskGeneration)
 	}
-	for layer, path := range paths {
-		if disk.IsLocal(path) {
-			add(path, layer > 0)
-		}
-	}
-	return set, true, cmp.Or(err, disk.CheckBoot(a.guestDirs, g.Disk, g.DiskID, vm.DiskGeneration))
+	return set, visible, err
 }
 
 func (a *api) ShowDisks(ctx context.Context, req *connect.Request[agentv1.ShowDisksRequest]) (*connect.Response[agentv1.ShowDisksResponse], error) {
@@ -99,10 +84,7 @@ func (a *api) OfferDisks(ctx context.Context, req *connect.Request[agentv1.Offer
 	if err != nil {
 		return reply[agentv1.OfferDisksResponse](nil, err)
 	}
-	answer := new(agentv1.OfferDisksResponse)
-	for _, f := range set.Files {
-		answer.Size += int64(f.Allocated)
-	}
+	answer := &agentv1.OfferDisksResponse{Size: int64(set.Allocated())}
 	answer.Set, _ = json.Marshal(set) // of plain fields, so it cannot fail
 	set.OnLive = nil
 	// A permit's serial counts microseconds, and so outruns the epochs of any earlier label.
@@ -126,24 +108,12 @@ func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.Acce
 	if vm.Hypervisor == fleet.Libvirt {
 		set.OnLive, admit, err = a.expectDomain(ctx, vm, offered)
 	} else {
-		admit, err = a.expectGuest(vm, offered)
+		admit, err = a.files().expectGuest(vm, offered)
 	}
 	if err == nil {
 		err = a.disks.Accept(set, req.Msg.From, req.Msg.Label.Handover(), admit)
 	}
 	return reply(&agentv1.AcceptDisksResponse{}, err)
-}
-
-func (a *api) expectGuest(vm fleet.VM, offered localdisk.Set) (localdisk.Admit, error) {
-	writes := func(f localdisk.File) bool { return !f.ReadOnly }
-	if offered.Files[0].Path != filepath.Clean(vm.Guest.Disk) || slices.ContainsFunc(offered.Files[1:], writes) {
-		return nil, fmt.Errorf("%s has offered other disks than that of %s", vm.Host, vm.Name)
-	}
-	diskless := vm.Spec
-	diskless.Guest.Disk, diskless.Guest.DiskID = "", ""
-	return func(_ context.Context, find func(string) string) error {
-		return disk.Adopt(a.guestDirs, find(offered.Files[0].Path), vm.Guest.DiskID, vm.DiskGeneration)
-	}, keeper.Admit(diskless, a.guestDirs)
 }
 
 func (a *api) expectDomain(ctx context.Context, vm fleet.VM, offered localdisk.Set) (onLive json.RawMessage, _ localdisk.Admit, err error) {

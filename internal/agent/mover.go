@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -32,23 +33,36 @@ type mover struct {
 func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFrom func(pki.Peer, netip.Addr), host localvm.Config) (*mover, error) {
 	m := &mover{self: host.Self.Name}
 	host.Agreed = m.ledgerAgreed
+	files := localFiles{host.Keepers.GuestDirs, host.Domains}
+	host.LabelDisks = func(id string, action handover.Action, move string) error { return m.disks.Before(id, action, move) }
 	m.vms = localvm.NewHost(ctx, host)
 	dialHost := func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
 		return stream.DialVia(ctx, dial, id, to, hello)
 	}
 	m.disks = localdisk.Open(ctx, localdisk.Config{
 		GuestDirs: append(slices.Clone(host.Keepers.GuestDirs), libvirt.ImagesDir), NotesDir: host.DisksDir,
-		Dial: dialHost, Compression: host.Compression, Log: host.Log, Conclude: followDisks(ctx, host.Domains),
+		Dial: dialHost, Compression: host.Compression, Log: host.Log, Conclude: followDisks(ctx, host.Domains), GateOf: m.gateOf,
 	})
 	m.sender = source.NewSender(ctx, source.Config{
 		Self: m.self, FindHost: host.Records.Host, HearRevocation: host.Records.HearRevocation,
 		ReadRecord: host.Records.Read, NotesDir: string(host.Keepers.StopNotes),
 		LearnRoute: host.Routes.Learn, FindRoute: host.Routes.Highest, Compression: host.Compression, GuestDirs: host.Keepers.GuestDirs,
-		Dial: dialHost,
+		Dial: dialHost, Disks: m.disks, LocalFiles: files.ofRunning,
 	})
 	m.sender.TellOfEarlierDamage(host.Log)
-	m.receiver = destination.NewReceiver(ctx, destination.Config{Self: m.self, Identity: id, VMs: m.vms, Disks: m.disks, ReadRecord: host.Records.Read, MarkDamaged: m.sender.MarkDamaged, HeardFrom: heardFrom, Log: host.Log})
+	m.receiver = destination.NewReceiver(ctx, destination.Config{Self: m.self, Identity: id, VMs: m.vms, Disks: m.disks, ExpectFiles: files.expectRunning, ReadRecord: host.Records.Read, MarkDamaged: m.sender.MarkDamaged, HeardFrom: heardFrom, Log: host.Log})
 	return m, m.vms.Adopt(m.adoptMove)
+}
+
+func (m *mover) gateOf(name string) fleet.Gate {
+	vm, err := m.vms.Find(name)
+	switch {
+	case err != nil:
+		return fleet.GateUnknown
+	case vm == nil:
+		return ""
+	}
+	return vm.State().Gate
 }
 
 // adoptMove hands a copy that was left in the middle of a move to its side of that move.
@@ -69,6 +83,9 @@ func (m *mover) ledgerAgreed(vm *localvm.Copy, last fleet.Move) {
 		m.receiver.NoteSettled(vm, last)
 	case last.State == fleet.Aborted && last.From == m.self:
 		m.sender.NoteAborted(vm, last)
+		if err := m.disks.TakeBack(vm.Spec().DisksID(), last.ID); err != nil {
+			vm.Log().Warn("cannot take the VM's disk back yet", "error", err)
+		}
 	}
 }
 

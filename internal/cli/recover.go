@@ -36,9 +36,10 @@ if the destination has rebooted. Otherwise power it off, and pass --fenced.
 WARNING: Ferry cannot verify --fenced. If the destination is still powered on, two
 copies of the VM will run.
 
-A stopped VM cannot start if a host vanished just as its local disks changed hands.
-Power that host on, and the move ends by itself. If the host is lost for good, declare
-it down, and name it in --lose-writes. The other host's copy then becomes the true one.`,
+A VM can neither start nor resume if a host vanished just as its local disks changed
+hands. Power that host on, and the disks' move ends by itself. If the host is lost for
+good, declare it down, and name it in --lose-writes. The other host's copy then becomes
+the true one.`,
 		Example: "  ferry recover db --boot\n  ferry recover db --boot --fenced",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -61,19 +62,33 @@ it down, and name it in --lose-writes. The other host's copy then becomes the tr
 		if err != nil {
 			return err
 		}
-		return c.print(vmJSON(recovered.Vm), func(w io.Writer) { showRecovery(w, recovered) })
+		return c.print(vmJSON(recovered.Vm), func(w io.Writer) {
+			if request.LoseWrites != "" {
+				showTrueDisk(w, recovered)
+			} else {
+				showRecovery(w, recovered)
+			}
+		})
 	})
+}
+
+func showTrueDisk(w io.Writer, recovered *ferryv1.RecoverVMResponse) {
+	vm, name := recovered.Vm, recovered.Vm.Spec.Name
+	if recovered.LostWrites {
+		fmt.Fprintf(w, "the disks of %s on %s are the true ones now\n", name, vm.Host)
+	} else {
+		fmt.Fprintf(w, "both hosts have answered, so the move of the disks of %s has ended, and no writes were given up\n", name)
+	}
+	if vm.State == ferryv1.InDoubt {
+		fmt.Fprintf(w, "  try: ferry recover %s --resume --fenced\n", name)
+	} else if !ferryv1.Runs(vm.State) {
+		fmt.Fprintf(w, "  try: ferry vm start %s\n", name)
+	}
 }
 
 func showRecovery(w io.Writer, recovered *ferryv1.RecoverVMResponse) {
 	vm, name := recovered.Vm, recovered.Vm.Spec.Name
 	switch {
-	case recovered.LostWrites:
-		fmt.Fprintf(w, "recovered: the disks of %s on %s are the true ones now\n  try: ferry vm start %[1]s\n", name, vm.Host)
-		return
-	case vm.State == ferryv1.Stopped:
-		fmt.Fprintf(w, "the move of the disks of %s has ended on %s, and no writes were given up\n", name, vm.Host)
-		return
 	case recovered.Booted:
 		fmt.Fprintf(w, "recovered: %s has been booted again on %s, at sequence %d\n", name, vm.Host, vm.Sequence)
 		fmt.Fprintln(w, "  Everything that the VM held only in memory is lost, as after a power cut.")

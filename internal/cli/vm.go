@@ -95,7 +95,7 @@ func specFlags(flags *pflag.FlagSet) *fleet.Spec {
 	flags.StringVar(&s.Guest.Kernel, "kernel", "", "QEMU: the kernel's `path`, the same on every host")
 	flags.StringVar(&s.Guest.Initrd, "initrd", "", "QEMU: the initrd's `path`, the same on every host")
 	flags.StringVar(&s.Guest.Cmdline, "cmdline", "", "QEMU: the kernel's command line")
-	flags.StringVar(&s.Guest.Disk, "disk", "", "QEMU: the `path` of a disk image, on storage that every host sees")
+	flags.StringVar(&s.Guest.Disk, "disk", "", "QEMU: the `path` of a disk image, on shared storage or on the host's own drive")
 	strict.Repeatable(flags, "device", "QEMU: add a `device`, such as virtio-rng-pci", func(device string) error {
 		s.Guest.Devices += " " + device
 		return nil

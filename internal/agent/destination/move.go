@@ -241,12 +241,22 @@ func (m *move) discard() error {
 	if err := m.vm.Discard(!suspect && !m.unwanted.Load()); err != nil {
 		return err
 	}
-	m.noteDiscarded(m.move.ID)
+	if m.mayTellOfDiscard() {
+		m.noteDiscarded(m.move.ID)
+	}
 	go m.log.Info("the staged copy is discarded", "reason", m.reason()) // the source is waiting to be told
 	return nil
 }
 
+// mayTellOfDiscard is false once the VM's local disk has arrived, since the source may then not resume the VM.
+func (m *move) mayTellOfDiscard() bool {
+	return m.vm.LabelDisks(handover.Tell{Word: handover.Discarded}) == nil
+}
+
 func (m *move) tell(word handover.Word) {
+	if word == handover.Discarded && !m.mayTellOfDiscard() {
+		word = handover.Unknown
+	}
 	answer := stream.Message{Word: word, Pause: m.machine.Pause()}
 	if word == handover.Discarded {
 		answer.Reason = m.reason()

@@ -23,21 +23,24 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/recent"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/priority"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // Config is what a destination needs of its host.
 type Config struct {
-	Self       string // the host's name
-	Identity   *pki.Identity
-	VMs        VMs
-	Disks      *localdisk.Host
-	ReadRecord func(ctx context.Context, vm string) (handover.Record, error)
-	Log        *slog.Logger
+	Self        string // the host's name
+	Identity    *pki.Identity
+	VMs         VMs
+	Disks       *localdisk.Host
+	ExpectFiles func(fleet.VM, localdisk.Set) (localdisk.Admit, error)
+	ReadRecord  func(ctx context.Context, vm string) (handover.Record, error)
+	Log         *slog.Logger
 
 	// MarkDamaged keeps a copy that lacks a write from moving.
 	MarkDamaged func(context.Context, *localvm.Copy) error
@@ -117,6 +120,14 @@ func (r *Receiver) serveConn(socket net.Conn) {
 		return
 	}
 	defer giveSlotBack()
+	if hello.Purpose == stream.DiskPush {
+		if opened, err := r.readOpenMove(caller, hello, from); err == nil {
+			giveSlotBack()
+			r.endEarlierMove(hello)
+			r.config.Disks.Take(conn, from, hello, func(set localdisk.Set) (localdisk.Admit, error) { return r.config.ExpectFiles(opened.VM, set) })
+		}
+		return
+	}
 	if hello.Purpose == stream.Probe {
 		conn.AnswerProbe()
 		return
@@ -179,6 +190,24 @@ func (r *Receiver) serveConn(socket net.Conn) {
 			}
 		}
 	}
+}
+
+// readOpenMove fails unless the ledger has the move open. It waits out an election.
+func (r *Receiver) readOpenMove(caller *caller, hello stream.Hello, from string) (opened handover.Record, err error) {
+	if !caller.mayOffer() {
+		return opened, fmt.Errorf("too many offers from %s have failed", from)
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, limits.Stage)
+	defer cancel()
+	err = wait.Until(ctx, func() (err error) {
+		opened, err = r.config.ReadRecord(ctx, hello.VM)
+		return err
+	})
+	if err == nil && (opened.VM.TooNew || !handover.Names(opened, fleet.Move{ID: hello.Move, From: from, To: r.config.Self}) || r.config.Identity.VerifyPermit(opened.VM) != nil) {
+		caller.noteFailedOffer()
+		err = fmt.Errorf("the ledger has no open move of %s from %s", hello.VM, from)
+	}
+	return opened, err
 }
 
 // stage makes a copy for a move, if the ledger names that move.

@@ -2,6 +2,7 @@ package localdisk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -24,8 +27,12 @@ type Set struct {
 	VM string `json:"vm"`
 	ID string `json:"id"` // differs for another VM of that name, and for a new disk
 
-	// Files begins with one that the VM writes. The label is beside that one.
-	Files []File `json:"files"`
+	// Files begins with one that the VM writes. The label is beside that one, unless LabelAt is set.
+	Files   []File `json:"files"`
+	LabelAt string `json:"label_at,omitzero"`
+
+	// Epoch tells a host that shares a disk's directory from one that has an old copy of it.
+	Epoch uint64 `json:"epoch,omitzero"`
 
 	// These are owed to Config.Conclude once the label is live, or a spare's.
 	OnLive  json.RawMessage `json:"on_live,omitempty"`
@@ -37,6 +44,7 @@ type File struct {
 	Path      string      `json:"path"`
 	Size      fleet.Bytes `json:"size"`
 	Allocated fleet.Bytes `json:"allocated"`
+	Growth    fleet.Bytes `json:"growth,omitzero"` // how far beyond Size a running guest may write
 
 	// ReadOnly is true of a base image or a CD. Other VMs may use it, so it is copied and never
 	// hidden, overwritten or deleted.
@@ -47,8 +55,26 @@ type File struct {
 	GID  uint32 `json:"gid"`
 }
 
-// Describe fails for a file that cannot be moved.
-func Describe(path string, readOnly bool) (File, error) {
+// Add fails for a file that cannot be moved, and lists it all the same.
+func (s *Set) Add(path string, readOnly bool) error {
+	file, err := describe(path, readOnly)
+	s.Files = append(s.Files, file)
+	return err
+}
+
+// Allocated is the size of all the files, without their holes.
+func (s Set) Allocated() (total fleet.Bytes) {
+	for _, f := range s.Files {
+		total += f.Allocated
+	}
+	return total
+}
+
+// isLacking is for a destination.
+func (f File) isLacking() bool { return !f.ReadOnly || !mayExist(f.Path) }
+
+// describe fails for a file that cannot be moved.
+func describe(path string, readOnly bool) (File, error) {
 	stat, status := unix.Lstat, unix.Stat_t{}
 	if readOnly {
 		stat = unix.Stat
@@ -62,7 +88,7 @@ func Describe(path string, readOnly bool) (File, error) {
 		return File{}, fmt.Errorf("%s has another hard link, by which an old copy could be booted after a move", path)
 	}
 	size := fleet.Bytes(status.Size)
-	return File{filepath.Clean(path), size, min(size, fleet.Bytes(status.Blocks)*512), readOnly, status.Mode & 0o666, status.Uid, status.Gid}, nil
+	return File{filepath.Clean(path), size, min(size, fleet.Bytes(status.Blocks)*512), 0, readOnly, status.Mode & 0o666, status.Uid, status.Gid}, nil
 }
 
 func beside(path, kind string) string {
@@ -70,9 +96,9 @@ func beside(path, kind string) string {
 }
 
 // hiddenPath is where a file is while its label is not live.
-func (f File) hiddenPath() string { return beside(f.Path, "copy") }
+func (f File) hiddenPath() string { return disk.HiddenPath(f.Path) }
 
-func (s Set) labelPath() string { return beside(s.Files[0].Path, "label") }
+func (s Set) labelPath() string { return cmp.Or(s.LabelAt, beside(s.Files[0].Path, "label")) }
 
 func (s Set) writable() []File {
 	return slices.DeleteFunc(slices.Clone(s.Files), func(f File) bool { return f.ReadOnly })
@@ -106,16 +132,21 @@ func rename(from, to string) error {
 	return durable.SyncDirOf(to)
 }
 
+// nearestDir is the last directory on a path that exists.
+func nearestDir(path string) string {
+	dir := filepath.Dir(path)
+	for !mayExist(dir) {
+		dir = filepath.Dir(dir)
+	}
+	return dir
+}
+
 // checkPlace fails unless another host may put a file at a path.
 func checkPlace(dirs guestfile.Dirs, path string) error {
 	if !filepath.IsAbs(path) || path != filepath.Clean(path) || strings.Contains(path, "/"+guestfile.OwnPrefix) {
 		return fmt.Errorf("%q cannot be the path of a guest's file", path)
 	}
-	dir := filepath.Dir(path)
-	for !mayExist(dir) {
-		dir = filepath.Dir(dir)
-	}
-	switch {
+	switch dir := nearestDir(path); {
 	case !dirs.Holds(dir):
 		return fmt.Errorf("%s is outside this host's directories for guests (%s), or its directory is missing", path, strings.Join(dirs, ", "))
 	case !disk.IsLocal(dir):
@@ -128,12 +159,41 @@ func checkPlace(dirs guestfile.Dirs, path string) error {
 type openFile struct {
 	File
 	*handle
+	direct bool // it was opened with O_DIRECT
 }
 
 type handle = os.File
 
 func (f openFile) block() pages.Block {
-	return pages.Block{Name: f.Path, Size: f.Size, Reader: f, IsHole: f.isHole}
+	// Read-ahead would put megabytes in front of each request of the host's guests.
+	_ = unix.Fadvise(f.fd(), 0, 0, unix.FADV_RANDOM) // only their speed depends on it
+	return pages.Block{Name: f.Path, Size: f.Size + f.Growth, Reader: f, IsHole: f.isHole}
+}
+
+// alignedBuffers suit O_DIRECT, and hold the most that package pages reads at once.
+var alignedBuffers = sync.Pool{New: func() any {
+	buffer := make([]byte, 256*fleet.KiB+fleet.PageSize)
+	return new(buffer[-uintptr(unsafe.Pointer(&buffer[0]))%fleet.PageSize:][:256*fleet.KiB])
+}}
+
+// ReadAt takes an offset that begins a page. It gives zeros for what lies beyond the end of the file.
+func (f openFile) ReadAt(into []byte, offset int64) (int, error) {
+	buffer := into
+	if f.direct {
+		aligned := alignedBuffers.Get().(*[]byte)
+		defer alignedBuffers.Put(aligned)
+		buffer = (*aligned)[:(len(into)+fleet.PageSize-1)&^(fleet.PageSize-1)]
+	}
+	for done := 0; ; {
+		n, err := unix.Pread(f.fd(), buffer[done:], offset+int64(done))
+		if err != nil && err != unix.EINTR {
+			return 0, os.NewSyscallError("read", err)
+		}
+		if done += max(n, 0); err == nil && (n == 0 || done >= len(into) || f.direct && n%fleet.PageSize != 0) {
+			clear(into[copy(into, buffer[:done]):])
+			return len(into), nil
+		}
+	}
 }
 
 func (f openFile) fd() int { return int(f.Fd()) }
@@ -154,10 +214,20 @@ var zeros [fleet.PageSize]byte
 func (f openFile) writeSparsely(data []byte, offset int64) (int, error) {
 	for page := range slices.Chunk(data, len(zeros)) {
 		if !bytes.Equal(page, zeros[:len(page)]) {
-			return f.WriteAt(data, offset)
+			return f.writeThrough(data, offset)
 		}
 	}
 	return len(data), os.NewSyscallError("punch a hole", unix.Fallocate(f.fd(), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, int64(len(data))))
+}
+
+// writeThrough waits for a long run to reach the drive. A backlog in the page cache would hold up
+// the flushes of the host's running guests, when it came to be written.
+func (f openFile) writeThrough(data []byte, offset int64) (int, error) {
+	n, err := f.WriteAt(data, offset)
+	if err == nil && n >= longRun {
+		err = os.NewSyscallError("write back", unix.SyncFileRange(f.fd(), offset, int64(n), unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
+	}
+	return n, err
 }
 
 func closeAll(files []openFile) {

@@ -5,7 +5,8 @@
 // that knows nothing of labels. Only a spare is ever deleted or overwritten.
 //
 // A controller takes both hosts through a move, and carries each one's label to the other:
-// [Host.Offer], [Host.Accept], [Host.Send], and then [Host.Settle] on each in turn. Which files a VM
+// [Host.Offer], [Host.Accept], [Host.Send], and then [Host.Settle] on each in turn. The source of a
+// running VM does all that by itself: see [Outgoing]. Which files a VM
 // has, and what makes them its own, is left to the caller.
 package localdisk
 
@@ -40,6 +41,9 @@ type Config struct {
 	Compression *compress.Budget
 	Log         *slog.Logger
 
+	// GateOf is that of the host's copy of a VM, or empty if it has none.
+	GateOf func(vm string) fleet.Gate
+
 	// Conclude does what a set owes under that label. It is called again until it succeeds, and may be once more.
 	Conclude func(label handover.DiskLabel, owed json.RawMessage) error
 }
@@ -49,7 +53,8 @@ type Host struct {
 	ctx    context.Context // ends when the agent stops
 	config Config
 
-	makingRoom sync.Mutex
+	beginning sync.Mutex // held while a move claims its files and its room
+	arrivals  sync.Map   // by arrivalKey, each *arrival that has not ended
 
 	mu     sync.Mutex
 	copies map[string]*diskCopy // by the path of the label
@@ -123,6 +128,18 @@ func (h *Host) Known() (all []Labelled) {
 	return all
 }
 
+// Find is Known for one ID. A nil Host knows none.
+func (h *Host) Find(id string) (_ Labelled, found bool) {
+	if h != nil && id != "" {
+		for _, known := range h.Known() {
+			if known.ID == id {
+				return known, true
+			}
+		}
+	}
+	return Labelled{}, false
+}
+
 func (h *Host) notePath(set Set) string {
 	return filepath.Join(h.config.NotesDir, fmt.Sprintf("%.16x.json", sha256.Sum256([]byte(set.labelPath()))))
 }
@@ -160,6 +177,13 @@ func readLabel(set Set) (handover.DiskLabel, error) {
 		return handover.DiskLabel{State: handover.DiskDamaged}, nil
 	}
 	return found.DiskLabel, nil
+}
+
+// ReadEpoch sets the Epoch from the label beside the set's first file.
+func (s *Set) ReadEpoch() error {
+	label, err := readLabel(*s)
+	s.Epoch = label.Epoch
+	return err
 }
 
 // CheckMayBoot fails if the disk at a path has a label for that ID, and the label is not live.
@@ -231,7 +255,9 @@ func (h *Host) Show(set Set) (handover.DiskLabel, error) {
 // that host: the copy arrives if it is whole and its source has left, and is dropped if not.
 func (h *Host) Settle(set Set, peer string, theirs handover.DiskLabel) (handover.DiskLabel, error) {
 	return h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
-		if label.Peer != peer {
+		// While the VM is staged here, or may yet run on, its handover decides.
+		gate := h.config.GateOf(set.VM)
+		if label.Peer != peer || gate != "" && gate != fleet.Released && label.State != handover.DiskArrived {
 			return label, nil
 		}
 		if label.State != handover.DiskIncoming {
@@ -247,23 +273,4 @@ func (h *Host) Settle(set Set, peer string, theirs handover.DiskLabel) (handover
 // LoseWrites makes a copy live that has been waiting for that host.
 func (h *Host) LoseWrites(set Set, host string) (handover.DiskLabel, error) {
 	return h.relabel(set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) { return label.LoseWrites(host) })
-}
-
-// takeOverLabel is for a set that has no label. It deletes the spare of a former disk at the same
-// path, and fails if any other hidden copy is in the way.
-func (c *diskCopy) takeOverLabel(set Set) error {
-	former, err := readSector(set.labelPath())
-	if err != nil {
-		return err
-	}
-	if known := c.known.Load(); known != nil && known.ID == former.ID && former.Drop().MayDelete() {
-		c.endArrival()
-		if err := removeHidden(known.Set); err != nil {
-			return err
-		}
-	}
-	if hidden := set.hidden(); len(hidden) > 0 {
-		return fmt.Errorf("%s may be the only copy of an earlier disk, and is in the way; move it elsewhere", hidden[0].hiddenPath())
-	}
-	return nil
 }

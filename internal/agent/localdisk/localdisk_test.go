@@ -238,3 +238,37 @@ func TestATornOrDamagedLabelProvesNothing(t *testing.T) {
 	wantError(t, CheckMayBoot(a.at("disk"), "disk"), "damaged")
 	wantError(t, a.trip("disk").run(), "damaged")
 }
+
+func TestASetKeepsOneLabelWhenItsFirstFileChanges(t *testing.T) {
+	a, b, contents := withDisk(t, fleet.MiB)
+	data := randomBytes(fleet.MiB)
+	a.write("data", data)
+	a.id, b.id = "disk", "disk"
+	must.Do(t, a.trip("disk", "data").run())
+	must.Do(t, os.Rename(b.at("disk"), b.at("top")))
+	home := b.trip("top", "data")
+	must.Do(t, home.run())
+	if home.sent != fleet.MiB || a.read(hiddenDisk) != nil {
+		t.Errorf("the return sent %v, or kept the spare of a file that the VM no longer has", home.sent)
+	}
+	must.Do(t, os.Rename(a.at("top"), a.at("disk")))
+	must.Do(t, a.trip("disk", "data").run())
+	if b.wantOnlyCopy(contents); !bytes.Equal(b.read("data"), data) || a.read("data") != nil || len(a.Known()) != 1 || len(b.Known()) != 1 {
+		t.Errorf("the second disk is on the wrong host, or the hosts have the labels %v and %v", a.Known(), b.Known())
+	}
+}
+
+func TestAnOldSparesLabelCannotDeleteAnotherVMsDisk(t *testing.T) {
+	a, b, _ := withDisk(t, fleet.MiB)
+	a.write("data", randomBytes(fleet.MiB))
+	must.Do(t, a.trip("disk", "data").run())
+	b.write("other", randomBytes(fleet.MiB))
+	p := b.trip("other", "data") // another VM has been given the second disk
+	must.Do(t, inTurn(p.steps()[:4]...))
+	for _, known := range a.Known() {
+		must.Do(t, a.DeleteSpare(known.Set, "it is old"))
+	}
+	if a.read(".ferry-copy.data") == nil {
+		t.Error("a disk that had arrived was deleted")
+	}
+}

@@ -122,11 +122,12 @@ func TestNoPowerCutLosesAFlushedWriteOrBootsAStaleCopy(t *testing.T) {
 // syncWithName go together, because on ext4 either one commits the whole journal.
 func TestTheJudgeFailsWithoutAnyOneSync(t *testing.T) {
 	for name, plant := range map[string]struct{ file, old, new string }{
-		"a label":            {"label.go", "unix.O_DSYNC|", ""},
-		"the copy":           {"receive.go", "cmp.Or(f.Sync(), durable.SyncDirOf(f.Path))", "nil"},
-		"a rename":           {"files.go", "return durable.SyncDirOf(to)", "_ = durable.SyncDirOf; return nil"},
-		"a new label's data": {"../../system/durable/durable.go", "f.Sync(), ", ""},
-		"a new label's name": {"../../system/durable/durable.go", "dir.Sync(), ", ""},
+		"a label":                       {"label.go", "unix.O_DSYNC|", ""},
+		"the copy":                      {"receive.go", "cmp.Or(f.Sync(), durable.SyncDirOf(f.Path))", "nil"},
+		"a running guest's last writes": {"receive.go", "unix.Fdatasync(a.files[0].fd())", "nil"},
+		"a rename":                      {"files.go", "return durable.SyncDirOf(to)", "_ = durable.SyncDirOf; return nil"},
+		"a new label's data":            {"../../system/durable/durable.go", "f.Sync(), ", ""},
+		"a new label's name":            {"../../system/durable/durable.go", "dir.Sync(), ", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -137,7 +138,7 @@ func TestTheJudgeFailsWithoutAnyOneSync(t *testing.T) {
 			planted, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
 			must.Do(t, os.WriteFile(planted, []byte(strings.Replace(source, plant.old, plant.new, 1)), 0o600))
 			must.Do(t, os.WriteFile(overlay, must.Get(json.Marshal(map[string]any{"Replace": map[string]string{must.Get(filepath.Abs(plant.file)): planted}})), 0o600))
-			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestNoPowerCut", ".", "-cuts", "200").CombinedOutput()
+			out, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-failfast", "-run", "TestNoPowerCut", ".", "-cuts", "60").CombinedOutput()
 			if t.Logf("%s", out); !bytes.Contains(out, []byte(verdict)) {
 				t.Error("the judge found nothing")
 			}

@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -16,7 +14,6 @@ import (
 
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/pages"
-	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
@@ -32,11 +29,14 @@ type arrival struct {
 	receiver atomic.Pointer[pages.Receiver]
 	conns    atomic.Int32
 	whole    atomic.Bool // flushed, and verified
+	running  atomic.Bool // the VM is, so the copy is never whole, and arrives only by the handover
 
 	// writing is shared by the channels. No byte of a file changes once frozen is set.
 	writing sync.RWMutex
 	frozen  bool
 }
+
+type arrivalKey struct{ from, move string }
 
 // Admit has the last word on a verified copy, and may mark its files as the VM's own. It need not sync
 // them. Until the copy is live, find gives the hidden name for each file's path.
@@ -48,9 +48,13 @@ func (h *Host) Accept(set Set, from string, offer handover.DiskLabel, admit Admi
 	if len(set.Files) == 0 || set.Files[0].ReadOnly {
 		return fmt.Errorf("%s has offered no disk that %s writes", from, set.VM)
 	}
-	h.makingRoom.Lock()
-	defer h.makingRoom.Unlock()
+	h.beginning.Lock()
+	defer h.beginning.Unlock()
 	if err := h.preparePlaces(set); err != nil {
+		return err
+	}
+	set, err := h.claim(set)
+	if err != nil {
 		return err
 	}
 	incoming, err := h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
@@ -64,13 +68,8 @@ func (h *Host) Accept(set Set, from string, offer handover.DiskLabel, admit Admi
 		if err != nil {
 			return label, fmt.Errorf("%w; see %s", err, set.Files[0].hiddenPath())
 		}
-		if label == (handover.DiskLabel{}) {
-			if err := c.takeOverLabel(set); err != nil {
-				return label, err
-			}
-		}
 		c.endArrival()
-		return incoming, h.note(set, label)
+		return incoming, h.replaceFiles(set, label)
 	})
 	if err != nil {
 		return err
@@ -86,27 +85,58 @@ func (h *Host) Accept(set Set, from string, offer handover.DiskLabel, admit Admi
 	return err
 }
 
+// acceptReadOnly is Accept for files that need no label.
+func (h *Host) acceptReadOnly(set Set, from, move string, admit Admit) error {
+	h.beginning.Lock()
+	defer h.beginning.Unlock()
+	err := h.preparePlaces(set)
+	if err == nil {
+		_, err = h.openArrival(set, from, move, admit)
+	}
+	return err
+}
+
 var errEnded = errors.New("the move of the disk has ended")
 
-// preparePlaces makes the directories of the files that the host lacks, and room for the files.
-func (h *Host) preparePlaces(set Set) error {
+// CheckRoom says why the host could not take a set. It changes nothing.
+func (h *Host) CheckRoom(set Set) error {
+	_, err := h.findRoom(set)
+	return err
+}
+
+// findRoom returns the spares that must go.
+func (h *Host) findRoom(set Set) ([]Labelled, error) {
 	var lacking []File
 	for _, f := range set.Files {
-		if f.ReadOnly && mayExist(f.Path) {
+		if !f.isLacking() {
 			continue
 		}
 		if err := checkPlace(h.config.GuestDirs, f.Path); err != nil {
-			return err
+			return nil, err
 		}
 		if mayExist(f.Path) {
-			return fmt.Errorf("another file is at %s, and Ferry does not overwrite it; move that file elsewhere", f.Path)
-		}
-		if err := durable.MkdirAll(filepath.Dir(f.Path), 0o711); err != nil {
-			return err
+			return nil, fmt.Errorf("another file is at %s, which is not the one that the guest is writing, and Ferry does not overwrite it; move that file elsewhere", f.Path)
 		}
 		lacking = append(lacking, f)
 	}
-	return h.makeRoom(set, lacking)
+	if len(lacking) == 0 {
+		return nil, nil
+	}
+	return h.sparesInTheWay(set, lacking)
+}
+
+// preparePlaces makes room for the files that the host lacks, and their directories.
+func (h *Host) preparePlaces(set Set) error {
+	spares, err := h.findRoom(set)
+	for _, spare := range spares {
+		err = errors.Join(err, h.DeleteSpare(spare.Set, "its space is needed for "+set.VM))
+	}
+	for _, f := range set.Files {
+		if err == nil && f.isLacking() {
+			err = durable.MkdirAll(filepath.Dir(f.Path), 0o711)
+		}
+	}
+	return err
 }
 
 func (h *Host) openArrival(set Set, from, move string, admit Admit) (*arrival, error) {
@@ -124,8 +154,8 @@ func (h *Host) openArrival(set Set, from, move string, admit Admit) (*arrival, e
 			opened, err = os.OpenFile(filepath.Dir(f.Path), os.O_RDWR|unix.O_TMPFILE, 0o600)
 		}
 		if err == nil {
-			a.files = append(a.files, openFile{f, opened})
-			err = a.resize(openFile{f, opened})
+			a.files = append(a.files, openFile{File: f, handle: opened})
+			err = a.resize(a.files[len(a.files)-1])
 		}
 		if err != nil {
 			closeAll(a.files)
@@ -133,7 +163,9 @@ func (h *Host) openArrival(set Set, from, move string, admit Admit) (*arrival, e
 		}
 	}
 	a.session = newSession(h.ctx, from)
+	h.arrivals.Store(arrivalKey{from, move}, a)
 	context.AfterFunc(a.ctx, func() {
+		h.arrivals.CompareAndDelete(arrivalKey{from, move}, a)
 		a.freeze()
 		closeAll(a.files)
 	})
@@ -204,80 +236,6 @@ func (w filler) WriteAt(data []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-// Serve takes a connection from the source of a move that the host has accepted, and ignores any other.
-func (h *Host) Serve(conn *stream.Conn, from string, hello stream.Hello) {
-	for _, c := range h.allCopies() {
-		a := c.arrival.Load()
-		if a == nil || a.peer != from || a.move != hello.Move || a.conns.Add(1) > 1+pages.MaxChannels {
-			continue
-		}
-		if hello.Purpose == stream.DiskOffer {
-			link := a.link(conn)
-			err := a.converse(link, hello)
-			if err != nil {
-				_ = link.send(message{Failure: err.Error()}) // the source may have gone
-			}
-			a.end(err)
-		} else if receiver := a.receiver.Load(); receiver != nil {
-			_ = receiver.Serve(a.watch(conn)) // which tells the source of any failure
-		}
-	}
-}
-
-func (a *arrival) converse(link *link, hello stream.Hello) error {
-	var has []int
-	var hasPaths []string
-	for i, f := range a.files {
-		if !a.fills(f.File) {
-			has, hasPaths = append(has, i), append(hasPaths, f.Path)
-		}
-	}
-	blocks, compared, err := divide(a.files, has, func(f openFile) io.WriterAt { return filler{a, f} })
-	if err != nil {
-		return err
-	}
-	if !hello.Keys.Valid() || hello.Channels < 1 || hello.Channels > pages.MaxChannels {
-		return fmt.Errorf("%s has offered a disk without keys, or over %d channels", a.peer, hello.Channels)
-	}
-	receiver := pages.ReuseReceiver(blocks, hello.Keys, hello.Channels)
-	if !a.receiver.CompareAndSwap(nil, receiver) {
-		return errEnded
-	}
-	context.AfterFunc(a.ctx, func() { receiver.Fail(errEnded) })
-	if err := link.send(message{Has: has}); err != nil {
-		return err
-	}
-	go link.keepAlive()
-	ours, err := a.digest(compared, hello.Keys)
-	for _, step := range []func(asked message) error{
-		func(asked message) error {
-			if asked.Digest != ours {
-				return differs(strings.Join(hasPaths, " or "))
-			}
-			return nil
-		},
-		func(message) error { return a.writeOut() },
-		func(asked message) error {
-			if digest, err := receiver.Seal(1); err != nil || digest != asked.Digest {
-				return cmp.Or(err, errors.New("the copy on the destination is not what was sent"))
-			}
-			return a.complete()
-		},
-	} {
-		var asked message
-		if err == nil {
-			asked, err = link.receive()
-		}
-		if err == nil {
-			err = step(asked)
-		}
-		if err == nil {
-			err = link.send(message{})
-		}
-	}
-	return err
-}
-
 // writeOut has the files read from the drive from now on. A failure ends the move, because the kernel
 // reports a lost write only once.
 func (a *arrival) writeOut() error {
@@ -321,9 +279,19 @@ func (a *arrival) complete() error {
 		}
 		return nil
 	})
-	a.freeze()
-	a.whole.Store(err == nil)
+	if !a.running.Load() {
+		a.freeze()
+		a.whole.Store(err == nil)
+	}
 	return err
+}
+
+// flush is for the disk of a running guest, whose name is durable already.
+func (a *arrival) flush() error {
+	if err := a.whileFilling(func() error { return unix.Fdatasync(a.files[0].fd()) }); err != nil {
+		return fmt.Errorf("flush %s on the destination: %w", a.files[0].Path, err)
+	}
+	return nil
 }
 
 func (f openFile) syncWithName() error { return cmp.Or(f.Sync(), durable.SyncDirOf(f.Path)) }

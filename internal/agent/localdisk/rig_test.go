@@ -35,6 +35,7 @@ type machine struct {
 	*drivetest.Drive
 	t        *testing.T
 	name     string
+	id       string // of every set, unless it is empty
 	identity *pki.Identity
 	peer     *machine
 	stop     context.CancelFunc
@@ -56,6 +57,7 @@ func (m *machine) startAgent() {
 	ctx, stop := context.WithCancel(m.t.Context())
 	m.stop, m.Host = stop, Open(ctx, Config{
 		GuestDirs: guestfile.Dirs{m.Dir}, NotesDir: m.at("notes"), Dial: m.dial, Compression: compress.NewBudget(1), Log: slog.New(slog.DiscardHandler),
+		GateOf:   func(string) fleet.Gate { return "" },
 		Conclude: func(handover.DiskLabel, json.RawMessage) error { return nil },
 	})
 }
@@ -78,7 +80,14 @@ func (m *machine) dial(ctx context.Context, to fleet.Host, hello stream.Hello) (
 	go func() {
 		if conn, from, hello, err := stream.Accept(ends[1], m.peer.identity); err == nil {
 			defer conn.Close()
-			agent.Serve(conn, from, hello)
+			if hello.Purpose != stream.DiskPush {
+				agent.Serve(conn, from, hello)
+				return
+			}
+			agent.Take(conn, from, hello, func(offered Set) (Admit, error) {
+				offered.Files[0].Path = m.peer.at(filepath.Base(offered.Files[0].Path))
+				return func(context.Context, func(string) string) error { return nil }, nil
+			})
 		}
 	}()
 	return stream.DialVia(ctx, func(context.Context, string, string) (net.Conn, error) { return ends[0], nil }, m.identity, to, hello)
@@ -95,9 +104,12 @@ func (m *machine) read(name string) []byte {
 
 // set names some files on the machine. The first gives the set its ID. One that ends in .ro is read-only.
 func (m *machine) set(names ...string) Set {
-	set := Set{VM: "db", ID: names[0]}
+	set := Set{VM: "db", ID: cmp.Or(m.id, names[0])}
+	if known, found := m.Find(set.ID); found {
+		set.LabelAt = known.labelPath()
+	}
 	for _, name := range names {
-		file, _ := Describe(m.at(name), filepath.Ext(name) == ".ro") // it may be hidden, or elsewhere
+		file, _ := describe(m.at(name), filepath.Ext(name) == ".ro") // it may be hidden, or elsewhere
 		file.Path, file.ReadOnly = m.at(name), filepath.Ext(name) == ".ro"
 		set.Files = append(set.Files, file)
 	}

@@ -1,9 +1,7 @@
 package localdisk
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 
@@ -11,28 +9,29 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
-	"github.com/tallowmere/ferry/internal/move/keyed"
-	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/stream"
-	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // Offer begins a move on its source. The caller has found that the files are the VM's own. If they
 // have no label yet, their epochs begin at firstEpoch, which must be above any that they had before.
 func (h *Host) Offer(set Set, move, to string, firstEpoch uint64) (handover.DiskLabel, error) {
-	return h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
+	h.beginning.Lock()
+	defer h.beginning.Unlock()
+	set, err := h.claim(set)
+	if err != nil {
+		return handover.DiskLabel{}, err
+	}
+	return h.relabel(set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
+		found := label
 		if label == (handover.DiskLabel{}) {
-			if err := c.takeOverLabel(set); err != nil {
-				return label, err
-			}
 			label = handover.DiskLabel{State: handover.DiskLive, Epoch: firstEpoch}
 		}
 		offer, err := label.Offer(move, to)
 		if err != nil {
 			return label, err
 		}
-		return offer, h.note(set, label)
+		return offer, h.replaceFiles(set, found)
 	})
 }
 
@@ -78,7 +77,7 @@ func (h *Host) openToSend(set Set) (files []openFile, err error) {
 		if err != nil {
 			return files, err
 		}
-		if files = append(files, openFile{f, opened}); !f.ReadOnly {
+		if files = append(files, openFile{File: f, handle: opened}); !f.ReadOnly {
 			if err := disk.LockAlone(opened); err != nil {
 				return files, err
 			}
@@ -122,76 +121,9 @@ func (f openFile) hideUnchanged(before os.FileInfo) error {
 }
 
 // copyFiles returns once the destination has flushed the files, and both hosts' drives hold the same.
-func (h *Host) copyFiles(ctx context.Context, vm string, files []openFile, order Order) (sent fleet.Bytes, err error) {
-	s := newSession(ctx, order.To.Name)
-	defer s.end(nil)
-	defer func() { err = s.explain(err) }()
-
-	hello := stream.Hello{Purpose: stream.DiskOffer, VM: vm, Move: order.Move, Keys: keyed.NewKeys(), Channels: channels}
-	conn, err := h.config.Dial(s.ctx, order.To, hello)
-	if err != nil {
-		return 0, err
-	}
-	link := s.link(conn)
-	greeting, err := link.await()
-	if err != nil {
-		return 0, err
-	}
-	go link.keepAlive()
-	blocks, compared, err := divide(files, greeting.Has, nil)
-	if err != nil {
-		return 0, err
-	}
-	var conns []pages.Conn
-	for range channels {
-		conn, err := h.config.Dial(s.ctx, order.To, stream.Hello{Purpose: stream.DiskChannel, VM: vm, Move: order.Move})
-		if err != nil {
-			return 0, err
-		}
-		conn.Tune(stream.Bulk, order.Rate)
-		conn.SetShare(order.Rate / channels)
-		conns = append(conns, s.watch(conn))
-	}
-	sender := pages.NewSender(s.watchSource(blocks), nil, hello.Keys, conns)
-	defer sender.Close()
-	sender.Compress(h.config.Compression)
-	sender.Limit(order.Rate)
-
-	whole := []memory.Span{blocks.Whole()}
-	for _, step := range []func() error{
-		func() error {
-			digest, err := s.digest(compared, hello.Keys)
-			if err != nil {
-				return err
-			}
-			return link.ask(message{Digest: digest})
-		},
-		func() error { return sender.Learn(s.ctx) },
-		func() error { return sender.Sync(s.ctx, whole, true) },
-		func() error { return sender.WaitAcked(0) },
-		func() error { return link.ask(message{Flush: true}) },
-		func() error { return verify(s.ctx, sender, files, whole) },
-		func() error { return link.ask(message{Digest: sender.Digest()}) },
-	} {
-		if err := step(); err != nil {
-			return sender.Sent(), err
-		}
-	}
-	return sender.Sent(), nil
-}
-
-// verify has both hosts read their drives at once.
-func verify(ctx context.Context, sender *pages.Sender, files []openFile, whole []memory.Span) error {
-	for _, f := range files {
-		if err := f.dropCache(); err != nil {
-			return err
-		}
-	}
-	theirs := make(chan error, 1)
-	go func() { theirs <- sender.CheckSink(ctx, whole) }()
-	changed, err := sender.Changed(ctx, whole, false)
-	if err == nil && len(changed) > 0 {
-		err = errors.New("the source's files no longer hold what was sent: another program writes them, or their drive is failing")
-	}
-	return cmp.Or(<-theirs, err)
+func (h *Host) copyFiles(ctx context.Context, vm string, files []openFile, order Order) (fleet.Bytes, error) {
+	c := h.newCopier(ctx, vm, files, order)
+	defer c.close()
+	err := c.inTurn(c.dialFor(stream.DiskOffer), c.openChannels, c.compareReadOnly, c.sendAll, c.verify, c.complete)
+	return c.sent(), err
 }

@@ -8,10 +8,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/stream"
@@ -19,25 +23,55 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// A copy has one link for lines of JSON, and channels for package pages:
+// A copy has one link for lines of JSON, and channels for package pages. The destination answers each message:
 //
 //	source                                 destination
-//	link:     Hello{DiskOffer} ──────────►
-//	                           ◄────────── {Has}: the read-only files that need no copy
-//	link:     {Digest} of those ─────────►
-//	                           ◄────────── {}, if they are the same
+//	link:     Hello{DiskOffer} ──────────► {Has}: the read-only files that need no copy
+//	link:     compareStep ───────────────► those are the same
 //	channels: Hello{DiskChannel}, pages ─►
-//	link:     {Flush} ───────────────────►
-//	                           ◄────────── {}, once the files are durable
+//	link:     writeOutStep ──────────────► the files will now be read from the drive
 //	channels: both hosts read their drives again
-//	link:     {Digest} ──────────────────►
-//	                           ◄────────── {}, and the copy may now arrive
+//	link:     completeStep ──────────────► the files are durable, and are the VM's own
+//
+// For a running VM the link opens with Hello{DiskPush}, {Set} and {Label}. It goes on with pages and a
+// flushStep for each round of new writes, and ends with settleStep.
+type step string
+
+const (
+	compareStep  step = "compare"
+	writeOutStep step = "write out"
+	completeStep step = "complete"
+	flushStep    step = "flush"
+	settleStep   step = "settle"
+)
+
 type message struct {
-	Alive   bool   `json:"alive,omitzero"` // the host is at work, and has nothing to send
-	Has     []int  `json:"has,omitzero"`   // by their places in the set
-	Flush   bool   `json:"flush,omitzero"`
-	Digest  uint64 `json:"digest,omitzero"`
-	Failure string `json:"failure,omitzero"`
+	Alive bool               `json:"alive,omitzero"` // the host is at work, and has nothing to send
+	Label handover.DiskLabel `json:"label,omitzero"`
+
+	// From the source:
+	Set    *Set        `json:"set,omitzero"`
+	Step   step        `json:"step,omitzero"`
+	Digest uint64      `json:"digest,omitzero"`
+	Passes int         `json:"passes,omitzero"`
+	Size   fleet.Bytes `json:"size,omitzero"` // of the first file
+
+	// From the destination:
+	Unneeded bool   `json:"unneeded,omitzero"`
+	Has      []int  `json:"has,omitzero"` // by their places in the set
+	Failure  string `json:"failure,omitzero"`
+}
+
+// A Refusal is the destination's own reason to end a copy.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+var errLost = errors.New("lost the connection")
+
+// IsPeersFault reports whether a copy has failed at the other host, or on the way there.
+func IsPeersFault(err error) bool {
+	return errors.Is(err, errLost) || errors.As(err, new(*pages.PeerError)) || errors.As(err, new(*net.OpError))
 }
 
 // A session is one host's side of a copy. It ends, and closes its connections, once nothing has
@@ -47,6 +81,7 @@ type session struct {
 	end      context.CancelCauseFunc
 	peer     string
 	watchdog *time.Timer
+	read     atomic.Int64 // bytes of data, from the files
 }
 
 func newSession(ctx context.Context, peer string) *session {
@@ -93,6 +128,7 @@ func (s *session) watchSource(source pages.Source) pages.Source { return watched
 func (w watchedSource) Visit(span memory.Span, each func(memory.Span, memory.View)) error {
 	return w.Source.Visit(span, func(run memory.Span, view memory.View) {
 		w.session.noteProgress()
+		w.session.read.Add(int64(len(view)))
 		each(run, view)
 	})
 }
@@ -124,8 +160,9 @@ type link struct {
 }
 
 func (s *session) link(conn *stream.Conn) *link {
-	watched := s.watch(conn)
-	return &link{conn: watched, lines: bufio.NewScanner(watched)}
+	l := &link{conn: s.watch(conn)}
+	l.lines = bufio.NewScanner(&l.conn)
+	return l
 }
 
 func (l *link) send(m message) error {
@@ -143,7 +180,7 @@ func (l *link) keepAlive() {
 }
 
 func (l *link) lost(err error) error {
-	return fmt.Errorf("lost the connection to %s: %w", l.conn.session.peer, err)
+	return fmt.Errorf("%w to %s: %w", errLost, l.conn.session.peer, err)
 }
 
 func (l *link) receive() (message, error) {
@@ -159,15 +196,34 @@ func (l *link) receive() (message, error) {
 func (l *link) await() (message, error) {
 	answer, err := l.receive()
 	if err == nil && answer.Failure != "" {
-		return answer, errors.New(answer.Failure)
+		return answer, Refusal(answer.Failure)
 	}
 	return answer, err
 }
 
-func (l *link) ask(m message) error {
+func (l *link) exchange(m message) (message, error) {
 	if err := l.send(m); err != nil {
-		return l.lost(err)
+		return message{}, l.lost(err)
 	}
-	_, err := l.await()
+	return l.await()
+}
+
+func (l *link) ask(m message) error {
+	_, err := l.exchange(m)
 	return err
+}
+
+// endWith tells the source of a failure, if there is one, and returns it.
+func (l *link) endWith(failure error) error {
+	if failure != nil {
+		_ = l.send(message{Failure: failure.Error()}) // the source may have gone
+	}
+	return failure
+}
+
+// handTo makes the link another session's. Nothing else may be using it.
+func (l *link) handTo(s *session) *link {
+	l.conn.session.watchdog.Stop()
+	l.conn = s.watch(l.conn.Conn)
+	return l
 }

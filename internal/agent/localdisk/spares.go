@@ -63,7 +63,7 @@ func (h *Host) Tend(ctx context.Context, useOf func(context.Context, Set) Use) {
 func (h *Host) tend(ctx context.Context, set Set, useOf func(context.Context, Set) Use, now time.Time) error {
 	label, err := h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
 		// A whole copy waits to hear whether its source has left.
-		if a := c.arrival.Load(); label.State != handover.DiskIncoming || a != nil && (a.ctx.Err() == nil || a.whole.Load() && now.Sub(lastChange(set)) < spareLifetime) {
+		if a := c.arrival.Load(); label.State != handover.DiskIncoming || h.config.GateOf(set.VM) != "" || a != nil && (a.ctx.Err() == nil || a.whole.Load() && now.Sub(lastChange(set)) < spareLifetime) {
 			return label, nil
 		}
 		c.endArrival()
@@ -88,8 +88,8 @@ func lastChange(set Set) time.Time {
 	return time.Unix(status.Ctim.Unix())
 }
 
-// makeRoom deletes other VMs' spares, oldest first, until the files fit. The caller holds makingRoom.
-func (h *Host) makeRoom(set Set, files []File) error {
+// sparesInTheWay chooses other VMs' spares, oldest first, until the files would fit.
+func (h *Host) sparesInTheWay(set Set, files []File) (chosen []Labelled, err error) {
 	spares := slices.DeleteFunc(h.Known(), func(other Labelled) bool { return !other.Label.MayDelete() || other.ID == set.ID })
 	slices.SortFunc(spares, func(a, b Labelled) int { return lastChange(a.Set).Compare(lastChange(b.Set)) })
 	for _, f := range files {
@@ -101,25 +101,19 @@ func (h *Host) makeRoom(set Set, files []File) error {
 			}
 		}
 		free, err := freeBeside(f)
-		var inSpares fleet.Bytes
-		for _, spare := range spares {
-			inSpares += spare.allocatedOn(drive)
+		if err != nil {
+			return nil, err
 		}
 		for _, spare := range spares {
-			if err == nil && free < needed && needed <= free+inSpares && spare.allocatedOn(drive) > 0 {
-				inSpares -= spare.allocatedOn(drive)
-				free += spare.allocatedOn(drive)
-				err = h.DeleteSpare(spare.Set, "its space is needed for "+set.VM)
+			if needed > 0 && free < needed && spare.allocatedOn(drive) > 0 {
+				free, chosen = free+spare.allocatedOn(drive), append(chosen, spare)
 			}
 		}
-		if err != nil {
-			return err
-		}
 		if needed > 0 && free < needed {
-			return fmt.Errorf("the drive of %s has %v to spare, and the disks that are moving there need %v", filepath.Dir(f.Path), max(free+inSpares, 0), needed)
+			return nil, fmt.Errorf("the drive of %s has %v to spare, and the disks that are moving there need %v", filepath.Dir(f.Path), max(free, 0), needed)
 		}
 	}
-	return nil
+	return chosen, nil
 }
 
 // promisedOn is what the copies under way, other than of that set, have yet to write to a drive.
@@ -153,14 +147,14 @@ func allocated(path string) fleet.Bytes {
 
 func driveOf(f File) uint64 {
 	var status unix.Stat_t
-	_ = unix.Stat(filepath.Dir(f.Path), &status) // a missing directory is on no drive
+	_ = unix.Stat(nearestDir(f.Path), &status) // freeBeside reports a failure
 	return status.Dev
 }
 
 // freeBeside leaves out the headroom of the file's drive.
 func freeBeside(f File) (fleet.Bytes, error) {
 	var status unix.Statfs_t
-	if err := unix.Statfs(filepath.Dir(f.Path), &status); err != nil {
+	if err := unix.Statfs(nearestDir(f.Path), &status); err != nil {
 		return 0, &os.PathError{Op: "statfs", Path: filepath.Dir(f.Path), Err: err}
 	}
 	return fleet.Bytes((float64(status.Bavail) - headroom*float64(status.Blocks)) * float64(status.Bsize)), nil

@@ -7,9 +7,14 @@ const (
 	// channels is how many connections, and so how many reads, a copy has under way.
 	channels = 4
 
+	longRun = 32 << 10
+
 	// stallLimit must outlast the flush of all that a large host's page cache can hold.
 	stallLimit    = 2 * time.Minute
 	aliveInterval = time.Second
+
+	// settleLimit bounds the exchange of labels at the end of a running VM's move.
+	settleLimit = 2 * time.Second
 
 	spareLifetime = 24 * time.Hour
 	tendInterval  = 30 * time.Second

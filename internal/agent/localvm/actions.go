@@ -3,6 +3,7 @@ package localvm
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -64,8 +65,19 @@ func (c *Copy) Apply(ctx context.Context, action handover.Action, results Inbox)
 	return nil
 }
 
+// LabelDisks must come before an action of a handover, and forbids it by failing.
+func (c *Copy) LabelDisks(action handover.Action) error {
+	if c.host.LabelDisks == nil || c.spec.Guest.DiskID == "" {
+		return nil
+	}
+	return c.host.LabelDisks(c.spec.DisksID(), action, c.State().Label.Move.ID)
+}
+
 // resume asks for as long as the copy exists, if it has run before. It may be the VM's only one.
 func (c *Copy) resume(ctx context.Context, label Label) error {
+	if err := c.LabelDisks(handover.Resume{Label: label.Label}); err != nil {
+		return fmt.Errorf("the label of the VM's disk does not let it run: %w", err)
+	}
 	if err := c.port.Deliver(); err != nil {
 		c.log.Error("cannot deliver the VM's packets", "error", err)
 	}

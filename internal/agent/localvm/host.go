@@ -49,6 +49,9 @@ type Config struct {
 	// must write the frames that wait there back into it.
 	AttachDomain func(ifindex int, nic fleet.NIC, handOver func() error) (Port, error)
 
+	// LabelDisks, unless nil, is localdisk.Host.Before.
+	LabelDisks func(id string, action handover.Action, move string) error
+
 	// Compression is shared by the moves from this host.
 	Compression *compress.Budget
 

@@ -20,6 +20,7 @@ type diskCheck struct {
 	link     *stream.Link
 	to       string
 	identity []byte
+	files    *localFiles
 
 	askedAt  time.Time // zero unless an answer is awaited
 	passedAt time.Time // zero unless the destination has its disk open
@@ -37,10 +38,16 @@ func (m *Outbound) checkDisk() (*diskCheck, error) {
 		return nil, err
 	}
 	identity, err := m.diskIdentity()
+	if err == nil && m.files != nil {
+		identity, err = disk.AsCopied(identity)
+	}
+	if err == nil {
+		err = m.files.follow()
+	}
 	if err != nil {
 		return nil, err
 	}
-	d := &diskCheck{vm: vm, link: m.peer.link, to: m.move.To, identity: identity}
+	d := &diskCheck{vm: vm, link: m.peer.link, to: m.move.To, identity: identity, files: m.files}
 	d.ask(0)
 	_, err = d.awaitAnswer(m.copying, limits.DiskCheck)
 	return d, err
@@ -62,6 +69,9 @@ func (m *Outbound) checkDiskUnwritten(ctx context.Context) error {
 	if m.spec.Guest.Disk == "" {
 		return nil
 	}
+	if labelled, err := m.checkDiskIsLive(); labelled {
+		return err
+	}
 	identity, err := m.diskIdentity()
 	if err != nil {
 		return err
@@ -75,7 +85,13 @@ func (m *Outbound) endDiskTracking() {
 
 // passedJustNow asks the destination if need be, and waits only a moment for its answer.
 func (d *diskCheck) passedJustNow(ctx context.Context) (bool, error) {
-	if d == nil || time.Since(d.passedAt) < diskCheckLifetime {
+	if d == nil {
+		return true, nil
+	}
+	if ready, err := d.files.readyToPause(); !ready {
+		return false, err
+	}
+	if time.Since(d.passedAt) < diskCheckLifetime {
 		return true, nil
 	}
 	if d.askedAt.IsZero() {

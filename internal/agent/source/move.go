@@ -44,7 +44,8 @@ type Outbound struct {
 	expiry  *time.Timer // gives the move up at its deadline
 
 	peer       *peer
-	relayer    *relayer // nil unless one has sent the VM
+	relayer    *relayer    // nil unless one has sent the VM
+	files      *localFiles // nil unless the VM's disk is copied
 	progress   progress
 	profiler   profiler
 	frames     localvm.FrameWatch // nil until the move runs
@@ -92,6 +93,9 @@ func (m *Outbound) run() (trace.Outcome, error) {
 		return m.abort(err)
 	}
 	m.spec = m.spec.WithSettings(opened.VM.Settings()) // no operator can change them while the move is open
+	if err := m.copyLocalFiles(); err != nil {
+		return m.abort(err)
+	}
 	conns, err := m.connect()
 	if err != nil {
 		return m.abort(err)
@@ -102,12 +106,16 @@ func (m *Outbound) run() (trace.Outcome, error) {
 		return m.abort(err)
 	}
 	defer transfer.close()
+	m.progress.update(func(p *Progress) { p.AtDrive = false })
 	if err := transfer.copyColdPages(); err != nil {
 		return m.abort(err)
 	}
 	m.cpu.endFirstPass()
 	for {
 		last, err := transfer.convergeAndPause()
+		if err == nil {
+			err = m.files.flushInPause()
+		}
 		if err != nil {
 			return m.abort(err)
 		}
@@ -284,6 +292,7 @@ func (m *Outbound) finish(outcome trace.Outcome, reason error) {
 	if m.ctx.Err() != nil {
 		return
 	}
+	m.endLocalFiles(outcome)
 	m.report(outcome, reason)
 	if outcome == trace.Moved {
 		time.Sleep(time.Until(m.redirected.Add(stragglerGrace)))

@@ -20,6 +20,9 @@ type Progress struct {
 	// Bursting means that the VM is in a burst of writes, which the move must wait out.
 	Bursting bool
 
+	// AtDrive means that the move is copying or checking files, so its rate says nothing of its path.
+	AtDrive bool
+
 	Round      int
 	Sent, Left fleet.Bytes
 	Rate       fleet.Rate    // lately achieved
@@ -29,6 +32,7 @@ type Progress struct {
 	Comparisons int         // of both hosts' whole memories, while it waited
 
 	goal      fleet.Bytes // what Sent will be when no cold page is left; zero after the cold passes
+	ofFiles   fleet.Bytes // the part of Sent that is not memory
 	wireAhead fleet.Bytes // what Ahead.Sent took on the wire
 	cancelled error       // the reason that Cancel was given, if it has been called
 

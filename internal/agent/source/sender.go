@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/recent"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -40,6 +41,10 @@ type Config struct {
 
 	Compression *compress.Budget
 	GuestDirs   guestfile.Dirs
+
+	// Disks copies the files that LocalFiles lists. Both may be nil.
+	Disks      *localdisk.Host
+	LocalFiles func(context.Context, *localvm.Copy) localdisk.Set
 
 	// LearnRoute has this host forward the VM's packets to its new host, without
 	// waiting for the reflectors.

@@ -104,9 +104,9 @@ func (s *supervisor) run(vmGone <-chan struct{}) {
 		}
 		sent, elapsed := s.sender.Sent(), time.Since(measuredAt)
 		s.progress.update(func(p *Progress) {
-			p.Rate, p.Sent = (sent - measured).Per(elapsed), sent
+			p.Rate, p.Sent = (sent - measured).Per(elapsed), p.ofFiles+sent
 			if p.goal > 0 {
-				p.Left = max(p.goal-sent, 0)
+				p.Left = max(p.goal-p.Sent, 0)
 			}
 			if p.preparing() {
 				s.noteAhead(p)

@@ -99,7 +99,7 @@ func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, copying fu
 	switch {
 	case err != nil:
 		return err
-	case there.GetVisible(), there == nil && here == nil:
+	case sharesDisk(here, there), there == nil && here == nil:
 		return m.Give(ctx, vm, to)
 	case there == nil:
 		return fmt.Errorf("%w: the agent of %s is too old to take a local disk", jobs.ErrUnfitHost, to)
@@ -109,6 +109,11 @@ func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, copying fu
 		return fmt.Errorf("%w: %s", jobs.ErrMustStay, here.Obstacle)
 	}
 	return m.move(ctx, vm, to, copying)
+}
+
+// sharesDisk is false of a host that has only an old copy at the disk's path, as after its drive was rewound.
+func sharesDisk(owner, other *agentv1.ShowDisksResponse) bool {
+	return other.GetVisible() && (!other.Local || other.Obstacle == "" && other.Label.Handover() == owner.GetLabel().Handover())
 }
 
 // inspect returns nil for a host that cannot say, because it is powered off or its agent is too old.

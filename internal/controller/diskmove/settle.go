@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -62,7 +63,10 @@ func (m *Mover) withheldUntilRecorded(ctx context.Context, d disks, host string,
 	}
 	source, err := m.labelOn(ctx, d, label.Peer)
 	if err == nil && source.Peer == host && source.Move == label.Move && source.Settle(label).State == handover.DiskSpare {
-		err = m.follow(ctx, d, label.Peer, host)
+		// The record of a running VM follows its handover, or an operator.
+		if err = m.Fleet.Sync(ctx); err == nil && !m.isMoveOfRunningVM(d, host, label) {
+			err = m.follow(ctx, d, label.Peer, host)
+		}
 	}
 	// The store gives no VM to a sealed host. The source's label then leads the next start to the disks.
 	record, _ := m.Fleet.Host(host)
@@ -71,6 +75,12 @@ func (m *Mover) withheldUntilRecorded(ctx context.Context, d disks, host string,
 		return handover.DiskLabel{}
 	}
 	return label
+}
+
+func (m *Mover) isMoveOfRunningVM(d disks, destination string, label handover.DiskLabel) bool {
+	vm, _ := m.Fleet.VM(d.vm)
+	host, _ := m.Fleet.Host(destination)
+	return vm.Move.ID == label.Move || host.Report.CopyOf(d.vm) != nil
 }
 
 // follow gives the VM to the host of its true disks, if the ledger gives it to the other.
@@ -90,7 +100,8 @@ func (m *Mover) Run(ctx context.Context) {
 	defer settling.Wait()
 	for wait.For(ctx, checkInterval) {
 		for _, found := range m.Fleet.UnsettledDisks() {
-			if _, busy := m.busy.Load(found.Vm); busy {
+			vm, _ := m.Fleet.Describe(found.Vm)
+			if _, busy := m.busy.Load(found.Vm); busy || vm.State == ferryv1.Moving {
 				continue
 			}
 			settling.Go(func() {
@@ -124,6 +135,12 @@ func (m *Mover) Locate(ctx context.Context, vm fleet.VM) error {
 		}
 	}
 	vm, _ = m.Fleet.VM(vm.Name)
+	if to, _ := m.Fleet.Host(vm.Move.To); vm.Move.UnderWay() && to.Report.Answered() {
+		d := disks{vm.Name, vm.DisksID()}
+		if label, _ := m.labelOn(ctx, d, to.Name); label.MayBoot() {
+			return m.follow(ctx, d, vm.Host, to.Name)
+		}
+	}
 	if owner, _ := m.Fleet.Host(vm.Host); !owner.Report.Answered() {
 		return nil
 	}
@@ -131,6 +148,26 @@ func (m *Mover) Locate(ctx context.Context, vm fleet.VM) error {
 		return nil // a host that could not answer makes its own check when it boots the VM
 	}
 	return m.locate(ctx, vm)
+}
+
+// IsPinned reports whether the VM's host has its disks under a live label. No other host may then boot the VM.
+func (m *Mover) IsPinned(ctx context.Context, vm fleet.VM) bool {
+	if owner, _ := m.Fleet.Host(vm.Host); !owner.Report.Answered() {
+		return false
+	}
+	label, _ := m.labelOn(ctx, disks{vm.Name, vm.DisksID()}, vm.Host) // as if the host were silent
+	return label.MayBoot()
+}
+
+// Settle ends the move of the disks of a VM that is in doubt, if both hosts answer. It fails if its source must wait.
+func (m *Mover) Settle(ctx context.Context, vm fleet.VM) error {
+	if vm.Guest.DiskID == "" {
+		return nil
+	}
+	if label, err := m.settleOrExplain(ctx, disks{vm.Name, vm.DisksID()}, vm.Host); label.AwaitsPeer() {
+		return err
+	}
+	return nil // the source makes its own check
 }
 
 // locate follows the labels from the VM's host, since a restored ledger may be several moves behind.

@@ -371,7 +371,7 @@ func (r *Runner) refuses(host, vm string) bool {
 func (r *Runner) askNeeds(tasks []*job.Task, timeout time.Duration) {
 	unasked := slices.DeleteFunc(slices.Clone(tasks), func(t *job.Task) bool {
 		vm, _ := r.fleet.VM(t.VM.Name)
-		return t.VM.Hypervisor.Abilities().Boots && !vm.Permit.MayPredateSigning() || t.Needs != nil || t.Pinned != ""
+		return t.VM.Hypervisor.Abilities().Boots && t.VM.Guest.Disk == "" && !vm.Permit.MayPredateSigning() || t.Needs != nil || t.Pinned != ""
 	})
 	byHost := map[string][]string{}
 	for _, t := range unasked {

@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/leader"
 	"github.com/tallowmere/ferry/internal/controller/lifecycle"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/controller/proof"
 	"github.com/tallowmere/ferry/internal/controller/repair"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -73,8 +74,9 @@ type pursuit struct {
 	detach          func() bool  // lets it go on without its caller
 	endBoot         func()       // nil until this try's guards have passed
 
-	fitHosts []string // if there are any, the only hosts that may be chosen
-	refusal  error    // of the first host that would not boot the VM
+	besideDisk []string // the host of its local disk, if that is known
+	fitHosts   []string // if there are any, the only hosts that may be chosen
+	refusal    error    // of the first host that would not boot the VM
 
 	errShutDown         error
 	graceEnds, giveUpAt time.Time // see mayPass
@@ -156,6 +158,14 @@ func (d *Driver) Create(ctx context.Context, vms []NewVM) (map[string]Boot, erro
 // reassign leaves a VM that is stopped or lost as stopped on another host, and fails if its record
 // has changed. The job or the disks' labels that ask for this are stored, so the goal is not.
 func (d *Driver) reassign(ctx context.Context, vm fleet.VM, to string) error {
+	if vm.Move.UnderWay() && vm.Move.To == to {
+		// The disk arrived, and the VM then died there. A source that is in doubt destroys its copy on seeing this.
+		err := d.confirmAbsent(ctx, fleet.VM{Spec: vm.Spec, Host: to})
+		if err == nil {
+			_, err = d.renew(ctx, vm, func(next *fleet.VM) { next.Host, next.Stopped = to, true })
+		}
+		return err
+	}
 	p := newPursuit(lifecycle.Goal{VM: vm.Name, At: to})
 	if !vm.Stopped {
 		if err := d.observe(ctx, p); err != nil {
@@ -268,7 +278,7 @@ func (d *Driver) try(ctx context.Context, p *pursuit) error {
 		}
 		p.goal = p.order.For(p.vm.VM, p.vm.State, d.Fleet.Incarnation())
 	}
-	p.assigned, p.endBoot, p.fitHosts, p.refusal = false, nil, nil, nil
+	p.assigned, p.endBoot, p.fitHosts, p.refusal = false, nil, p.besideDisk, nil
 	err := d.afterBoot(ctx, p, d.advance(ctx, p))
 	if p.permitted = false; p.endBoot != nil {
 		p.endBoot()
@@ -279,13 +289,22 @@ func (d *Driver) try(ctx context.Context, p *pursuit) error {
 // locate is observe. A VM that is to boot is first given to the host that has its true local disks.
 func (d *Driver) locate(ctx context.Context, p *pursuit) error {
 	err := d.observe(ctx, p)
-	if err != nil || !p.goal.Running || p.goal.NewDisk || p.vm.DisksID() == "" || ferryv1.Runs(p.vm.State) || p.vm.Move.UnderWay() {
+	source, _ := d.Fleet.Host(p.vm.Host)
+	mayRun := ferryv1.Runs(p.vm.State) || p.vm.State == ferryv1.Moving && !source.Report.Silent() || p.vm.State == ferryv1.InDoubt && !p.goal.Discards
+	if err != nil || !p.goal.Running || p.goal.NewDisk || p.vm.DisksID() == "" || mayRun {
 		return err
 	}
 	if err := d.Disks.Locate(ctx, p.vm.VM); err != nil {
 		return err
 	}
-	return d.observe(ctx, p)
+	if err := d.observe(ctx, p); err != nil || !d.Disks.IsPinned(ctx, p.vm.VM) {
+		return err
+	}
+	p.besideDisk = []string{p.vm.Host}
+	if host, _ := d.Fleet.Host(p.vm.Host); !plan.In(host.Host, p.goal.At) {
+		return outcome.Refusef("the disk of %s is on the drive of %s, so no other host can boot it\n  try: ferry vm start %[1]s, and then ferry move %[1]s --to %[3]s", p.vm.Name, host.Name, p.goal.At)
+	}
+	return nil
 }
 
 // observe asks the VM's hosts how it is now.

@@ -27,18 +27,18 @@ func (d *Driver) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMRequest) (
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "choose one of --boot and --resume")
 	}
 	if req.LoseWrites != "" && (req.Boot || req.Resume || req.Fenced) {
-		return nil, outcome.Errorf(connect.CodeInvalidArgument, "--lose-writes is for a stopped VM, and takes none of --boot, --resume and --fenced")
+		return nil, outcome.Errorf(connect.CodeInvalidArgument, "--lose-writes only decides which disk is true; give --boot, --resume or --fenced in a second command")
 	}
 	vm, known := d.CurrentVMs(ctx, req.Name)[req.Name]
 	switch {
 	case !known:
 		return nil, outcome.Errorf(connect.CodeNotFound, "no VM is named %q; see `ferry vm list`", req.Name)
-	case ferryv1.Runs(vm.State):
-		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm.VM, vm.State)}, nil
 	case req.LoseWrites != "":
 		gaveUp, err := d.Disks.LoseWrites(ctx, vm.VM, req.LoseWrites)
-		now, _ := d.Fleet.VM(vm.Name)
-		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(now, ferryv1.Stopped), LostWrites: gaveUp}, err
+		now, _ := d.Fleet.Describe(vm.Name)
+		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(now.VM, now.State), LostWrites: gaveUp}, err
+	case ferryv1.Runs(vm.State):
+		return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(vm.VM, vm.State)}, nil
 	case vm.Hypervisor == fleet.Libvirt && (req.Boot || vm.State == ferryv1.Lost || vm.State == ferryv1.Stopped):
 		return nil, d.onlyLibvirtBoots(vm)
 	case vm.State == ferryv1.Stopped:
@@ -97,6 +97,9 @@ func (d *Driver) notRecoverable(vm inventory.VM) error {
 func (d *Driver) recoverByResuming(ctx context.Context, vm fleet.VM, fenced bool) (*ferryv1.RecoverVMResponse, error) {
 	if host, _ := d.Fleet.Host(vm.Host); host.Report.Silent() {
 		return nil, d.OwnerSilent(vm)
+	}
+	if err := d.Disks.Settle(ctx, vm); err != nil {
+		return nil, err
 	}
 	if err := d.checkNotStrayed(vm); err != nil {
 		return nil, err

@@ -15,6 +15,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
 const (
@@ -42,6 +44,7 @@ type Status struct {
 
 // Serve is the server of one drive. It returns when its orders end.
 func Serve(orders io.Reader, answers io.Writer) error {
+	priority.SetLowLatency() // a real drive does not wait for a core
 	c := &cache{image: os.NewFile(4, "the drive's image"), unsynced: map[int64][]byte{}, failsAt: -1}
 	size, err := c.image.Seek(0, io.SeekEnd)
 	if err != nil {

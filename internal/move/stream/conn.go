@@ -101,6 +101,7 @@ const (
 
 	// These carry local disks. See package localdisk.
 	DiskOffer   Purpose = "disk offer"
+	DiskPush    Purpose = "disk push"
 	DiskChannel Purpose = "disk channel"
 )
 

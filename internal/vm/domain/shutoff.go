@@ -39,6 +39,15 @@ func (c Config) DescribeShutOff(ctx context.Context, vm fleet.Spec) (files []lib
 	return files, s, err
 }
 
+// LocalImages is libvirt.Conn.LocalImages.
+func (c Config) LocalImages(ctx context.Context, vm fleet.Spec) (paths []string) {
+	_ = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error { // without its daemon, no domain moves
+		paths = daemon.LocalImages(domain)
+		return nil
+	})
+	return paths
+}
+
 // An Arrival is a domain that is shut off, and whose local files have been copied to this host.
 type Arrival struct {
 	VM       fleet.Spec      `json:"vm"`

@@ -26,6 +26,9 @@ type Storage interface {
 
 	DiskStatus() DiskStatus
 
+	// TakeDiskWrites returns a disk.Writes as JSON, or nil unless tracking has been prepared.
+	TakeDiskWrites() []byte
+
 	// Tend does what the disk of a running guest needs, and may resume a guest that waits for
 	// its storage. Call it only while the gate is open: after every other method, when
 	// EventFd is readable, and when next has passed.
@@ -41,6 +44,8 @@ type DiskStatus struct {
 	Faults int    // how often it has had to
 
 	WaitedInPause time.Duration // for the storage, in the latest pause
+
+	MayBeCopied bool `json:",omitzero"` // the disk is local, and the keeper can log its writes
 }
 
 // Diskless is the Storage of a driver whose guests have none.
@@ -50,6 +55,7 @@ func (Diskless) PrepareTracking(time.Duration) (bool, error) { return true, nil 
 func (Diskless) ReleaseDisk()                                {}
 func (Diskless) EndTracking()                                {}
 func (Diskless) DiskStatus() DiskStatus                      { return DiskStatus{} }
+func (Diskless) TakeDiskWrites() []byte                      { return nil }
 func (Diskless) Tend() time.Duration                         { return fleet.Forever }
 func (Diskless) EventFd() int                                { return -1 }
 

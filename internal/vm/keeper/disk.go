@@ -2,12 +2,14 @@ package keeper
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file is both ends of the requests about a guest's disk. See hypervisor.Storage. They
@@ -51,6 +53,15 @@ func (c *Copy) DiskStatus() (hypervisor.DiskStatus, error) {
 	}
 	r, _, err := c.call(request{Op: opDiskStatus})
 	return r.Disk, err
+}
+
+// TakeDiskWrites returns the blocks of the image that the guest has written. The log begins with the first call after PrepareTracking.
+func (c *Copy) TakeDiskWrites() (writes disk.Writes, err error) {
+	r, _, err := c.call(request{Op: opDiskStatus, TakeWrites: true})
+	if err == nil && json.Unmarshal(r.DiskWrites, &writes) != nil {
+		err = fmt.Errorf("the keeper of %s does not log the writes to its disk", c.spec.Name)
+	}
+	return writes, err
 }
 
 // doUntilReady needs no rest, since the keeper waits a moment before it says not ready.

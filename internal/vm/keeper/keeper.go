@@ -171,7 +171,9 @@ func (k *keeper) handleRequest() {
 	if q.Op == opPrepare {
 		r.Held = k.driver.Held()
 	}
-	if q.Op == opDiskStatus {
+	if q.Op == opDiskStatus && q.TakeWrites {
+		r.DiskWrites = k.driver.TakeDiskWrites()
+	} else if q.Op == opDiskStatus {
 		r.Disk = k.driver.DiskStatus()
 	}
 	passed := result

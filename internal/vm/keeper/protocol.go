@@ -82,6 +82,8 @@ type request struct {
 	KeepMemory bool   `json:",omitempty"` // with opDestroy
 	Prepared   bool   `json:",omitempty"` // with opPause: fail if the hold has been let go.
 	Probe      bool   `json:",omitempty"` // with opState and opRelabel: ask the hypervisor too.
+
+	TakeWrites bool `json:",omitzero"` // in opDiskStatus, in place of the status
 }
 
 type reply struct {
@@ -93,10 +95,11 @@ type reply struct {
 	Base     uintptr `json:",omitempty"`
 	Died     string  `json:",omitempty"` // how; this reply answers no request, and is the last
 
-	Held    time.Duration            `json:",omitempty"` // after opPrepare
-	WarmUp  time.Duration            `json:",omitempty"`
-	Console hypervisor.ConsoleOutput `json:",omitzero"`
-	Disk    hypervisor.DiskStatus    `json:",omitzero"`
+	Held       time.Duration            `json:",omitempty"` // after opPrepare
+	WarmUp     time.Duration            `json:",omitempty"`
+	Console    hypervisor.ConsoleOutput `json:",omitzero"`
+	Disk       hypervisor.DiskStatus    `json:",omitzero"`
+	DiskWrites []byte                   `json:",omitzero"`
 }
 
 // errTooOld is a keeper's reply to an op that it does not know.

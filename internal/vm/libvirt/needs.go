@@ -27,6 +27,9 @@ type Needs struct {
 	Bridges  []string `json:"bridges,omitzero"`
 	Networks []string `json:"networks,omitzero"` // libvirt's own
 
+	// SendsImages lists the read-only files that the source will copy to a destination that lacks them.
+	SendsImages []string `json:"sends_images,omitzero"`
+
 	// These are as in an Offer.
 	Files         []File `json:"files,omitzero"`
 	ReadOnlyFiles []File `json:"read_only_files,omitzero"`
@@ -77,6 +80,7 @@ func (c *Conn) NeedsOf(domain virt.Domain, agent netip.Addr) (needs Needs, err e
 	if needs.Origin, err = c.originOf(domain, agent, string(needs.Running), string(needs.Persistent)); err != nil {
 		return needs, err
 	}
+	needs.SendsImages = c.localImages(definition)
 	files, err := c.identifyFiles(definition)
 	needs.Files, needs.ReadOnlyFiles = divide(files)
 	return needs, err

@@ -21,6 +21,9 @@ type Reception struct {
 	Rules vet.Rules
 	Agent netip.Addr // the address of this host's agent
 
+	// Coming lists, for a dry run, the read-only images that the moves will copy here.
+	Coming []string
+
 	planned []claims // of the domains that have passed so far
 }
 
@@ -35,6 +38,8 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 	if err := c.checkLinks(needs); err != nil {
 		return err
 	}
+	needs.ReadOnlyFiles = slices.DeleteFunc(needs.ReadOnlyFiles, func(f File) bool { return slices.Contains(r.Coming, f.Path) })
+	needs.Origin.Surroundings.forget(r.Coming)
 	_, _, err := r.check(c, Offer{
 		Running: string(needs.Running), Persistent: string(needs.Persistent), Origin: needs.Origin,
 		Files: needs.Files, ReadOnlyFiles: needs.ReadOnlyFiles,

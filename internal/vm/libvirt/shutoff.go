@@ -49,6 +49,28 @@ func (c *Conn) LocalFiles(domain virt.Domain) ([]File, error) {
 	return append(writable, readOnly...), err
 }
 
+// LocalImages lists the read-only images of a running domain that are on this host's own drives.
+func (c *Conn) LocalImages(domain virt.Domain) []string {
+	definition, err := c.Definition(domain)
+	if err != nil {
+		return nil // the move's own checks will fail too
+	}
+	return c.localImages(definition)
+}
+
+func (c *Conn) localImages(d *Definition) (paths []string) {
+	files, _ := c.pathsOf(d) // likewise
+	for _, f := range files {
+		if !f.ReadOnly {
+			continue
+		}
+		if status, err := os.Stat(f.Path); err == nil && status.Mode().IsRegular() && disk.IsLocal(f.Path) && !slices.Contains(paths, f.Path) {
+			paths = append(paths, f.Path)
+		}
+	}
+	return paths
+}
+
 // shares reports whether the operator has said that other hosts or domains write an image too.
 func (d *Definition) shares(path string) bool {
 	for _, drive := range d.xml.Devices.Disks {
@@ -122,10 +144,17 @@ func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []Fil
 		return s, err
 	}
 	s.Origin, err = c.originOf(domain, agent, "", s.Definition)
-	maps.DeleteFunc(s.Origin.Surroundings, func(name string, _ Properties) bool {
-		return slices.ContainsFunc(files, func(copied File) bool { return strings.HasSuffix(name, " "+copied.Path) })
-	})
+	for _, copied := range files {
+		s.Origin.Surroundings.forget([]string{copied.Path})
+	}
 	return s, err
+}
+
+// forget leaves out the files that are to be copied to the other host.
+func (s Surroundings) forget(paths []string) {
+	maps.DeleteFunc(s, func(name string, _ Properties) bool {
+		return slices.ContainsFunc(paths, func(path string) bool { return strings.HasSuffix(name, " "+path) })
+	})
 }
 
 // checkNobodyElseUses keeps a template from being taken from under its linked clones.

@@ -90,6 +90,7 @@ func (d *driver) EndTracking() {
 	d.route.slowSince = time.Time{}
 	if d.route.tracked {
 		d.route.tracked = false
+		d.disk.EndLog()
 		d.machine.Reexport()
 		d.route.due = time.Now().Add(directDelay)
 	}

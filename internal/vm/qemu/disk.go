@@ -112,7 +112,16 @@ func (d *driver) DiskStatus() hypervisor.DiskStatus {
 		d.faults.record("read", failure.Err.Error(), failure.At)
 	}
 	identity, _ := json.Marshal(d.disk.Identity()) // of plain fields, so it cannot fail
-	return hypervisor.DiskStatus{Identity: identity, Fault: d.faults.current(), Faults: d.faults.count, WaitedInPause: d.disk.WaitedInPause()}
+	return hypervisor.DiskStatus{Identity: identity, Fault: d.faults.current(), Faults: d.faults.count, WaitedInPause: d.disk.WaitedInPause(), MayBeCopied: d.disk.IsLocal()}
+}
+
+// TakeDiskWrites is described at hypervisor.Storage.
+func (d *driver) TakeDiskWrites() []byte {
+	if d.disk == nil || !d.route.tracked {
+		return nil
+	}
+	writes, _ := json.Marshal(d.disk.TakeWrites()) // of plain fields, so it cannot fail
+	return writes
 }
 
 // prepareDisk holds the guest's new disk requests, and reports whether its earlier ones

@@ -15,7 +15,7 @@ import (
 func (a *Attempt) Measure(share fleet.Rate, now time.Time) (lagRate fleet.Rate) {
 	p := a.Progress
 	// Only the first pass always has pages to send, so only its rate says anything about the path.
-	firstPass := p.Stage < control.Copied && p.Stage != control.Staged && p.Stage != control.Comparing
+	firstPass := p.Stage < control.Copied && p.Stage != control.Staged && p.Stage != control.Comparing && !p.AtDrive
 	// A source sends a whole frame, and then nothing until its share has paid for that.
 	betweenFrames := share > 0 && p.Sent > 0 && p.Rate == 0 && now.Sub(a.lastSentAt) < share.Time(largestFrame)
 	measurable := firstPass && share > 0 && !betweenFrames && now.Sub(a.shareRaisedAt) > rampUpTime
@@ -29,7 +29,7 @@ func (a *Attempt) Measure(share fleet.Rate, now time.Time) (lagRate fleet.Rate) 
 	switch crawls := measurable && p.Rate < crawlsBelow; {
 	case crawls && !a.Crawling():
 		a.RestartCrawl(now)
-	case !crawls && (measurable || p.Stage >= control.Copied || p.Stage == control.Comparing || share == 0):
+	case !crawls && (measurable || p.Stage >= control.Copied || p.Stage == control.Comparing || p.AtDrive || share == 0):
 		a.crawlingSince = time.Time{}
 	}
 	if measurable && p.Rate < lagsBelow {
@@ -45,7 +45,7 @@ func (a *Attempt) BusyFor() time.Duration { return a.busyFor }
 // timeBusy is BusyFor, for a report that is yet to be recorded.
 func (a *Attempt) timeBusy(p Progress, now time.Time) time.Duration {
 	samePass := p.Stage == a.Progress.Stage && p.Round == a.Progress.Round
-	hasPages := p.Stage == control.Converging || p.Stage == control.Copying && p.Left > 0
+	hasPages := p.Stage == control.Converging || p.Stage == control.Copying && p.Left > 0 && !p.AtDrive
 	if !samePass || !hasPages || a.prepared || now.Sub(a.shareRaisedAt) <= rampUpTime {
 		return 0
 	}

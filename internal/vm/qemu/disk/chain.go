@@ -41,7 +41,7 @@ func (l Layer) Size() int64 { return l.size }
 // Check says why this host cannot serve an image, or returns nil. It takes no lock.
 func Check(dirs guestfile.Dirs, path string, id fleet.DiskID) error {
 	return runErrand(path, func() error {
-		opened, err := openChain(dirs, path, id)
+		opened, err := openChain(dirs, stagedPath(path), id)
 		if err != nil {
 			return err
 		}

@@ -74,6 +74,7 @@ func (d *Disk) Allocate(mode uint32, offset, size int64) error {
 	}
 	d.unfinished.allocations.Add(1)
 	defer d.unfinished.allocations.Add(-1)
+	defer d.EndLog() // which has missed this change, if there is one
 	return unix.Fallocate(int(d.File(0).Fd()), mode, offset, size)
 }
 

@@ -57,6 +57,7 @@ type Disk struct {
 	writable bool
 	strays   bool // an earlier keeper's writes may be on their way to the storage
 	unread   unreadBlocks
+	log      *writeLog // nil unless the disk is being copied
 
 	hold       *hold // nil unless new requests wait
 	trials     trials
@@ -82,7 +83,11 @@ var processorsAtStart = runtime.GOMAXPROCS(0)
 // Open opens an image. A copy that is about to boot locks it, and must be its only user. A
 // staged copy only lets its QEMU see the image's size, and must then call Rest.
 func Open(dirs guestfile.Dirs, path string, id fleet.DiskID, staged bool) (*Disk, error) {
-	c, err := openChain(dirs, path, id)
+	file := path
+	if staged {
+		file = stagedPath(path)
+	}
+	c, err := openChain(dirs, file, id)
 	if err != nil {
 		return nil, err
 	}
@@ -238,6 +243,7 @@ func (d *Disk) write(layer int, data []byte, offset int64) error {
 		defer d.unfinished.writes.Add(-1)
 		return to.top().write(data, offset)
 	})
+	d.logWrite(offset, int64(len(data)))
 	d.tables = d.tables.after(data, offset, err)
 	if d.writing--; d.writing == 0 && d.hold != nil {
 		d.changed.Broadcast()

@@ -3,10 +3,14 @@ package disk
 import (
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
 // An Identity lets another host prove that it has the very storage that one copy writes.
@@ -22,6 +26,9 @@ type Identity struct {
 
 	// Move is the ID of the move for which the proof is asked. See ForMove.
 	Move string `json:"move,omitzero"`
+
+	// Copied means that the disk is local, and that the move has copied it. Its label takes the place of the proof.
+	Copied bool `json:"copied,omitzero"`
 }
 
 // firstMark is beyond the bytes that other programs lock, and marks is how many there are.
@@ -52,6 +59,9 @@ func (c *chain) describeBacking() (descriptions []string, err error) {
 // prove fails unless the chain is the source's, and its storage answers now.
 func (c *chain) prove(source Identity) error {
 	path := c.top().file.Name()
+	if source.Copied && strings.HasPrefix(filepath.Base(path), guestfile.OwnPrefix) {
+		return nil
+	}
 	found, err := findLockIn(c.lockFile, source.Mark, 1)
 	if err != nil {
 		return err
@@ -124,7 +134,7 @@ func (d *Disk) takeChain() (*chain, error) {
 	case c != nil:
 		return c, nil
 	}
-	c, err := openChain(d.dirs, d.path, "") // the source had the ID, and prove finds the source's own lock
+	c, err := openChain(d.dirs, stagedPath(d.path), "") // the source had the ID, and prove finds the source's own lock
 	if err != nil {
 		return nil, err
 	}

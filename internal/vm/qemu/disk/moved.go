@@ -2,8 +2,11 @@ package disk
 
 import (
 	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -18,10 +21,14 @@ import (
 
 const movedAttribute = "user.ferry.moved"
 
-// IsLocal reports whether a path is on a kind of file system that hosts cannot share.
+// IsLocal reports whether a path is on a drive, with a kind of file system that hosts cannot share.
 func IsLocal(path string) bool {
 	var status unix.Statfs_t
-	return unix.Statfs(path, &status) == nil && slices.Contains(localFileSystems, int64(status.Type))
+	return unix.Statfs(path, &status) == nil && isOnLocalDrive(int64(status.Type))
+}
+
+func isOnLocalDrive(fileSystem int64) bool {
+	return slices.Contains(localFileSystems, fileSystem) && fileSystem != unix.TMPFS_MAGIC && fileSystem != unix.RAMFS_MAGIC
 }
 
 // Paths returns those of a disk's image and then of each backing file, if the disk has that ID.
@@ -81,4 +88,44 @@ func LockAlone(file *os.File) error {
 		return err
 	}
 	return c.checkAlone()
+}
+
+// HiddenPath is where a host keeps a copy of a local disk that may not boot.
+func HiddenPath(path string) string {
+	return filepath.Join(filepath.Dir(path), guestfile.OwnPrefix+"copy."+filepath.Base(path))
+}
+
+// stagedPath is where a staged copy finds its disk.
+func stagedPath(path string) string {
+	if _, err := os.Lstat(path); errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Lstat(HiddenPath(path)); err == nil {
+			return HiddenPath(path)
+		}
+	}
+	return path
+}
+
+// Growth is how much the file of a guest's image can grow.
+func Growth(file *os.File) (fleet.Bytes, error) {
+	if formatOf(file.Name()) == Raw {
+		return 0, nil
+	}
+	first, err := (&image{file: file, alignment: headerSize}).readCopy(0, headerSize)
+	if err != nil {
+		return 0, err
+	}
+	return fleet.Bytes(header(first).growth()), nil
+}
+
+// IsLocal is the package's IsLocal for the image.
+func (d *Disk) IsLocal() bool { return isOnLocalDrive(d.fileSystem) }
+
+// AsCopied marks an identity as that of a disk which the move has copied to its destination.
+func AsCopied(identity []byte) ([]byte, error) {
+	var source Identity
+	if err := json.Unmarshal(identity, &source); err != nil {
+		return nil, fmt.Errorf("read the identity of the VM's disk: %w", err)
+	}
+	source.Copied = true
+	return json.Marshal(source)
 }

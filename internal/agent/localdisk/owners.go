@@ -1,0 +1,86 @@
+package localdisk
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/durable"
+)
+
+// A label hides, shows and deletes the files of its set. So on each host an ID has at most one
+// label, and a file belongs to at most one set. This file keeps that so as a move begins, although
+// a domain's files change, and a deleted VM's paths are used again.
+
+// claim returns the set with the place of its label. The caller holds h.beginning.
+func (h *Host) claim(set Set) (Set, error) {
+	if set.LabelAt = ""; set.OnLive != nil || set.OnSpare != nil {
+		set.LabelAt = beside(filepath.Join(filepath.Dir(set.Files[0].Path), set.ID), "label")
+	}
+	if own, found := h.Find(set.ID); found && mayExist(own.labelPath()) {
+		set.LabelAt = own.labelPath()
+	}
+	for _, other := range h.Known() {
+		sameLabel := other.labelPath() == set.labelPath()
+		if other.ID == set.ID && !sameLabel || other.ID != set.ID && (sameLabel || slices.ContainsFunc(other.writable(), set.writes)) {
+			if err := h.evict(other.Set); err != nil {
+				return set, err
+			}
+		}
+	}
+	return set, nil
+}
+
+func (s Set) writes(f File) bool {
+	return slices.ContainsFunc(s.writable(), func(ours File) bool { return ours.Path == f.Path })
+}
+
+// evict forgets a set, and deletes its files if they are a spare. It fails if any other hidden copy is left.
+func (h *Host) evict(set Set) error {
+	c := h.copyOf(set)
+	c.Lock()
+	defer c.Unlock()
+	label, err := readLabel(set)
+	if err == nil && label.Drop().MayDelete() {
+		c.endArrival()
+		err = removeHidden(set)
+	}
+	if hidden := set.hidden(); err == nil && len(hidden) > 0 {
+		err = hidden[0].inTheWay()
+	}
+	if err != nil {
+		return err
+	}
+	c.known.Store(nil)
+	if label.State != "" {
+		err = durable.Remove(set.labelPath())
+	}
+	return errors.Join(err, durable.Remove(h.notePath(set)))
+}
+
+func (f File) inTheWay() error {
+	return fmt.Errorf("%s may be the only copy of an earlier disk, and is in the way; move it elsewhere", f.hiddenPath())
+}
+
+// replaceFiles makes a set's files those of its label. It deletes the spares of files that the VM no
+// longer has, and fails if a hidden copy is in the way that the label does not cover.
+func (h *Host) replaceFiles(set Set, label handover.DiskLabel) error {
+	var covered Set
+	if label.State != "" {
+		covered = h.copyOf(set).latest(set)
+	}
+	for _, f := range set.hidden() {
+		if !covered.writes(f) {
+			return f.inTheWay()
+		}
+	}
+	if covered.Files = slices.DeleteFunc(covered.hidden(), set.writes); len(covered.Files) > 0 && !label.Drop().MayDelete() {
+		return covered.Files[0].inTheWay()
+	}
+	if err := removeHidden(covered); err != nil {
+		return err
+	}
+	return h.note(set, label)
+}

@@ -1,0 +1,110 @@
+package localdisk
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
+)
+
+// A runningGuest writes its disk at random, and logs that as a keeper does.
+type runningGuest struct {
+	file *os.File
+
+	mu       sync.Mutex
+	contents []byte
+	log      disk.Writes
+}
+
+func (g *runningGuest) write() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	block, at := randomBytes(fleet.PageSize), rand.IntN(len(g.contents)/fleet.PageSize)*fleet.PageSize
+	if at%3 == 0 {
+		clear(block)
+	}
+	must.Get(g.file.WriteAt(block, int64(at)))
+	copy(g.contents[at:], block)
+	g.log.Blocks = append(g.log.Blocks, int64(at/disk.LogBlockSize))
+}
+
+func (g *runningGuest) takeWrites() (disk.Writes, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.log.Take++
+	defer func() { g.log.Blocks = nil }()
+	return g.log, nil
+}
+
+// moveUntilPause takes a move as far as its pause, under writes.
+func moveUntilPause(t *testing.T) (a, b *machine, g *runningGuest, o *Outgoing) {
+	a, b, contents := withDisk(t, 4*fleet.MiB)
+	g = &runningGuest{file: must.Get(os.OpenFile(a.at("disk"), os.O_WRONLY|os.O_SYNC, 0)), contents: contents}
+	t.Cleanup(func() { g.file.Close() })
+	running, pause := context.WithCancel(t.Context())
+	var guest sync.WaitGroup
+	guest.Go(func() {
+		for running.Err() == nil {
+			g.write()
+		}
+	})
+	defer g.write()
+	defer guest.Wait()
+	defer pause()
+	o = must.Get(a.Begin(t.Context(), a.set("disk"), Order{Move: "m", To: fleet.Host{Name: b.name, Addr: netip.MustParseAddr("127.0.0.1")}}, 0))
+	must.Do(t, o.Copy(t.Context()))
+	must.Do(t, o.Follow(t.Context(), g.takeWrites))
+	must.Do(t, o.Flush(t.Context(), true))
+	must.Do(t, o.Leave())
+	return a, b, g, o
+}
+
+var resume = handover.Resume{Label: handover.Label{Move: fleet.Move{ID: "m"}}}
+
+func TestNoPowerCutInAPauseLosesAFlushedWrite(t *testing.T) {
+	for _, resumed := range []bool{false, true} {
+		a, b, g, o := moveUntilPause(t)
+		must.Do(t, o.Flush(t.Context(), false))
+		owner := a
+		if resumed {
+			owner = b
+			must.Do(t, b.Before("disk", resume, "m"))
+			wantError(t, b.Before("disk", handover.Tell{Word: handover.Discarded}, "m"), "has arrived")
+		}
+		a.reboot(0)
+		b.reboot(0)
+		o.End(false)
+		if err := a.trip("disk").recover(); err != nil || !bytes.Equal(owner.read("disk"), g.contents) || owner.peer.read("disk") != nil {
+			t.Fatalf("%s %s is not the one host that can boot the true disk: %v", verdict, owner.name, err)
+		}
+	}
+}
+
+func TestARunningGuestsDiskArrivesOnlyByItsHandover(t *testing.T) {
+	a, b, g, o := moveUntilPause(t)
+	defer o.End(false)
+	must.Do(t, o.Flush(t.Context(), false))
+	must.Do(t, a.trip("disk").recover()) // a controller shows the destination the leaving label
+	a.wantOnlyCopy(g.contents)
+	wantError(t, b.Before("disk", resume, "m"), "has ended")
+}
+
+func TestAGapInTheLogOfWritesEndsTheCopy(t *testing.T) {
+	for _, lose := range []func(*disk.Writes){func(log *disk.Writes) { log.Take++ }, func(log *disk.Writes) { log.Log = "another keeper's" }} {
+		a, _, g, o := moveUntilPause(t)
+		lose(&g.log)
+		wantError(t, o.Flush(t.Context(), false), "has a gap")
+		wantError(t, o.Flush(t.Context(), false), "has a gap")
+		o.End(false)
+		must.Do(t, a.TakeBack("disk", "m"))
+		a.wantOnlyCopy(g.contents)
+	}
+}

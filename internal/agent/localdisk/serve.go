@@ -1,0 +1,143 @@
+package localdisk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/ferry/internal/move/pages"
+	"github.com/tallowmere/ferry/internal/move/stream"
+)
+
+// This file is the destination's side of the exchange that session.go draws.
+
+// Serve takes a connection from the source of a copy that the host has accepted, and ignores any other.
+func (h *Host) Serve(conn *stream.Conn, from string, hello stream.Hello) {
+	found, _ := h.arrivals.Load(arrivalKey{from, hello.Move})
+	a, _ := found.(*arrival)
+	switch {
+	case a == nil || a.conns.Add(1) > 1+pages.MaxChannels:
+	case hello.Purpose == stream.DiskOffer:
+		link := a.link(conn)
+		a.end(link.endWith(h.converse(a, link, hello)))
+	case a.receiver.Load() != nil:
+		_ = a.receiver.Load().Serve(a.watch(conn)) // which tells the source of any failure
+	}
+}
+
+// Expect checks the files that the source of a running VM offers. It returns nil and no error if
+// the host sees the VM's own disk, so that nothing is to be copied.
+type Expect func(offered Set) (Admit, error)
+
+// Take is Accept and Serve for the source of a running VM, whose move the ledger has open.
+func (h *Host) Take(conn *stream.Conn, from string, hello stream.Hello, expect Expect) {
+	s := newSession(h.ctx, from)
+	link := s.link(conn)
+	s.end(link.endWith(h.take(link, from, hello, expect)))
+}
+
+func (h *Host) take(link *link, from string, hello stream.Hello, expect Expect) error {
+	asked, err := link.receive()
+	if err != nil || asked.Set == nil || len(asked.Set.Files) == 0 {
+		return cmp.Or(err, fmt.Errorf("%s has offered no files", from))
+	}
+	set := Set{VM: hello.VM, ID: asked.Set.ID, Files: asked.Set.Files}
+	admit, err := expect(set)
+	if err != nil {
+		return err
+	}
+	if admit == nil || !slices.ContainsFunc(set.Files, File.isLacking) {
+		return link.send(message{Unneeded: true})
+	}
+	if err := link.send(message{}); err != nil {
+		return err
+	}
+	if asked, err = link.receive(); err != nil {
+		return err
+	}
+	if len(set.writable()) == 0 {
+		err = h.acceptReadOnly(set, from, hello.Move, admit)
+	} else if asked.Label.Move == hello.Move {
+		err = h.Accept(set, from, asked.Label, admit)
+	}
+	found, _ := h.arrivals.Load(arrivalKey{from, hello.Move})
+	a, _ := found.(*arrival)
+	if err != nil || a == nil {
+		return cmp.Or(err, errEnded)
+	}
+	defer a.end(nil)
+	a.running.Store(true)
+	return h.converse(a, link.handTo(a.session), hello)
+}
+
+func (h *Host) converse(a *arrival, link *link, hello stream.Hello) error {
+	var has []int
+	var hasPaths []string
+	for i, f := range a.files {
+		if !a.fills(f.File) {
+			has, hasPaths = append(has, i), append(hasPaths, f.Path)
+		}
+	}
+	blocks, compared, err := divide(a.files, has, func(f openFile) io.WriterAt { return filler{a, f} })
+	if err != nil {
+		return err
+	}
+	if !hello.Keys.Valid() || hello.Channels < 1 || hello.Channels > pages.MaxChannels {
+		return fmt.Errorf("%s has offered a disk without keys, or over %d channels", a.peer, hello.Channels)
+	}
+	receiver := pages.ReuseReceiver(blocks, hello.Keys, hello.Channels)
+	if !a.receiver.CompareAndSwap(nil, receiver) {
+		return errEnded
+	}
+	context.AfterFunc(a.ctx, func() { receiver.Fail(errEnded) })
+	go link.keepAlive()
+	for answer := (message{Has: has}); ; {
+		if err := link.send(answer); err != nil || a.whole.Load() {
+			return err
+		}
+		asked, err := link.receive()
+		switch answer = (message{}); {
+		case err != nil:
+		case asked.Step == compareStep:
+			var ours uint64
+			if ours, err = a.digest(compared, hello.Keys); err == nil && ours != asked.Digest {
+				err = differs(strings.Join(hasPaths, " or "))
+			}
+		case asked.Step == writeOutStep:
+			err = a.writeOut()
+		case asked.Step == completeStep:
+			if err = a.catchUp(asked); err == nil {
+				err = a.complete()
+			}
+		case asked.Step == flushStep:
+			if err = a.catchUp(asked); err == nil {
+				err = a.flush()
+			}
+		case asked.Step == settleStep && len(a.set.writable()) > 0:
+			answer.Label, err = h.Settle(a.set, a.peer, asked.Label)
+		default:
+			err = fmt.Errorf("%s has asked for the unknown step %.20q", a.peer, asked.Step)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// catchUp fails unless the files hold just what the source has sent. It gives the first the source's size.
+func (a *arrival) catchUp(asked message) error {
+	receiver, first := a.receiver.Load(), a.files[0]
+	if digest, err := receiver.Seal(asked.Passes); err != nil || digest != asked.Digest {
+		return cmp.Or(err, errors.New("the copy on the destination is not what was sent"))
+	}
+	defer receiver.Unseal()
+	status, err := first.Stat()
+	if err != nil || first.ReadOnly || status.Size() == int64(asked.Size) {
+		return err
+	}
+	return a.whileFilling(func() error { return first.Truncate(int64(min(asked.Size, first.Size+first.Growth))) })
+}

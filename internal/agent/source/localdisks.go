@@ -1,0 +1,218 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/agent/localdisk"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// This file takes along the VM's files that the destination lacks: a guest's local disk, and any
+// VM's read-only images.
+
+// All of these are guesses.
+const (
+	// flushInterval is the rest between two rounds of a disk's new writes, and flushAheadInterval is that of a prepared move.
+	flushInterval      = 20 * time.Millisecond
+	flushAheadInterval = time.Second
+
+	// flushShare is how much of max_silence a round may take, for a pause to follow it.
+	flushShare = 0.25
+
+	// catchUpLimit is how long a move that is otherwise ready waits for such a round.
+	catchUpLimit = 30 * time.Second
+)
+
+// localFiles is that work in one move. A nil localFiles is for a move that copies no disk.
+type localFiles struct {
+	*localdisk.Outgoing
+	move *Outbound
+
+	roundBegan  atomic.Pointer[time.Time] // nil between rounds
+	roundTook   atomic.Int64
+	behindSince time.Time // zero unless a pause is waiting for the disk
+	hasLeft     bool
+}
+
+// copyLocalFiles comes before the destination stages the VM, which opens them.
+func (m *Outbound) copyLocalFiles() error {
+	if m.host.Disks == nil {
+		return nil
+	}
+	set := m.host.LocalFiles(m.copying, m.vm)
+	if len(set.Files) == 0 {
+		return nil
+	}
+	if err := m.awaitLiveDisk(); err != nil {
+		return err
+	}
+	order := localdisk.Order{Move: m.move.ID, To: m.peer.to, Rate: m.progress.grant().Path}
+	outgoing, err := m.host.Disks.Begin(m.copying, set, order, uint64(m.permit.Serial))
+	if outgoing == nil {
+		if m.vm.Keeper() != nil { // its profile has counted the files
+			m.progress.update(func(p *Progress) { p.goal = max(p.goal-set.Allocated(), 1) })
+		}
+		return m.blameForFiles(err)
+	}
+	files := &localFiles{Outgoing: outgoing, move: m}
+	if outgoing.HasDisk() {
+		m.files = files
+	} else {
+		defer outgoing.End(false)
+	}
+	if err := m.progress.awaitAt(m.copying, control.Staged, &m.stats, func(p Progress) bool { return p.Grant.Rate > 0 }); err != nil {
+		return err
+	}
+	m.progress.update(func(p *Progress) { p.Stage, p.AtDrive = control.Copying, true })
+	go files.keepToGrant()
+	ctx, endReports := context.WithCancel(m.copying)
+	reported := make(chan struct{})
+	go func() {
+		defer close(reported)
+		files.reportProgress(ctx, set.Allocated())
+	}()
+	err = outgoing.Copy(m.copying)
+	endReports()
+	<-reported
+	_, m.stats.DiskSent = outgoing.Progress()
+	return m.blameForFiles(err)
+}
+
+// awaitLiveDisk gives the labels of the VM's last move a moment to settle.
+func (m *Outbound) awaitLiveDisk() error {
+	ctx, cancel := context.WithTimeout(m.copying, catchUpLimit)
+	defer cancel()
+	return wait.Until(ctx, func() error {
+		known, _ := m.host.Disks.Find(m.spec.DisksID())
+		if known.Label.State == handover.DiskArrived {
+			return fmt.Errorf("the disk of %s is %v, which has not answered since; see `ferry recover --help`", m.spec.Name, known.Label)
+		}
+		return m.host.Disks.TakeBack(known.ID, known.Label.Move)
+	})
+}
+
+func (m *Outbound) blameForFiles(err error) error {
+	if refused, is := errors.AsType[localdisk.Refusal](err); is {
+		return destinationError{refusal{fmt.Sprintf("%s cannot take the local disks of %s: %v", m.move.To, m.spec.Name, refused)}}
+	}
+	if localdisk.IsPeersFault(err) {
+		return destinationError{fmt.Errorf("copy the local disks of %s: %w", m.spec.Name, err)}
+	}
+	return err
+}
+
+func (f *localFiles) keepToGrant() {
+	_ = f.move.progress.await(f.move.copying, func(p Progress) bool { // until the move ends
+		f.Limit(max(p.Grant.Rate, p.Grant.Path*leastShareOfPath))
+		return false
+	})
+}
+
+// reportProgress counts a block that the destination had already as sent, since the plan has counted it too.
+func (f *localFiles) reportProgress(ctx context.Context, size fleet.Bytes) {
+	for goesOn := true; goesOn; {
+		goesOn = wait.For(ctx, superviseEvery)
+		read, _ := f.Progress()
+		f.move.progress.update(func(p *Progress) {
+			done := min(read, size)
+			p.Rate, p.Left = (done - p.Sent).Per(superviseEvery), max(p.goal-done, 0)
+			p.Sent, p.ofFiles = done, done
+		})
+	}
+}
+
+// follow keeps the destination's disk fresh until the move ends. The keeper must be serving the disk.
+func (f *localFiles) follow() error {
+	if f == nil {
+		return nil
+	}
+	m := f.move
+	if err := f.Follow(m.copying, m.vm.Keeper().TakeDiskWrites); err != nil {
+		return m.blameForFiles(err)
+	}
+	f.roundTook.Store(int64(fleet.Forever))
+	go func() {
+		for rest := time.Duration(0); wait.For(m.copying, rest); {
+			began := time.Now()
+			f.roundBegan.Store(&began)
+			if err := f.Flush(m.ctx, true); err != nil {
+				m.giveUp(m.blameForFiles(err))
+			}
+			f.roundTook.Store(int64(time.Since(began)))
+			f.roundBegan.Store(nil)
+			if rest = flushInterval; m.progress.grant().Mode == control.Prepare {
+				rest = flushAheadInterval
+			}
+		}
+	}()
+	return nil
+}
+
+// readyToPause reports whether the disk's last writes would fit in a pause. It waits a moment if not.
+func (f *localFiles) readyToPause() (bool, error) {
+	if f == nil {
+		return true, nil
+	}
+	m := f.move
+	took, allowed := time.Duration(f.roundTook.Load()), time.Duration(flushShare*float64(m.progress.grant().PolicyFor(m.spec.Policy).MaxSilence))
+	if began := f.roundBegan.Load(); began != nil {
+		took = max(took, time.Since(*began))
+	}
+	switch {
+	case took <= allowed && !f.hasLeft:
+		f.hasLeft = true
+		return false, f.Leave()
+	case took <= allowed:
+		f.behindSince = time.Time{}
+		return true, nil
+	case f.behindSince.IsZero():
+		f.behindSince = time.Now()
+	case time.Since(f.behindSince) > catchUpLimit:
+		return false, fmt.Errorf("for %v, the new writes to the local disk of %s have taken over %v to reach the drive of %s, so no pause would keep its max_silence; raise that, or move the VM when it writes less",
+			catchUpLimit, m.spec.Name, allowed, m.move.To)
+	}
+	wait.For(m.copying, diskPollTime)
+	return false, context.Cause(m.copying)
+}
+
+// flushInPause sends the disk's last writes. After an error the VM runs again.
+func (f *localFiles) flushInPause() error {
+	if f == nil {
+		return nil
+	}
+	err := f.move.blameForFiles(f.Flush(f.move.copying, false))
+	if err != nil {
+		err = errors.Join(err, f.move.vm.CallOffPause())
+	}
+	return err
+}
+
+// endLocalFiles comes before the move's last report, so that the next move finds the labels settled.
+func (m *Outbound) endLocalFiles(outcome trace.Outcome) {
+	if m.files != nil {
+		m.files.End(outcome == trace.Moved)
+		_, m.stats.DiskSent = m.files.Progress()
+	}
+	if outcome == trace.Aborted || outcome == trace.Refused {
+		if err := m.host.Disks.TakeBack(m.spec.DisksID(), m.move.ID); err != nil {
+			m.log.Warn("cannot take the VM's disk back yet", "error", err)
+		}
+	}
+}
+
+// checkDiskIsLive reports false if the VM's disk has no label here.
+func (m *Outbound) checkDiskIsLive() (labelled bool, err error) {
+	known, _ := m.host.Disks.Find(m.spec.DisksID())
+	if label := known.Label; label.State != "" && !label.MayBoot() {
+		err = fmt.Errorf("the copy of its disk on %s is %v, so the paused memory may not match the true disk; see `ferry recover --help`", m.move.From, label)
+	}
+	return known.Label.State != "", err
+}

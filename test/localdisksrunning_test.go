@@ -1,0 +1,229 @@
+package test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/lab/drive"
+	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// flushRecords is a guest's script. Three workers flush numbered records, each to a sector of its own,
+// scattered over a disk of 256 MiB.
+const flushRecords = `
+work() {
+	for n in $(seq $1 3 500000); do
+		echo "record $n" | dd of=/dev/vda bs=512 seek=$((n * 1031 % 524288)) oflag=direct conv=sync,fsync status=none && echo "flushed $n."
+	done
+}
+for worker in 1 2 3; do work $worker & done
+wait`
+
+// A flushingGuest is the VM "log" of a lab. The test remembers what it has flushed, outside the hosts.
+type flushingGuest struct {
+	*lab
+	image   string
+	flushed [3]int // the last record of each worker
+}
+
+func newFlushingGuest(t *testing.T, format string) *flushingGuest {
+	g := &flushingGuest{image: "log." + format, lab: newLab(t, `
+name: flushing
+fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB, drives: true}
+vms: [{group: idle, at: [r0], memory: 16MiB}]
+`).up()}
+	image := must.Get(linux.Recipe{Ferry: "busybox", Script: flushRecords}.Build(filepath.Join(filepath.Dir(g.file), "initrd")))
+	g.qemuImg("create", "-f", format, g.onDrive("r0h0", g.image), "256M")
+	spec := diskGuestSpec(image).Guest
+	g.ferry("vm", "create", "log", "--at", "r0h0", "--memory", "128MiB", "--max-silence", "2s",
+		"--kernel", spec.Kernel, "--initrd", spec.Initrd, "--cmdline", spec.Cmdline, "--disk", filepath.Join(g.dir, "nodes/local", g.image))
+	g.awaitFlushes()
+	return g
+}
+
+func (g *flushingGuest) qemuImg(args ...string) {
+	g.t.Helper()
+	if out, err := exec.Command("qemu-img", args...).CombinedOutput(); err != nil {
+		g.t.Fatalf("qemu-img %s: %v: %s", args[0], err, out)
+	}
+}
+
+// awaitFlushes returns once every worker has flushed more.
+func (g *flushingGuest) awaitFlushes() {
+	g.t.Helper()
+	before := g.flushed
+	if !soon(func() bool {
+		for _, found := range regexp.MustCompile(`flushed (\d+)\.`).FindAllStringSubmatch(g.try("vm", "console", "log", "--log").stdout, -1) {
+			n := must.Get(strconv.Atoi(found[1]))
+			g.flushed[n%3] = max(g.flushed[n%3], n)
+		}
+		return g.flushed[0] > before[0] && g.flushed[1] > before[1] && g.flushed[2] > before[2]
+	}) {
+		g.t.Fatalf("the guest has stopped flushing, at %v", g.flushed)
+	}
+}
+
+// wantEveryRecord reads the disk of a guest that does not run.
+func (g *flushingGuest) wantEveryRecord(host string) {
+	raw := filepath.Join(g.t.TempDir(), "raw")
+	g.qemuImg("convert", "-f", filepath.Ext(g.image)[1:], g.onDrive(host, g.image), raw)
+	disk := must.Get(os.Open(raw))
+	defer disk.Close()
+	sector := make([]byte, 512)
+	for _, last := range g.flushed {
+		for n := last; n > 0; n -= 3 {
+			if must.Get(disk.ReadAt(sector, int64(n*1031%524288*512))); !bytes.HasPrefix(sector, fmt.Appendf(nil, "record %d\n", n)) {
+				g.t.Fatalf("record %d of %v was flushed, and %s has %.20q there", n, g.flushed, host, sector)
+			}
+		}
+	}
+	g.t.Log("every record is there, up to", g.flushed)
+}
+
+func TestARunningGuestKeepsEveryFlushedWriteAsItsLocalDiskMoves(t *testing.T) {
+	t.Parallel()
+	for _, format := range []string{"raw", "qcow2"} {
+		t.Run(format, func(t *testing.T) {
+			g := newFlushingGuest(t, format)
+			for _, to := range []string{"r1h0", "r0h0", "r1h0"} {
+				t.Log(g.ferry("move", "log", "--to", to))
+				g.awaitFlushes()
+			}
+			g.ferry("lab", "power", "off", "r0h0", "r1h0")
+			g.ferry("lab", "power", "on", "r0h0", "r1h0")
+			g.wantEveryRecord("r1h0")
+			if _, err := os.Stat(g.onDrive("r0h0", g.image)); err == nil {
+				t.Error("the source could boot its old copy")
+			}
+			g.eventuallyRuns("vm", "start", "log")
+		})
+	}
+}
+
+// The store is frozen in the pause, so that the ledger seldom hears of the move before the destination's power is cut.
+func TestAGuestThatDiesAsItArrivesBootsOnlyBesideItsNewDisk(t *testing.T) {
+	g := newFlushingGuest(t, "raw")
+	stores := []int{g.pid("store0"), g.pid("store1"), g.pid("store2")}
+	signalStores := func(signal syscall.Signal) {
+		for _, pid := range stores {
+			must.Do(t, syscall.Kill(pid, signal))
+		}
+	}
+	moved := make(chan result)
+	go func() { moved <- g.try("move", "log", "--to", "r1h0", "--deadline", "1m") }()
+	g.awaitLabelOf(g.image, "r0h0", "leaving|spare")
+	signalStores(syscall.SIGSTOP)
+	thaw := time.AfterFunc(5*time.Second, func() { signalStores(syscall.SIGCONT) }) // a late pause needs the store
+	g.awaitLabelOf(g.image, "r1h0", "arrived|live")
+	g.ferry("lab", "power", "off", "r1h0")
+	thaw.Reset(0)
+
+	soon(func() bool { return strings.Contains(g.try("vm", "list", "log").stdout, "in-doubt") })
+	for _, way := range []string{"--resume", "--boot"} {
+		r := g.try("recover", "log", way, "--fenced")
+		if t.Log(r); r.code == 0 {
+			t.Fatalf("recover %s went through without the host of the true disk", way)
+		}
+	}
+	g.ferry("lab", "power", "on", "r1h0")
+	g.awaitLabelOf(g.image, "r1h0", "live")
+	if r := g.try("recover", "log", "--resume"); r.code == 0 {
+		t.Fatalf("the old memory was resumed: %v", r)
+	}
+	g.wantEveryRecord("r1h0")
+	g.eventuallyRuns("recover", "log", "--boot")
+	if vm := g.vm("log"); vm.Host != "r1h0" || vm.State != "running" {
+		t.Errorf("the VM is %+v", vm)
+	}
+	t.Log(<-moved)
+}
+
+func TestLocalDisksUnderFaultsInTheHandover(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]string{
+		"agents are killed and frozen": `
+steps: [{bounce: db-0, via: [r1h0, r0h0], moves: 3, deadline: 4m}]
+faults:
+  - {when: {phase: paused}, do: kill, target: source, for: 1s}
+  - {when: {phase: transferred}, do: freeze, target: destination, for: 2s}
+  - {when: {phase: committed}, do: kill, target: destination, for: 1s}
+  - {when: {phase: resumed, nth: 2}, do: kill, target: source, for: 1s}`,
+		"the destination loses power before the disk has arrived": `
+steps: [{move: db, to: r1h0, deadline: 1m, expect: any}, {wait: 3s}, {recover: db-0}]
+faults: [{when: {phase: committed}, do: crash, target: destination, for: 1s}]`,
+		"both hosts lose power in turn": `
+steps: [{move: db, to: r1h0, deadline: 2m}, {wait: 3s}, {move: db, to: r0h0, deadline: 2m}]
+faults:
+  - {when: {phase: transferred}, do: crash, target: destination, for: 1s}
+  - {when: {phase: committed}, do: crash, target: source, for: 1s}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			newLab(t, `
+name: local-disk-faults
+fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB}
+vms: [{group: db, at: [r0h0], memory: 192MiB, hypervisor: qemu, disk: local, disk_size: 16MiB, policy: {max_silence: 1s}}]
+traffic: [{to: db, from: [r1h1], rate: 100}]`+story).run()
+		})
+	}
+}
+
+func TestARunningDomainTakesItsConfigDriveAlong(t *testing.T) {
+	l := newLab(t, `
+name: config-drive
+fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB, drives: true}
+vms: [{group: db, at: [r0], memory: 192MiB, hypervisor: libvirt, policy: {max_silence: 10s}}]
+`).up()
+	config := []byte(strings.Repeat("a config drive, ", 1024))
+	must.Do(t, os.WriteFile(l.onDrive("r0h0", "config.iso"), config, 0o644))
+	must.Get(l.virshOn("r0h0", "attach-disk", "db-0", filepath.Join(l.dir, "nodes/local/config.iso"), "vdb", "--mode", "readonly", "--sourcetype", "file", "--config"))
+	for _, step := range [][2]string{{"destroy", "stopped"}, {"start", "running"}} {
+		must.Get(l.virshOn("r0h0", step[0], "db-0"))
+		if !soon(func() bool { return l.vm("db-0").State == step[1] }) {
+			t.Fatalf("the domain is listed as %+v", l.vm("db-0"))
+		}
+	}
+	l.ferry("move", "db-0", "--to", "r1h0", "--dry-run")
+	l.ferry("move", "db-0", "--to", "r1h0")
+	if found, err := os.ReadFile(l.onDrive("r1h0", "config.iso")); !bytes.Equal(found, config) {
+		t.Errorf("the image has not arrived: %v", err)
+	}
+}
+
+func TestARewoundHostsOldDiskIsNeverTakenForTheTrueOne(t *testing.T) {
+	g := newFlushingGuest(t, "raw")
+	g.ferry("vm", "delete", "idle-0")
+	copyDrive := func(from, to string) {
+		g.ferry("lab", "power", "off", "r0h0")
+		must.Do(t, drive.Copy(filepath.Join(g.dir, "nodes/r0h0", to), filepath.Join(g.dir, "nodes/r0h0", from)))
+		g.ferry("lab", "power", "on", "r0h0")
+	}
+	copyDrive("disk.image", "old")
+	g.eventuallyRuns("vm", "start", "log", "--at", "r0h0")
+	g.ferry("drain", "r0")
+	copyDrive("old", "disk.image")
+	g.eventuallyRuns("host", "check", "r0")
+	staysAway := func(args ...string) {
+		t.Helper()
+		if r := g.try(args...); g.vm("log").Host != "r1h0" {
+			t.Fatalf("ferry %v took the VM to its old disk: %v", args, r)
+		}
+	}
+	staysAway("undrain", "r0", "--return")
+	g.ferry("lab", "power", "off", "r1h0")
+	g.ferry("lab", "power", "on", "r1h0")
+	soon(func() bool { return g.vm("log").State == "lost" })
+	g.eventuallyRuns("undrain", "r0")
+	staysAway("vm", "start", "log", "--at", "r0h0")
+	g.ferry("vm", "stop", "log")
+	staysAway("drain", "r1")
+}
