@@ -45,3 +45,4 @@ So the records alone save TLS's copies, and a CPU without AVX-512 is no slower. 
 
 `crypto/tls` keeps whatever it has read. The first records can arrive in one packet with the hello, and TLS would swallow them. An answer to the hello would cost each channel a round trip.
 Instead, TLS is given one byte at a time until the greetings have ended.
+At first every new connection began in that mode. A test's receiver never left it, and was so slow under the race detector that its sender's window stayed shut. Now only `Accept` enters the mode.

@@ -10,16 +10,16 @@ import (
 // record of 16 KiB. It passes the handshake's writes straight through.
 type buffered struct {
 	net.Conn
-	in      *bufio.Reader
-	out     []byte
-	corked  bool
-	greeted bool
+	in       *bufio.Reader
+	out      []byte
+	corked   bool
+	greeting bool
 }
 
-// Read gives TLS one byte at a time until the greetings have ended. TLS keeps whatever it is
-// given, and what follows the greetings may not be TLS's.
+// Read gives TLS one byte at a time while Accept reads the greetings. TLS keeps whatever it
+// is given, and what follows the greetings may not be TLS's.
 func (b *buffered) Read(p []byte) (int, error) {
-	if !b.greeted {
+	if b.greeting {
 		p = p[:min(len(p), 1)]
 	}
 	return b.in.Read(p)

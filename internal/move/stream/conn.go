@@ -202,6 +202,7 @@ func (c *Conn) explain(err error) error {
 // Accept reads the hello of a connection from another host, and names that host.
 func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hello, err error) {
 	c = newConn(socket, tls.Server, id.ServerTLS())
+	c.socket.greeting = true
 	socket.SetDeadline(time.Now().Add(helloTimeout))
 	_, err = readFrame(c, &hello, c.takesDevices.Load)
 	peer := pki.PeerOf(c.tls.ConnectionState())
@@ -225,6 +226,7 @@ func Accept(socket net.Conn, id *pki.Identity) (c *Conn, from string, hello Hell
 		c.Close()
 		return nil, "", hello, fmt.Errorf("refuse the connection from %v: %w", socket.RemoteAddr(), err)
 	}
+	c.socket.greeting = false
 	if c.format.Has(format.Records) {
 		c.reader = records.NewReader(c.socket.takeInput(), c.exporter())
 	}
@@ -248,7 +250,6 @@ func newConn(socket net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config
 // useFormat switches a channel to its format, once the greetings have ended at this end. A link
 // opens before the hosts have agreed on one, and has none.
 func (c *Conn) useFormat(hello Hello) error {
-	c.socket.greeted = true
 	if hello.Purpose == Offer || hello.Purpose == Ask {
 		return nil
 	}
