@@ -92,6 +92,8 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | Entry | Decision |
 | --- | --- |
 | [Store recovery](store-recovery.md) | A restarted member never votes with the disk that it finds. |
+| [One stored goal](goals.md) | Every boot, stop and reassignment is a goal, which any leader can finish. |
+| [Lists and an idle leader](lists.md) | Lists come in pages, and nothing periodic sorts the hosts or walks the VMs. |
 | [One recovery](recovery.md) | Checkpoints show whether a store is intact. If it is not, the store holds every command to the recovery. |
 | [Ending the upgrade from 0.1.0](ending-the-upgrade.md) | The leader migrates old records by itself, and the version lists the hosts that have taken them. |
 | [The cost of a ledger write](store-swap.md) | Ferry puts its own protocol in front of etcd, and keeps etcd's flush setting. |

@@ -6,7 +6,7 @@
 
 **Cause.** The controller cleared the disk's ID in one write, and recorded the new ID in a later one.
 
-**Fix.** The old ID stays on record until one write replaces it by the new (`recordDisk`, in `controller/disk.go`). No record of a VM that has booted is ever without an ID.
+**Fix.** The old ID stays on record until one write replaces it by the new (`recordDisk`, in `controller/images/disk.go`). No record of a VM that has booted is ever without an ID.
 
 An independent review looked for another write that leaves a record without its ID, and for a way to give an ID through the API. It found none.
 

@@ -9,7 +9,7 @@ could still write on NFS 3 or with `nfs.recover_lost_locks`, and one host could 
 
 **Fix.**
 
-- Before every boot, the controller has the host inspect the disk, and refuses one that is on record as another VM's (`controller/disk.go`). It goes by the file's
+- Before every boot, the controller has the host inspect the disk, and refuses one that is on record as another VM's (`controller/images/disk.go`). It goes by the file's
   fingerprint and marks, so a link does not hide an image, and a copy is not taken for it. A new mark also says which file it was made for, so a change of backing files does not hide it either.
   A new disk may not be at another VM's path. The inspection comes before the marking, or 64 refusals would push the owner's mark out.
 - No guest boots from storage that cannot fence a host, and `ferry doctor` fails on it (`disk/fence.go`).
@@ -18,7 +18,7 @@ could still write on NFS 3 or with `nfs.recover_lost_locks`, and one host could 
 An independent review found four gaps, and each is mended.
 
 - A stopped VM's backing file could become another VM's own disk, through a hard link or if it was not in `base-images`. The first write ruined the overlay.
-  Before a disk goes on record, a host now reads which backing files the VMs that do not run have (`controller/overlays.go`). A running overlay has its locks.
+  Before a disk goes on record, a host now reads which backing files the VMs that do not run have (`controller/images/overlays.go`). A running overlay has its locks.
 - That reading took silence for an answer: an overlay had no backing files if it was local to a silent host, or on storage that is now refused. A host now reads an overlay on any storage. If the new VM's host
   lacks the overlay, the overlay's own host is asked, or else three of its rack. Only its own host can say that it is gone.
 - Of two VMs that were created at once through links, the second could take the first's new ID for that of a twin, and keep the image too. The controller now reads the records before the host reads the marks.

@@ -7,14 +7,14 @@ Other commands passed on one VM's refusal, or that of a repeated call, as their 
 
 **Cause.** A command reported its last step alone, and a reboot was two calls with nothing kept between them.
 
-**Fix.** Every write that a call makes to the ledger, and every boot or stop, is noted (`controller/changes.go`). One interceptor turns a refusal into a failure if anything differs
+**Fix.** Every write that a call makes to the ledger, and every boot or stop, is noted (`controller/outcome/changes.go`). One interceptor turns a refusal into a failure if anything differs
 afterwards, and names it. The client marks a call that it repeats after a lost answer, and that is never refused either, unless the first try said that it had changed nothing.
 
-The controller now reboots each VM by itself, whether or not its caller waits (`controller/reboot.go`). It tries the start for 30 s. If no host will take the VM, it boots on its own
+The controller now reboots each VM by itself, whether or not its caller waits (`controller/power/driver.go`). It tries the start for 30 s. If no host will take the VM, it boots on its own
 host, which is not called safe meanwhile. A repeated call starts what is stopped, and reboots no VM twice. A reboot is refused beforehand if a dead source may still lock the disk.
 An agent no longer answers a shutdown with the errors of other VMs' notes.
 
-A reboot is stored before the stop, again before the boot, and when it has succeeded (`controller/rebootlog.go`). A new leader finishes each that it finds, and until then does not call
+A reboot is stored before the stop, again before the boot, and when it has succeeded (`controller/power/goals.go`). A new leader finishes each that it finds, and until then does not call
 its host safe. A repeated call goes by those documents alone. Earlier attempts went by the VM's sequence, and then by its permit, but a host's claim raises the one, and a route's repair the other.
 `ferry vm stop` calls off a reboot that has yet to start its VM.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The ledger counts as whole once every agent has put its records back, and such a speaker has no agent. The repair of routes then took the new VM for proof that the server had gone.
 
-**Fix.** While the routes may hold what the store has forgotten, a create or a new virtual IP first reads those that lead to other speakers, and leaves their addresses alone (`controller/pastroutes.go`). The same server can still be registered again.
+**Fix.** While the routes may hold what the store has forgotten, a create or a new virtual IP first reads those that lead to other speakers, and leaves their addresses alone (`controller/repair/pastroutes.go`). The same server can still be registered again.
 Such a route is never buried unless its speaker is declared down.
 
 **Cost.** In a fleet with other speakers, after a wipe or a restore, a create, or the start of a VM that does not run, needs a reflector and one comparison of all routes, until those are in order.

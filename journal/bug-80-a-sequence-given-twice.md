@@ -8,7 +8,7 @@ The routes followed, and no request was lost.
 **The cause.** A new VM starts above its MAC's tombstone. The wipe lost the stopped VM's record ([bug 16](bug-16-wiped-stopped-vms.md)), and the controller had yet to bury its route.
 The repair of [bug 41](bug-41-stale-routes.md) runs after the boot, and has nothing to do if the new host wins the tie.
 
-**The fix.** Until that repair has finished, a creation with a chosen MAC asks up to eight hosts, whose tables are older than the store, for that MAC's sequence, and starts above it (`controller/pastroutes.go`).
+**The fix.** Until that repair has finished, a creation with a chosen MAC asks up to eight hosts, whose tables are older than the store, for that MAC's sequence, and starts above it (`controller/repair/pastroutes.go`).
 That needs no reflector. One host's word counts only as far as it does in an audit.
 
 An independent review read the fix, and saw its test fail without it.

@@ -57,7 +57,7 @@ The judge allows so small a loss. The test allows none, so it can fail on such a
 
 ## A new guest's first host cannot run it
 
-`vm create` gave up if the emptiest host lacked a CPU flag, though another had it. After such a refusal the controller now asks up to 64 other hosts, and hands the record to one that could boot it, as it does a stopped VM's (`controller/unfithost.go`).
+`vm create` gave up if the emptiest host lacked a CPU flag, though another had it. After such a refusal the controller now asks up to 64 other hosts, and hands the record to one that could boot it, as it does a stopped VM's (`controller/power/unfithost.go`).
 We considered asking before the record is written, but agents read the VM from its record. Trying host after host would write a record for each, and a mistyped path fails on all of them.
 `vm start` does the same, but never takes a guest with a disk from its own host for this reason: if that host misses the disk, another may see only an old copy.
 

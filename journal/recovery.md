@@ -85,9 +85,24 @@ The review proposed to replace about 3,700 lines by 1,500. That was weighed on p
 - **Every incarnation begins by recovering.** One dead host would then block all boots after any restart, which is bug 176.
 - **No deletion, and no change of settings, during a recovery.** Then `Interim` and the absences could go. But the runbook and some twenty tests rely on both while a host is away.
 - **A backup of the whole ledger in place of the register.** Tombstones and the floor cannot simply be put back. The floor would lock out the claims of running VMs, and a tombstone would undo a restore
-  that was meant to undo a deletion. Each kind of record would need its own rule again. So jobs, schedules and history still need `ferry store backup`.
+  that was meant to undo a deletion. Each kind of record would need its own rule again.
 - **A restore as an import into a running store.** The guide's steps restore onto a stopped member, and must keep working. That member would hold a file to import when it next starts, and a late start or an old copy
   of its disk would overrule confirmed writes just as a restored disk can. The import would thus need all of today's ranking, and remove none. [Bug 134](bug-134-a-restore-overrules-a-waiver.md) was closed by ordering the two commands without clocks.
+
+## Continuous backups
+
+Each controller now keeps a backup of the whole ledger (`ledger/continuous.go`), which `ferry store restore` reads. So jobs, schedules and history no longer depend on an operator's last backup.
+It does not replace the register, for the reasons above.
+
+A snapshot every few minutes would have been simpler, but reads every record of an idle fleet again and again. The file is instead one snapshot, followed by one gzip stream for each second's changes.
+A stream that a crash has cut short is left out. Each incarnation has its own file, so a wiped store does not overwrite the backup that would mend it.
+
+## What a restart that lost nothing still holds up
+
+If the store and every controller restart together, and more than half of the heralds do not answer, no VM that the store holds only on its host's word moves or boots until the silent hosts report or are fenced.
+
+The controllers' backups cannot show that nothing was lost, because they may have gone back with the store. A checkpoint may have reached only the silent heralds. Everybody who answers is then in the same state as after a plain restart,
+and a VM may run on a silent host. Only telling every host of every checkpoint would make any one answer enough, and each boot would wait for the slowest of thousands.
 
 ## Cost
 

@@ -26,7 +26,7 @@ the agent holds the VM's name while it records one.
 ## Why the mark is not trusted
 
 Our first design let the controller start a `stopped` VM anywhere. But a write that was given up can land at any later time, after a repeated request has booted the VM again under
-the same record. A backup can say `stopped` of a VM that runs, too. So a running copy takes the mark back, and a change of hosts has three steps (`controller/power.go`):
+the same record. A backup can say `stopped` of a VM that runs, too. So a running copy takes the mark back, and a change of hosts has three steps (`controller/lifecycle/next.go`):
 
 1. The record says `stopped`, so its host refuses to boot it.
 2. That host confirms that it neither holds a copy nor is launching one.

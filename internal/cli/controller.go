@@ -76,6 +76,7 @@ func controllerCommand() *cobra.Command {
 		g, ctx := errgroup.WithContext(ctx)
 		g.Go(func() error { c.Run(ctx); return nil })
 		g.Go(func() error { gate.Run(ctx); return nil })
+		go store.KeepBackups(ctx, filepath.Join(node.Data, "backups"), c.LedgerIsWhole) // a disk that hangs must not hold up the daemon's end
 		pruner := reflector.Pruner{Ledger: store, Reflectors: routes, Check: c.CheckMayPrune, IsPoweredOff: c.IsPoweredOff}
 		g.Go(func() error { pruner.Run(ctx); return nil })
 		g.Go(func() error {

@@ -166,7 +166,7 @@ The sequence is that of the VM's EVPN route. It rises with every move.`,
 	placeFlag(cmd, &request.At, "at", "list only the VMs on this `host` or rack")
 	cmd.Flags().StringVar(&request.Tenant, "tenant", "", "list only this tenant's VMs")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
-		request.Names = args
+		request.Names, request.Brief = args, !c.json
 		list, err := c.ListVMs(ctx, request)
 		if err != nil {
 			return err
@@ -271,11 +271,15 @@ func (c *console) deleteVMs(ctx context.Context, args []string, request *ferryv1
 }
 
 func (c *console) printVMs(vms []*ferryv1.VM, table func(io.Writer, []*ferryv1.VM)) error {
+	if !c.json {
+		table(c.out, vms)
+		return nil
+	}
 	list := make([]listedVM, len(vms))
 	for i, vm := range vms {
 		list[i] = vmJSON(vm)
 	}
-	return c.print(list, func(w io.Writer) { table(w, vms) })
+	return c.print(list, nil)
 }
 
 // A listedVM is a VM as --json prints it. Scripts depend on these names.

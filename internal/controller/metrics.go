@@ -76,8 +76,8 @@ func (c *Controller) measureFleet(emit emitter) {
 	emit(freeGauge, float64(free))
 
 	vms := map[string]float64{ferryv1.Running: 0, ferryv1.DiskError: 0, ferryv1.Suspended: 0, ferryv1.Unplugged: 0, ferryv1.Quarantined: 0, ferryv1.Moving: 0, ferryv1.Stopped: 0, ferryv1.InDoubt: 0, ferryv1.Lost: 0, ferryv1.Disconnected: 0, ferryv1.Unknown: 0}
-	for _, state := range c.fleet.All() {
-		vms[state]++
+	for state, n := range c.fleet.CountStates() {
+		vms[state] = float64(n)
 	}
 	for state, n := range vms {
 		emit(vmsGauge, n, state)

@@ -37,7 +37,7 @@ func (f reachableFleet) Silent() []string {
 }
 
 func (f reachableFleet) agentsWhere(matches func(inventory.Report) bool) []string {
-	return inventory.Names(slices.DeleteFunc(f.inventory.Hosts(""), func(h inventory.Host) bool { return !h.HasAgent() || h.Down || !matches(h.Report) }))
+	return inventory.Names(f.inventory.HostsWhere(func(h *inventory.Host) bool { return h.HasAgent() && !h.Down && matches(h.Report) }))
 }
 
 func (f reachableFleet) Probe(ctx context.Context, hosts []string) (silent []string) {

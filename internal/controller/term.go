@@ -2,7 +2,9 @@ package controller
 
 import (
 	"cmp"
+	"compress/gzip"
 	"context"
+	"io"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -143,13 +145,19 @@ func (c *Controller) reconnect(ctx context.Context, vm fleet.VM) {
 	}
 }
 
+// quickGzip packs long lists several times faster than the default level does.
+var quickGzip = connect.WithCompression("gzip", func() connect.Decompressor { return new(gzip.Reader) }, func() connect.Compressor {
+	packer, _ := gzip.NewWriterLevel(io.Discard, gzip.BestSpeed) // which is a valid level
+	return packer
+})
+
 func newHandler(t *term) http.Handler {
 	var interceptors []connect.Interceptor
 	for _, intercept := range []connect.UnaryInterceptorFunc{boundLists, t.guard, t.recordEvent, t.ConfirmRoutes, t.begin} {
 		interceptors = append(interceptors, intercept)
 	}
 	return boundViewers(func(maxBytes int) http.Handler {
-		_, handler := ferryv1.NewFerryServiceHandler(t, boundary.Requests(maxBytes), connect.WithInterceptors(interceptors...))
+		_, handler := ferryv1.NewFerryServiceHandler(t, boundary.Requests(maxBytes), quickGzip, connect.WithInterceptors(interceptors...))
 		return handler
 	})
 }

@@ -2,40 +2,69 @@ package controller
 
 import (
 	"context"
+	"iter"
+	"maps"
+	"slices"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/leader"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// ListVMs lists VMs by name.
+// ListVMs lists VMs by name. A page's token is the name of the last VM before it.
 func (t *term) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (*ferryv1.ListVMsResponse, error) {
 	if req.Complete {
 		if err := t.proof.CheckGroupsAreWhole(ctx, req.Names); err != nil {
 			return nil, err
 		}
 	}
-	hosts, err := t.Fleet.HostsOf(req.At)
-	if err != nil {
-		return nil, err
-	}
-	vms, err := t.Fleet.VMsNamed(req.Names)
-	if err != nil {
-		return nil, err
-	}
 	there := map[string]bool{}
 	var unasked []string // by a leader that has just taken over
-	for _, h := range hosts {
-		there[h.Name] = true
-		if h.HasAgent() && h.VMs > 0 && h.Report.Asked.IsZero() && len(unasked) < leader.HostsAskedAtOnce {
-			unasked = append(unasked, h.Name)
+	if req.At != "" || req.PageToken == "" {
+		hosts, err := t.Fleet.HostsOf(req.At)
+		if err != nil {
+			return nil, err
+		}
+		for _, h := range hosts {
+			there[h.Name] = true
+			if h.HasAgent() && h.VMs > 0 && h.Report.Asked.IsZero() && len(unasked) < leader.HostsAskedAtOnce {
+				unasked = append(unasked, h.Name)
+			}
 		}
 	}
 	t.Fleet.Ask(ctx, unasked...)
-	response := &ferryv1.ListVMsResponse{}
-	for _, vm := range vms {
-		if (req.At == "" || there[vm.Host]) && (req.Tenant == "" || vm.Tenant == req.Tenant) {
-			response.Vms = append(response.Vms, t.DescribeVM(vm))
+
+	candidates := t.Fleet.After(req.PageToken)
+	if len(req.Names) > 0 {
+		vms, err := t.Fleet.VMsNamed(req.Names)
+		if err != nil {
+			return nil, err
 		}
+		candidates = t.withStates(vms)
+	} else if req.At != "" {
+		candidates = t.withStates(t.Fleet.VMsOn(slices.Sorted(maps.Keys(there))...))
+	}
+	describe := ferryv1.VMOf
+	if req.Brief {
+		describe = ferryv1.BriefVMOf
+	}
+	response := &ferryv1.ListVMsResponse{}
+	for vm, state := range candidates {
+		if vm.Name <= req.PageToken || req.At != "" && !there[vm.Host] || req.Tenant != "" && vm.Tenant != req.Tenant {
+			continue
+		}
+		if n := len(response.Vms); n > 0 && n == int(req.PageSize) {
+			response.NextPageToken = response.Vms[n-1].Spec.Name
+			break
+		}
+		response.Vms = append(response.Vms, describe(vm, state))
 	}
 	return response, nil
+}
+
+func (t *term) withStates(vms []fleet.VM) iter.Seq2[fleet.VM, string] {
+	return func(yield func(fleet.VM, string) bool) {
+		for i := 0; i < len(vms) && yield(vms[i], t.Fleet.State(vms[i])); i++ {
+		}
+	}
 }

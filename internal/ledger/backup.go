@@ -31,28 +31,40 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	body, err := proto.Marshal(all)
+	return len(all.Records), c.pack(w, backupName, all)
+}
+
+// pack writes records as one gzip stream. If that has a name, it names the cluster too.
+func (c *Client) pack(w io.Writer, name string, records *ledgerv1.ReadResponse) error {
+	body, err := proto.Marshal(records)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	zip := gzip.NewWriter(w)
-	zip.Name, zip.Comment = backupName, clusterOf(c.id)
+	zip, _ := gzip.NewWriterLevel(w, gzip.BestSpeed) // which is a valid level
+	if name != "" {
+		zip.Name, zip.Comment = name, clusterOf(c.id)
+	}
 	_, err = zip.Write(body)
-	return len(all.Records), errors.Join(err, zip.Close())
+	return errors.Join(err, zip.Close())
 }
 
 func clusterOf(id *pki.Identity) string { return fmt.Sprintf("%x", id.Cluster()) }
 
-// ParseBackup reads what Backup wrote in the cluster to which id belongs.
+// ParseBackup reads what Backup or KeepBackups wrote in the cluster to which id belongs.
 func ParseBackup(file []byte, id *pki.Identity) ([]*ledgerv1.Record, error) {
 	zip, err := gzip.NewReader(bytes.NewReader(file))
-	if err != nil || zip.Name != backupName {
+	if err != nil || zip.Name != backupName && zip.Name != continuousName {
 		return nil, errors.New("the file is not a backup that `ferry store backup` made")
 	}
 	if zip.Comment != "" && zip.Comment != clusterOf(id) { // older backups do not name their cluster
 		return nil, errors.New("the file is a backup of another cluster, which has another certificate authority; nothing was restored")
 	}
-	records, err := readRecords(bufio.NewReader(zip))
+	var records []*ledgerv1.Record
+	if zip.Name == continuousName {
+		records, err = readContinuous(file)
+	} else {
+		records, err = readRecords(bufio.NewReader(zip))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %w; use an earlier one", err)
 	}

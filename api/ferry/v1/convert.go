@@ -33,8 +33,24 @@ func HostOf(h fleet.Host) *Host {
 }
 
 // VMOf describes vm, in the given state.
-func VMOf(vm fleet.VM, state string) *VM {
-	out := &VM{Spec: SpecOf(vm.Spec), Host: vm.Host, Sequence: vm.Sequence, State: state}
+func VMOf(vm fleet.VM, state string) *VM { return vmOf(&vm, SpecOf(vm.Spec), state) }
+
+// BriefVMOf is VMOf for ListVMsRequest.Brief.
+func BriefVMOf(vm fleet.VM, state string) *VM { return vmOf(&vm, briefSpecOf(&vm.Spec), state) }
+
+func briefSpecOf(s *fleet.Spec) *Spec {
+	out := &Spec{Name: s.Name, Group: s.Group, Tenant: s.Tenant, Memory: int64(s.Memory)}
+	if s.MAC != (fleet.MAC{}) && s.Attached() {
+		out.Mac = s.MAC.String()
+	}
+	if s.IP.IsValid() {
+		out.Ip = s.IP.String()
+	}
+	return out
+}
+
+func vmOf(vm *fleet.VM, spec *Spec, state string) *VM {
+	out := &VM{Spec: spec, Host: vm.Host, Sequence: vm.Sequence, State: state}
 	if vm.Move.UnderWay() {
 		out.MovingTo = vm.Move.To
 	}
@@ -43,13 +59,8 @@ func VMOf(vm fleet.VM, state string) *VM {
 
 // SpecOf describes s. What s leaves zero is left out.
 func SpecOf(s fleet.Spec) *Spec {
-	out := &Spec{Name: s.Name, Group: s.Group, Tenant: s.Tenant, Vni: s.VNI, Memory: int64(s.Memory), Policy: PolicyOf(s.Policy)}
-	if s.MAC != (fleet.MAC{}) && s.Attached() {
-		out.Mac = s.MAC.String()
-	}
-	if s.IP.IsValid() {
-		out.Ip = s.IP.String()
-	}
+	out := briefSpecOf(&s)
+	out.Vni, out.Policy = s.VNI, PolicyOf(s.Policy)
 	if s.IP6.IsValid() {
 		out.Ip6 = s.IP6.String()
 	}

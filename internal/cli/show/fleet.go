@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -12,12 +13,14 @@ import (
 
 // VMs lists VMs in a table.
 func VMs(w io.Writer, vms []*ferryv1.VM) {
-	t := newTable(w, "NAME", "HOST", "STATE", "MEMORY", "TENANT", "IP", "MAC", "SEQUENCE")
-	for _, vm := range vms {
-		s := vm.Spec
-		t.row(s.Name, vm.Host, vm.State, sizeOrDash(s.Memory), cmp.Or(s.Tenant, "-"), cmp.Or(s.Ip, "-"), cmp.Or(s.Mac, "-"), vm.Sequence)
-	}
-	t.Flush()
+	sizes := map[int64]string{}
+	printLongTable(w, len(vms), []string{"NAME", "HOST", "STATE", "MEMORY", "TENANT", "IP", "MAC", "SEQUENCE"}, func(i int, cells []string) []string {
+		vm, s := vms[i], vms[i].Spec
+		if sizes[s.Memory] == "" {
+			sizes[s.Memory] = sizeOrDash(s.Memory)
+		}
+		return append(cells, s.Name, vm.Host, vm.State, sizes[s.Memory], cmp.Or(s.Tenant, "-"), cmp.Or(s.Ip, "-"), cmp.Or(s.Mac, "-"), strconv.Itoa(int(vm.Sequence)))
+	})
 }
 
 // VM describes one VM, and gives the command that would create it again.

@@ -8,9 +8,11 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -84,4 +86,30 @@ func (t table) row(cells ...any) {
 		texts[i] = fmt.Sprint(cell)
 	}
 	fmt.Fprintln(t, strings.TrimRight(strings.Join(texts, "\t"), "\t"))
+}
+
+// printLongTable prints what a table would, several times faster, and keeps no row. row appends a row's cells.
+func printLongTable(w io.Writer, rows int, heading []string, row func(i int, cells []string) []string) {
+	each := func(use func(cells []string)) {
+		use(heading)
+		for i, cells := 0, []string(nil); i < rows; i++ {
+			cells = row(i, cells[:0])
+			use(cells)
+		}
+	}
+	widths := make([]int, len(heading))
+	each(func(cells []string) {
+		for i, cell := range cells {
+			widths[i] = max(widths[i], utf8.RuneCountInString(cell)+2)
+		}
+	})
+	buffer, spaces := bufio.NewWriterSize(w, 1<<16), strings.Repeat(" ", slices.Max(widths))
+	each(func(cells []string) {
+		line, last := buffer.AvailableBuffer(), len(cells)-1
+		for i, cell := range cells[:last] {
+			line = append(append(line, cell...), spaces[:widths[i]-utf8.RuneCountInString(cell)]...)
+		}
+		_, _ = buffer.Write(append(append(line, cells[last]...), '\n'))
+	})
+	_ = buffer.Flush()
 }

@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/controller/inventory"
@@ -45,8 +46,9 @@ type Backup struct {
 	ledger *ledger.Client
 	fleet  *inventory.Inventory
 
-	register  *register     // nil without a disk
-	importing chan struct{} // holds a token while VMs are put back from it
+	packed    atomic.Pointer[packedHosts] // of the last List
+	register  *register                   // nil without a disk
+	importing chan struct{}               // holds a token while VMs are put back from it
 
 	busy    chan struct{} // holds a token while the rest is in use
 	disk    Disk
@@ -127,7 +129,9 @@ func (b *Backup) Learn(ctx context.Context, l List) (recovery.State, error) {
 // Publish returns the list that the hosts are to keep. The ledger has its edition before any host does.
 func (b *Backup) Publish(ctx context.Context, authority *pki.Authority) (List, error) {
 	state, hosts, err := b.update(ctx, nil)
-	list := List{state.Checkpoint(hosts), Listable(b.ledger.KnownRevocations()), state.EditionSince}
+	packed := b.packed.Load().of(hosts)
+	b.packed.Store(packed)
+	list := List{state.Checkpoint(hosts), Listable(b.ledger.KnownRevocations()), packed, state.EditionSince}
 	digest := list.Digest(authority)
 	if err != nil || digest == state.EditionDigest {
 		return list, err

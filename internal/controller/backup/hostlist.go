@@ -7,8 +7,9 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
@@ -41,7 +42,8 @@ type List struct {
 	// Revoked is here because a host's own word cannot revoke anybody, and the authority's can.
 	Revoked pki.Revocations `json:"revoked,omitempty"`
 
-	since int64 // the first edition that had these hosts and revocations
+	packed *packedHosts // of Hosts, or nil
+	since  int64        // the first edition that had these hosts and revocations
 }
 
 // HasHostsOf reports whether an edition, which is not a later one, has the same hosts and revocations as l.
@@ -51,7 +53,7 @@ func (l List) HasHostsOf(e fleet.Edition) bool {
 
 // Digest changes with the hosts, with the revocations, and with the authority that is to sign them.
 func (l List) Digest(authority *pki.Authority) string {
-	parts := []any{authority.Fingerprint(), l.Hosts}
+	parts := []any{authority.Fingerprint(), l.packed.of(l.Hosts).digest}
 	if len(l.Revoked) > 0 {
 		parts = append(parts, l.Revoked)
 	}
@@ -62,13 +64,12 @@ func (l List) Digest(authority *pki.Authority) string {
 
 // Sign returns the list as a host keeps it.
 func (l List) Sign(authority *pki.Authority) (*agentv1.HostList, error) {
-	var body bytes.Buffer
-	packer := gzip.NewWriter(&body)
-	if err := errors.Join(json.NewEncoder(packer).Encode(l), packer.Close()); err != nil {
-		return nil, err
-	}
-	signature, err := authority.SignHostList(body.Bytes())
-	return &agentv1.HostList{Edition: agentv1.EditionOf(l.Edition), Body: body.Bytes(), Signature: signature}, err
+	hosts := l.packed.of(l.Hosts)
+	l.Hosts = nil
+	rest, _ := json.Marshal(l) // of plain fields, so it cannot fail
+	body := append(pack(bytes.TrimSuffix(rest, []byte("}"))), hosts.tail...)
+	signature, err := authority.SignHostList(body)
+	return &agentv1.HostList{Edition: agentv1.EditionOf(l.Edition), Body: body, Signature: signature}, err
 }
 
 // OpenList reads what a host has shown. It fails unless the authority has signed that.
@@ -81,4 +82,29 @@ func OpenList(shown *agentv1.HostList, authority *pki.Authority) (l List, err er
 		err = json.NewDecoder(text).Decode(&l)
 	}
 	return l, err
+}
+
+// packedHosts is the costly part of a List, which most checkpoints leave as it was. A reader of gzip
+// takes two streams in a row for one, so the rest is packed by itself.
+type packedHosts struct {
+	hosts  []fleet.Host
+	tail   []byte // the end of the List's JSON, in gzip
+	digest [sha256.Size]byte
+}
+
+// of returns p if that has these very hosts. p may be nil.
+func (p *packedHosts) of(hosts []fleet.Host) *packedHosts {
+	if p != nil && reflect.DeepEqual(p.hosts, hosts) { // at once, for the same slice
+		return p
+	}
+	text, _ := json.Marshal(hosts) // of plain fields, so it cannot fail
+	return &packedHosts{hosts, pack(fmt.Appendf(nil, `,"hosts":%s}`, text)), sha256.Sum256(text)}
+}
+
+func pack(text []byte) []byte {
+	var packed bytes.Buffer
+	packer := gzip.NewWriter(&packed)
+	_, _ = packer.Write(text) // a buffer takes everything
+	_ = packer.Close()
+	return packed.Bytes()
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -75,8 +76,8 @@ func (t *Taker) RetryLists(ctx context.Context, current recovery.State) (err err
 
 // UnreadLists returns the hosts that report a newer list than the State has taken in.
 func (t *Taker) UnreadLists(current recovery.State) []inventory.Host {
-	return slices.DeleteFunc(t.fleet.Hosts(""), func(h inventory.Host) bool {
-		return h.Vouched || !h.Report.Answered() || !h.Report.HostList.Supersedes(current.Edition)
+	return t.fleet.HostsWhere(func(h *inventory.Host) bool {
+		return !h.Vouched && h.Report.Answered() && h.Report.HostList.Supersedes(current.Edition)
 	})
 }
 
@@ -94,8 +95,8 @@ func AwaitRevocation(ctx context.Context, hosts *inventory.Inventory, authority 
 	}
 	return wait.Until(ctx, func() error {
 		var kept atomic.Bool
-		answering := slices.DeleteFunc(hosts.Hosts(""), func(h inventory.Host) bool { return h.Down || h.Report.Silent() })
-		wait.Do(slices.Concat(heralds(hosts.Hosts("")), heralds(answering)), func(h inventory.Host) {
+		answering, _ := spreadOut(hosts, func(h *inventory.Host) bool { return h.HasAgent() && !h.Down && !h.Report.Silent() })
+		wait.Do(slices.Concat(heralds(hosts), answering), func(h inventory.Host) {
 			shown, _ := fetchHostList(ctx, hosts, h.Name) // a host that fails keeps none
 			if list, _ := backup.OpenList(shown, authority); list.Revoked.Generation(holder) >= revoked.Generation(holder) {
 				kept.Store(true)
@@ -142,19 +143,26 @@ func (t *Taker) giveHostList(ctx context.Context, host string, list *agentv1.Hos
 	t.fleet.Ask(ctx, host)
 }
 
-// publishHostList returns the list that the hosts should have, and those that answer and lack it.
-func (t *Taker) publishHostList(ctx context.Context) (list backup.List, lacking []inventory.Host, err error) {
+// publishHostList returns the list that the hosts should have, and those that answer and lack it. has
+// says whether a host's edition will do.
+func (t *Taker) publishHostList(ctx context.Context, has func(backup.List, fleet.Edition) bool) (list backup.List, lacking []inventory.Host, err error) {
 	current, err := t.ReadLists(ctx)
-	keepers := slices.DeleteFunc(t.fleet.Hosts(""), func(h inventory.Host) bool {
-		return !h.Report.Answered() || h.Report.HostList.Supersedes(current.Edition)
-	})
-	if err != nil || len(keepers) == 0 {
+	isKeeper := func(h *inventory.Host) bool {
+		return h.Report.Answered() && !h.Report.HostList.Supersedes(current.Edition)
+	}
+	someKeep := false
+	for h := range t.fleet.AllHosts() {
+		if someKeep = isKeeper(h); someKeep {
+			break
+		}
+	}
+	if err != nil || !someKeep {
 		return list, nil, err
 	}
 	if list, err = t.backup.Publish(ctx, t.authority); err != nil {
 		return list, nil, err
 	}
-	return list, slices.DeleteFunc(keepers, func(h inventory.Host) bool { return h.Report.HostList == list.Edition }), nil
+	return list, t.fleet.HostsWhere(func(h *inventory.Host) bool { return isKeeper(h) && !has(list, h.Report.HostList) }), nil
 }
 
 // giveHostLists returns once all the calls have ended, or soon after enough of them have.
@@ -193,27 +201,40 @@ func (t *Taker) giveHostLists(ctx context.Context, list backup.List, hosts []inv
 
 // heralds are the few hosts that get every checkpoint. They depend only on the list of hosts, so
 // a leader whose disk has gone back with the store's asks the ones that were told.
-func heralds(hosts []inventory.Host) (few []inventory.Host) {
-	hosts = slices.DeleteFunc(hosts, func(h inventory.Host) bool { return !h.HasAgent() })
-	for i, n := 0, min(len(hosts), maxHeralds); i < n; i++ {
-		few = append(few, hosts[i*len(hosts)/n]) // they are in order of rack
-	}
+func heralds(hosts *inventory.Inventory) []inventory.Host {
+	few, _ := spreadOut(hosts, (*inventory.Host).HasAgent)
 	return few
 }
 
+// spreadOut picks up to maxHeralds of the eligible hosts, in different racks, and counts them all.
+func spreadOut(hosts *inventory.Inventory, eligible func(*inventory.Host) bool) (few []inventory.Host, among int) {
+	var names []string // in order of rack
+	for h := range hosts.AllHosts() {
+		if eligible(h) {
+			names = append(names, h.Name)
+		}
+	}
+	for i, n := 0, min(len(names), maxHeralds); i < n; i++ {
+		if h, known := hosts.Host(names[i*len(names)/n]); known {
+			few = append(few, h)
+		}
+	}
+	return few, len(names)
+}
+
 func (t *Taker) askHeraldsNotYetAsked(ctx context.Context) {
-	unasked := slices.DeleteFunc(heralds(t.fleet.Hosts("")), func(h inventory.Host) bool { return h.Down || !h.Report.Asked.IsZero() })
+	unasked := slices.DeleteFunc(heralds(t.fleet), func(h inventory.Host) bool { return h.Down || !h.Report.Asked.IsZero() })
 	t.fleet.Ask(ctx, inventory.Names(unasked)...)
 }
 
 // UnheardHeralds names the heralds that do not answer, if they are so many that all who know of a
 // forgotten VM may be among them. In a small fleet every host is a herald, and one answer is as good as any.
 func (t *Taker) UnheardHeralds() []string {
-	hosts := slices.DeleteFunc(t.fleet.Hosts(""), func(h inventory.Host) bool { return !h.HasAgent() })
-	if len(hosts) <= maxHeralds {
+	few, among := spreadOut(t.fleet, (*inventory.Host).HasAgent)
+	if among <= maxHeralds {
 		return nil
 	}
-	unheard := slices.DeleteFunc(heralds(hosts), func(h inventory.Host) bool { return h.Report.Answered() })
+	unheard := slices.DeleteFunc(few, func(h inventory.Host) bool { return h.Report.Answered() })
 	if len(unheard) <= maxHeralds/2 {
 		return nil
 	}
@@ -224,13 +245,13 @@ func (t *Taker) UnheardHeralds() []string {
 // store that has begun again does not pass for intact.
 func (t *Taker) HearHeralds(ctx context.Context) error {
 	t.askHeraldsNotYetAsked(ctx)
-	few := heralds(t.fleet.Hosts(""))
+	few := heralds(t.fleet)
 	answered := slices.ContainsFunc(few, func(h inventory.Host) bool { return h.Report.Answered() })
 	enough := answered && len(t.UnheardHeralds()) == 0 // before the reading, which then covers them
 	current, err := t.ReadLists(ctx)
 	unread := slices.ContainsFunc(t.UnreadLists(current), func(h inventory.Host) bool { return slices.Contains(inventory.Names(few), h.Name) })
 	// A list may name more hosts, and one of those may have a later list.
-	if err == nil && enough && !unread && slices.Equal(inventory.Names(few), inventory.Names(heralds(t.fleet.Hosts("")))) {
+	if err == nil && enough && !unread && slices.Equal(inventory.Names(few), inventory.Names(heralds(t.fleet))) {
 		_, err = t.backup.Update(ctx, func(next *recovery.State) { next.Heard = next.Heard || next.Incarnation == current.Incarnation })
 	}
 	return err
@@ -241,11 +262,11 @@ func (t *Taker) HearHeralds(ctx context.Context) error {
 // hardly waits for the last heralds, since one that has just died would take a second.
 func (t *Taker) tellHeralds(ctx context.Context, hurry bool) error {
 	t.askHeraldsNotYetAsked(ctx)
-	list, lacking, err := t.publishHostList(ctx)
+	list, lacking, err := t.publishHostList(ctx, func(l backup.List, e fleet.Edition) bool { return l.Edition == e })
 	if err != nil || len(lacking) == 0 || t.shared == list.Edition {
 		return err
 	}
-	few := heralds(t.fleet.Hosts(""))
+	few := heralds(t.fleet)
 	names := inventory.Names(few)
 	var first, rest []inventory.Host
 	for _, h := range lacking {
@@ -280,9 +301,8 @@ func (t *Taker) tellHeralds(ctx context.Context, hurry bool) error {
 // keepSharing gives every host a list that has the present hosts.
 func (t *Taker) keepSharing() {
 	for ctx := t.term; wait.For(ctx, shareInterval); {
-		list, lacking, err := t.publishHostList(ctx)
+		list, lacking, err := t.publishHostList(ctx, backup.List.HasHostsOf)
 		if err == nil {
-			lacking = slices.DeleteFunc(lacking, func(h inventory.Host) bool { return list.HasHostsOf(h.Report.HostList) })
 			// In the order of polling, so that hosts which fail cannot starve the others.
 			slices.SortStableFunc(lacking, func(a, b inventory.Host) int { return b.Report.Asked.Compare(a.Report.Asked) })
 			err = t.giveHostLists(ctx, list, lacking[:min(len(lacking), givenAtOnce)], givenAtOnce)

@@ -15,16 +15,16 @@ import (
 func (t *Tracker) Watch(ctx context.Context) {
 	defer t.watchOnly(nil)
 	for rest := watchInterval; wait.For(ctx, rest); {
-		began, hosts := time.Now(), t.fleet.Hosts("")
+		began := time.Now()
 		var silent []inventory.Host
-		for _, h := range hosts {
-			if h.Report.Silent() && !h.IsOff() && len(silent) < maxProbed && (!t.knowsVMsOf(h) || len(t.fleet.TenantsOn(h.Name)) > 0) {
+		for _, h := range t.fleet.HostsWhere(func(h *inventory.Host) bool { return h.Report.Silent() && !h.IsOff() }) {
+			if len(silent) < maxProbed && (!t.knowsVMsOf(h) || len(t.fleet.TenantsOn(h.Name)) > 0) {
 				silent = append(silent, h)
 			}
 		}
 		t.watchOnly(silent)
 		if rest = watchInterval; len(silent) > 0 {
-			t.probeFromEach(ctx, pickProbers(hosts, silent), silent, nil)
+			t.probeFromEach(ctx, pickProbers(t.fleet.Hosts(""), silent), silent, nil)
 			rest = liveness.Window - time.Since(began) // probes that fail may return at once
 		}
 	}

@@ -32,8 +32,8 @@ const (
 	// collectInterval is how often the leader looks for events that a standby has posted.
 	collectInterval = 2 * time.Second
 
-	// moveOpeningTimeout is how long a source may still open a move that a leader of an older release
-	// asked for. If the source does so later, the move gets another notice and outcome.
+	// moveOpeningTimeout is how long an inherited move may be missing from its VM's record, if no job
+	// follows it, before it gets an outcome. If it opens later, it gets another notice and outcome.
 	moveOpeningTimeout = 20 * time.Second
 
 	// deliveryInterval lets events gather, so that a drain costs the store at most ten

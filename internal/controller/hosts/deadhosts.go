@@ -2,13 +2,11 @@ package hosts
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
-	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -18,7 +16,7 @@ func (r *Registry) KeepReportingDeadHosts() {
 	reported := map[string]bool{}
 	for wait.For(r.Ctx, deadHostAfter/10) {
 		var dead []string
-		for _, h := range r.Fleet.Hosts("") {
+		for _, h := range r.Fleet.HostsWhere(func(h *inventory.Host) bool { return h.Report.Silent() || reported[h.Name] }) {
 			switch {
 			case reported[h.Name] && h.Report.Answered():
 				delete(reported, h.Name)
@@ -42,8 +40,10 @@ func seemsDead(h inventory.Host) bool {
 
 func (r *Registry) reportDeadHosts(hosts []string) {
 	running := map[string][]string{}
-	for _, vm := range r.Fleet.VMs(func(vm fleet.VM) bool { return !vm.Stopped && slices.Contains(hosts, vm.Host) }) {
-		running[vm.Host] = append(running[vm.Host], vm.Name)
+	for _, vm := range r.Fleet.VMsOn(hosts...) {
+		if !vm.Stopped {
+			running[vm.Host] = append(running[vm.Host], vm.Name)
+		}
 	}
 	for _, host := range hosts {
 		r.Events.Add(&ferryv1.Event{

@@ -43,10 +43,17 @@ type Registry struct {
 // New returns the Registry of a term.
 func New(t *leader.Term, prover *proof.Prover) *Registry { return &Registry{Term: t, proof: prover} }
 
-// ListHosts lists hosts by rack and name.
-func (r *Registry) ListHosts(ctx context.Context, req *ferryv1.ListHostsRequest) (*ferryv1.ListHostsResponse, error) {
+// ListHosts lists hosts by rack and name. A page's token has the name and the rack of the last host before it.
+func (r *Registry) ListHosts(_ context.Context, req *ferryv1.ListHostsRequest) (*ferryv1.ListHostsResponse, error) {
 	hosts, err := r.Fleet.HostsOf(req.At)
-	return &ferryv1.ListHostsResponse{Hosts: r.Jobs.AddHealth(DescribeHosts(hosts, r.Jobs.Reserved()))}, err
+	name, rack, _ := strings.Cut(req.PageToken, " ")
+	hosts = slices.DeleteFunc(hosts, func(h inventory.Host) bool { return h.Rack < rack || h.Rack == rack && h.Name <= name })
+	response := &ferryv1.ListHostsResponse{}
+	if n := int(req.PageSize); n > 0 && len(hosts) > n {
+		hosts, response.NextPageToken = hosts[:n], hosts[n-1].Name+" "+hosts[n-1].Rack
+	}
+	response.Hosts = r.Jobs.AddHealth(DescribeHosts(hosts, r.Jobs.Reserved()))
+	return response, err
 }
 
 // AddHost registers a third party.
@@ -122,9 +129,7 @@ func (r *Registry) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostReques
 }
 
 func (r *Registry) checkHasNoVMs(host string) error {
-	held := r.Fleet.VMs(func(vm fleet.VM) bool {
-		return vm.Host == host || vm.Move.UnderWay() && (vm.Move.From == host || vm.Move.To == host)
-	})
+	held := r.Fleet.VMsOn(host)
 	if len(held) > 0 {
 		return outcome.Refusef("%s still has VMs, such as %s; first drain the host, or delete its VMs", host, held[0].Name)
 	}

@@ -71,7 +71,7 @@ func (r *Registry) checkOldMachineIsGone(ctx context.Context, host inventory.Hos
 	}
 	const cure = "try: start the agent at the new address; or if that machine has rebooted or is another, confirm that no machine runs at the old address, and add --fenced"
 	there := r.Fleet.AskAt(ctx, host.Host, addr)
-	for _, vm := range r.Fleet.VMs(func(vm fleet.VM) bool { return vm.Host == host.Name || vm.Move.UnderWay() && vm.Move.To == host.Name }) {
+	for _, vm := range r.Fleet.VMsOn(host.Name) {
 		knownAbsent := vm.IsShutDown() || vm.Hypervisor == fleet.External || host.Report.Answered() && !host.FalseAddress
 		if !knownAbsent && there.CopyOf(vm.Name) == nil {
 			return outcome.Refusef("%s may still be running at %s's old address: no agent at %s says that it holds that VM\n  %s", vm.Name, host.Name, addr, cure)

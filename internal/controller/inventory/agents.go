@@ -46,6 +46,8 @@ type Report struct {
 
 	Clock Reading
 
+	damaged []*agentv1.Copy // those of Copies that are
+
 	RefusedRack string // which its settings name, and its record may not
 
 	HostList fleet.Edition // of the list of hosts that it keeps
@@ -143,6 +145,7 @@ func (inv *Inventory) ExpireReports() {
 	for _, h := range inv.hosts { // any order
 		h.report.Asked = time.Time{}
 		h.polled = time.Time{}
+		h.tally.Store(nil)
 	}
 }
 
@@ -189,7 +192,7 @@ func (inv *Inventory) Ask(ctx context.Context, hosts ...string) {
 func (inv *Inventory) AskUnasked(ctx context.Context) {
 	for ctx.Err() == nil {
 		var names []string
-		for _, h := range inv.Hosts("") {
+		for h := range inv.AllHosts() {
 			if h.HasAgent() && !h.Down && h.Report.Asked.IsZero() && len(names) < int(pollsPerSecond*pollTick/time.Second) {
 				names = append(names, h.Name)
 			}
@@ -254,6 +257,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		if h.report.HadSession = asked; status.NoSession {
 			h.report.HadSession = before.HadSession
 		}
+		h.report.damaged = slices.DeleteFunc(slices.Clone(status.Copies), func(c *agentv1.Copy) bool { return !c.Damaged })
 		h.report.Starting = status.Starting
 		h.report.RefusedRack = status.RefusedRack
 		h.report.HostList = status.HostList.Fleet()
@@ -267,6 +271,9 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 		}
 	} else if !before.Silent() {
 		h.report.Failing = time.Now()
+	}
+	if !h.report.showsSameStates(before) {
+		h.tally.Store(nil)
 	}
 	if before.Silent() != h.report.Silent() {
 		slog.Info("a host's agent has started or stopped answering", "host", name, "answers", err == nil, "error", err)
@@ -286,6 +293,9 @@ func (inv *Inventory) stoppedOn(name string) *agentv1.StoppedVMs {
 	}
 	stopped := &agentv1.StoppedVMs{Digests: map[string]uint64{}}
 	for name := range h.vms { // any order
+		if h.stopped == 0 {
+			break
+		}
 		if vm := inv.vms[name]; vm.IsShutDown() && inv.booting[name] == 0 {
 			stopped.Digests[name] = vm.Digest()
 		}
@@ -342,8 +352,8 @@ func (inv *Inventory) Damaged() (vms []fleet.VM) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
 	for name, h := range inv.hosts { // any order
-		for _, held := range h.report.Copies {
-			if held.Damaged && inv.vms[held.Vm].Host == name && inv.hasFreshReport(h, inv.vms[held.Vm]) {
+		for _, held := range h.report.damaged {
+			if inv.vms[held.Vm].Host == name && inv.hasFreshReport(h, inv.vms[held.Vm]) {
 				vms = append(vms, inv.vms[held.Vm])
 			}
 		}
@@ -362,6 +372,9 @@ func (inv *Inventory) toReconnect(name string) []fleet.VM {
 
 // disconnected lists the External VMs that the host's agent should have and has not.
 func (inv *Inventory) disconnected(h *host) (vms []fleet.VM) {
+	if h.externals == 0 {
+		return nil
+	}
 	for name, changed := range h.vms {
 		vm := inv.vms[name]
 		if vm.Hypervisor == fleet.External && inv.booting[name] == 0 && h.report.Asked.After(changed) && h.report.CopyOf(name) == nil {
@@ -443,6 +456,7 @@ func (inv *Inventory) Booting(names ...string) (done func()) {
 			if vm, known := inv.vms[name]; known {
 				inv.host(vm.Host).vms[name] = time.Now()
 				inv.host(vm.Host).pulse.changed.Store(true)
+				inv.host(vm.Host).tally.Store(nil)
 			}
 		}
 	}
@@ -454,6 +468,9 @@ func (inv *Inventory) Booting(names ...string) (done func()) {
 func (inv *Inventory) SetBooted(name string, booted bool) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
+	if vm, known := inv.vms[name]; known {
+		inv.host(vm.Host).tally.Store(nil)
+	}
 	inv.unbooted[name] = true
 	if booted {
 		delete(inv.unbooted, name)

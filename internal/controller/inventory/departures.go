@@ -1,6 +1,7 @@
 package inventory
 
 import (
+	"maps"
 	"slices"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -154,27 +155,31 @@ func (inv *Inventory) CountNICs(vnis []uint32) (count int) {
 	return count
 }
 
-// MovedRoutes says where every VM that ever moved is now. The ledger keeps only
-// a VM's last move, so any of them may have come from the rack that is about to
-// lose power. A fresh boot erases even that move, and leaves only a higher sequence.
+// MovedRoutes says where every VM that ever moved is now. The ledger keeps only a VM's last move,
+// so any of them may have come from the rack that is about to lose power.
 func (inv *Inventory) MovedRoutes() (routes []location.Route) {
-	incarnation := inv.Incarnation()
-	mayHaveMoved := func(vm fleet.VM) bool {
-		return vm.Move != (fleet.Move{}) || vm.Sequence > 1 && vm.Incarnation == incarnation && !vm.Stopped && vm.Hypervisor != fleet.External
-	}
-	for _, vm := range inv.VMs(mayHaveMoved) {
-		if home, known := inv.Host(vm.Host); known && !inv.orphaned(vm, home) {
+	inv.mu.RLock()
+	names := slices.AppendSeq(make([]string, 0, len(inv.moved)), maps.Keys(inv.moved))
+	inv.mu.RUnlock()
+	slices.Sort(names)
+	inv.walk(names, func(vm *fleet.VM) bool {
+		if home := inv.hosts[vm.Host]; home.Name != "" && !inv.orphaned(*vm, home) {
 			for _, nic := range vm.NICs() {
 				routes = append(routes, location.At(nic, home.Addr, vm.Sequence))
 			}
 		}
-	}
+		return true
+	})
 	return routes
+}
+
+// mayHaveMoved counts a fresh boot too, which erases the last move and leaves only a higher sequence.
+func (inv *Inventory) mayHaveMoved(vm fleet.VM) bool {
+	return vm.Move != (fleet.Move{}) || vm.Sequence > 1 && vm.Incarnation == inv.incarnation && !vm.Stopped && vm.Hypervisor != fleet.External
 }
 
 // orphaned reports whether a record is from before the store began again, and has
 // no running copy to renew it. No reflector will ever spread its route.
-func (inv *Inventory) orphaned(vm fleet.VM, home Host) bool {
-	state := inv.State(vm)
-	return vm.Incarnation != inv.Incarnation() && (home.Down || vm.Stopped || state == ferryv1.Lost || state == ferryv1.InDoubt)
+func (inv *Inventory) orphaned(vm fleet.VM, home *host) bool {
+	return vm.Incarnation != inv.incarnation && (home.Down || vm.Stopped || inv.shownState(vm) == ferryv1.Lost || inv.shownState(vm) == ferryv1.InDoubt)
 }

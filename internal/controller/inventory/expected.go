@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
+	"reflect"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -15,7 +16,8 @@ import (
 
 // ExpectHosts takes in the hosts whose records are missing or have a false address. It returns
 // every host that has an agent, by name and at its true address. It does nothing, and is not
-// current, if the store has begun again.
+// current, if the store has begun again. While the hosts stay the same, so does the slice, which the
+// caller must not change.
 func (inv *Inventory) ExpectHosts(incarnation string, edition fleet.Edition, missing []fleet.Host) (all []fleet.Host, current bool) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
@@ -26,16 +28,20 @@ func (inv *Inventory) ExpectHosts(incarnation string, edition fleet.Edition, mis
 		inv.hostList = edition
 		inv.notify()
 	}
+	before := inv.trueAddrs
 	inv.trueAddrs = map[string]netip.Addr{}
 	for _, record := range missing {
 		inv.trueAddrs[record.Name] = record.Addr
 		if h := inv.host(record.Name); h.Name == "" && !h.removed {
-			h.Host = record
+			inv.setRecord(h, record)
 			h.forgotten = true
 			h.outlived = true
 			inv.feed.noteHost(h.Name, true)
 			inv.notify()
 		}
+	}
+	if inv.listIsCurrent && maps.Equal(before, inv.trueAddrs) {
+		return inv.listed, true
 	}
 	for _, h := range inv.hosts { // any order
 		if h.HasAgent() {
@@ -48,7 +54,10 @@ func (inv *Inventory) ExpectHosts(incarnation string, edition fleet.Edition, mis
 		}
 	}
 	slices.SortFunc(all, func(a, b fleet.Host) int { return cmp.Compare(a.Name, b.Name) })
-	return all, true
+	if inv.listIsCurrent = true; !reflect.DeepEqual(all, inv.listed) {
+		inv.listed = all
+	}
+	return inv.listed, true
 }
 
 // IsRecordedAt reports whether, under this incarnation, the ledger has the host at that address.

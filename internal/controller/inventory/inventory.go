@@ -6,9 +6,7 @@
 package inventory
 
 import (
-	"cmp"
 	"context"
-	"iter"
 	"maps"
 	"net/netip"
 	"slices"
@@ -34,33 +32,39 @@ type Inventory struct {
 	dial    Dial
 	changed chan struct{}
 
-	mu          sync.RWMutex
-	incarnation string
-	revision    int64
-	vms         map[string]fleet.VM
-	underWay    map[string]bool   // VMs whose move is open
-	ahead       map[string]bool   // by id: the moves that only copy ahead of a drain
-	stale       map[string]bool   // VMs that no host has vouched for under this incarnation
-	booting     map[string]int    // how many calls are starting each VM
-	unbooted    map[string]bool   // VMs whose records allow a boot that their hosts have not confirmed
-	rebooting   map[string]int    // how many are between a VM's stop and its start
-	edited      map[string]uint32 // by domain: the sequence that NoteEdited was given
-	handingOver map[*fleet.VM]bool
-	arrived     map[string]time.Time // by VM: when its host may last have gained a copy
-	hosts       map[string]*host
-	spread      map[string]spreadCount              // by group
-	tenants     map[uint32]*tenant                  // by VNI
-	trueAddrs   map[string]netip.Addr               // by host: see ExpectHosts
-	hostList    fleet.Edition                       // the last list of hosts that the recovery has taken in
-	placements  int64                               // see Placements
-	serialFloor int64                               // see AboveForgottenPermits
-	changedVMs  map[string]bool                     // since TakeChanges; nil stands for all
-	plans       map[string]map[string]recovery.Plan // by source, and then by key: see InheritPlans
-	feed        feed
-	history     history
-	departures  departures
-	quarantine  recovery.Quarantine
-	inherited   Vouched // from an earlier leader
+	mu            sync.RWMutex
+	incarnation   string
+	revision      int64
+	vms           map[string]fleet.VM
+	underWay      map[string]bool   // VMs whose move is open
+	ahead         map[string]bool   // by id: the moves that only copy ahead of a drain
+	stale         map[string]bool   // VMs that no host has vouched for under this incarnation
+	booting       map[string]int    // how many calls are starting each VM
+	unbooted      map[string]bool   // VMs whose records allow a boot that their hosts have not confirmed
+	rebooting     map[string]int    // how many are between a VM's stop and its start
+	edited        map[string]uint32 // by domain: the sequence that NoteEdited was given
+	handingOver   map[*fleet.VM]bool
+	arrived       map[string]time.Time // by VM: when its host may last have gained a copy
+	hosts         map[string]*host
+	spread        map[string]spreadCount              // by group
+	tenants       map[uint32]*tenant                  // by VNI
+	trueAddrs     map[string]netip.Addr               // by host: see ExpectHosts
+	hostList      fleet.Edition                       // the last list of hosts that the recovery has taken in
+	placements    int64                               // see Placements
+	serialFloor   int64                               // see AboveForgottenPermits
+	changedVMs    map[string]bool                     // since TakeChanges; nil stands for all
+	plans         map[string]map[string]recovery.Plan // by source, and then by key: see InheritPlans
+	feed          feed
+	interfaces    int
+	vmOrder       vmOrder
+	hostOrder     atomic.Pointer[[]*host] // see sortedHosts
+	listed        []fleet.Host            // what ExpectHosts last returned
+	listIsCurrent bool
+	moved         map[string]bool // see MovedRoutes
+	history       history
+	departures    departures
+	quarantine    recovery.Quarantine
+	inherited     Vouched // from an earlier leader
 
 	term             atomic.Pointer[agentv1.Term]
 	requests         atomic.Int64
@@ -80,6 +84,8 @@ type host struct {
 	usedVCPUs int
 	groups    map[string]int // replaced, never changed: snapshots share it
 
+	stopped, externals int // how many of vms are, so that a poll need not look for them
+
 	// heldVMs means that the ledger has given it a VM that takes memory.
 	heldVMs bool
 
@@ -95,6 +101,7 @@ type host struct {
 
 	downSince time.Time // when the inventory heard that it is declared down
 
+	tally   atomic.Pointer[tally]
 	dialing sync.Mutex // guards agent among those that hold the read lock
 	agent   agentv1.AgentServiceClient
 	pulse   pulse
@@ -112,6 +119,7 @@ func New(store *ledger.Client, dial Dial) *Inventory {
 		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, ahead: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, unbooted: map[string]bool{}, hosts: map[string]*host{},
 		edited: map[string]uint32{}, spread: map[string]spreadCount{}, tenants: map[uint32]*tenant{}, handingOver: map[*fleet.VM]bool{}, arrived: map[string]time.Time{},
 	}
+	inv.vmOrder.added, inv.moved = map[string]bool{}, map[string]bool{}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv
 }
@@ -147,12 +155,12 @@ func (inv *Inventory) apply(u ledger.Update) {
 			h.downSince = time.Now()
 		}
 		record.SetHolds(record.AllHolds())
-		h.Host = record
+		inv.setRecord(h, record)
 		h.forgotten = false
 		h.lostHolds = slices.DeleteFunc(slices.Clone(h.lostHolds), func(lost fleet.Hold) bool { return slices.ContainsFunc(record.Holds, lost.Same) })
 	}
 	for _, name := range u.RemovedHosts {
-		inv.host(name).Host = fleet.Host{}
+		inv.setRecord(inv.host(name), fleet.Host{})
 		inv.host(name).removed = true
 		inv.host(name).pulse.end()
 		inv.feed.noteHost(name, true)
@@ -163,6 +171,7 @@ func (inv *Inventory) apply(u ledger.Update) {
 		delete(inv.unbooted, name)
 		delete(inv.arrived, name)
 		delete(inv.edited, name)
+		delete(inv.vmOrder.added, name)
 	}
 	for _, vm := range u.VMs {
 		inv.noteDeparture(vm.Name, vm, u.Reset)
@@ -170,6 +179,9 @@ func (inv *Inventory) apply(u ledger.Update) {
 		old, known := inv.vms[vm.Name]
 		if old.Move != vm.Move || old.Permit != vm.Permit {
 			inv.placements++
+		}
+		if !known {
+			inv.vmOrder.added[vm.Name] = true
 		}
 		if !known || mayBringCopy(old, vm) {
 			inv.arrived[vm.Name] = changed
@@ -212,12 +224,16 @@ func (inv *Inventory) reset(incarnation string) {
 	clear(inv.underWay)
 	clear(inv.stale)
 	clear(inv.arrived)
+	clear(inv.moved)
+	inv.interfaces, inv.listIsCurrent = 0, false
+	inv.hostOrder.Store(nil)
 	for name, h := range inv.hosts {
 		h.pulse.end()
 		h.vms = map[string]time.Time{}
-		h.used = 0
+		h.used, h.stopped, h.externals = 0, 0, 0
 		h.usedVCPUs = 0
 		h.groups = nil
+		h.tally.Store(nil)
 		if !h.HasAgent() || !restored && !h.forgotten {
 			delete(inv.hosts, name)
 		} else {
@@ -239,6 +255,10 @@ func (inv *Inventory) host(name string) *host {
 
 func (inv *Inventory) add(vm fleet.VM, changed time.Time) {
 	inv.vms[vm.Name] = vm
+	inv.interfaces += len(vm.NICs())
+	if inv.mayHaveMoved(vm) {
+		inv.moved[vm.Name] = true
+	}
 	inv.feed.noteVM(vm)
 	if vm.Move.UnderWay() {
 		inv.underWay[vm.Name] = true
@@ -269,6 +289,8 @@ func (inv *Inventory) remove(name string) {
 		delete(inv.vms, name)
 		delete(inv.underWay, name)
 		delete(inv.stale, name)
+		delete(inv.moved, name)
+		inv.interfaces -= len(vm.NICs())
 	}
 }
 
@@ -291,7 +313,12 @@ func (inv *Inventory) countSpread(vm fleet.VM, n int) {
 
 // count leaves out a stopped VM, which is placed afresh when it starts.
 func (h *host) count(vm fleet.VM, n int) {
+	h.tally.Store(nil)
+	if vm.Hypervisor == fleet.External {
+		h.externals += n
+	}
 	if vm.Stopped {
+		h.stopped += n
 		h.stopsChanged = time.Now()
 		return
 	}
@@ -324,39 +351,6 @@ func (inv *Inventory) VM(name string) (fleet.VM, bool) {
 	return vm, known
 }
 
-// VMs returns the records that keep accepts, by name. Keep may not call the
-// inventory.
-func (inv *Inventory) VMs(keep func(fleet.VM) bool) []fleet.VM {
-	var kept []*fleet.VM // a record is large, so sorting pointers is several times faster
-	inv.mu.RLock()
-	for _, vm := range inv.vms {
-		if keep(vm) {
-			kept = append(kept, new(vm))
-		}
-	}
-	inv.mu.RUnlock()
-	slices.SortFunc(kept, func(a, b *fleet.VM) int { return cmp.Compare(a.Name, b.Name) })
-	vms := make([]fleet.VM, len(kept))
-	for i, vm := range kept {
-		vms[i] = *vm
-	}
-	return vms
-}
-
-// All yields every record with its VM's state, in no order. The loop's body may
-// not call the inventory.
-func (inv *Inventory) All() iter.Seq2[fleet.VM, string] {
-	return func(yield func(fleet.VM, string) bool) {
-		inv.mu.RLock()
-		defer inv.mu.RUnlock()
-		for _, vm := range inv.vms {
-			if !yield(vm, inv.shownState(vm)) {
-				return
-			}
-		}
-	}
-}
-
 // A Host is a host's record, what counts there, and what its agent last said.
 type Host struct {
 	fleet.Host
@@ -382,20 +376,6 @@ func (inv *Inventory) Host(name string) (Host, bool) {
 
 func (inv *Inventory) describeHost(h *host) Host {
 	return Host{h.Host, h.used, h.usedVCPUs, len(h.vms), h.report, inv.hasVouched(h), h.forgotten, inv.hasFalseAddress(h)}
-}
-
-// Hosts returns the hosts of a place, by rack and name. A place is a host, a
-// rack, or empty for the whole fleet: see fleet.Host.Named.
-func (inv *Inventory) Hosts(place string) (hosts []Host) {
-	inv.mu.RLock()
-	for _, h := range inv.hosts {
-		if h.Name != "" && (place == "" || h.Named(place)) {
-			hosts = append(hosts, inv.describeHost(h))
-		}
-	}
-	inv.mu.RUnlock()
-	slices.SortFunc(hosts, func(a, b Host) int { return cmp.Or(cmp.Compare(a.Rack, b.Rack), cmp.Compare(a.Name, b.Name)) })
-	return hosts
 }
 
 // ForgetLostHolds is for a host whose lost holds have been put back, or are no longer wanted.

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"fmt"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -38,11 +39,15 @@ func (inv *Inventory) HostsOf(places ...string) (hosts []Host, err error) {
 func (inv *Inventory) VMsNamed(names []string) ([]fleet.VM, error) {
 	own := map[string]bool{}
 	groups := map[string]bool{}
+	among := slices.Compact(slices.Sorted(slices.Values(names)))
 	for _, name := range names {
 		_, own[name] = inv.VM(name)
 		groups[name] = !own[name] && name != ""
 	}
-	vms := inv.VMs(func(vm fleet.VM) bool { return len(names) == 0 || own[vm.Name] || groups[vm.Group] })
+	if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return groups[name] }) {
+		among = inv.sortedVMs()
+	}
+	vms := inv.records(among, func(vm fleet.VM) bool { return len(names) == 0 || own[vm.Name] || groups[vm.Group] })
 	found := map[string]bool{}
 	for _, vm := range vms {
 		found[vm.Group] = groups[vm.Group]

@@ -4,6 +4,9 @@ import "time"
 
 // Tuning: only how soon the controller notices a change depends on these.
 const (
+	// walkedAtOnce is how many VMs a list reads before it lets go of the lock: about 0.2 ms of work.
+	walkedAtOnce = 256
+
 	// statusTimeout is how long an agent has to report on its host. It is a guess:
 	// a healthy agent answers from memory.
 	statusTimeout = time.Second

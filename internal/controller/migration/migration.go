@@ -41,7 +41,8 @@ type migrator struct {
 	authority      *pki.Authority
 	haveRecordRead RecordReader
 
-	version ledger.Version // zero until a pass of this term has found every record signed
+	allSigned bool           // a pass of this term has found every record signed
+	version   ledger.Version // as of that pass
 }
 
 // Run is for the leader, and returns when its term ends.
@@ -49,7 +50,8 @@ func Run(term context.Context, store *ledger.Client, inv *inventory.Inventory, a
 	m := &migrator{ledger: store, fleet: inv, authority: authority, haveRecordRead: read}
 	for wait.For(term, passInterval) {
 		// While the store recovers, a record may be a backup's, and its host have later settings.
-		if inv.Recovery().Recovering() || len(Pending(m.version, inv)) == 0 {
+		pending := Pending(m.version, inv)
+		if inv.Recovery().Recovering() || len(pending) == 0 || m.allSigned && !slices.ContainsFunc(pending, mayMigrate) {
 			continue
 		}
 		if err := m.pass(term); err != nil && term.Err() == nil {
@@ -60,8 +62,10 @@ func Run(term context.Context, store *ledger.Client, inv *inventory.Inventory, a
 
 // Pending returns the hosts that the version does not cover.
 func Pending(version ledger.Version, inv *inventory.Inventory) []inventory.Host {
-	return slices.DeleteFunc(inv.Hosts(""), func(h inventory.Host) bool { return !h.HasAgent() || version.Covers(h.Name) })
+	return inv.HostsWhere(func(h *inventory.Host) bool { return h.HasAgent() && !version.Covers(h.Name) })
 }
+
+func mayMigrate(h inventory.Host) bool { return h.Vouched && h.Report.Answered() }
 
 func (m *migrator) pass(ctx context.Context) error {
 	version, err := m.ledger.Version(ctx)
@@ -69,14 +73,14 @@ func (m *migrator) pass(ctx context.Context) error {
 		return err
 	}
 	// The hosts are listed before the records are read, so the records have all those hosts' VMs.
-	hosts := slices.DeleteFunc(Pending(version, m.fleet), func(h inventory.Host) bool { return !h.Vouched || !h.Report.Answered() })
+	hosts := slices.DeleteFunc(Pending(version, m.fleet), func(h inventory.Host) bool { return !mayMigrate(h) })
 	if allSigned, err := m.signRecords(ctx); err != nil || !allSigned {
 		return err // an unsigned VM could still move to any host
 	}
 	if migrated := m.migrateHosts(ctx, hosts); len(migrated) > 0 {
 		return m.ledger.RaiseVersion(ctx, ledger.Version{Format: ledger.LatestFormat, Hosts: migrated})
 	}
-	m.version = version
+	m.version, m.allSigned = version, true
 	return nil
 }
 

@@ -148,8 +148,8 @@ func (c *Checker) movesTowards(hosts []string) (blockers []*ferryv1.Blocker) {
 		h, _ := c.Fleet.Host(name)
 		return h.Down && h.Report.Silent()
 	}
-	for _, vm := range c.Fleet.VMs(func(vm fleet.VM) bool { return vm.Move.UnderWay() && slices.Contains(hosts, vm.Move.To) }) {
-		if !off(vm.Move.From) && !off(vm.Move.To) {
+	for _, vm := range c.Fleet.VMsOn(hosts...) {
+		if vm.Move.UnderWay() && slices.Contains(hosts, vm.Move.To) && !off(vm.Move.From) && !off(vm.Move.To) {
 			blockers = append(blockers, &ferryv1.Blocker{
 				Kind: ferryv1.BlockedByHost, Subject: vm.Name,
 				Reason: fmt.Sprintf("the move of %s from %s to %s has not ended", vm.Name, vm.Move.From, vm.Move.To),

@@ -113,7 +113,7 @@ func (p *Prover) awaitRecovery(ctx context.Context, subject string) error {
 	return p.Fleet.Sync(ctx)
 }
 
-// CheckAllToMoveAreKnown is checkGroupsAreWhole for a move, which its client orders again after a
+// CheckAllToMoveAreKnown is CheckGroupsAreWhole for a move, which its client orders again after a
 // wipe. It passes as soon as the records that it needs are back, whatever other hosts are silent.
 func (p *Prover) CheckAllToMoveAreKnown(ctx context.Context, names []string) error {
 	return awaitReports(ctx, func() (bool, error) {

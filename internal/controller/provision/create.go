@@ -229,6 +229,9 @@ func (c *Creator) record(ctx context.Context, vms []power.NewVM) (map[string]pow
 	if len(vms) == 0 {
 		return nil, nil
 	}
+	if err := checkRoomForRoutes(c.Fleet.Interfaces(), vms); err != nil {
+		return nil, err
+	}
 	floor, err := c.Ledger.Floor(ctx)
 	if err != nil {
 		return nil, err
@@ -265,4 +268,14 @@ func reserveServer(book *address.Book, tenants map[string]bool, server fleet.Spe
 			book.Reserve(tenant, server.Name, server.NIC)
 		}
 	}
+}
+
+// checkRoomForRoutes fails if new VMs would give the fleet more interfaces than a host has room for routes.
+func checkRoomForRoutes(interfaces int, vms []power.NewVM) error {
+	for _, vm := range vms {
+		if interfaces += len(vm.NICs()); interfaces > fleet.MaxInterfaces && len(vm.NICs()) > 0 {
+			return outcome.Errorf(connect.CodeResourceExhausted, "%s cannot be added, because a fleet has at most %d interfaces on tenants' networks, and each host holds a route for every one; delete some VMs first", vm.Name, fleet.MaxInterfaces)
+		}
+	}
+	return nil
 }

@@ -104,7 +104,7 @@ type Checkpoint struct {
 	Edition fleet.Edition `json:"edition"`
 	Count   int64         `json:"count"`
 	Moves   int64         `json:"moves,omitzero"`
-	Hosts   []fleet.Host  `json:"hosts"`
+	Hosts   []fleet.Host  `json:"hosts,omitempty"`
 
 	Reserved     int64   `json:"reserved,omitzero"`
 	LastDeletion int64   `json:"last_deletion,omitzero"`

@@ -148,7 +148,7 @@ type Contradicted struct{ error }
 // new route. It returns the highest sequence that the store may have forgotten.
 //
 // The first call for an unproven record reads the hosts' routes. A caller that holds a lock avoids
-// that wait by calling checkNotQuarantined first. The store enforces any later quarantine.
+// that wait by calling CheckNotQuarantined first. The store enforces any later quarantine.
 func (m *Mender) ClearForRenewal(ctx context.Context, vm, next fleet.VM) (forgotten uint32, err error) {
 	onlyStops := next.Stopped && next.Host == vm.Host && next.Incarnation == vm.Incarnation // its route is there already
 	if rival, shared := m.FindRival(vm, false); rival != "" && !onlyStops {

@@ -14,7 +14,6 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/audit"
-	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -96,10 +95,12 @@ func (l *passLog) finish(pass mendingPass) {
 // what can harm only a VM that is booted.
 func (m *Mender) needsMending(forBoot bool) bool {
 	requests, last := m.passes.state()
-	hosts := slices.DeleteFunc(m.Fleet.Hosts(""), func(h inventory.Host) bool { return !h.Report.Answered() || h.Down })
 	incarnation := m.Fleet.Incarnation()
 	var remembers, missed bool
-	for _, h := range hosts {
+	for h := range m.Fleet.AllHosts() {
+		if !h.Report.Answered() || h.Down {
+			continue
+		}
 		if h.Report.RoutesToOldAddress {
 			return true
 		}
@@ -115,7 +116,7 @@ func (m *Mender) keepMendingRoutes() {
 	rests := wait.Backoff{First: firstMendingRest, Last: lastMendingRest}
 	addrs := map[string]netip.Addr{}
 	for {
-		for _, h := range m.Fleet.Hosts("") {
+		for h := range m.Fleet.AllHosts() {
 			if old, known := addrs[h.Name]; known && old != h.Addr {
 				m.passes.request() // no agent reports the routes of its stopped VMs
 			}

@@ -218,8 +218,8 @@ func Tickets(others []Report) (tickets []Seat) {
 // witnessed reports whether a member holds the ticket that it had when the leader's cluster was founded.
 func witnessed(leader, member Report) bool {
 	_, ok := SeatOf(leader.Witnesses, member)
-	seat, _ := SeatOf(leader.Seats, member)            // the founder has one, and is not among its own witnesses
-	return ok || seat.Voter || leader.Witnesses == nil // as under a founder of an earlier release
+	seat, _ := SeatOf(leader.Seats, member) // the founder has one, and is not among its own witnesses
+	return ok || seat.Voter
 }
 
 func hasFirstMajority(r Report) bool { return voters(r.Seats) >= majority(len(r.Members)) }
@@ -238,8 +238,7 @@ func maySeat(leader, member Report, others []Report) bool {
 // members can write their disks in a founding that then fails. Were the other three to serve under a
 // lower epoch, those disks would outrank their writes. Two of three leave no majority for a rival.
 func superseded(founder Report, noted int64) bool {
-	earlierRelease := founder.Witnesses == nil // which would not know to begin again
-	return len(founder.Members) > 3 && !hasFirstMajority(founder) && noted > founder.Cluster.Epoch && !earlierRelease
+	return len(founder.Members) > 3 && !hasFirstMajority(founder) && noted > founder.Cluster.Epoch
 }
 
 // Heard is the epoch that a waiting member notes after a poll.

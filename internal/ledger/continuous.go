@@ -1,0 +1,171 @@
+package ledger
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// A continuous backup is a backup, followed by one gzip stream for each second's changes. Every
+// stream ends with a whole write, so the file up to the end of any stream is the ledger at one instant.
+const (
+	continuousName   = "ferry-ledger-log-1"
+	continuousSuffix = ".backup"
+)
+
+// All of these are guesses.
+const (
+	appendInterval = time.Second
+
+	// A file is written afresh once its changes take rewriteAtGrowth times the room of its beginning,
+	// and rewriteAtBytes more.
+	rewriteAtGrowth = 4
+	rewriteAtBytes  = 4 << 20
+
+	// snapshotDelay lets a store that has begun again serve the hosts and the leader first.
+	snapshotDelay = 3 * time.Second
+
+	// maxUnwritten bounds the records that wait for a slow disk. Beyond it, the file is written afresh.
+	maxUnwritten = 200_000
+
+	keptIncarnations = 5
+)
+
+// KeepBackups keeps a backup of the whole ledger in dir, about a second behind, until ctx ends.
+//
+// Each incarnation of the store has its own file, so a wipe or a restore overwrites none. The oldest
+// files are removed only while isWhole says that the store is not recovering from a loss.
+func (c *Client) KeepBackups(ctx context.Context, dir string, isWhole func(context.Context) bool) {
+	rests := wait.Backoff{First: snapshotDelay, Last: 10 * time.Minute}
+	for wait.For(ctx, rests.Next()) {
+		if err := c.keepBackup(ctx, dir, isWhole); err == nil {
+			rests.Reset()
+		} else if ctx.Err() == nil {
+			slog.Error("cannot keep a backup of the ledger, and will try again", "in", dir, "error", err)
+		}
+	}
+}
+
+// keepBackup returns nil once it needs a new snapshot, and an error if the disk has failed.
+func (c *Client) keepBackup(ctx context.Context, dir string, isWhole func(context.Context) bool) error {
+	all, err := c.list(ctx, "")
+	if err != nil {
+		return nil
+	}
+	w := &watch{prefixes: []string{""}, incarnation: all.Incarnation, revision: all.Revision}
+	path := filepath.Join(dir, all.Incarnation+continuousSuffix)
+	var packed bytes.Buffer
+	if err := cmp.Or(c.pack(&packed, continuousName, all), durable.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	room := rewriteAtGrowth*packed.Len() + rewriteAtBytes
+	if err := durable.WriteFile(path, packed.Bytes()); err != nil {
+		return err
+	}
+	if isWhole(ctx) {
+		removeOldBackups(dir, path)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.appendChanges(ctx, w, file, room), file.Close())
+}
+
+// appendChanges returns once the watch has ended, or the file has grown by room.
+func (c *Client) appendChanges(ctx context.Context, w *watch, file *os.File, room int) error {
+	ctx, stop := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer stop()
+	var unwritten []*ledgerv1.Record // the watch's lock guards it
+	w.deliver = func(page *ledgerv1.ReadResponse) {
+		if unwritten = append(unwritten, page.Records...); len(unwritten) > maxUnwritten {
+			stop()
+		}
+	}
+	watching.Go(func() {
+		defer stop()
+		w.run(ctx, c.members)
+	})
+
+	for more := true; more && room > 0; {
+		more = wait.For(ctx, appendInterval)
+		w.mu.Lock()
+		changes := &ledgerv1.ReadResponse{Records: unwritten}
+		unwritten = nil
+		w.mu.Unlock()
+		if changes.Records = latestOf(changes.Records); len(changes.Records) == 0 {
+			continue
+		}
+		var packed bytes.Buffer
+		if err := c.pack(&packed, "", changes); err != nil {
+			return err
+		}
+		n, err := file.Write(packed.Bytes())
+		if err := cmp.Or(err, file.Sync()); err != nil {
+			return err
+		}
+		room -= n
+	}
+	return nil
+}
+
+// latestOf returns the last record of each key, in the order of the keys. It reorders its argument.
+func latestOf(records []*ledgerv1.Record) []*ledgerv1.Record {
+	slices.Reverse(records)
+	slices.SortStableFunc(records, func(a, b *ledgerv1.Record) int { return cmp.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(records, func(a, b *ledgerv1.Record) bool { return a.Key == b.Key })
+}
+
+// removeOldBackups keeps the current file, and those that were written last. One that cannot be removed only takes room.
+func removeOldBackups(dir, current string) {
+	entries, _ := os.ReadDir(dir)
+	var old []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && strings.HasSuffix(info.Name(), continuousSuffix) && info.Name() != filepath.Base(current) {
+			old = append(old, info)
+		}
+	}
+	slices.SortFunc(old, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, info := range old[min(len(old), keptIncarnations-1):] {
+		_ = os.Remove(filepath.Join(dir, info.Name()))
+	}
+}
+
+// readContinuous reads a continuous backup. It leaves out a last stream that a crash or a copy has cut short.
+func readContinuous(file []byte) (records []*ledgerv1.Record, err error) {
+	var zip gzip.Reader
+	for rest := bytes.NewReader(file); rest.Len() > 0; {
+		isFirst := rest.Len() == len(file)
+		var changes []*ledgerv1.Record
+		if err = zip.Reset(rest); err == nil {
+			zip.Multistream(false)
+			changes, err = readRecords(bufio.NewReader(&zip))
+		}
+		// No stream ends in four zeros, which would be its length. After a power cut, a file can.
+		if cutShort := errors.Is(err, io.ErrUnexpectedEOF) || err != nil && bytes.HasSuffix(file, make([]byte, 4)); cutShort && !isFirst {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		records = append(records, changes...)
+	}
+	return slices.DeleteFunc(latestOf(records), func(r *ledgerv1.Record) bool { return len(r.Value) == 0 }), nil
+}
