@@ -55,12 +55,9 @@ func controllerCommand() *cobra.Command {
 			return badInput(err)
 		}
 		var store *ledger.Client
-		gate, err := rebuilt.NewGate(node.Identity, node.Certs, func(ctx context.Context, keys ...string) (*ledgerv1.ReadResponse, error) {
+		gate := rebuilt.NewGate(node.Identity, node.Certs, func(ctx context.Context, keys ...string) (*ledgerv1.ReadResponse, error) {
 			return store.Read(ctx, keys...)
 		})
-		if err != nil {
-			return err
-		}
 		store = ledger.Open(node.Identity, node.Store)
 		defer store.Close()
 		routes := reflector.NewClient(node.Identity, reflectors)

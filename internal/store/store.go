@@ -114,14 +114,11 @@ func Run(ctx context.Context, node *daemon.Node) error {
 	m.registerMetrics()
 	node.Check(m.health)
 
-	gate, err := rebuilt.NewGate(node.Identity, node.Certs, func(ctx context.Context, keys ...string) (*ledgerv1.ReadResponse, error) {
+	gate := rebuilt.NewGate(node.Identity, node.Certs, func(ctx context.Context, keys ...string) (*ledgerv1.ReadResponse, error) {
 		return service{m}.attempt(ctx, func(ctx context.Context, r *replica.Replica) (*ledgerv1.ReadResponse, error) {
 			return r.Read(ctx, keys)
 		})
 	})
-	if err != nil {
-		return err
-	}
 	listener, err := node.Listen(fleet.StorePort)
 	if err != nil {
 		return err

@@ -56,22 +56,18 @@ type Gate struct {
 
 // NewGate returns the gate of the daemon whose certificate is in dir. Call it before the daemon
 // can hear of any revocation.
-func NewGate(id *pki.Identity, dir string, read Read) (*Gate, error) {
-	g := &Gate{id: id, dir: dir, read: read, since: time.Now().Truncate(time.Second)} // as a certificate's times are
-	path := filepath.Join(dir, sinceFile)
+func NewGate(id *pki.Identity, dir string, read Read) *Gate {
+	g, path := &Gate{id: id, dir: dir, read: read}, filepath.Join(dir, sinceFile)
 	text, err := os.ReadFile(path)
-	if _, errRevoked := os.Stat(filepath.Join(dir, pki.RevokedFile)); err == nil {
-		err = g.since.UnmarshalText(text)
-	} else if errors.Is(err, fs.ErrNotExist) && errRevoked == nil {
+	if _, errRevoked := os.Stat(filepath.Join(dir, pki.RevokedFile)); errors.Is(err, fs.ErrNotExist) && errRevoked == nil {
 		g.open.Store(true)
-		return g, nil
-	} else if errors.Is(err, fs.ErrNotExist) {
-		err = durable.WriteFile(path, []byte(g.since.Format(time.RFC3339)))
+	} else if g.since.UnmarshalText(text) != nil {
+		g.since = time.Now().Truncate(time.Second) // as a certificate's times are
+		if err := durable.WriteFile(path, []byte(g.since.Format(time.RFC3339))); err != nil {
+			slog.Error("cannot note when this daemon first started; give it room to write", "error", err)
+		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("note in %s when this machine first started: %w", path, err)
-	}
-	return g, nil
+	return g
 }
 
 // Run opens the gate for good once the hosts have been heard. It returns then, or when ctx ends.
