@@ -77,6 +77,9 @@ These are the planner's minutes for 1,200 unprepared VMs of 16 GB, at one commit
 
 A plan goes by the source's CPU. If the destination lacks AVX-512 or has an older agent, the move uses S2 and zstd, and the estimate is too low by the difference between these columns.
 
+In a lab on three crowded cores, a stand-in with 768 MiB of text crossed 1 Gb/s in 6.5, 6.5 and 6.6 s at 85a756e2, and in 5.4, 4.4 and 4.6 s with these codecs and [the new cipher](cipher.md). The runs alternated.
+The wire carried 263 to 298 MiB before, and 236 to 243 after. No drain of real guests has been timed.
+
 ## Safety
 
 A decoder's input comes from another host. Go checks every length before a loop in assembly runs, and the one loop that follows distances checks each step itself. Every loop has a portable version.

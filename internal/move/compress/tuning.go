@@ -5,7 +5,7 @@ import "time"
 // Only speed depends on these numbers. See journal/encoding.md and journal/codecs.md.
 const (
 	// DefaultCores gives Zstd all of 2.5 Gb/s on the wire, which is one host's share when
-	// forty drain through 100 Gb/s.
+	// forty drain through 100 Gb/s. The strongest vector codec keeps up with twice that.
 	DefaultCores = 4
 
 	// savingTime is for how long unused cores are saved up. It is a guess.
