@@ -24,6 +24,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [The destination's digest](destination-digest.md) | The destination hashes each page where it has stored it, and aborts the move at the first difference. |
 | [Keyed hashes](keyed-hashes.md) | Memory is hashed as in UMAC, with secret keys for each move, so that no tenant can make hashes collide. |
 | [Checking memory in a pause](mapped-hash.md) | A pause hashes the whole memory in place with AVX-512, or else the most recently written pages. |
+| [Loading each byte once](load-each-byte-once.md) | A copy gets huge pages where its source has no holes, and the source reads through a mapping. |
 | [One engine](one-engine.md) | Memfds, domains and disks share one copy engine, and two hosts agree on its format as they meet. |
 | [The stop rule](stop-rule.md) | The duration of the latest passes decides when to pause, and when to throttle. |
 | [One throttle for every VM](one-throttle.md) | A VM is stalled past its policy's share only on evidence that holds for any pattern of writes. |

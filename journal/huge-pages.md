@@ -40,7 +40,7 @@ At first the history's 16 windows stayed registered, which kept 64 MiB of a Debi
 sampled pages and compares their hashes, so **nothing is registered between moves**. That takes 0.74 ms for each sample of a guest of 16 GiB, on a busy machine, where the scans took 80 µs.
 It overlooks a write that changes nothing, which only a forecast depends on.
 
-Stand-ins stay on small pages, so that their zero pages stay holes. Their histories still use tracking, in those 16 windows: reading them for a lab's 1,200
+Stand-ins with zero pages stay on small pages, so that those stay holes. [Other stand-ins, and staged copies, now get huge pages](load-each-byte-once.md). Their histories still use tracking, in those 16 windows: reading them for a lab's 1,200
 VMs at one instant would take over 200 ms of CPU.
 
 ## A guest's faults under KVM

@@ -38,8 +38,8 @@ func (h *historian) start(region memory.Region, kind fleet.Hypervisor) <-chan ti
 	h.tracker, h.sampler, h.timer = tracker, pages.NewHistorySampler(region.Size), time.NewTimer(untilNext(precopy.SamplePeriod))
 	h.changed = tracker.Harvest
 	if kind.Abilities().Machine {
-		// Tracking would keep the windows' blocks registered, and off huge pages. A stand-in has no huge
-		// pages, and a lab has too many stand-ins to read their windows.
+		// Tracking would keep the windows' blocks registered, and off huge pages. A lab has too
+		// many stand-ins to read their windows.
 		h.changed = memory.Compare(region).Changed
 	}
 	h.history.Grain = h.sampler.Grain()
