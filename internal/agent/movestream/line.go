@@ -132,7 +132,7 @@ func (l *line) run() {
 		l.deliver(batch)
 	}
 	end()
-	defer stream.CloseResponse()
+	defer func() { _ = stream.CloseResponse() }()
 
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -163,7 +163,7 @@ func (l *line) deliver(batch *agentv1.MovesResponse) {
 
 // write sends what is queued, until ctx ends. If that fails, run learns why.
 func (l *line) write(ctx context.Context, stream *clientStream) {
-	defer stream.CloseRequest()
+	defer func() { _ = stream.CloseRequest() }()
 	for {
 		select {
 		case <-l.wake:
