@@ -25,28 +25,30 @@ func printable(text string) string {
 
 // makePrintable leaves the keys of maps alone, since they are only looked up.
 func makePrintable(message protoreflect.Message) {
-	clean := func(value protoreflect.Value) protoreflect.Value {
-		switch held := value.Interface().(type) {
-		case string:
-			return protoreflect.ValueOfString(printable(held))
-		case protoreflect.Message:
-			makePrintable(held)
+	// Setting a field costs far more than reading it, and nearly all text is printable.
+	clean := func(kind protoreflect.Kind, value protoreflect.Value, set func(protoreflect.Value)) {
+		switch kind {
+		case protoreflect.StringKind:
+			if text := printable(value.String()); text != value.String() {
+				set(protoreflect.ValueOfString(text))
+			}
+		case protoreflect.MessageKind:
+			makePrintable(value.Message())
 		}
-		return value
 	}
 	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		switch {
 		case field.IsList():
 			for i := range value.List().Len() {
-				value.List().Set(i, clean(value.List().Get(i)))
+				clean(field.Kind(), value.List().Get(i), func(v protoreflect.Value) { value.List().Set(i, v) })
 			}
 		case field.IsMap():
 			value.Map().Range(func(key protoreflect.MapKey, entry protoreflect.Value) bool {
-				value.Map().Set(key, clean(entry))
+				clean(field.MapValue().Kind(), entry, func(v protoreflect.Value) { value.Map().Set(key, v) })
 				return true
 			})
 		default:
-			message.Set(field, clean(value))
+			clean(field.Kind(), value, func(v protoreflect.Value) { message.Set(field, v) })
 		}
 		return true
 	})
