@@ -227,3 +227,50 @@ func TestARewoundHostsOldDiskIsNeverTakenForTheTrueOne(t *testing.T) {
 	g.ferry("vm", "stop", "log")
 	staysAway("drain", "r1")
 }
+
+// Each trouble strikes a prepared copy, while the guest's writes are being followed.
+func TestAGuestOutlastsTheTroublesOfItsDisksCopy(t *testing.T) {
+	g := newFlushingGuest(t, "qcow2")
+	g.ferry("vm", "delete", "idle-0")
+	ballast := g.onDrive("r1h0", "ballast")
+	for n, trouble := range []func(){
+		func() {},
+		func() {
+			file := must.Get(os.Create(ballast))
+			defer file.Close()
+			_ = syscall.Fallocate(int(file.Fd()), 0, 0, 1<<40) // which fails once the drive is full
+			if !soon(func() bool {
+				return bytes.Contains(must.Get(os.ReadFile(filepath.Join(g.dir, "logs/r0h0.log"))), []byte("no space left"))
+			}) {
+				t.Error("no move has named the full drive")
+			}
+		},
+	} {
+		job := fmt.Sprint("ahead", n)
+		g.ferry("drain", "r0", "--prepare", "--id", job)
+		trouble()
+		g.awaitFlushes()
+		g.ferry("cancel", job)
+		must.Do(t, os.RemoveAll(ballast))
+	}
+	g.ferry("drain", "r0", "--prepare")
+	must.Do(t, syscall.Kill(g.keeperOn("r0h0"), syscall.SIGKILL))
+	g.awaitFlushes()
+	g.awaitFlushes()
+	t.Log(g.ferry("drain", "r0"))
+	g.awaitFlushes()
+	g.ferry("vm", "stop", "log", "--force")
+	g.wantEveryRecord("r1h0")
+}
+
+func (g *flushingGuest) keeperOn(host string) int {
+	network := must.Get(os.Readlink(fmt.Sprintf("/proc/%d/ns/net", g.pid(host))))
+	for _, process := range g.processes() {
+		command, _ := os.ReadFile(process + "/cmdline") // the process may have ended
+		if found, _ := os.Readlink(process + "/ns/net"); found == network && bytes.Contains(command, []byte("keeper")) && !bytes.Contains(command, []byte("qemu")) {
+			return must.Get(strconv.Atoi(filepath.Base(process)))
+		}
+	}
+	g.t.Fatal("no keeper runs on", host)
+	return 0
+}

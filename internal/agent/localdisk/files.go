@@ -164,10 +164,11 @@ type openFile struct {
 
 type handle = os.File
 
-func (f openFile) block() pages.Block {
+func (f openFile) block(number int) pages.Block {
 	// Read-ahead would put megabytes in front of each request of the host's guests.
 	_ = unix.Fadvise(f.fd(), 0, 0, unix.FADV_RANDOM) // only their speed depends on it
-	return pages.Block{Name: f.Path, Size: f.Size + f.Growth, Reader: f, IsHole: f.isHole}
+	// The name is short, because a channel cuts its errors off at 255 bytes.
+	return pages.Block{Name: fmt.Sprintf("file %d (%.100s)", number+1, filepath.Base(f.Path)), Size: f.Size + f.Growth, Reader: f, IsHole: f.isHole}
 }
 
 // alignedBuffers suit O_DIRECT, and hold the most that package pages reads at once.

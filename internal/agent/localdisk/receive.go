@@ -231,7 +231,7 @@ type filler struct {
 func (w filler) WriteAt(data []byte, offset int64) (n int, err error) {
 	err = w.arrival.whileFilling(func() error {
 		n, err = w.file.writeSparsely(data, offset)
-		return err
+		return cmp.Or(errors.Unwrap(err), err) // without the path
 	})
 	return n, err
 }

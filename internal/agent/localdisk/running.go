@@ -100,8 +100,11 @@ func (h *Host) forgetLabel(set Set) error {
 // HasDisk is false if the set has only read-only files. Those need just Copy and End.
 func (o *Outgoing) HasDisk() bool { return o != nil && len(o.set.writable()) > 0 }
 
-// Progress counts the data that has been read, and the part of it that had to be sent. It may be called at any time.
-func (o *Outgoing) Progress() (read, sent fleet.Bytes) { return fleet.Bytes(o.read.Load()), o.sent() }
+// Read counts the data that has been read. It may be called at any time.
+func (o *Outgoing) Read() fleet.Bytes { return fleet.Bytes(o.read.Load()) }
+
+// Sent counts the part of that which had to be sent, and what it took on the wire.
+func (o *Outgoing) Sent() (sent, wire fleet.Bytes) { return o.sent(), o.sender.Load().Wire() }
 
 // during ends the copy if ctx ends before the steps have.
 func (o *Outgoing) during(ctx context.Context, steps ...func() error) error {

@@ -71,7 +71,7 @@ var errLost = errors.New("lost the connection")
 
 // IsPeersFault reports whether a copy has failed at the other host, or on the way there.
 func IsPeersFault(err error) bool {
-	return errors.Is(err, errLost) || errors.As(err, new(*pages.PeerError)) || errors.As(err, new(*net.OpError))
+	return errors.Is(err, errLost) || errors.As(err, new(Refusal)) || errors.As(err, new(*pages.PeerError)) || errors.As(err, new(*net.OpError))
 }
 
 // A session is one host's side of a copy. It ends, and closes its connections, once nothing has
@@ -137,7 +137,7 @@ func (w watchedSource) Visit(span memory.Span, each func(memory.Span, memory.Vie
 func divide(files []openFile, has []int, writerOf func(openFile) io.WriterAt) (copied, compared *pages.Blocks, err error) {
 	lists := map[bool][]pages.Block{}
 	for i, f := range files {
-		block, isThere := f.block(), f.ReadOnly && slices.Contains(has, i)
+		block, isThere := f.block(i), f.ReadOnly && slices.Contains(has, i)
 		if writerOf != nil && !isThere {
 			block.Writer = writerOf(f)
 		}

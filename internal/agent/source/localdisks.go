@@ -60,6 +60,9 @@ func (m *Outbound) copyLocalFiles() error {
 		if m.vm.Keeper() != nil { // its profile has counted the files
 			m.progress.update(func(p *Progress) { p.goal = max(p.goal-set.Allocated(), 1) })
 		}
+		if refused, is := errors.AsType[localdisk.Refusal](err); is {
+			return destinationError{refusal{fmt.Sprintf("%s cannot take the local disks of %s: %v", m.move.To, m.spec.Name, refused)}}
+		}
 		return m.blameForFiles(err)
 	}
 	files := &localFiles{Outgoing: outgoing, move: m}
@@ -82,7 +85,7 @@ func (m *Outbound) copyLocalFiles() error {
 	err = outgoing.Copy(m.copying)
 	endReports()
 	<-reported
-	_, m.stats.DiskSent = outgoing.Progress()
+	m.stats.DiskSent, m.diskWire = outgoing.Sent()
 	return m.blameForFiles(err)
 }
 
@@ -100,9 +103,6 @@ func (m *Outbound) awaitLiveDisk() error {
 }
 
 func (m *Outbound) blameForFiles(err error) error {
-	if refused, is := errors.AsType[localdisk.Refusal](err); is {
-		return destinationError{refusal{fmt.Sprintf("%s cannot take the local disks of %s: %v", m.move.To, m.spec.Name, refused)}}
-	}
 	if localdisk.IsPeersFault(err) {
 		return destinationError{fmt.Errorf("copy the local disks of %s: %w", m.spec.Name, err)}
 	}
@@ -116,15 +116,20 @@ func (f *localFiles) keepToGrant() {
 	})
 }
 
-// reportProgress counts a block that the destination had already as sent, since the plan has counted it too.
+// reportProgress takes the blocks that the destination had already out of the goal, which has counted a guest's files.
 func (f *localFiles) reportProgress(ctx context.Context, size fleet.Bytes) {
-	for goesOn := true; goesOn; {
+	began, _ := f.move.progress.read()
+	if !f.HasDisk() {
+		began.goal += size
+	}
+	for done, goesOn := fleet.Bytes(0), true; goesOn; {
 		goesOn = wait.For(ctx, superviseEvery)
-		read, _ := f.Progress()
+		before := done
+		done = min(f.Read(), size)
+		sent, _ := f.Sent()
 		f.move.progress.update(func(p *Progress) {
-			done := min(read, size)
-			p.Rate, p.Left = (done - p.Sent).Per(superviseEvery), max(p.goal-done, 0)
-			p.Sent, p.ofFiles = done, done
+			p.Sent, p.ofFiles, p.goal = sent, sent, max(began.goal-done+sent, 1)
+			p.Rate, p.Left = (done - before).Per(superviseEvery), max(p.goal-sent, 0)
 		})
 	}
 }
@@ -199,7 +204,7 @@ func (f *localFiles) flushInPause() error {
 func (m *Outbound) endLocalFiles(outcome trace.Outcome) {
 	if m.files != nil {
 		m.files.End(outcome == trace.Moved)
-		_, m.stats.DiskSent = m.files.Progress()
+		m.stats.DiskSent, m.diskWire = m.files.Sent()
 	}
 	if outcome == trace.Aborted || outcome == trace.Refused {
 		if err := m.host.Disks.TakeBack(m.spec.DisksID(), m.move.ID); err != nil {

@@ -45,6 +45,7 @@ type Outbound struct {
 
 	peer       *peer
 	relayer    *relayer    // nil unless one has sent the VM
+	diskWire   fleet.Bytes // what stats.DiskSent took on the wire
 	files      *localFiles // nil unless the VM's disk is copied
 	progress   progress
 	profiler   profiler
@@ -313,6 +314,9 @@ func (m *Outbound) report(outcome trace.Outcome, reason error) {
 		now, _ := m.progress.read()
 		report.Ahead = now.Ahead
 		report.Comparisons = now.Comparisons
+		if report.Sent += report.DiskSent; report.Wire > 0 && now.Ahead.Took == 0 {
+			report.Wire += m.diskWire
+		}
 		if now.preparing() {
 			report.Ahead = trace.Round{Sent: report.Sent, Took: report.Took}
 		}

@@ -127,7 +127,7 @@ func (s *supervisor) run(vmGone <-chan struct{}) {
 }
 
 func (s *supervisor) noteAhead(p *Progress) {
-	p.Ahead = trace.Round{Sent: s.sender.Sent(), Took: time.Since(s.started)}
+	p.Ahead = trace.Round{Sent: p.ofFiles + s.sender.Sent(), Took: time.Since(s.started)}
 	p.wireAhead = s.sender.Wire()
 }
 

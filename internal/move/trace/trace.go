@@ -81,7 +81,7 @@ type Report struct {
 	Took      time.Duration `json:"took"`
 	Waited    time.Duration `json:"waited,omitzero"` // of Took, for its turn on the links
 	Sent      fleet.Bytes   `json:"sent"`
-	DiskSent  fleet.Bytes   `json:"disk_sent,omitzero"` // of local disks, besides Sent
+	DiskSent  fleet.Bytes   `json:"disk_sent,omitzero"` // the part of Sent that was local disks
 	Wire      fleet.Bytes   `json:"wire,omitzero"`      // what crossed the link up to the last pause, without what was sent ahead
 	Ahead     Round         `json:"ahead,omitzero"`     // the parts of Sent and Took before a drain took the move over
 	Rounds    []Round       `json:"rounds,omitzero"`
