@@ -101,6 +101,13 @@ func (c *copier) checkInPause(watchdogEnds time.Time) (err error) {
 	return err
 }
 
+// checkMayOverlapHandover reports whether checkInPause should run while the last pages travel and the
+// destination loads the devices. A long check is often given up, which would then cost the destination its hypervisor.
+func (c *copier) checkMayOverlapHandover() bool {
+	isLong := c.checks.Takes() > longestOverlappedCheck && c.checks.Fits(c.rehearsed, c.policyForCheck())
+	return c.spec.Memory > largestCheckedAtOnce && !isLong
+}
+
 func (c *copier) checkWholeMemory(watchdogEnds time.Time) error {
 	ctx, cancel := context.WithDeadlineCause(c.ctx, watchdogEnds, errPauseRanLate)
 	defer cancel()

@@ -52,4 +52,15 @@ type lastPass struct {
 
 	// sendAgain, unless nil, has the next pass send those pages whole.
 	sendAgain func(pages []uint32)
+
+	// checked, unless nil, waits for a check of the paused memory, which runs while the destination
+	// checks its own. The source must not let go unless that passes. It may be called again.
+	checked func() error
+}
+
+func (l lastPass) awaitCheck() error {
+	if l.checked == nil {
+		return nil
+	}
+	return l.checked()
 }

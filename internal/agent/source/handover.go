@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/move/limits"
+	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
@@ -36,6 +37,12 @@ func (m *Outbound) handOver(machine handover.Source, last lastPass) (trace.Outco
 	}
 	defer check.cancel()
 	err := h.run()
+	if failure := last.awaitCheck(); failure != nil && !errors.Is(failure, errPauseRanLate) {
+		m.giveUp(failure)
+		if errors.Is(failure, pages.ErrMissedWrite) { // even if the move is aborted for another reason
+			m.vm.NoteMissedWrite()
+		}
+	}
 	if h.machine.Stage() == handover.Superseded {
 		err = errSuperseded
 	}
@@ -252,6 +259,12 @@ func (h *sourceHandover) resume(action handover.Resume) error {
 
 // letGo is the point of no return, unless the keeper's watchdog has come first.
 func (h *sourceHandover) letGo(label handover.Label) error {
+	began := time.Now()
+	failure := h.last.awaitCheck() // which ends before the watchdog does
+	h.stats.Pause.Pages += time.Since(began)
+	if failure != nil {
+		return h.step(handover.LetGoResult{InTime: false})
+	}
 	err := h.vm.Release(label, h.last.paused.Digest, h.peer.hello.Keys.Check, h.peer.to.Addr)
 	if errors.Is(err, keeper.ErrGone) {
 		return err

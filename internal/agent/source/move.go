@@ -120,10 +120,12 @@ func (m *Outbound) run() (trace.Outcome, error) {
 		if err != nil {
 			return m.abort(err)
 		}
+		sentAfter := m.stats.Pause.Pages
 		// Past the release inside handOver, the VM may resume here only on proof that
 		// the other copy will never run from this pause.
 		outcome, err := m.handOver(handover.NewSource(opened, m.stats.Pauses), last)
 		if outcome == trace.Moved {
+			last.took += m.stats.Pause.Pages - sentAfter // the handover's wait for the check
 			m.vm.NoteMeasured(allowance.Allowance{Devices: precopy.DevicesIn(m.stats.Pause.Total, last.took, last.policy)})
 		}
 		if !errors.Is(err, errPauseRanLate) {

@@ -387,13 +387,16 @@ func (c *copier) pause() (lastPass, error) {
 	c.stats.Pause = trace.Pause{Stop: time.Since(began)}
 	c.reached(trace.Event{Phase: trace.Paused})
 
-	devices, err := c.sendLastPages(began.Add(watchdog))
+	devices, checked, err := c.sendLastPages(began.Add(watchdog))
 	took := time.Since(began)
 	if err == nil && took > watchdog {
 		err = errPauseRanLate
 	}
 	if err != nil {
 		resumed := c.callOffPause()
+		if failure := checked(); failure != nil && errors.Is(err, errPauseRanLate) {
+			err = failure
+		}
 		c.stats.Pause.Pages = min(time.Since(began)-c.stats.Pause.Stop, watchdog)
 		c.stats.NoteCalledOff(c.stats.Pause.Stop + c.stats.Pause.Pages)
 		c.log.Warn("the pause is called off", "after", took, "error", errors.Join(err, resumed))
@@ -405,11 +408,12 @@ func (c *copier) pause() (lastPass, error) {
 	c.stats.Pause.Pages = time.Since(began) - c.stats.Pause.Stop
 
 	due := began.Add(precopy.Overdue(policy))
-	return lastPass{began, policy, c.lastPagesTook, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Due: due, Devices: devices}, c.sender.SendAgain}, nil
+	return lastPass{began, policy, c.lastPagesTook, stream.Message{Passes: c.sender.Passes(), Digest: c.stats.Digest, Due: due, Devices: devices}, c.sender.SendAgain, checked}, nil
 }
 
-// sendLastPages sends a paused VM's last pages, and saves its device state meanwhile.
-func (c *copier) sendLastPages(watchdogEnds time.Time) (devices []byte, err error) {
+// sendLastPages sends a paused VM's last pages, and saves its device state meanwhile. It then
+// checks the memory. That may go on after it returns, so the caller must wait for it with checked.
+func (c *copier) sendLastPages(watchdogEnds time.Time) (devices []byte, checked func() error, err error) {
 	var saving sync.WaitGroup
 	var unsaved error
 	var saved time.Duration
@@ -420,21 +424,27 @@ func (c *copier) sendLastPages(watchdogEnds time.Time) (devices []byte, err erro
 	})
 	err = c.sender.Last(c.ctx)
 	sent := time.Since(began)
+	checked = func() error { return nil }
 	if err == nil {
-		err = c.checkInPause(watchdogEnds)
+		overlaps := c.checkMayOverlapHandover()
+		checked = sync.OnceValue(func() error { return c.checkInPause(watchdogEnds) })
+		if overlaps {
+			go func(check func() error) { _ = check() }(checked)
+		} else {
+			err = checked()
+		}
 	}
-	checked := time.Since(began)
+	waited := time.Since(began)
 	saving.Wait()
-	c.lastPagesTook = spentOnMemory(sent, checked, saved)
+	c.lastPagesTook = spentOnMemory(sent, waited, saved)
 	switch {
 	case err != nil:
-		return nil, err
 	case errors.Is(unsaved, keeper.ErrNotPaused): // the keeper's watchdog has resumed the VM
-		return nil, fmt.Errorf("%w: %w", errPauseRanLate, unsaved)
+		err = fmt.Errorf("%w: %w", errPauseRanLate, unsaved)
 	case unsaved != nil:
-		return nil, fmt.Errorf("the hypervisor could not save the VM's device state: %w", unsaved)
+		err = fmt.Errorf("the hypervisor could not save the VM's device state: %w", unsaved)
 	}
-	return devices, nil
+	return devices, checked, err
 }
 
 // spentOnMemory takes how far into a pause its pages were sent, its check was made, and its devices were saved. The rest of

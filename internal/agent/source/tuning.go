@@ -50,6 +50,11 @@ const (
 	harmlessCheck     = 40 * time.Millisecond
 	watchPortEvery    = 5 * time.Millisecond
 
+	// A pause's check overlaps its handover, unless it may take over longestOverlappedCheck, which is a
+	// default pause's limit. A VM of largestCheckedAtOnce is read in under a millisecond, and gains nothing.
+	longestOverlappedCheck = 25 * time.Millisecond
+	largestCheckedAtOnce   = 64 * fleet.MiB
+
 	// shortPass is a pass so short that the pause may come next: a fifth of the
 	// default max_silence. The two agents are told so at most every expectPauseEvery,
 	// which is well within the time for which that raises their priority.

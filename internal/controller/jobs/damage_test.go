@@ -67,3 +67,17 @@ func TestAnOrderThatMustMoveADamagedVMIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestADrainDoesNotRetryAVMWhoseSourceWillNeverMoveIt(t *testing.T) {
+	onStage(t, map[string]string{"a": "r0h0"}, func(t *testing.T, s *stage) {
+		s.with(func() {
+			s.fate = func(vm, _ string) *trace.Report {
+				return &trace.Report{Outcome: trace.Aborted, Reason: vm + " " + trace.Untrackable}
+			}
+		})
+		s.submit(&ferryv1.Order{Id: "j", Drain: "r0"})
+		if attempts := s.expect("j", ferryv1.Partial).Moves[0].Attempts; len(attempts) != 1 {
+			t.Errorf("the drain made %d attempts", len(attempts))
+		}
+	})
+}

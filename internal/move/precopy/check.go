@@ -34,6 +34,9 @@ func (r CheckRule) Fits(pause time.Duration, policy fleet.Policy) bool {
 	return !r.Dropped() && pause+r.takes <= pauseLimit(policy)
 }
 
+// Takes is how long the check is expected to take, at most.
+func (r CheckRule) Takes() time.Duration { return r.takes }
+
 // Blame takes how long the check took in a pause that was called off, and how long the rest of that pause should have taken.
 // It reports whether the check may be why. If both fit, something else was slow, and that will more likely pass.
 func (r *CheckRule) Blame(took, pause time.Duration, policy fleet.Policy) bool {
