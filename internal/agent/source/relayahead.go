@@ -113,14 +113,11 @@ func (c *hashedCopy) Resend(ctx context.Context, chosen func(page int) bool) (re
 		if len(spans) == 0 {
 			continue
 		}
-		if err := c.pages.Sync(c.copying, spans, true); err != nil {
-			return resent, err
-		}
-		if err := c.pages.WaitAcked(1); err != nil {
+		if err := c.pages.Patch(c.copying, spans); err != nil {
 			return resent, err
 		}
 	}
-	return resent, c.pages.WaitAcked(0)
+	return resent, nil
 }
 
 // Compare can check only the destination.

@@ -170,7 +170,13 @@ func (r *relayer) catchUp() error {
 	r.reached(trace.Event{Phase: trace.CatchingUp})
 	var starting errgroup.Group
 	starting.Go(r.negotiate)
-	err := r.round(func() error { return r.pages.Sync(r.copying, r.whole, true) })
+	err := r.round(func() error {
+		changed, err := r.pages.Changed(r.copying, r.whole, false)
+		if err != nil {
+			return err
+		}
+		return r.pages.Patch(r.copying, changed)
+	})
 	r.progress.enter(control.Converging) // so that other moves have the link during the local pass
 	if err := cmp.Or(starting.Wait(), err); err != nil {
 		return err
