@@ -27,9 +27,10 @@ A domain that had only been prepared could never have finished an unplug. The tr
 
 QEMU 8.1 and later wait for a `switchover-ack` on the return path, if both libvirts list that capability. Our first guess was that the cookie says `auto='yes'` then. It says `no`, and QEMU 10 never paused.
 
-QEMU 7.2 pauses whenever the rest is below a threshold, and only the first pass has a known length. So the relay stops reading 16 MiB before that ends. Two things made this harder than it looked:
+QEMU 7.2 pauses whenever the rest is below a threshold, and only the first pass has a known length. So the relay stops reading shortly before that ends. Two things made this harder than it looked:
 
 - **A page of zeros takes 9 bytes,** so an ordinary socket can hold 100 MiB of them, and QEMU would finish unread. The relay borrows QEMU's end of the socket, and shrinks its buffer as the hold nears.
+  Shrinking it to 4 KiB, with a pass of the engine after each read, made the local pass of 512 MiB take 2 to 5 s on a loaded machine. It now stops at up to 128 KiB, and holds up to 230 MiB sooner.
 - **QEMU takes the rate of memory for that of the link,** and would pause with milliseconds of it left. The relay rests twice for 105 ms before the hold, so that QEMU measures next to nothing.
 
 We first held only QEMU 7.2. But QEMU 10 needs no leave once anything else has stopped the guest: a test's suspended guest was moved and ran, and one that had powered off was killed.

@@ -136,7 +136,7 @@ func (c *convergence) step() error {
 			c.progress.enter(control.Converging)
 		}
 	}
-	return c.advance(grant.Rate, policy, timeLeft)
+	return c.advance(grant, policy, timeLeft)
 }
 
 // rest comes before a wait in which no pass is made.
@@ -202,7 +202,7 @@ func (c *convergence) allowPause() error {
 }
 
 // advance reads on in QEMU's stream, and sends what that names.
-func (c *convergence) advance(rate fleet.Rate, policy fleet.Policy, timeLeft time.Duration) error {
+func (c *convergence) advance(grant control.Grant, policy fleet.Policy, timeLeft time.Duration) error {
 	c.rule.Obey(policy)
 	if err := c.throttle.set(c.qemu.running, c.rule.Slowdown()); err != nil {
 		return err
@@ -210,7 +210,7 @@ func (c *convergence) advance(rate fleet.Rate, policy fleet.Policy, timeLeft tim
 	c.stats.Throttle = max(c.stats.Throttle, c.rule.Slowdown())
 	pages := 0
 	if c.qemu.MayPause() {
-		pages = max(int(rate.In(readAhead)/fleet.PageSize), 1)
+		pages = max(int(grant.Rate.In(readAhead)/fleet.PageSize), 1)
 	}
 	began := time.Now()
 	read, passes, err := c.qemu.Advance(pages)
@@ -225,7 +225,7 @@ func (c *convergence) advance(rate fleet.Rate, policy fleet.Policy, timeLeft tim
 	}
 	least := time.Duration(passes) * shortestQEMUPass
 	if pages > 0 {
-		least = max(least, (mostReadSpeedUp * rate).Time(read))
+		least = max(least, (mostReadSpeedUp * max(grant.Path, grant.Rate)).Time(read))
 	}
 	c.qemu.restFor(least - time.Since(began))
 	if passes > 0 {

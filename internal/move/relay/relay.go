@@ -73,6 +73,7 @@ type Relay struct {
 	allowed      bool
 	draining     bool
 
+	takenAt int // the place at the last Take
 	written []memory.Span
 	others  []byte         // records
 	untaken map[int]uint64 // their hashes
@@ -265,7 +266,7 @@ func (r *Relay) read(into []byte) (n int, err error) {
 		}
 		r.buffer = buffer
 	}
-	if len(r.written)+len(r.others) > 0 {
+	if r.isWorthTaking() {
 		r.changed.Broadcast()
 	}
 	r.unlocked(func() { n, err = r.source.Stream.Read(into[:min(len(into), buffer)]) })
@@ -278,6 +279,10 @@ func (r *Relay) read(into []byte) (n int, err error) {
 	return n, err
 }
 
+func (r *Relay) isWorthTaking() bool {
+	return r.place-r.takenAt >= takenAtOnce || len(r.others) >= maxUntaken
+}
+
 func (r *Relay) mayRead() bool {
 	return r.err != nil || r.paused || r.draining || (r.inFirstPhase || r.credit > 0) && len(r.others) < maxUntaken
 }
@@ -288,10 +293,12 @@ func (r *Relay) mayRead() bool {
 // QEMU pauses by the rate of its stream, which must therefore not be the rate of memory. So the relay
 // rests once, lets QEMU measure that, and rests again before it holds.
 func (r *Relay) approachHold() (buffer int, rests bool) {
-	const buffersAhead = 3 // one is read, and a socket takes up to half more than its size
-	left := r.total - r.place - heldPages - buffersAhead*narrowestBuffer/smallestRecord
-	for buffer = widestBuffer; buffer > narrowestBuffer && buffersAhead*buffer/smallestRecord > left-brakePages; {
-		buffer = max(buffer/2, narrowestBuffer)
+	const buffersAhead = 4 // the brake reads two, and a socket takes up to half more than its size
+	narrowest := min(max(r.total/heldShare*smallestRecord/buffersAhead, narrowestBuffer), widestHeldBuffer)
+	room := r.total - r.place - heldPages
+	left := room - buffersAhead*narrowest/smallestRecord
+	for buffer = widestBuffer; buffer > narrowest && buffersAhead*buffer/smallestRecord > room; {
+		buffer = max(buffer*3/4, narrowest)
 	}
 	beginsBrake := r.total > 0 && r.braked == 0 && left <= brakePages
 	if beginsBrake || r.braked > 0 && (left <= 0 || r.braked >= brakeBytes) {
@@ -320,7 +327,7 @@ func (r *Relay) await(met func() bool) error {
 func (r *Relay) AwaitFirstPass() (done bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	err = r.await(func() bool { return !r.inFirstPhase || len(r.written)+len(r.others) > 0 })
+	err = r.await(func() bool { return !r.inFirstPhase || r.isWorthTaking() })
 	return !r.inFirstPhase, err
 }
 
@@ -390,7 +397,7 @@ func (r *Relay) Devices() ([]byte, error) {
 func (r *Relay) Take() (written []memory.Span, stream []byte) {
 	r.mu.Lock()
 	named, others := r.written, r.others
-	r.written, r.others = nil, nil
+	r.written, r.others, r.takenAt = nil, nil, r.place
 	maps.Copy(r.destination.others, r.untaken)
 	clear(r.untaken)
 	r.changed.Broadcast()

@@ -16,6 +16,9 @@ const (
 	// usualDevices spares a pause the growing of its buffer. A q35 machine has about 400 kB.
 	usualDevices = 2 << 20
 
+	// takenAtOnce is how many pages of the first pass make one of the engine's. Each costs a round trip.
+	takenAtOnce = 4096
+
 	// maxUntaken is how much of ROMs and video memory may wait for the link.
 	maxUntaken = 4 << 20
 )
@@ -35,11 +38,14 @@ const (
 	brakePages = 5000
 	brakeBytes = 512 << 10
 
-	// QEMU's socket holds widestBuffer in most of its first pass, narrowestBuffer, which is the kernel's
-	// least, while it is held, and lastBuffer afterwards. A pause waits for what is in that.
-	widestBuffer    = 2 << 20
-	narrowestBuffer = 4608
-	lastBuffer      = 256 << 10
+	// QEMU's socket holds widestBuffer in most of its first pass, and lastBuffer after the hold. Near the hold it
+	// has between narrowestBuffer, which is the kernel's least, and widestHeldBuffer. A wider one costs fewer
+	// wake-ups, but must be held sooner: up to one part in heldShare of the memory before the end.
+	heldShare        = 4
+	widestHeldBuffer = 128 << 10
+	widestBuffer     = 2 << 20
+	narrowestBuffer  = 4608
+	lastBuffer       = 256 << 10
 
 	// It holds shortPassBuffer from a pass of under shortPass pages until one of longPass. Each pass is
 	// an event for libvirt, which would otherwise be hundreds behind when the guest is paused.
