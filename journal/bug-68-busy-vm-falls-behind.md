@@ -60,3 +60,8 @@ To play the case, give one stand-in of 4 GiB `dirty: {rate: 300MB/s, pattern: zi
 
 **Tests.** `backlog_test.go` in `internal/vm/keeper`, and `TestAVMThatFallsBehindInItsMoveBreaksItsMaxSilence` in `internal/lab/judge`. In the former, `TestAMoveWaitsForAVMThatIsLosingFrames` failed before the fix.
 `test/busy_test.go` follows the drops into the outcome, and `steer_test.go` in `internal/lab/topology` checks the lab's part.
+
+## Bug 265: the count of drops began too early
+
+libvirt puts a new domain's TAP on its bridge, whose broadcasts the paused guest drops. Those counted as the move's, so an independent review saw 19 of 20 moves on a busy bridge warn of lost traffic.
+A port now counts from when Ferry took the device (`TestAMoveCountsNoBroadcastOfTheBridgeAsLostTraffic`).

@@ -35,6 +35,8 @@ type Port struct {
 	mu       sync.Mutex
 	tap      int           // the port's own descriptor, or noTAP
 	sweeping chan struct{} // closed to stop the sweeper; nil if there is none
+
+	droppedEarlier int64 // by the device before it was a port, such as the broadcasts of libvirt's bridge
 }
 
 const noTAP = -1
@@ -129,6 +131,7 @@ func (f *Forwarder) connect(nic fleet.NIC, link netlink.Link, tap *os.File) (*Po
 		return nil, fmt.Errorf("connect %s: its address %s is not IPv4", nic.MAC, nic.IP)
 	}
 	p := &Port{f: f, nic: nic, ifindex: uint32(link.Attrs().Index), name: link.Attrs().Name, tap: noTAP}
+	p.droppedEarlier = int64(link.Attrs().Statistics.TxDropped)
 	err := errors.Join(f.openChecksumLink(), f.links.LinkSetGroup(link, portGroup), f.links.LinkSetMTU(link, nic.Network.OrDefault().MTU),
 		f.joinTenant(nic.VNI, p.ifindex), p.describe(), p.beginCount(), p.setGuest(false))
 	if err == nil {

@@ -47,7 +47,7 @@ type watch struct {
 //
 // The function end returns once the hypervisor has taken every frame, or its context ends.
 func (p *Port) Watch(hypervisor int) (end func(context.Context) fleet.Frames) {
-	w := &watch{port: p, reader: p.name}
+	w := &watch{port: p, reader: p.name, droppedBefore: p.droppedEarlier}
 	if name, found := tapOf(hypervisor); found {
 		w.reader = name
 	}
