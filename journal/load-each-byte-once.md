@@ -84,6 +84,40 @@ In one more run, while other tests filled the same cores, four threads took 34 m
 
 **The scan still grows with the memory that a guest has touched.** Only a log of faults would make it follow the working set. That needs a probe in the kernel which sees KVM's and vhost's faults, and identical memory would then rest on it.
 
-## What is left
+## Whole drains, on a quiet machine
 
-A profile of the loaded machine gave, for each GiB: 450 for TCP, 280 for four hashes of each page, 150 for the cipher, 145 for zeroing huge pages, 110 for copies, 60 for the timed check's copy and 54 for comparisons.
+85a756e2 and d8f5445c alternated on 32 vCPUs that ran nothing else. d8f5445c has the huge pages, the mapping and the new cipher. **Every mark was missed.**
+
+| | 85a756e2 | d8f5445c | Mark |
+| --- | --- | --- | --- |
+| One first pass on four channels, Gb/s | 21.1, 21.9, 21.5 | 36.9, 34.4, 33.1 | 45 |
+| Its CPU seconds for each GiB | 2.36 | 1.67 to 1.80 | 1.4 for a whole move |
+| On eight channels, Gb/s | 31.7, 32.9, 31.0 | 52.8, 51.8, 51.8 | 80 |
+| fast-links: wire ratio | 1.55, 1.45, 1.51 | 1.29, 1.29, 1.28 | 1.15 |
+| fast-links: p99 silence, ms | 7.8, 8.9, 8.9 | **11.9, 11.3, 10.1** | |
+| rack-slice: wire ratio | 1.35, 1.29, 1.31 | 1.24, 1.24, 1.26 | 1.12 |
+| rack-slice: median silence, ms | 4.4, 4.2, 4.5 | **7.5, 7.2, 7.2** | |
+| rack-slice: p99 silence, ms | 7.4, 26.1, 8.0 | 12.2, 12.4, 13.7 | 10 |
+| prepared-slice: wire ratio | 0.42, 0.43, 0.42 | 0.38, 0.39, 0.41 | 0.22 |
+
+**The longer silence was the check in the pause.** The median VM's last pages and check took 3 ms, where they had taken 0.5, and the worst took 5 to 7. [That check now overlaps the handover](mapped-hash.md#overlapping-the-handover).
+
+## What stands in the way
+
+A profile of the benchmark on the loaded machine gave, for each GiB: 450 for TCP, 280 for four hashes of each page, 150 for the cipher, 145 for zeroing huge pages, 110 for copies, 60 for the timed check's copy and 54 for comparisons.
+
+**A drain costs over twice what the benchmark does.** These are the agents' own reports, in CPU seconds for each GiB.
+
+| | First pass | Later passes | Checks | Receiving | Verifying | Total |
+| --- | --- | --- | --- | --- | --- | --- |
+| fast-links | 1.71 | 0.06 | 0.19 | 1.77 | 0.21 | 3.9 |
+| rack-slice | 2.03 | 0.25 | 0.28 | 2.09 | 0.29 | 4.9 |
+
+We profiled only a small drain at 3 Gb/s, on the loaded machine and with the old cipher. It showed these costs, which the benchmark has little of.
+
+- **Sockets** took 26% of the source's time and 18% of the destination's. The lab's switches run on the sender's thread, and a paced channel makes small writes.
+- **Waking threads** took 14% and 16%. A paced channel sleeps after each batch, and an interrupt is dear in a VM. Fewer channels on a slow share should help.
+- **Allocating huge pages** took 32% of the destination's time, most of it zeroing memory that the machine's host had taken back.
+- Sizing the window before each write took 4% of the source's time, and sampling the ports 2%.
+
+In fast-links the first page leaves 0.5 to 1.0 s after the order, which is 9 to 18% of the wire bound. A quarter of a second of that is the profile. Copying during admission would hide it, but a refused drain must change nothing. We did not work on these fixed costs.

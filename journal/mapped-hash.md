@@ -24,7 +24,7 @@ These are one thread's CPU ms for a GiB, on an overloaded AMD EPYC VM with Linux
 | Mapping beforehand: `MADV_POPULATE_READ`; touching each page | 115; 153 | 174; 144 | 3; 6 |
 | Unmapping | 42 | 30 | 0 |
 
-**Our guess that a mapping always wins was wrong.** On small pages its faults cost more than the copy. So small pages are mapped only if a pause may read them, and while the VM still runs. Memory that may be on huge pages is also mapped for the readings outside the pause.
+**Our guess that a mapping always wins was wrong.** On small pages its faults cost more than the copy. It does win over a whole move, so [the passes now read through the same mapping](load-each-byte-once.md).
 
 **Holes.** Touching a hole would allocate it. `mincore` says which pages of a block are in RAM, and `cachestat` shows that the others are holes and not swapped out. If the two disagree, the block is copied. Swap itself was not tested.
 
@@ -52,7 +52,7 @@ The median whole pause fell from 55, 40 and 39 ms to 28, 25 and 25 ms.
 | rack-slice: wire ratio | 1.49, 1.32, 1.37 | 1.44, 1.51, 1.45 |
 | Seconds for which the vCPUs waited for their host | 97, 7, 40 | 32, 27, 77 |
 
-No run lost a request. In the third many-small of 3846de88, a VM that was not paused was silent for 53 ms. rack-slice's p99 is about 6 ms worse, of which the rehash of recent pages can explain 2. The rest has not been found.
+No run lost a request. In the third many-small of 3846de88, a VM that was not paused was silent for 53 ms. rack-slice's p99 is about 6 ms worse, of which the rehash of recent pages can explain 2. [Later runs](load-each-byte-once.md#whole-drains-on-a-quiet-machine) put the rest in the same step of the pause.
 
 Before that we tried 24 VMs with the default policy, while the machine's load was 50 to 190. 85a756e2 had worst silences of 33, 18 and 15 ms, in drains of 18, 31 and 22 s. The new code, which had other changes too, had 62, 25 and 66 ms, in 61, 16 and 59 s. The two longest silences of the last run spent 1.4 and 3.6 ms on their pages and check, so the check does not explain them. We suspect the load, but only a quiet machine can show that.
 
@@ -65,3 +65,11 @@ A rule that timed the fast reading would admit VMs four times as large, and paus
 A late DMA or a stale mapping hits a page that was lately writable. Each channel therefore lists what its hot passes have found, and a pause without the whole check rereads that list from its end. A scattered page took about 3 µs on the loaded machine, so four channels cover some 2,500 pages. The reading overlaps the saving of the devices, and takes at most half of the pause's slack, but at least 0.1 ms. Forecasts leave it out.
 
 To sample 1% of the pages before the hot passes, in place of reading them all, was proposed and rejected: every VM would have had less checking.
+
+## Overlapping the handover
+
+A stand-in has no devices to save, so nothing hid its check. The rehash added 2.1 ms to every pause: the median of last pages and check was 0.9 to 1.1 ms at 85a756e2, and 2.9 to 3.3 afterwards. The worst pauses of rack-slice spent 5 to 7 ms there, probably because VMs of 256 MiB had come to qualify for the whole check.
+
+The check need only end before the source lets go. So it now runs while the last pages travel, and while the destination compares digests and loads the devices. Two kinds of check still come first. One that may take over 25 ms is often given up, which would then cost the destination its hypervisor. One of 64 MiB or less would gain nothing.
+
+In three alternating drains at a load of 150 on 32 vCPUs, the median time that a pause waited for its last pages and check fell from 2.5, 2.4 and 2.6 ms to 1.8, 1.2 and 1.1. The median silence was 10 to 13 ms either way, which shows only the noise. It has not been timed on a quiet machine.
