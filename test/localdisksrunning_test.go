@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/lab/drive"
 	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -199,12 +200,12 @@ vms: [{group: db, at: [r0], memory: 192MiB, hypervisor: libvirt, policy: {max_si
 	}
 }
 
-func TestARewoundHostsOldDiskIsNeverTakenForTheTrueOne(t *testing.T) {
-	g := newFlushingGuest(t, "raw")
+// moveAwayAndRewind drains r0h0, and then gives it back the drive that it had before.
+func (g *flushingGuest) moveAwayAndRewind() {
 	g.ferry("vm", "delete", "idle-0")
 	copyDrive := func(from, to string) {
 		g.ferry("lab", "power", "off", "r0h0")
-		must.Do(t, drive.Copy(filepath.Join(g.dir, "nodes/r0h0", to), filepath.Join(g.dir, "nodes/r0h0", from)))
+		must.Do(g.t, drive.Copy(filepath.Join(g.dir, "nodes/r0h0", to), filepath.Join(g.dir, "nodes/r0h0", from)))
 		g.ferry("lab", "power", "on", "r0h0")
 	}
 	copyDrive("disk.image", "old")
@@ -212,6 +213,11 @@ func TestARewoundHostsOldDiskIsNeverTakenForTheTrueOne(t *testing.T) {
 	g.ferry("drain", "r0")
 	copyDrive("old", "disk.image")
 	g.eventuallyRuns("host", "check", "r0")
+}
+
+func TestARewoundHostsOldDiskIsNeverTakenForTheTrueOne(t *testing.T) {
+	g := newFlushingGuest(t, "raw")
+	g.moveAwayAndRewind()
 	staysAway := func(args ...string) {
 		t.Helper()
 		if r := g.try(args...); g.vm("log").Host != "r1h0" {
@@ -273,4 +279,20 @@ func (g *flushingGuest) keeperOn(host string) int {
 	}
 	g.t.Fatal("no keeper runs on", host)
 	return 0
+}
+
+func TestARewoundHostBootsNoOldDiskWhileTheTrueOneIsDown(t *testing.T) {
+	g := newFlushingGuest(t, "raw")
+	bug := knownbug.Expect(t, 256, "booted from its old disk")
+	defer bug.End()
+	g.moveAwayAndRewind()
+	g.ferry("lab", "power", "off", "r1h0")
+	g.eventuallyRuns("host", "down", "r1h0")
+	g.eventuallyRuns("undrain", "r0")
+	if soon(func() bool {
+		r := g.try("vm", "start", "log", "--fenced")
+		return r.code == 0 || strings.Contains(r.stderr, g.image)
+	}) && g.vm("log").State == "running" {
+		bug.Errorf("the VM has booted from its old disk")
+	}
 }
