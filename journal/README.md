@@ -347,6 +347,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 256: a rewound host can boot an old local disk](bug-256-a-rewound-host-boots-an-old-disk.md) | Open. |
 | [Bug 266: a rewound host passes for shared storage](bug-266-a-rewound-host-passes-for-shared-storage.md) | Fixed. |
 | [Bug 267: two labels for one domain](bug-267-two-labels-for-one-domain.md) | Fixed. |
+| [Bug 279: a VM that has just moved is listed as lost](lists.md#bug-279) | Fixed. |
 
 ## Writing an entry
 

@@ -37,6 +37,11 @@ A list is no longer of one instant. A VM that exists throughout is in it once, w
 The first run after the changes still showed 1.6 cores and 13 s. The benchmark's VMs looked like those of 0.1.0, so their hosts were never migrated. That showed a real cost: while any host is away and not migrated,
 the migration walked every VM every two seconds. It now waits until such a host answers.
 
+## Bug 279
+
+An independent test listed a large group during a drain, and 29 of 20,000 running VMs were shown as `lost`. The list read its records first and their states later, so a record from before a move was judged by the old host's later report.
+The guard against two VMs with one address had the same race. A state is now always worked out from the present record, under one lock (`TestAVMThatHasMovedSinceItsRecordWasReadIsNotLost`).
+
 ## What is left
 
 A create, a boot, and a command that names a group each still walk the VMs once, a few at a time. The check for a power-off sends the route of every VM that has ever moved.

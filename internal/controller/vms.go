@@ -64,7 +64,7 @@ func (t *term) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (*ferry
 
 func (t *term) withStates(vms []fleet.VM) iter.Seq2[fleet.VM, string] {
 	return func(yield func(fleet.VM, string) bool) {
-		for i := 0; i < len(vms) && yield(vms[i], t.Fleet.State(vms[i])); i++ {
+		for i := 0; i < len(vms) && yield(t.Fleet.Latest(vms[i])); i++ {
 		}
 	}
 }

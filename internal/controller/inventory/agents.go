@@ -537,11 +537,21 @@ func (inv *Inventory) SetCopyingAhead(move string, ahead bool) {
 	}
 }
 
-// State says how a VM is, in the API's words.
+// State says how a VM is now, in the API's words, however old the given record is.
 func (inv *Inventory) State(vm fleet.VM) string {
+	_, state := inv.Latest(vm)
+	return state
+}
+
+// Latest returns a VM's present record with its state. An earlier record must not be judged by later
+// reports: a VM that has moved since would pass for lost. A VM that has been deleted is unknown.
+func (inv *Inventory) Latest(earlier fleet.VM) (fleet.VM, string) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
-	return inv.shownState(vm)
+	if vm, known := inv.vms[earlier.Name]; known {
+		return vm, inv.shownState(vm)
+	}
+	return earlier, ferryv1.Unknown
 }
 
 func (inv *Inventory) state(vm fleet.VM) string {
