@@ -53,8 +53,12 @@ The feed, the stream, the pulse and the batches of records were not measured one
 | Run | Outcome |
 | --- | --- |
 | `ten-racks.yaml` as one job on 32 quiet cores, three runs, before the pulse and the changes to the survey | All 12,000 VMs moved, at a steady 80 a second. That is about 150 s, or 1.8 times the bound. The job had not ended 30 s later. The controller used 2.1 cores, and the modelled hosts about 15. |
+| The same with those changes, one run, with the reflectors' pace forced to 400 | The job ended, in 134 s, or 1.62 times the bound, with 11 aborts that no fault caused. Routes took 136 ms at the median and 2,049 ms at worst, which breaks their limit. The rate of 95 to 100 moves a second was the same at the measured pace of 225 to 285. |
 | Six jobs among 1,000 hosts on eight busy cores, with ten dead hosts and the leader killed | All drained, in 2.4 times the bound, and the rack that was checked was safe to power off. The 16 aborts were of orders that the source had not acknowledged, probably those that died with the leader. The next leader led 5 s after the kill. 142 routes took over 500 ms to arrive. |
 | Four racks prepared and then drained, among 1,000 hosts on eight saturated cores, with a load of over 100 on the machine | All 4,800 were prepared in 339 s, against an estimate of 93. The leader lost its term with no fault injected, and the next attached to every copy. The drain had moved 1,323 VMs in 160 s, with 233 aborts, when the run's time ran out. |
+
+What holds the rate at 100 is not known. The machine may be out of CPU, since it was 78% busy at 80 moves a second. An uplink also admits only five moves at a time, and each
+copies for about 0.28 s, so a delay of 0.25 s in grants and reports would explain it. Raising `overbooking` in `plan/tuning.go` would tell the two apart.
 
 ## Wrong guesses
 

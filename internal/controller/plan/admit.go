@@ -30,7 +30,7 @@ type Verdict struct {
 // copies ahead is promised neither, except against another such job.
 func Admit(f Fleet, booked, wanted []*Transfer) Verdict {
 	if len(wanted) == 0 {
-		return Verdict{}
+		return Verdict{Blockers: placeDisplaced(f, booked)}
 	}
 	job := wanted[0].Job
 	blockers, wanted := dropClosedPlaces(f, wanted)
@@ -58,6 +58,25 @@ func Admit(f Fleet, booked, wanted []*Transfer) Verdict {
 	}
 	v.Blockers = blockers
 	return v
+}
+
+// placeDisplaced is for a job that moves nothing, and may still have closed hosts that earlier jobs count on.
+func placeDisplaced(f Fleet, booked []*Transfer) (blockers []Blocker) {
+	displaced := map[*Transfer]bool{}
+	for _, m := range placed(booked) {
+		if mustFinish(m) && m.Stage != Paused && !f.MayGoTo(m, m.To) {
+			displaced[m] = true
+		}
+	}
+	if len(displaced) == 0 {
+		return nil
+	}
+	for _, b := range Place(f, booked) {
+		if displaced[b.Transfer] {
+			blockers = append(blockers, blocksEarlierJob(b))
+		}
+	}
+	return blockers
 }
 
 // requeueTooHot has moves that were taken over placed anew, if their paths are too slow for
