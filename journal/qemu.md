@@ -151,3 +151,21 @@ time: that would hide the next such fault, and we have no failures left to justi
 A keeper now tells its agent how the hypervisor ended, with the end of the console and of QEMU's error output. The lab gives up about two
 seconds after a booting guest dies, and quotes that line. A guest that hangs still takes three minutes, since it cannot be told
 from a starved one, but it is now named.
+
+## A tiny guest, and QEMU 10 with TLS
+
+Linux's warm-up under emulation hides the move's own silence, and QEMU had always run in clear. So `ferry bench qemu` now has a guest with no operating system, tunings with TLS, and a column for CPU time.
+**So far it has run only on three vCPUs of a machine with a load of 30 to 150, and there Ferry lost on silence.** These are all those runs of the tiny guest, on QEMU 10.0.
+
+| | Longest silence in ms | Requests lost, where noted | CPU s/GiB, where noted |
+| --- | --- | --- | --- |
+| Ferry, with Go's TLS | 255, 185, 108, 107 | 0 | 6.1, 3.5, 3.6, 4.2 |
+| Ferry at 407c53ac | 126, 328, 204, 310, 383 | 0 | 5.5, 7.0 |
+| QEMU, 1 ms, in clear | 37 | 3 | 2.0 |
+| QEMU, 1 ms, TLS | 48 | 6 | 6.9 |
+| QEMU, 1 ms, multifd, TLS | 27, 32, 41, 60, 31 | 5 in the first | 6.0, 5.6, 6.3 |
+
+In one more run with multifd and TLS, the guest was silent from the request on, and had not moved after 20 s. We did not find out why.
+
+We read the log of Ferry's last run. Its final pause took 26 ms, after at least four pauses had been called off for running late. So the pauses do not explain a silence of 383 ms. We suspect that the guest or its client
+waited for a core: the guest polls, and Ferry's whole lab shares the three cores, where QEMU's side has no daemons. The comparison needs a quiet machine before it says anything about either.
