@@ -13,9 +13,10 @@ and it keeps no continuous backup. Each figure is the mean of three calls in one
 | --- | --- | --- | --- | --- |
 | Before | 2.4 | 23.5 s | 4.2 s | 4.1 s |
 | With the changes below, but for the last two | 0.31 | 5.4 s | 28 ms | 62 ms |
-| With all | 0.33 | 3.4 s | 21 ms | 38 ms |
+| With all, at a load of about 50 | 0.33 | 3.4 s | 21 ms | 38 ms |
+| With all, at a load of about 120 | 0.37 | 5.6 s | 26 ms | 41 ms |
 
-The second row also has the jobs' loop that follows changes, and fewer polls of quiet hosts, which came in between. The changes were not timed one by one.
+The second row also has the jobs' loop that follows changes, and fewer polls of quiet hosts, which came in between. The changes were not timed one by one. The mark of 3 s for `vm list` was missed, and has not been tried on a quiet machine.
 
 ## The changes
 
