@@ -357,6 +357,9 @@ func (r *Relay) Advance(pages int) (read fleet.Bytes, passesEnded int, err error
 	if !r.allowed && !r.source.NeedsLeave {
 		return 0, 0, r.err
 	}
+	if r.firstPass && pages > 0 { // whose rest has crossed the link already
+		pages = max(pages, takenAtOnce)
+	}
 	r.credit, r.advanced, r.passes, r.waiting = cmp.Or(pages, math.MaxInt), 0, 0, false
 	err = r.await(func() bool { return r.waiting || r.paused || r.draining })
 	return r.advanced, r.passes, err
