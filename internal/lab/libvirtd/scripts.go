@@ -1,6 +1,9 @@
 package libvirtd
 
-import "github.com/tallowmere/ferry/internal/vm/libvirt"
+import (
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
 
 // This file has shell commands for a host's own mount namespace.
 
@@ -68,12 +71,16 @@ done
 // TrackSmallGuests pads the memory of each domain of 32 MiB, and leaves a test's other domains alone.
 const TrackSmallGuests = wrapperBegins + "if [ $kib = 32768 ]; then" + padMemory + "fi" + wrapperEnds
 
+// LargestPadded is the most memory that daemonScript pads. A larger guest must flush its TLB often.
+const LargestPadded = 262144 * fleet.KiB
+
 // daemonScript is SetUpHost, and then the daemon. It also takes a Host's Witness.
 const daemonScript = SetUpHost + `
 [ -z "$7" ] || ln -s "$7" /run/witness
 ` + wrapperBegins + `
 if [[ " $* " =~ " -name guest="([^, ]+) ]]; then
 	[ -e /run/witness ] && args+=(-trace ` + traceEvent + ` -D "/run/witness/${BASH_REMATCH[1]}.$$` + traceSuffix + `")
+	if [ $kib -le 262144 ]; then` + padMemory + `fi
 fi` + wrapperEnds + `
 ip link show ` + Bridge + ` >/dev/null 2>&1 || ip link add ` + Bridge + ` up type bridge
 exec libvirtd`

@@ -3,9 +3,14 @@ package linux
 import (
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/standin"
@@ -38,25 +43,28 @@ const (
 )
 
 type orders struct {
-	Name     string
-	Workload fleet.Workload
+	Name        string
+	Workload    fleet.Workload
+	FlushedCPUs int `json:",omitzero"` // see flushTLB
 }
 
 // Guest boots the image to run a workload, with a CPU for each of its writers
 // and one for its network.
 func (i Image) Guest(name string, w fleet.Workload) fleet.Guest {
-	text, _ := json.Marshal(orders{name, w}) // a scenario's numbers are finite
 	g := fleet.DefaultGuest
 	g.Kernel, g.Initrd, g.CPUs = i.Kernel, i.Initrd, 1+max(1, guest.Writers(w.Dirty))
 	if i.tiny {
 		g.CPUs = 1
 		return g
 	}
+	o := orders{Name: name, Workload: w}
+	if i.FlushesTLB {
+		o.FlushedCPUs = g.CPUs
+	}
+	text, _ := json.Marshal(o) // a scenario's numbers are finite
 	isolation := " pti=off mitigations=off"
 	if i.Isolated {
 		isolation = fmt.Sprint(" pti=on nohz_full=", g.CPUs-1)
-	} else if i.FlushesTLB {
-		isolation = " pti=on"
 	}
 	g.Cmdline = kernelOptions + oneCPU + isolation + " workload=" + base64.RawURLEncoding.EncodeToString(text)
 	return g
@@ -77,11 +85,28 @@ func Init(encoded string) error {
 	if err != nil {
 		return err
 	}
+	for cpu := range o.FlushedCPUs {
+		go func() { panic(flushTLB(cpu)) }()
+	}
 	disk := "/dev/vda"
 	if _, err := os.Stat(disk); err != nil {
 		disk = ""
 	}
 	return standin.RunOnLinux(o.Name, o.Workload, (available-spare-available/128)/fleet.MiB*fleet.MiB, disk)
+}
+
+// flushTLB has one CPU flush its whole TLB twenty times a second, and returns only an error. Linux
+// does that when it unmaps a range of more than 33 pages.
+func flushTLB(cpu int) error {
+	runtime.LockOSThread()
+	var only unix.CPUSet
+	only.Set(cpu)
+	scratch, err := unix.Mmap(-1, 0, 128*fleet.PageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	for err = errors.Join(err, unix.SchedSetaffinity(0, &only)); err == nil; time.Sleep(50 * time.Millisecond) {
+		scratch[0], scratch[len(scratch)-1] = 1, 1
+		err = unix.Madvise(scratch, unix.MADV_DONTNEED_LOCKED)
+	}
+	return err
 }
 
 func availableMemory() (fleet.Bytes, error) {

@@ -69,7 +69,7 @@ type Image struct {
 	// so that tests meet that harder case. Turn it on to compare with QEMU's migration. See journal/qemu.md.
 	Isolated bool
 
-	// FlushesTLB turns only the isolation on. A move then knows to which pages QEMU 7.2 can have missed
+	// FlushesTLB has the guest do that often. A move then knows to which pages QEMU 7.2 can have missed
 	// a write. See journal/relay.md.
 	FlushesTLB bool
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/layout"
+	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/machine"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -62,7 +63,7 @@ func (b *Testbed) specOf(vm scenario.VM) fleet.Spec {
 	}
 	if g.Hypervisor.Abilities().Machine {
 		image := b.Local.GuestImage()
-		image.FlushesTLB = g.Hypervisor == fleet.Libvirt
+		image.FlushesTLB = g.Hypervisor == fleet.Libvirt && g.Memory > libvirtd.LargestPadded
 		spec.Guest = image.Guest(vm.Name, spec.Workload)
 		spec.Guest.Disk = b.GuestDisk(vm)
 	}
