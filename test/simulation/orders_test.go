@@ -148,12 +148,14 @@ func (w *world) still() bool {
 		!slices.ContainsFunc(w.orders, busy) && !slices.ContainsFunc(w.hosts, lying)
 }
 
-func (w *world) noteChange(record *ledgerv1.Record) {
+func (w *world) noteChange(record *ledgerv1.Record, isUpkeep bool) {
 	w.noteOpenWindows()
 	ignored := []string{"leader/", ledgerv1.DocumentPrefix + "events/", ledgerv1.DocumentPrefix + "reach/", ledgerv1.DocumentPrefix + "health/", ledgerv1.DocumentPrefix + "vouched"}
 	if !slices.ContainsFunc(ignored, func(prefix string) bool { return strings.HasPrefix(record.Key, prefix) }) {
 		w.lastChange = time.Now()
-		w.changes = append(w.changes, record)
+		if !isUpkeep {
+			w.changes = append(w.changes, record)
+		}
 	}
 }
 

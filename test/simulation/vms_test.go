@@ -32,8 +32,9 @@ func (w *world) checkWrite(record *ledgerv1.Record, apply func()) {
 	table, name, _ := strings.Cut(record.Key, "/")
 	oldHost := w.store.hosts[name]
 	oldVM, existed := w.store.vms[name]
+	isUpkeep := w.store.isUpkeepOfPlans(record)
 	apply()
-	w.noteChange(record)
+	w.noteChange(record, isUpkeep)
 	switch next := w.store.vms[name]; table + "/" {
 	case ledgerv1.HostPrefix:
 		w.checkHostRecord(oldHost, w.store.hosts[name])
