@@ -72,6 +72,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Events](events.md) | One interceptor records every command, and a draft in the ledger lets the next leader finish the record. |
 | [A careless operator](careless-operator.md) | No answer rests on a setting that can be dropped, and the runbook's cures are tests. |
 | [A tired operator's review](tired-operator.md) | An independent review found wrong answers where two orders meet, so a maintenance keeps its exclusions, and schedules are tried together. |
+| [An independent review of the control plane](control-plane-review.md) | Concurrent operators, long lists and a stricter judge found two wrong answers and four other bugs. |
 | [Dead hosts](dead-hosts.md) | A dead host is named in the status, an event and an alert, and a drain passes over a fenced host's VMs. |
 
 ## The network
