@@ -11,8 +11,9 @@ import (
 //go:embed tiny/guest.c
 var tinySource string
 
+// tinyFlags keep the data off the code's pages, where an emulator checks every store for changed code.
 const tinyFlags = "-m32 -O1 -ffreestanding -fno-pie -fno-stack-protector -fno-strict-aliasing -mgeneral-regs-only " +
-	"-nostdlib -static -Wl,-N,-Ttext=0x100000,--build-id=none -x c -"
+	"-nostdlib -static -Wl,-N,-Ttext=0x100000,-Tdata=0x110000,--build-id=none -x c -"
 
 // BuildTiny compiles a guest with no operating system to path. It uses 256 MiB of its memory,
 // rewrites about 20 MB of that a second whatever its workload, and answers requests.
