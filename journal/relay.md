@@ -77,3 +77,20 @@ A balloon frees pages without a logged write. If a domain has one, the check aft
 | **Stop the vCPUs by ptrace, from a process of its own** | Chosen. The prototype's stalls were 1.2 ms. The kernel lets the threads go when that process dies, and a timer of the kernel's kills it if it freezes in a stall. |
 
 Nothing counts a domain's writes, so the share follows from how fast its passes shrink.
+
+## Runs of `prepared-domains`
+
+The limit is a wire ratio of 0.3. Each run had five cores of a machine whose load average was 40 to 170, so the differences are no measurements of the changes.
+
+| Code | Wire ratio | `max_silence` of 250 ms |
+| --- | --- | --- |
+| The first, which moved two domains at a time | 0.29 | kept |
+| A domain gives up its share of the link during its local pass | 0.42, 0.57 | broken, kept |
+| The whole cache on huge pages; refreshes by patches | 0.41, 0.43 | kept, kept |
+| Wider reads up to the hold | 0.33, 0.32 | broken, broken |
+| Wider reads after it | 0.24, 0.26 | broken, kept |
+| Guests without `pti=on` | 0.35, 0.26 | kept, broken |
+| Fewer suspect pages in the pause | 0.29 | kept |
+
+The estimate was about 2.5 s each time, and the drains took 7.3 s or more: the planner does not know that local passes share cores. Pouring alone ran at 16 GB/s on four threads (`BenchmarkPour`).
+Not measured: a pause on a quiet host, how long a call-off takes, the stalls, and `virsh migrate` beside it.

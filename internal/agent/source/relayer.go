@@ -253,7 +253,9 @@ func (r *relayer) pour(preamble relay.Preamble) error {
 // sendNamed is one pass over what QEMU's stream has named since the last.
 func (r *relayer) sendNamed(paced bool) error {
 	written, rest := r.qemu.Take()
-	r.qemu.suspects.add(written)
+	if r.qemu.MayHaveSynced() {
+		r.qemu.suspects.add(written)
+	}
 	if err := r.pipe.Send(r.copying, rest, paced); err != nil {
 		return &pages.PeerError{Err: err}
 	}

@@ -365,6 +365,13 @@ func (r *Relay) Advance(pages int) (read fleet.Bytes, passesEnded int, err error
 	return r.advanced, r.passes, err
 }
 
+// MayHaveSynced reports whether QEMU can have cleared its log a second time, before it sent the latest page.
+func (r *Relay) MayHaveSynced() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.firstPass || r.total-r.place <= heldPages
+}
+
 // Drain reads the rest of the stream, because the guest is known to be paused.
 func (r *Relay) Drain() {
 	r.mu.Lock()
