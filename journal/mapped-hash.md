@@ -72,4 +72,6 @@ A stand-in has no devices to save, so nothing hid its check. The rehash added 2.
 
 The check need only end before the source lets go. So it now runs while the last pages travel, and while the destination compares digests and loads the devices. Two kinds of check still come first. One that may take over 25 ms is often given up, which would then cost the destination its hypervisor. One of 64 MiB or less would gain nothing.
 
+`TestAVMIsReleasedOnlyOnceALateCheckHasPassed` fails unless the source waits for the check. The overlap at first had a fault elsewhere: a pause that also failed to save the devices, or to flush a local disk, dropped the check's verdict. That move was aborted, but the VM was not marked, and could be moved again. A missed write now outranks any other failure of its pause.
+
 In three alternating drains at a load of 150 on 32 vCPUs, the median time that a pause waited for its last pages and check fell from 2.5, 2.4 and 2.6 ms to 1.8, 1.2 and 1.1. The median silence was 10 to 13 ms either way, which shows only the noise. It has not been timed on a quiet machine.

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -63,4 +64,13 @@ func (l lastPass) awaitCheck() error {
 		return nil
 	}
 	return l.checked()
+}
+
+// missedWriteOr returns why a pause has failed, once its check has ended. A missed write outranks
+// any other failure, because the VM must never be moved again.
+func (l lastPass) missedWriteOr(failure error) error {
+	if err := l.awaitCheck(); errors.Is(err, pages.ErrMissedWrite) {
+		return err
+	}
+	return failure
 }

@@ -66,9 +66,9 @@ func (m *Outbound) handOver(machine handover.Source, last lastPass) (trace.Outco
 		}
 		return "", errPauseRanLate
 	case h.machine.Stage() == handover.SourceCopying, h.machine.Stage() == handover.SourceCalledOff:
-		return m.abort(context.Cause(m.copying))
+		return m.abort(last.missedWriteOr(context.Cause(m.copying)))
 	case h.machine.Stage() == handover.SourceAborted:
-		return m.abort(fleet.IncompatibleIf(h.answer.Incompatible, takenBack{m.move.To, h.answer.Reason}))
+		return m.abort(last.missedWriteOr(fleet.IncompatibleIf(h.answer.Incompatible, takenBack{m.move.To, h.answer.Reason})))
 	}
 	// The VM has moved even if the check fails, which is then the move's reason.
 	if m.stats.Frozen, err = check.result(); err != nil && m.stats.Frozen != 0 { // so the check was made, and failed

@@ -118,7 +118,7 @@ func (m *Outbound) run() (trace.Outcome, error) {
 			err = m.files.flushInPause()
 		}
 		if err != nil {
-			return m.abort(err)
+			return m.abort(last.missedWriteOr(err))
 		}
 		sentAfter := m.stats.Pause.Pages
 		// Past the release inside handOver, the VM may resume here only on proof that

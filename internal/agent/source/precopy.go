@@ -394,7 +394,7 @@ func (c *copier) pause() (lastPass, error) {
 	}
 	if err != nil {
 		resumed := c.callOffPause()
-		if failure := checked(); failure != nil && errors.Is(err, errPauseRanLate) {
+		if failure := checked(); errors.Is(failure, pages.ErrMissedWrite) || failure != nil && errors.Is(err, errPauseRanLate) {
 			err = failure
 		}
 		c.stats.Pause.Pages = min(time.Since(began)-c.stats.Pause.Stop, watchdog)
