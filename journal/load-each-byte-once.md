@@ -1,6 +1,6 @@
 # Loading each byte once
 
-**Decision.** The destination gives a huge page to each block that is full on the source. The source reads through a mapping, and one loop copies and hashes. Nearly all the gain is from the huge pages.
+**Decision.** The destination gives a huge page to each block that has no hole and no page of zeros on the source. The source reads through a mapping, and one loop copies and hashes. Nearly all the gain is from the huge pages.
 
 ## The problem
 
@@ -22,7 +22,7 @@ The variants alternated on four vCPUs of an AMD EPYC VM with Linux 7.3, whose lo
 | All but the mapping | 2,196, 1,814, 1,957 | 1,712, 1,548, 1,697 | 367, 255, 248 | 117, 11, 13 |
 | All but the one loop | 1,472, 1,558, 2,074 | 1,230, 1,316, 1,839 | 228, 231, 221 | 14, 12, 14 |
 
-**Part of this gain is the stand-in's, and no real guest's.** Stand-ins were on small pages, while guests were already on huge ones, so a guest's checks and freeing were cheap before. A full stand-in now runs on huge pages too. A guest gains the destination's part. It also no longer pays about 770 to be put back on huge pages after each move, which the first row leaves out.
+**Part of this gain is the stand-in's, and no real guest's.** Stand-ins were on small pages, while guests were already on huge ones, so a guest's checks and freeing were cheap before. A full stand-in now runs on huge pages too. A guest gains the destination's part, for its blocks that have no page of zeros. It also no longer pays about 770 to be put back on huge pages after each move, which the first row leaves out.
 
 The one loop's gain is lost in this noise. The prototype measured 236 for it, with a hash that had no AVX-512 otherwise.
 
@@ -55,9 +55,33 @@ Most hosts have `shmem_enabled=never`. `MADV_COLLAPSE` ignores that, but it need
 
 Eight blocks go in each call, on goroutines that run ahead of the channels. A channel may store into a block during its collapse, so no lock is needed. After four failures, or a wait of half a second, the move goes on with small pages.
 
-**One check is narrower.** The destination notices a stray write into a hole, by the kernel's count of pages. A page of zeros inside a huge page is no hole, so a stray write there now goes unseen, as one to a stored page always has. A block gets no huge page unless it is all holes, so a copy that does not start empty is still caught.
-
 **A wrong guess.** We expected the same gain in a lab. On this machine, which is itself a VM, the host takes free memory back after 2 s. Zeroing such memory cost 2,167 against 114, and was over half of the destination's time in one drain. Small pages came from fragments that the host never takes. The benchmarks now touch free memory first.
+
+## Pages of a huge page that were never sent
+
+The destination notices a stray write into a hole, by the kernel's count of pages. A huge page has no holes, so the first design missed a stray write to an unsent page inside one, and called the move verified. `TestAStrayWriteToAnUnsentPageOfAHugePageIsFound` failed in all its twelve cases.
+
+**The destination now reads every unsent page that is no hole, after each pass and as it seals the copy.** That includes the pages of zeros in a reused copy. Two rules keep that reading short in the pause.
+
+- The source names no block that has a page of zeros. It reads the first bytes of each page to know, for 2 s at most.
+- A VM may zero pages after that. If over 256 unsent pages are left after any pass but the first, the destination checks them and makes them holes again. That splits their huge pages. The first pass is exempt because it leaves the hot pages out. A prepared copy puts those off for longer, so it can lose the huge pages of its hot blocks.
+
+| Considered, and not built | Why not |
+| --- | --- |
+| Only reading the unsent pages | A guest can have GiBs of resident zeros, and the pause would read them all. |
+| Reading them only before the pause | The count of holes found a write up to the seal. |
+| Sending the zeros | A stored page is not read again, so the write would still go unseen. |
+| Write-protecting the copy | It sees only writes through the hypervisor's mapping, and splits that mapping. |
+
+| `BenchmarkWholeMove`, three alternating runs at a load of 70 to 80 | Without the check | With it |
+| --- | --- | --- |
+| 2 GiB, full | 1,998, 1,601, 1,651 | 1,571, 1,635, 1,499 |
+| 2 GiB, a quarter holes | 3,756, 4,075, 4,411 | 4,191, 4,516, 4,666 |
+| 8 GiB, 95% holes | 10,862, 11,368, 11,233 | 11,228, 8,927, 12,273 |
+
+The differences are within the noise. The second row is 6 to 12% higher in each run, but its freeing and its last check rose too, and those have not changed. The sparse VMs get no huge page either way.
+
+**The real cost was not measured.** One page of zeros now costs a block its huge page, and we do not know what share of a real guest's blocks have one. Such a block is copied as at 85a756e2.
 
 ## What was not built
 

@@ -17,7 +17,8 @@ import (
 // gives each a huge page just ahead of the channels. The copy then takes no more memory than its
 // source. Only speed depends on this file. See journal/load-each-byte-once.md.
 
-// announceFullBlocks leaves out a block that seems to hold only zeros, which are never sent.
+// announceFullBlocks leaves out a block that has a page of zeros. That page is never sent, and the
+// destination guards it most cheaply as a hole: see unsent.go.
 func (s *Sender) announceFullBlocks() error {
 	if s.mapped == nil || !s.channels[0].conn.Format().Has(format.HugePages) {
 		return nil
@@ -27,10 +28,14 @@ func (s *Sender) announceFullBlocks() error {
 		return err
 	}
 	full := newPageSet(s.whole.End / memory.BlockPages)
+	began := time.Now()
 	err = s.eachChannel(func(c *channelSender) error {
 		return c.eachStripe(func(stripe memory.Span) error {
+			if time.Since(began) > longestFullBlockSearch {
+				return nil
+			}
 			for block := range stripe.Pieces(memory.BlockPages) {
-				if block.Len() == memory.BlockPages && (allocated == s.region.Size || s.region.IsFull(block)) && c.holdsData(block) {
+				if block.Len() == memory.BlockPages && (allocated == s.region.Size || s.region.IsFull(block)) && c.holdsOnlyData(block) {
 					full.add(onePage(block.First / memory.BlockPages))
 				}
 			}
@@ -52,14 +57,11 @@ func (s *Sender) announceFullBlocks() error {
 	return nil
 }
 
-func (c *channelSender) holdsData(block memory.Span) bool {
-	sample := c.data[:page]
-	for index := block.First; index < block.End; index += memory.BlockPages / samplesPerBlock {
-		if c.region.Read(index, sample) == nil && !bytes.Equal(sample, zeros[:]) {
-			return true
-		}
-	}
-	return false
+// holdsOnlyData reads little of each page: a comparison ends at the first byte that is not zero.
+func (c *channelSender) holdsOnlyData(block memory.Span) bool {
+	only := true
+	err := readPages(c.source, block, func(_ int, data []byte) { only = only && !bytes.Equal(data, zeros[:]) })
+	return only && err == nil
 }
 
 // expectFullBlocks takes a fullBlocksRequest's numbers.

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -48,6 +50,74 @@ func TestAHugePageHidesNoStrayWrite(t *testing.T) {
 	_ = p.sender.Cold(t.Context(), func() {}) // the destination may hang up before the pass ends
 	if _, err := p.receiver.Seal(1); !errors.Is(err, ErrNotIdentical) {
 		t.Errorf("sealing gave %v", err)
+	}
+}
+
+// afterFirstPassWithout has a copy on huge pages, which was not sent some pages. The VM zeroed those
+// after its source had named their blocks as full.
+func afterFirstPassWithout(t *testing.T, zeroed ...memory.Span) *pair {
+	p := join(t, standin(64*fleet.MiB, fleet.Workload{}))
+	must.Do(t, p.sender.announceFullBlocks())
+	for index := range memory.PagesOf(zeroed) {
+		writeAsGuest(t, p.from.Memory(), index, zeros[:])
+	}
+	must.Do(t, errors.Join(p.sender.Cold(t.Context(), func() {}), p.sender.WaitAcked(0)))
+	return p
+}
+
+func (p *pair) hotPass(t *testing.T) error {
+	return errors.Join(p.sender.Hot(t.Context()), p.sender.WaitAcked(0))
+}
+
+func TestAStrayWriteToAnUnsentPageOfAHugePageIsFound(t *testing.T) {
+	stories := map[string]func(*testing.T, *pair){
+		"after the first pass": func(*testing.T, *pair) {},
+		"after hot passes":     func(t *testing.T, p *pair) { must.Do(t, errors.Join(p.hotPass(t), p.hotPass(t))) },
+		"in a reused copy": func(t *testing.T, p *pair) {
+			p.reconnect(t)
+			must.Do(t, errors.Join(p.sender.Rejoin(t.Context()), p.hotPass(t)))
+		},
+	}
+	for name, story := range stories {
+		for _, unsent := range []int{1, 300} {
+			for _, finder := range []string{"a pass", "the seal"} {
+				t.Run(fmt.Sprintf("%s, among %d, by %s", name, unsent, finder), func(t *testing.T) {
+					p := afterFirstPassWithout(t, memory.Span{First: 700, End: 700 + unsent})
+					story(t, p)
+					writeAsGuest(t, p.to.Memory(), 700, append(make([]byte, page-1), 7))
+					var err error
+					if finder == "a pass" {
+						err = p.hotPass(t)
+					} else {
+						_, err = p.receiver.Seal(p.sender.Passes())
+					}
+					if err == nil || !strings.Contains(err.Error(), ErrNotIdentical.Error()+": page 700 ") {
+						t.Errorf("the error is %v", err)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAPauseHasFewUnsentPagesToRead(t *testing.T) {
+	zeroed := []memory.Span{{First: 5, End: 6}, {First: 700, End: 5000}, {First: 6000, End: 6100}, {First: 6101, End: 6700}}
+	p := afterFirstPassWithout(t, zeroed...)
+	must.Do(t, p.hotPass(t))
+	if left := slices.Collect(memory.PagesOf(must.Get(p.receiver.staged.sink.Disturbed()))); len(left) > mostUnsentPages {
+		t.Errorf("the pause would read %d pages", len(left))
+	}
+	writeAsGuest(t, p.from.Memory(), 5, pageOf(1))
+	writeAsGuest(t, p.from.Memory(), 4999, pageOf(1))
+	p.finish(t)
+}
+
+func TestABlockWithAPageOfZerosGetsNoHugePage(t *testing.T) {
+	p := join(t, standin(64*fleet.MiB, fleet.Workload{}))
+	writeAsGuest(t, p.from.Memory(), 701, zeros[:])
+	must.Do(t, errors.Join(p.sender.Cold(t.Context(), func() {}), p.sender.WaitAcked(0)))
+	if !p.to.Memory().IsEmpty(onePage(701)) {
+		t.Error("the page of zeros is no hole in the copy")
 	}
 }
 

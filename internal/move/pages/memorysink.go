@@ -21,17 +21,20 @@ import (
 //     the agent's, which shows that both mappings agree on where it is. A huge page
 //     is allocated through the hypervisor's mapping, and then looked for in the file.
 //   - Pages that were never stored must be zeros. The kernel's count of allocated
-//     pages shows whether they are all still holes, without reading them.
+//     pages shows whether they are all still holes, without reading them. Those that
+//     are no holes, as in a huge page, are read: see unsent.go.
 type MemorySink struct {
 	region    atomic.Pointer[memory.Region]
 	present   *pageSet // the pages that should not be holes
+	stored    *pageSet // the pages that this move has stored
+	unsent    *pageSet // the present pages that began as zeros; unsentPages drops the stored ones
 	huge      *hugeAllocator
 	unmapping sync.Mutex
 }
 
 // NewMemorySink returns the sink for a region that is all holes, unless Reuse is called.
 func NewMemorySink(region memory.Region) *MemorySink {
-	m := &MemorySink{present: newPageSet(region.Pages())}
+	m := &MemorySink{present: newPageSet(region.Pages()), stored: newPageSet(region.Pages()), unsent: newPageSet(region.Pages())}
 	m.huge = newHugeAllocator(region.Pages(), m.allocateHuge)
 	m.Remap(region)
 	return m
@@ -46,6 +49,7 @@ func (m *MemorySink) Reuse() error {
 func (m *MemorySink) allocateHuge(blocks memory.Span) (any bool) {
 	allocated := m.region.Load().AllocateHuge(blocks)
 	m.present.add(allocated...)
+	m.unsent.add(allocated...)
 	return slices.ContainsFunc(allocated, func(s memory.Span) bool { return s.Len() == memory.BlockPages })
 }
 
@@ -66,11 +70,17 @@ func (m *MemorySink) Err() error {
 	return nil
 }
 
-// Disturbed lists every page that is a hole and should not be, or the other way round. Such a page
+// Disturbed is described at [Sink].
+func (m *MemorySink) Disturbed() ([]memory.Span, error) {
+	m.huge.stop() // the first pass has ended
+	changed, err := m.changedHoles()
+	return append(changed, m.unsentPages()...), err
+}
+
+// changedHoles lists every page that is a hole and should not be, or the other way round. Such a page
 // is not always wrong: the kernel allocates a page of zeros when a hole is read through a mapping.
 // If there is none, that costs one system call.
-func (m *MemorySink) Disturbed() (disturbed []memory.Span, err error) {
-	m.huge.stop() // the first pass has ended
+func (m *MemorySink) changedHoles() (disturbed []memory.Span, err error) {
 	region := m.region.Load()
 	allocated, err := region.Allocated()
 	if err != nil || allocated == fleet.Bytes(m.present.count.Load())*page {
@@ -125,6 +135,7 @@ func (m memoryStore) Put(first int, data []byte) (memory.View, error) {
 		}
 		m.present.add(memory.Span{First: first + i, End: first + end})
 	}
+	m.stored.add(memory.Span{First: first, End: first + count})
 	return m.view[first*page:][:len(data)], nil
 }
 

@@ -37,6 +37,15 @@ func (d *pageSet) remove(index int) {
 	}
 }
 
+// removeAll removes the pages of another set of the same size.
+func (d *pageSet) removeAll(other *pageSet) {
+	for i := 0; i < len(d.words) && d.count.Load() > 0; i++ {
+		if both := d.words[i].Load() & other.words[i].Load(); both != 0 {
+			d.count.Add(-int64(bits.OnesCount64(d.words[i].And(^both) & both)))
+		}
+	}
+}
+
 // within yields the set's pages of a span in order. They may be removed meanwhile.
 func (d *pageSet) within(span memory.Span) iter.Seq[int] {
 	return func(yield func(int) bool) {
@@ -49,6 +58,17 @@ func (d *pageSet) within(span memory.Span) iter.Seq[int] {
 			}
 		}
 	}
+}
+
+// runs returns the set's pages of a span.
+func (d *pageSet) runs(span memory.Span) (runs []memory.Span) {
+	if d.count.Load() == 0 {
+		return nil
+	}
+	for index := range d.within(span) {
+		runs = appendPage(runs, index)
+	}
+	return runs
 }
 
 // take removes a span's pages from the set, and returns them merged with some other runs.

@@ -105,6 +105,9 @@ func (m *stagedCopy) readIntoDigest(span memory.Span, each func(index int, hash 
 	err := visitPages(m.sink, span, func(index int, data []byte) {
 		hash := hashPage(check, uint32(index), data)
 		m.digest.setOne(index, hash)
+		if sink, isMemory := m.sink.(*MemorySink); isMemory && hash == 0 {
+			sink.noteZeros(index)
+		}
 		each(index, hash, data)
 	})
 	if err == nil && m.adopted != nil {

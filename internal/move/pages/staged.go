@@ -31,6 +31,7 @@ type stagedCopy struct {
 	mu      sync.RWMutex
 	digest  *digest
 	adopted *pageSet // of a reused sink, the pages that the digest covers so far; otherwise nil
+	passes  int      // that have ended, and been checked
 	sealed  bool     // the sink may belong to a running VM, so nothing may change it
 
 	stored atomic.Int64 // pages
@@ -82,7 +83,13 @@ func (m *stagedCopy) checkUndisturbed() error {
 	if m.sealed {
 		return nil
 	}
-	return m.unlessFailed(m.readDisturbed)
+	if err := m.unlessFailed(m.readDisturbed); err != nil {
+		return err
+	}
+	if m.passes++; m.passes == 1 { // which has left the hot pages to the second
+		return nil
+	}
+	return m.unlessFailed(m.limitUnsent)
 }
 
 // seal makes a last check, refuses all later stores, and returns the digest.

@@ -146,8 +146,12 @@ const (
 	blocksPerGroup        = 8
 	groupsAheadPerChannel = 1
 
-	// A block is taken for zeros if so many of its pages are. It is a guess.
-	samplesPerBlock = 4
+	// Nothing is sent while the source looks for full blocks, so it gives up on the rest after
+	// longestFullBlockSearch. It is a guess.
+	longestFullBlockSearch = 2 * time.Second
+
+	// A pause reads up to mostUnsentPages of the copy's huge pages, which is 1 MiB.
+	mostUnsentPages = 256
 
 	// A move goes on with small pages after maxHugeFailures in a row, or once a channel has waited
 	// for longestHugeWait. The host's free memory is then fragmented, or its cores are held. Both are guesses.

@@ -57,21 +57,31 @@ func (r Region) fillHoles(page int, data []byte) error {
 func (r Region) MapAllocated() error {
 	spans, err := r.AllocatedSpans()
 	for i := 0; i < len(spans) && err == nil; i++ {
-		arg := struct {
-			start, length, mode uint64
-			mapped              int64
-		}{start: r.address(spans[i].First), length: uint64(spans[i].Len()) * fleet.PageSize}
-		if _, err = ioctl(r.Faults, ioctlUffdContinue, unsafe.Pointer(&arg)); err != nil {
-			err = fmt.Errorf("map the VM's memory from page %d in its hypervisor: %w", spans[i].First, err)
-		}
+		err = r.MapSpan(spans[i])
 	}
 	return err
 }
 
+// MapSpan is MapAllocated for a span that has no holes.
+func (r Region) MapSpan(s Span) error {
+	arg := struct {
+		addresses
+		mode   uint64
+		mapped int64
+	}{addresses: r.addresses(s)}
+	if _, err := ioctl(r.Faults, ioctlUffdContinue, unsafe.Pointer(&arg)); err != nil {
+		return fmt.Errorf("map the VM's memory from page %d in its hypervisor: %w", s.First, err)
+	}
+	return nil
+}
+
 // Clear turns the whole region into holes.
-func (r Region) Clear() error {
+func (r Region) Clear() error { return r.Punch(r.Whole()) }
+
+// Punch turns a span into holes. In a huge page that the kernel cannot split, it leaves zeros instead.
+func (r Region) Punch(s Span) error {
 	err := whileOpen(r.File, func(fd uintptr) error {
-		return unix.Fallocate(int(fd), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(r.Size))
+		return unix.Fallocate(int(fd), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(s.First)*fleet.PageSize, int64(s.Len())*fleet.PageSize)
 	})
 	if err != nil {
 		return fmt.Errorf("clear the VM's memory: %w", err)
