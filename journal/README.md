@@ -347,7 +347,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 263: a damaged VM passes the dry run](bug-263-a-damaged-vm-passes-the-dry-run.md) | Fixed. |
 | [Bug 264: a domain that is restarted as it is offered ends its drain](bug-264-a-refusal-of-a-domain-that-has-ended.md) | Fixed. |
 | [Bug 268: a preparation waits for an agent that cannot copy a domain ahead](bug-268-a-profile-from-another-host.md) | Fixed. |
-| [Bug 256: a rewound host can boot an old local disk](bug-256-a-rewound-host-boots-an-old-disk.md) | Open. |
+| [Bug 256: a rewound host can boot an old local disk](bug-256-a-rewound-host-boots-an-old-disk.md) | Fixed. |
 | [Bug 266: a rewound host passes for shared storage](bug-266-a-rewound-host-passes-for-shared-storage.md) | Fixed. |
 | [Bug 267: two labels for one domain](bug-267-two-labels-for-one-domain.md) | Fixed. |
 | [Bug 279: a VM that has just moved is listed as lost](lists.md#bug-279) | Fixed. |

@@ -15,7 +15,6 @@ import (
 
 	"github.com/tallowmere/ferry/internal/lab/drive"
 	"github.com/tallowmere/ferry/internal/lab/linux"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -283,16 +282,26 @@ func (g *flushingGuest) keeperOn(host string) int {
 
 func TestARewoundHostBootsNoOldDiskWhileTheTrueOneIsDown(t *testing.T) {
 	g := newFlushingGuest(t, "raw")
-	bug := knownbug.Expect(t, 256, "booted from its old disk")
-	defer bug.End()
 	g.moveAwayAndRewind()
 	g.ferry("lab", "power", "off", "r1h0")
 	g.eventuallyRuns("host", "down", "r1h0")
 	g.eventuallyRuns("undrain", "r0")
-	if soon(func() bool {
+	if !soon(func() bool {
 		r := g.try("vm", "start", "log", "--fenced")
 		return r.code == 0 || strings.Contains(r.stderr, g.image)
-	}) && g.vm("log").State == "running" {
-		bug.Errorf("the VM has booted from its old disk")
+	}) || g.vm("log").Host != "r1h0" {
+		t.Fatalf("the VM was not kept from its old disk: %+v", g.vm("log"))
 	}
+	staysAway := func(args ...string) {
+		t.Helper()
+		if r := g.try(args...); g.vm("log").Host != "r1h0" {
+			t.Fatalf("ferry %v took the VM to its old disk: %v", args, r)
+		}
+	}
+	must.Do(t, os.Remove(filepath.Join(g.dir, "nodes/r1h0/disk.image"))) // the host comes back with an empty drive
+	g.ferry("lab", "power", "on", "r1h0")
+	g.eventuallyRuns("host", "up", "r1h0")
+	g.eventuallyRuns("vm", "stop", "log") // it was lost, so its disk gets no new generation
+	staysAway("vm", "start", "log", "--at", "r0h0")
+	staysAway("drain", "r1", "--deadline", "20s")
 }

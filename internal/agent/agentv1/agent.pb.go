@@ -993,6 +993,8 @@ type ShowDisksResponse struct {
 	Visible bool `protobuf:"varint,2,opt,name=visible,proto3" json:"visible,omitempty"`
 	// The host has the VM's disks, on a kind of file system that hosts cannot share.
 	Local bool `protobuf:"varint,3,opt,name=local,proto3" json:"local,omitempty"`
+	// Another host has used that very file all the same, as agents on one machine can.
+	UsedByOthers bool `protobuf:"varint,5,opt,name=used_by_others,json=usedByOthers,proto3" json:"used_by_others,omitempty"`
 	// Why they cannot move, or were not found.
 	Obstacle      string `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1046,6 +1048,13 @@ func (x *ShowDisksResponse) GetVisible() bool {
 func (x *ShowDisksResponse) GetLocal() bool {
 	if x != nil {
 		return x.Local
+	}
+	return false
+}
+
+func (x *ShowDisksResponse) GetUsedByOthers() bool {
+	if x != nil {
+		return x.UsedByOthers
 	}
 	return false
 }
@@ -5604,11 +5613,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x10ShowDisksRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
-	"\ainspect\x18\x03 \x01(\bR\ainspect\"\x9b\x01\n" +
+	"\ainspect\x18\x03 \x01(\bR\ainspect\"\xc1\x01\n" +
 	"\x11ShowDisksResponse\x12/\n" +
 	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12\x18\n" +
 	"\avisible\x18\x02 \x01(\bR\avisible\x12\x14\n" +
-	"\x05local\x18\x03 \x01(\bR\x05local\x12%\n" +
+	"\x05local\x18\x03 \x01(\bR\x05local\x12$\n" +
+	"\x0eused_by_others\x18\x05 \x01(\bR\fusedByOthers\x12%\n" +
 	"\bobstacle\x18\x04 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\bobstacle\"G\n" +
 	"\x11OfferDisksRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +

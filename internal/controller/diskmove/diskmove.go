@@ -113,7 +113,7 @@ func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, copying fu
 
 // sharesDisk is false of a host that has only an old copy at the disk's path, as after its drive was rewound.
 func sharesDisk(owner, other *agentv1.ShowDisksResponse) bool {
-	return other.GetVisible() && (!other.Local || other.Obstacle == "" && other.Label.Handover() == owner.GetLabel().Handover())
+	return other.GetVisible() && (!other.Local || other.Obstacle == "" && (owner.GetVisible() || other.UsedByOthers) && other.Label.Handover() == owner.GetLabel().Handover())
 }
 
 // inspect returns nil for a host that cannot say, because it is powered off or its agent is too old.

@@ -150,13 +150,31 @@ func (m *Mover) Locate(ctx context.Context, vm fleet.VM) error {
 	return m.locate(ctx, vm)
 }
 
-// IsPinned reports whether the VM's host has its disks under a live label. No other host may then boot the VM.
-func (m *Mover) IsPinned(ctx context.Context, vm fleet.VM) bool {
+// IsPinned reports whether the VM's host has its disk under a live label. No other host may then boot
+// the VM. Nothing is known unless that host answers, and finds the disk.
+func (m *Mover) IsPinned(ctx context.Context, vm fleet.VM) (pinned, known bool) {
 	if owner, _ := m.Fleet.Host(vm.Host); !owner.Report.Answered() {
-		return false
+		return false, false
 	}
-	label, _ := m.labelOn(ctx, disks{vm.Name, vm.DisksID()}, vm.Host) // as if the host were silent
-	return label.MayBoot()
+	here, err := m.inspect(ctx, vm, vm.Host)
+	pinned = here.GetLabel().Handover().MayBoot()
+	return pinned, err == nil && (here == nil || here.Visible || pinned) // an older agent has moved no disk
+}
+
+// Sharers returns those of some hosts that may boot a guest without the word of its own host. They
+// have its disk on shared storage. A copy on a host's own drive may be old whatever its label says,
+// since a drive that is restored takes the label back too.
+func (m *Mover) Sharers(ctx context.Context, vm fleet.VM, hosts []string) []string {
+	var mu sync.Mutex
+	var sharers []string
+	wait.Do(hosts, func(host string) {
+		if there, err := m.inspect(ctx, vm, host); err == nil && (there == nil || sharesDisk(nil, there)) {
+			mu.Lock()
+			defer mu.Unlock()
+			sharers = append(sharers, host)
+		}
+	})
+	return sharers
 }
 
 // Settle ends the move of the disks of a VM that is in doubt, if both hosts answer. It fails if its source must wait.

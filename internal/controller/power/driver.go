@@ -74,7 +74,7 @@ type pursuit struct {
 	detach          func() bool  // lets it go on without its caller
 	endBoot         func()       // nil until this try's guards have passed
 
-	besideDisk []string // the host of its local disk, if that is known
+	besideDisk []string // if there are any, the only hosts that may have its true disk
 	fitHosts   []string // if there are any, the only hosts that may be chosen
 	refusal    error    // of the first host that would not boot the VM
 
@@ -297,8 +297,13 @@ func (d *Driver) locate(ctx context.Context, p *pursuit) error {
 	if err := d.Disks.Locate(ctx, p.vm.VM); err != nil {
 		return err
 	}
-	if err := d.observe(ctx, p); err != nil || !d.Disks.IsPinned(ctx, p.vm.VM) {
+	if err := d.observe(ctx, p); err != nil || p.vm.Guest.Disk == "" || p.goal.InPlace {
 		return err
+	}
+	if pinned, known := d.Disks.IsPinned(ctx, p.vm.VM); !known {
+		return d.keepToSharers(ctx, p)
+	} else if !pinned {
+		return nil
 	}
 	p.besideDisk = []string{p.vm.Host}
 	if host, _ := d.Fleet.Host(p.vm.Host); !plan.In(host.Host, p.goal.At) {

@@ -25,14 +25,7 @@ func (d *Driver) findFitHosts(ctx context.Context, vm fleet.VM, at string) []str
 	if obstacle, _ := d.obstacleToBoot(ctx, vm.Host, vm.Name); obstacle == "" {
 		return nil
 	}
-	var hosts []string
-	_ = d.Jobs.WithRoom(func(room plan.Fleet) error { // if this fails, no host is asked
-		hosts = site.New(room).Without(vm).Others(vm, at)
-		return nil
-	})
-	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-	hosts = hosts[:min(len(hosts), maxHostsAskedToBoot)]
-
+	hosts := d.hostsToAsk(vm, at)
 	ctx, cancel := context.WithTimeout(ctx, fitHostsTimeout)
 	defer cancel()
 	var asks sync.WaitGroup
@@ -45,6 +38,31 @@ func (d *Driver) findFitHosts(ctx context.Context, vm fleet.VM, at string) []str
 	}
 	asks.Wait()
 	return slices.DeleteFunc(hosts, func(host string) bool { return host == "" })
+}
+
+// hostsToAsk draws some other hosts of a place that have room for the VM.
+func (d *Driver) hostsToAsk(vm fleet.VM, at string) (hosts []string) {
+	_ = d.Jobs.WithRoom(func(room plan.Fleet) error { // if this fails, no host is asked
+		hosts = site.New(room).Without(vm).Others(vm, at)
+		return nil
+	})
+	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return hosts[:min(len(hosts), maxHostsAskedToBoot)]
+}
+
+// keepToSharers is for a guest whose host cannot say whether its disk is local.
+func (d *Driver) keepToSharers(ctx context.Context, p *pursuit) error {
+	ctx, cancel := context.WithTimeout(ctx, fitHostsTimeout)
+	defer cancel()
+	vm, asked := p.vm.VM, d.hostsToAsk(p.vm.VM, p.goal.At)
+	sharers := d.Disks.Sharers(ctx, vm, asked)
+	owner, registered := d.Fleet.Host(vm.Host)
+	if mustLeave := owner.Down || !registered || owner.Report.Answered() && !plan.In(owner.Host, p.goal.At); mustLeave && len(sharers) == 0 && len(asked) > 0 {
+		return outcome.Refusef("%s cannot show the disk of %s, and no other host that was asked has that very disk, %s, on shared storage; a copy on a host's own drive may be out of date\n"+
+			"  try: bring %[1]s back, or mount that storage; to boot from whichever file a host has at that path, add --new-disk", vm.Host, vm.Name, vm.Guest.Disk)
+	}
+	p.besideDisk = append(sharers, vm.Host)
+	return nil
 }
 
 // obstacleToBoot has a host look at the VM's disk, kernel and machine, as it does for a boot.

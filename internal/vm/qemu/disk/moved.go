@@ -129,3 +129,27 @@ func AsCopied(identity []byte) ([]byte, error) {
 	source.Copied = true
 	return json.Marshal(source)
 }
+
+// Agents on one machine can share a local file system. A disk shows that by an extended attribute,
+// which names the one host that has used the file, until a second has.
+const usersAttribute, severalHosts = "user.ferry.hosts", "*"
+
+// NoteUser is for a host that is about to run a guest on the disk at a path. After a failure the disk passes for one host's own.
+func NoteUser(dirs guestfile.Dirs, path, host string) {
+	startErrand(func() error {
+		if !IsLocal(path) || !dirs.Holds(path) {
+			return nil
+		}
+		if IsUsedByOthers(path, host) {
+			host = severalHosts
+		}
+		return unix.Setxattr(path, usersAttribute, []byte(host), 0)
+	}).await(PollTime)
+}
+
+// IsUsedByOthers reports whether another host has used this very file, which is on a local file system.
+func IsUsedByOthers(path, host string) bool {
+	value := make([]byte, 256)
+	n, err := unix.Getxattr(path, usersAttribute, value)
+	return err == nil && string(value[:n]) != host
+}
