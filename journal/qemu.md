@@ -155,7 +155,7 @@ from a starved one, but it is now named.
 ## A tiny guest, and QEMU 10 with TLS
 
 Linux's warm-up under emulation hides the move's own silence, and QEMU had always run in clear. So `ferry bench qemu` now has a guest with no operating system, tunings with TLS, and a column for CPU time.
-**So far it has run only on three vCPUs of a machine with a load of 30 to 150, and there Ferry lost on silence.** These are all those runs of the tiny guest, on QEMU 10.0.
+**So far it has run only on three vCPUs of a machine with a load of 30 to 150, and there Ferry lost on silence.** These are the first runs of the tiny guest, on QEMU 10.0.
 
 | | Longest silence in ms | Requests lost, where noted | CPU s/GiB, where noted |
 | --- | --- | --- | --- |
@@ -165,7 +165,9 @@ Linux's warm-up under emulation hides the move's own silence, and QEMU had alway
 | QEMU, 1 ms, TLS | 48 | 6 | 6.9 |
 | QEMU, 1 ms, multifd, TLS | 27, 32, 41, 60, 31 | 5 in the first | 6.0, 5.6, 6.3 |
 
-In one more run with multifd and TLS, the guest was silent from the request on, and had not moved after 20 s. We did not find out why.
+In those runs the guest's data shared a page with its code, so the emulator checked every store, and booting could take minutes. With that fixed, Ferry's silences were 437 and 132 ms, and QEMU's with multifd and TLS 12 to 55.
+
+In 2 of about 25 runs of QEMU 10 with multifd and TLS, the guest was silent from the request on, and never moved. We did not find out why. The lab's test therefore uses TLS without multifd.
 
 We read the log of Ferry's last run. Its final pause took 26 ms, after at least four pauses had been called off for running late. So the pauses do not explain a silence of 383 ms. We suspect that the guest or its client
 waited for a core: the guest polls, and Ferry's whole lab shares the three cores, where QEMU's side has no daemons. The comparison needs a quiet machine before it says anything about either.
