@@ -19,3 +19,4 @@ An agent of 85a756e2 cannot take over the larger tables, so going back to it nee
 | A second table for what the first cannot hold | Every lookup would be written twice, in C and in Go, for good. |
 
 [Modelled hosts](modelled-hosts.md) have no kernel maps, and so cannot show this bug.
+The controller refuses a VM that would give the fleet over 1,000,000 interfaces.
