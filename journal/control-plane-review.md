@@ -30,15 +30,26 @@ The audit had called it a broken promise when a job's `unknown` became `aborted`
 | --- | --- |
 | The soak's sick fleets | 11 seeds, three of them with their ordinary rounds. All drained, and no VM landed on a sick host. |
 | Probation and "safe" among 300 modelled hosts, with a dead rack, one-way cuts and flapping hosts | Two runs. Each rack was safe within 6 s. After the fix of bug 276, only a host with cuts of 150 ms, and one that was cut off from one rack, got VMs. |
-| Two to six racks at once in fleets that end up to 96% full, with spread groups, windows and failing leaders | 15 runs on modelled hosts, nine after the redesign of jobs. All drained. |
+| Two to six racks at once in fleets that end nearly full, with spread groups, windows and failing leaders | 17 runs on modelled hosts, eleven after the redesign of jobs. All drained. |
 | A source rack that dies, and busy VMs from four racks | The other drains finished, sooner than before the redesign. |
-| Six operators who drain, move, cancel, pause and create, under faults | Four runs and 1,211 moves, two of the runs during an upgrade. No host was overfilled, no group came together or was paused at once, and no VM was paused outside its window or after a cancellation. |
-| Create, start, stop, reboot and delete beside drains, under faults, wipes and upgrades | Five runs, three of them with stored goals. Each VM's processes agreed with its last successful command. |
+| Six operators who drain, move, cancel, pause and create, under faults | Five runs and 1,352 moves, two of the runs during an upgrade. No host was overfilled, no group came together or was paused at once, and no VM was paused outside its window or after a cancellation. |
+| Create, start, stop, reboot and delete beside drains, under faults, wipes and upgrades | Six runs, four of them with stored goals. Each VM's processes agreed with its last successful command. |
 | A leader that dies in a create of 420 VMs into a fleet with exactly that room | All VMs ran, whether or not the caller lived. |
 | The store's and the controllers' disks, put back to when goals were stored | No VM was stopped or booted, in four variants. |
 | The controllers' continuous backup, restored after an upgrade and a wipe | VMs, policies, networks, holds and jobs were as before, twice. |
 
-The tests that were removed with the code for 0.1.0 each tested only that code. Those that the redesigns changed are as strict as before, and the simulation has all its rules.
+The tests that were removed with the code for 0.1.0 each tested only that code. The simulation has all its rules. Of the control plane's tests that the redesigns changed, two ask for less:
+
+- Bug 155's test no longer has a rebuild without a backup whose thief is the first operator. That thief is still admitted, as the threat model says, and no test shows it.
+- The test of checkpoints lets a move that was not planned wait for one.
+
+## The audit
+
+| Story | Result |
+| --- | --- |
+| `rounds-losses`, seed 11, at 9e84d341 | **Failed** on five silences and two late routes, with a load of over 100. Five of those fell in 13 s in which the audit's own client sent a VM only 26 requests. The other two lasted 0.9 s, in which it sent five or fewer. |
+| The same, at a9541878, after the fixes of bugs 279 and 280 | Passed, with a load of about 60. Neither fix bears on the first result. |
+| `rounds-restarts`, seed 12, two rounds, at 97c7fe52 | Passed |
 
 ## Wrong guesses
 
