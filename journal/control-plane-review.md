@@ -55,3 +55,4 @@ The tests that were removed with the code for 0.1.0 each tested only that code. 
 
 - A cancellation might overtake its order on the new stream, and be dropped. The controller repeats it at the first report.
 - A controller of 85a756e2 seemed to ignore SIGTERM. The script had signalled a process of an earlier lab.
+| `rounds-upgrade`, seed 13, at c1f30b53 | **Failed, cause unknown.** Five routes were seen 1.1 to 2.0 s late, each near a fault that excuses nothing, and one silence of 0.7 s had no request in it. The load was about 100. Nobody has shown that load is the cause, and the story was not run again. |
