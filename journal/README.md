@@ -351,6 +351,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 256: a rewound host can boot an old local disk](bug-256-a-rewound-host-boots-an-old-disk.md) | Fixed. |
 | [Bug 266: a rewound host passes for shared storage](bug-266-a-rewound-host-passes-for-shared-storage.md) | Fixed. |
 | [Bug 267: two labels for one domain](bug-267-two-labels-for-one-domain.md) | Fixed. |
+| [Bug 269: a host that is restored with the store boots an old local disk](bug-269-a-restored-store-and-drive.md) | Open. |
+| [Bug 270: a suspend just before a domain's pause can be undone](bug-270-a-suspend-just-before-the-pause.md) | Open. |
 | [Bug 279: a VM that has just moved is listed as lost](lists.md#bug-279) | Fixed. |
 
 ## Writing an entry

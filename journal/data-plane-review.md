@@ -13,7 +13,7 @@ Each was reproduced in a lab, and each is fixed.
 | [261](bug-261-a-dry-run-passes-unusable-things.md), [262](bug-262-an-old-saved-image.md) | The dry run passed an unusable destination, or one that would restore old memory. | Reading which properties the checks compared, and breaking the others. |
 | [263](bug-263-a-damaged-vm-passes-the-dry-run.md) | A damaged VM passed the dry run, and its move was tried until the deadline. | A planted write, while trying the fix of bug 218. |
 | [264](bug-264-a-refusal-of-a-domain-that-has-ended.md) | Restarting a domain ended its drain, which blamed the storage. | Running each of 14 `virsh` commands just as a move began. |
-| 265 | A move warned of lost traffic, and none was lost. | A trace of the kernel's drops showed a bridge's multicast at a new TAP. With broadcasts on that bridge, 19 of 20 moves warned. |
+| [265](bug-68-busy-vm-falls-behind.md#bug-265-the-count-of-drops-began-too-early) | A move warned of lost traffic, and none was lost. | A trace of the kernel's drops showed a bridge's multicast at a new TAP. With broadcasts on that bridge, 19 of 20 moves warned. |
 | [266](bug-266-a-rewound-host-passes-for-shared-storage.md), [267](bug-267-two-labels-for-one-domain.md) | A local disk was reported as moved, and had not moved or could not boot. | Rewinding a host's drive, and taking an external snapshot between two moves. |
 | [268](bug-268-a-profile-from-another-host.md) | Preparing a domain hung if its agent was of 85a756e2. | Running one rack with that agent. |
 
@@ -49,7 +49,8 @@ Timing and other side channels were judged only by reading.
 
 ## What is not explained
 
-- **The audit's `TestGuests` failed once,** at a load of 130. Two moves were in doubt for 12 s, and a destination's agent stalled for 14 s. We put that down to starvation, and did not prove it.
+- **The audit failed both times that it ran,** at a load of over 120, though on no check of safety. In `TestGuests`, three moves were reported in doubt with no fault, and an agent stalled for 14 s.
+  The second time, a drain of `TestStandIns` also missed its deadline. We put that down to starvation, and did not prove it.
 - **An emulated guest fell seconds behind** in the labs with five VMs on three cores, and once lost 728 requests. No forwarder had dropped any, so the guest probably did.
 - **Before the relay, a guest's kernel found its memory corrupt** after QEMU 10 had copied it, with two NUMA nodes and free page reporting. That happened once, and never with the relay.
 - **Throttled domains did not finish** within 40 s on a link of 300 Mb/s, in four of five jobs with faults. No guest stayed stalled. The review did not show that throttling converges.
