@@ -89,6 +89,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [The fabric's pace](fabric-pace.md) | Reflectors keep the network's queue short and measure its speed, and VMs are handed over no faster. |
 | [The base round trip](base-round-trip.md) | A slow way back no longer passes for a thin link, and control traffic is marked. |
 | [The pace by batches](pace-by-batches.md) | Small sweeps no longer make a fast link seem slow. |
+| [Quiet runs after the engine](quiet-runs-of-the-engine.md) | Drains are a little quicker, routes seem slower, and tuned QEMU still pauses a tiny guest for less time. |
 | [Catching up](catching-up.md) | An endpoint that reconnects compares checksums, and downloads only what differs. |
 | [Moving a VM under FRR](third-parties.md) | Other EVPN speakers get the old route's withdrawal a second after the new route. |
 
