@@ -40,3 +40,11 @@ Every run failed a limit of the scenario. The drain is a little quicker, and the
 | The audit's `rounds-upgrade`, three times, on crowded cores | Routes were 0.75 to 2.5 s late, and twice a VM was silent for too long. | Not explained. It passed once, before the engine and the new controller. The audit now reopens an old agent's table at every look, which may delay what it sees. |
 | The audit's `answers-no-leader`, once, on crowded cores | A silence of 0.8 s, in which the client sent nothing. | Not run again. |
 | The default audit, twice, on three crowded cores | Moves stayed in doubt for seconds, and a drain missed its deadline. | It passed on eight cores. |
+
+## A failure in the gate
+
+`.ci/run` took 30 minutes at 04fa0e65, of which the last labs took 18, and one lab failed. `TestFaultsThatNeverEnd/committed_freeze-all_destination` could not create its VMs, and so never reached its fault.
+For several seconds its agents missed polls, which have a limit of 1 s. The gate alone had raised the machine's load to over 100. A create fails at once if the last poll of its host was missed,
+as it did before the stored goals. Why this lab was starved is not known.
+
+The test had passed twice on a busier machine, and was neither changed nor run again. A create should ask its host again, with a limit of its own, before it gives up. The harness may also count too few cores for the newer labs.
