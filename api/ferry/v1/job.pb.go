@@ -72,8 +72,13 @@ type Order struct {
 	Policy *Policy `protobuf:"bytes,17,opt,name=policy,proto3" json:"policy,omitempty"`
 	// For an order with `at`: a lower cap that holds only until the window opens. Zero: none.
 	AheadBandwidth float64 `protobuf:"fixed64,24,opt,name=ahead_bandwidth,json=aheadBandwidth,proto3" json:"ahead_bandwidth,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Racks or hosts that get every VM which fits there, before any other host gets one.
+	Prefer []string `protobuf:"bytes,25,rep,name=prefer,proto3" json:"prefer,omitempty"`
+	// Racks or hosts that get only the VMs which fit nowhere else. A host's own entry, here or
+	// in `prefer`, counts before that of its rack.
+	Avoid         []string `protobuf:"bytes,26,rep,name=avoid,proto3" json:"avoid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Order) Reset() {
@@ -230,6 +235,20 @@ func (x *Order) GetAheadBandwidth() float64 {
 		return x.AheadBandwidth
 	}
 	return 0
+}
+
+func (x *Order) GetPrefer() []string {
+	if x != nil {
+		return x.Prefer
+	}
+	return nil
+}
+
+func (x *Order) GetAvoid() []string {
+	if x != nil {
+		return x.Avoid
+	}
+	return nil
 }
 
 // A Job is an order, and what has come of it.
@@ -2058,7 +2077,7 @@ var File_api_ferry_v1_job_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x96\x04\n" +
+	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc4\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x12\n" +
@@ -2078,7 +2097,9 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06reason\x18\x0f \x01(\tR\x06reason\x12\x10\n" +
 	"\x03now\x18\x10 \x01(\bR\x03now\x12(\n" +
 	"\x06policy\x18\x11 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\x12'\n" +
-	"\x0fahead_bandwidth\x18\x18 \x01(\x01R\x0eaheadBandwidth\"\x8a\b\n" +
+	"\x0fahead_bandwidth\x18\x18 \x01(\x01R\x0eaheadBandwidth\x12\x16\n" +
+	"\x06prefer\x18\x19 \x03(\tR\x06prefer\x12\x14\n" +
+	"\x05avoid\x18\x1a \x03(\tR\x05avoid\"\x8a\b\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +

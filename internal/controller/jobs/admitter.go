@@ -29,7 +29,9 @@ import (
 func (r *Runner) Submit(ctx context.Context, req *ferryv1.SubmitJobRequest, user string) (*ferryv1.Job, error) {
 	order := proto.CloneOf(cmp.Or(req.Order, &ferryv1.Order{}))
 	order.Id = cmp.Or(order.Id, randomID(8))
-	order.Also, order.Exclude, order.Move = distinct(order.Also), distinct(order.Exclude), distinct(order.Move)
+	for _, names := range []*[]string{&order.Also, &order.Exclude, &order.Prefer, &order.Avoid, &order.Move} {
+		*names = distinct(*names)
+	}
 	if err := job.CheckOrder(order); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -394,7 +396,7 @@ func (r *Runner) askNeeds(tasks []*job.Task, timeout time.Duration) {
 func (r *Runner) addTasks(draft *job.Job) error {
 	order := draft.Order
 	if len(draft.Places()) == 0 {
-		hostsOf, err := r.findPlaces(slices.Concat(order.Places(), order.Exclude, []string{order.To}))
+		hostsOf, err := r.findPlaces(slices.Concat(order.Places(), order.Exclude, order.Prefer, order.Avoid, []string{order.To}))
 		if err != nil {
 			return err
 		}

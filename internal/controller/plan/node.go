@@ -19,8 +19,9 @@ type node struct {
 	arrivals []*flow // in a Book: the flows that are bound for the host
 
 	// For a placer.
-	sender  *node   // the source that sends to the host, or the host itself if several do
-	targets []*node // the hosts to which it sends
+	offLimits bool    // see restrict
+	sender    *node   // the source that sends to the host, or the host itself if several do
+	targets   []*node // the hosts to which it sends
 }
 
 // isIn is In, without a copy of the host's record.

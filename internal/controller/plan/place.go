@@ -93,10 +93,10 @@ type placer struct {
 	inPod   map[*pod][]*node
 	leaving []*Transfer // booked, and still counted at their sources
 	wave    int
+	lastFit int // see fitsSomewhere
 	sampled int // how many hosts sample has drawn
 
 	someAreSick bool // of the hosts that take VMs
-	onlySound   bool // no other host is allowed for now
 }
 
 func (n *network) placer() *placer {
@@ -149,7 +149,7 @@ func (p *placer) keepPlaced(moves []*Transfer, alsoQueued bool) (open []*Transfe
 
 // stillGood reports whether the move could be booked on the host now.
 func (p *placer) stillGood(m *Transfer, to *node) bool {
-	return p.allows(m, to) && to.canBook(m) && p.fastEnough(m, to)
+	return to.canBook(m) && p.allows(m, to) && p.fastEnough(m, to)
 }
 
 // allows reports whether the host is one that the move could go to, if it had
@@ -158,7 +158,7 @@ func (p *placer) allows(m *Transfer, to *node) bool {
 	if to.Name == m.From || !to.isIn(m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" {
 		return false
 	}
-	return p.mayGoTo(m, to) && (!p.onlySound || to.Health == Sound)
+	return p.mayGoTo(m, to) && !to.offLimits
 }
 
 // mayGoTo is Fleet.MayGoTo, but also wants the host to answer, unless the order names it.
@@ -179,7 +179,7 @@ func (p *placer) candidates(m *Transfer) []*node { return p.hostsIn(m.Within) }
 
 func (p *placer) hostsIn(place string) []*node {
 	if _, known := p.within[place]; !known {
-		p.within[place] = filter(p.hosts, func(n *node) bool { return n.isIn(place) })
+		p.within[place] = filter(p.within[""], func(n *node) bool { return n.isIn(place) })
 	}
 	return p.within[place]
 }
@@ -257,28 +257,29 @@ func trueFirst(a, b bool) int {
 	return 1
 }
 
-// pack places the moves so that the links are evenly used or, if memory is too
-// tight for that, so that they fit. It returns those that are left.
+// pack places as many of the moves as it can, and returns those that are left.
 func (p *placer) pack(moves []*Transfer) []*Transfer {
-	if p.someAreSick && p.packOnSoundHosts(moves) || p.tryBalance(moves) {
-		return nil
+	if possible := filter(moves, p.fitsSomewhere); !p.packByPreference(possible) && !p.packAll(possible) {
+		p.balance(possible)
 	}
-	var possible, unplaceable []*Transfer
-	for _, m := range moves {
-		if p.fitsSomewhere(m) {
-			possible = append(possible, m)
-		} else {
-			unplaceable = append(unplaceable, m)
-		}
-	}
-	if len(unplaceable) > 0 && p.tryBalance(possible) || p.searchForPacking(possible) {
-		return unplaceable
-	}
-	return append(p.balance(possible), unplaceable...)
+	return unplaced(moves)
 }
 
+// packAll books all of the moves, or none. It uses the links evenly, unless memory is too tight for that.
+func (p *placer) packAll(moves []*Transfer) bool {
+	return p.someAreSick && p.packOnSoundHosts(moves) || p.tryBalance(moves) || p.searchForPacking(moves)
+}
+
+// fitsSomewhere begins with the host that did for the last move, which saves passing many full ones.
 func (p *placer) fitsSomewhere(m *Transfer) bool {
-	return slices.ContainsFunc(p.candidates(m), func(to *node) bool { return p.stillGood(m, to) })
+	hosts := p.candidates(m)
+	for range hosts {
+		if p.stillGood(m, hosts[p.lastFit%len(hosts)]) {
+			return true
+		}
+		p.lastFit++
+	}
+	return false
 }
 
 // tryBalance books all of the moves, or none.
@@ -352,7 +353,7 @@ func (p *placer) bestHost(m *Transfer, sources int, hasRoom func(*node, *Transfe
 		if best != nil && (reluctance > healthiest || reluctance == healthiest && busy+alone >= least) {
 			continue
 		}
-		score := busy + alone*(1+p.penalty(from, to, busy, len(hosts) < scarceHostsPerSource*sources))
+		score := busy + alone*(1+p.penalty(m.Job, from, to, busy, len(hosts) < scarceHostsPerSource*sources))
 		if (best == nil || reluctance < healthiest || score < least) && m.fitsAt(path.rate()) {
 			best = to
 			least = score
@@ -404,10 +405,13 @@ func (p *placer) sample(hosts []*node, from *node) iter.Seq[*node] {
 // penalty chooses among hosts with which the plan would take equally long. It prefers an
 // empty host in a quiet rack of the same pod, and above all one that no other source sends to:
 // sources that share no destination never wait for each other.
-func (p *placer) penalty(from, to *node, busy float64, scarce bool) float64 {
+func (p *placer) penalty(job *Job, from, to *node, busy float64, scarce bool) float64 {
 	d := fullHostPenalty*to.fullness() + busyRackPenalty*to.rack.in.busyFor(0)/busy
 	if to.rack.pod != from.rack.pod {
 		d += otherPodPenalty
+	}
+	if job.Preferences != nil {
+		d += preferencePenalty * float64(job.Preferences.of(to.Host)-Preferred)
 	}
 	switch {
 	case to.isLastResort():

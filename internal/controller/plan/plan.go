@@ -111,6 +111,8 @@ type Job struct {
 	Ahead    bool          // its moves only copy ahead of a drain: see ahead.go
 	Homeward bool          // each of its VMs may go only to its home, so advice must not name other hosts
 
+	Preferences Preferences // among its destinations
+
 	AheadLimit  fleet.Rate    // a cap that holds only while the job copies ahead; zero for none
 	UntilWindow time.Duration // for which it copies ahead; zero if it has no window
 }

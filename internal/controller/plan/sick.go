@@ -62,8 +62,7 @@ func (p *placer) mayUseSpare(m *Transfer, to *node) bool {
 
 // packOnSoundHosts books all of the moves on sound hosts that can take them in time, or none.
 func (p *placer) packOnSoundHosts(moves []*Transfer) bool {
-	p.onlySound = true
-	defer func() { p.onlySound = false }()
+	defer p.restrict(func(n *node) bool { return n.Health == Sound })()
 	booked := len(p.leaving)
 	fitsNowhere := func(m *Transfer) bool { return !p.fitsSomewhere(m) }
 	if !p.tryBalance(moves) && (slices.ContainsFunc(moves, fitsNowhere) || !p.searchForPacking(moves)) {

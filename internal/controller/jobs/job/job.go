@@ -106,6 +106,7 @@ func New(order *ferryv1.Order, user string, started time.Time) *Job {
 		j.Opens = order.At.AsTime()
 	}
 	j.Homeward = j.IsReturn()
+	j.Preferences = plan.NewPreferences(order.GetPrefer(), order.GetAvoid())
 	j.Due = j.Opens.Add(order.WindowLength())
 	j.Ahead = order.GetPrepare() || order.GetAt() != nil
 	switch {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -37,6 +38,7 @@ func CheckOrder(order *ferryv1.Order) error {
 			goals++
 		}
 	}
+	preferences := plan.NewPreferences(order.Prefer, order.Avoid)
 	switch {
 	case !validID.MatchString(order.Id):
 		return fmt.Errorf("%q is not a valid job id; use up to 63 letters, digits, dots, dashes and underscores", order.Id)
@@ -46,8 +48,10 @@ func CheckOrder(order *ferryv1.Order) error {
 		return errors.New("only a move can name its destination; leave out `to`, and exclude the hosts that should not be used")
 	case len(order.Also) > 0 && order.Drain == "":
 		return errors.New("only a drain can have `also`")
-	case slices.Contains(order.Also, "") || slices.Contains(order.Exclude, ""):
-		return errors.New("each entry of `also` and `exclude` must name a rack or host")
+	case slices.Contains(slices.Concat(order.Also, order.Exclude, order.Prefer, order.Avoid), ""):
+		return errors.New("each entry of `also`, `exclude`, `prefer` and `avoid` must name a rack or host")
+	case slices.ContainsFunc(order.Prefer, func(place string) bool { return preferences[place] == plan.Avoided }):
+		return errors.New("no rack or host can be both preferred and avoided")
 	case len(order.Exclude) > 0 && order.ReturnTo != "":
 		return errors.New("a return takes each VM to its home, and can exclude nothing; cordon the hosts that should stay empty")
 	case len(order.Move) > 0 && (order.Prepare || order.At != nil):
