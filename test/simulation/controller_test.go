@@ -150,4 +150,4 @@ func (reflectors) Audit(_ context.Context, hosts []fleet.Host) (reflector.Findin
 }
 
 // Pace lets few VMs be paused each second, so that moves have to wait for their turns.
-func (reflectors) Pace(context.Context) float64 { return 10 }
+func (reflectors) Pace(context.Context, float64) float64 { return 10 }

@@ -225,7 +225,7 @@ func (r *Runner) admit(draft *job.Job, decide func(*job.Trial) error) error {
 	pending := job.NewAdmission(draft)
 	r.with(func(*job.State, time.Time) { pending.Experience = job.ExperienceOf(r.known.newestFirst()) })
 	var measuring sync.WaitGroup
-	measuring.Go(func() { r.pacer.measure(r.term) })
+	measuring.Go(func() { r.pacer.measure(r.term, len(draft.Tasks)) })
 	r.profile(pending, draft.Tasks, true)
 	measuring.Wait()
 	room := &r.room

@@ -431,7 +431,7 @@ func (a actor) Cancel(_ context.Context, req *connect.Request[agentv1.CancelRequ
 
 type fastFabric struct{}
 
-func (fastFabric) Pace(context.Context) float64 { return 1000 }
+func (fastFabric) Pace(context.Context, float64) float64 { return 1000 }
 
 type noCheckpoints struct{}
 

@@ -14,8 +14,8 @@ import (
 // A Fabric is the reflectors. A *reflector.Client is one.
 type Fabric interface {
 	// Pace is how many moves a second the reflectors can tell every endpoint of, or zero
-	// if none of them says.
-	Pace(context.Context) float64
+	// if none of them says. They probe their links for up to the wanted pace.
+	Pace(ctx context.Context, wanted float64) float64
 }
 
 // A pacer gives moves their turns to pause, as package turns decides. It has a lock of its
@@ -65,15 +65,17 @@ func (p *pacer) keepMeasuring(ctx context.Context) {
 		var needed bool
 		p.with(func(time.Time) { needed = p.queue.NeedsPace() })
 		if needed {
-			p.measure(ctx)
+			p.measure(ctx, 0)
 		}
 	}
 }
 
-func (p *pacer) measure(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, paceTimeout)
+// measure asks for the pace. For a new job, it gives the reflectors time to show that they can
+// carry the routes of that many moves.
+func (p *pacer) measure(ctx context.Context, moves int) {
+	ctx, cancel := context.WithTimeout(ctx, paceTimeout+min(time.Duration(moves)*probeTimePerMove, maxProbeTime))
 	defer cancel()
-	pace := p.fabric.Pace(ctx)
+	pace := p.fabric.Pace(ctx, float64(moves)/quickHandovers.Seconds())
 	p.with(func(now time.Time) {
 		if pace == 0 && ctx.Err() != nil {
 			p.queue.MissPace(now)

@@ -23,6 +23,12 @@ const (
 	// paceTimeout bounds a call for the reflectors' pace, which they measure within 300 ms.
 	paceTimeout = 500 * time.Millisecond
 
+	// A job has no use for a higher pace than one that hands all its VMs over in quickHandovers.
+	// The reflectors get probeTimePerMove, up to maxProbeTime, to show such a pace.
+	quickHandovers   = 5 * time.Second
+	probeTimePerMove = 5 * time.Millisecond
+	maxProbeTime     = 1500 * time.Millisecond
+
 	// profileLifetime is how long a profile is good enough to admit a move. No move is
 	// refused on a cached profile.
 	profileLifetime = 10 * time.Second

@@ -99,11 +99,13 @@ func listen(ctx context.Context, reflector reflectorv1.ReflectorServiceClient, r
 //
 // Every endpoint should have two reflectors, and then the slowest sets no limit. It does if
 // another has fewer endpoints, which may be why that one is quicker.
-func (c *Client) Pace(ctx context.Context) (movesPerSecond float64) {
+//
+// An idle link seems slower than it is, so the reflectors probe theirs for up to the wanted pace.
+func (c *Client) Pace(ctx context.Context, wanted float64) (movesPerSecond float64) {
 	answers := make([]*reflectorv1.PaceResponse, len(c.reflectors))
 	var calls sync.WaitGroup
 	for i := range c.reflectors {
-		calls.Go(func() { answers[i] = c.askPace(ctx, i) })
+		calls.Go(func() { answers[i] = c.askPace(ctx, i, wanted) })
 	}
 	calls.Wait()
 	answers = slices.DeleteFunc(answers, func(a *reflectorv1.PaceResponse) bool { return a.GetMovesPerSecond() == 0 })
@@ -121,8 +123,8 @@ func (c *Client) Pace(ctx context.Context) (movesPerSecond float64) {
 
 // askPace returns nil for a reflector that has been silent for a while. One that has
 // only just missed an answer may be the busiest, so its last stands.
-func (c *Client) askPace(ctx context.Context, i int) *reflectorv1.PaceResponse {
-	if answer, err := c.reflectors[i].Pace(ctx, new(reflectorv1.PaceRequest)); err == nil {
+func (c *Client) askPace(ctx context.Context, i int, wanted float64) *reflectorv1.PaceResponse {
+	if answer, err := c.reflectors[i].Pace(ctx, &reflectorv1.PaceRequest{Wanted: wanted}); err == nil {
 		c.paces.Store(i, paceAnswer{answer, time.Now()})
 		return answer
 	}

@@ -112,8 +112,9 @@ func movesPerSecond(speed fleet.Rate, peers int) float64 {
 	return max(batched, perPeer/(writeOverhead+updateSize))
 }
 
-func (r api) Pace(ctx context.Context, _ *reflectorv1.PaceRequest) (*reflectorv1.PaceResponse, error) {
+func (r api) Pace(ctx context.Context, req *reflectorv1.PaceRequest) (*reflectorv1.PaceResponse, error) {
 	r.probeIfIdle(ctx)
+	r.probeUpTo(ctx, req.Wanted)
 	peers := len(r.allPeers())
 	if peers == 0 {
 		return &reflectorv1.PaceResponse{}, nil

@@ -256,9 +256,9 @@ func TestThePaceIsMeasuredWithoutAMoveAndWithoutOneReflector(t *testing.T) {
 	one, two := r.reflector(Config{}), r.reflector(Config{})
 	r.host("a", one, two)
 	one.stop()
-	r.eventually("the pace is known", func() bool { return r.client(one, two).Pace(t.Context()) > 0 })
+	r.eventually("the pace is known", func() bool { return r.client(one, two).Pace(t.Context(), 0) > 0 })
 	two.stop()
-	if pace := r.client(one, two).Pace(t.Context()); pace != 0 {
+	if pace := r.client(one, two).Pace(t.Context(), 0); pace != 0 {
 		t.Errorf("with no reflector the pace is %v", pace)
 	}
 }
@@ -342,5 +342,21 @@ func TestARouteDoesNotWaitForTheRestOfAProbe(t *testing.T) {
 	})
 	if routes := len(updatesIn(sent)); routes == 0 || len(sent) > routes {
 		t.Errorf("the peer was sent %d bytes, of which %d were routes", len(sent), routes)
+	}
+}
+
+func TestProbesGrowOnlyAsFarAsAJobNeeds(t *testing.T) {
+	const peers, perPacket = 4000, 20 * time.Microsecond
+	for wanted, probes := range map[float64]int{0: 1, 20: 1, 100: 3, 2400: 4} {
+		var w window
+		var pace float64
+		now, sent := time.Unix(1e9, 0), 0
+		for moves := probeMoves; moves > 0; moves = w.largerProbe(peers, wanted, now) {
+			pace = w.sweep(&now, fleet.Bytes(writeOverhead+moves*updateSize), perPacket)
+			sent++
+		}
+		if sent != probes || pace < min(wanted, amplePace) {
+			t.Errorf("%v moves a second were wanted, and %d probes showed %.0f; want %d probes", wanted, sent, pace, probes)
+		}
 	}
 }

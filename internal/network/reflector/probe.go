@@ -13,13 +13,11 @@ import (
 type probe struct{ from, to uint64 }
 
 // probeIfIdle sends every peer a small probe, unless there has lately been something else to
-// measure the network with. Larger probes follow while the link has room for them. It waits a
-// while for the latest probe to be sent.
+// measure the network with. It waits a while for the latest probe to be sent.
 func (r *Reflector) probeIfIdle(ctx context.Context) {
 	_, lastUsed := r.egress.measured()
 	r.mu.Lock()
-	idle := time.Since(lastUsed) > probeAfter && time.Since(r.probedAt) > probeAfter
-	if idle {
+	if time.Since(lastUsed) > probeAfter && time.Since(r.probedAt) > probeAfter {
 		r.egress.forgetLimit()
 		r.sendProbe(probeMoves)
 		r.probedAt = time.Now()
@@ -27,16 +25,27 @@ func (r *Reflector) probeIfIdle(ctx context.Context) {
 	ctx, cancel := context.WithDeadline(ctx, r.probedAt.Add(maxProbeWait))
 	r.mu.Unlock()
 	defer cancel()
+	r.awaitProbe(ctx)
+}
 
-	for sent := probeMoves; r.awaitProbe(ctx) && idle; {
-		larger := r.egress.largerProbe(len(r.allPeers()))
-		if larger < 2*sent {
+// probeUpTo sends ever larger probes, until they show the wanted pace or the link's limit.
+// Large probes delay routes a little, so they are sent only for a job that needs such a pace.
+func (r *Reflector) probeUpTo(ctx context.Context, wanted float64) {
+	ctx, cancel := context.WithTimeout(ctx, maxLargeProbesWait)
+	defer cancel()
+	for sent := probeMoves; r.egress.largerProbe(len(r.allPeers()), wanted) >= 2*sent; {
+		latest := r.probed.Load()
+		if !r.awaitProbe(ctx) {
 			return
 		}
+		larger := r.egress.largerProbe(len(r.allPeers()), wanted)
 		r.mu.Lock()
-		r.sendProbe(larger)
+		if larger >= 2*sent && r.probed.Load() == latest { // or another caller has just sent one
+			r.sendProbe(larger)
+			sent = larger
+		}
 		r.mu.Unlock()
-		sent = larger
+		r.awaitProbe(ctx)
 	}
 }
 
@@ -57,16 +66,20 @@ func (r *Reflector) awaitProbe(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// largerProbe is the size in moves of a probe that could show a higher pace, or zero if none is needed.
-func (e *egress) largerProbe(peers int) (moves int) {
+func (e *egress) largerProbe(peers int, wanted float64) (moves int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	return e.window.largerProbe(peers, wanted, time.Now())
+}
+
+// largerProbe is the size in moves of a probe that could show a higher pace, or zero if none is needed.
+func (w *window) largerProbe(peers int, wanted float64, now time.Time) (moves int) {
 	if peers < manyPeers {
 		return 0
 	}
-	pace := e.window.pace(peers, time.Now())
+	pace := w.pace(peers, now)
 	moves = int(min(pace*maxProbeWait.Seconds(), maxProbeMoves))
-	if pace >= amplePace || float64(moves*updateSize) < 2*e.window.batches.largest {
+	if pace >= min(wanted, amplePace) || float64(moves*updateSize) < 2*w.batches.largest {
 		return 0
 	}
 	return moves

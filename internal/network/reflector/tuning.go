@@ -108,9 +108,13 @@ const (
 	// A link lets a first burst through at once, which made a probe of one move seem 19% too fast.
 	probeMoves = 2
 
-	// Probes grow up to maxProbeMoves, until the pace is amplePace. Ten racks need about 200 moves a second.
+	// Probes grow up to maxProbeMoves, until they show the wanted pace, or amplePace.
+	// Ten racks need about 200 moves a second.
 	maxProbeMoves = 64
 	amplePace     = 400
+
+	// maxLargeProbesWait leaves time for four probes of growing size on a busy machine.
+	maxLargeProbesWait = 1500 * time.Millisecond
 
 	// With fewer than manyPeers, packets set no limit that matters. Fewer than minBatchWrites, as at
 	// the start of a sweep, are too few to time.

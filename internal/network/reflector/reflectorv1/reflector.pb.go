@@ -198,7 +198,9 @@ func (x *ConfirmResponse) GetEndpoints() []uint32 {
 }
 
 type PaceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The pace that the caller could use. The reflector probes its link for up to that much.
+	Wanted        float64 `protobuf:"fixed64,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +233,13 @@ func (x *PaceRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PaceRequest.ProtoReflect.Descriptor instead.
 func (*PaceRequest) Descriptor() ([]byte, []int) {
 	return file_internal_network_reflector_reflectorv1_reflector_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PaceRequest) GetWanted() float64 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
 }
 
 type PaceResponse struct {
@@ -463,8 +472,9 @@ const file_internal_network_reflector_reflectorv1_reflector_proto_rawDesc = "" +
 	"\x0eConfirmRequest\x121\n" +
 	"\x06routes\x18\x01 \x03(\v2\x19.ferry.reflector.v1.RouteR\x06routes\"/\n" +
 	"\x0fConfirmResponse\x12\x1c\n" +
-	"\tendpoints\x18\x01 \x03(\aR\tendpoints\"\r\n" +
-	"\vPaceRequest\"N\n" +
+	"\tendpoints\x18\x01 \x03(\aR\tendpoints\"%\n" +
+	"\vPaceRequest\x12\x16\n" +
+	"\x06wanted\x18\x01 \x01(\x01R\x06wanted\"N\n" +
 	"\fPaceResponse\x12(\n" +
 	"\x10moves_per_second\x18\x01 \x01(\x01R\x0emovesPerSecond\x12\x14\n" +
 	"\x05peers\x18\x02 \x01(\rR\x05peers\"\x0e\n" +
