@@ -59,7 +59,7 @@ func (d *Dialer) HeardFrom(peer pki.Peer, addr netip.Addr) {
 	d.choice.heardFrom(node{peer, netip.AddrPortFrom(addr, port)}, time.Now())
 }
 
-// NoteCallers calls HeardFrom for each request that reaches the handler.
+// NoteCallers calls HeardFrom for each request that reaches the handler, and again while it stays open.
 func (d *Dialer) NoteCallers(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := daemon.CallerGrant(r.Context())
@@ -69,6 +69,11 @@ func (d *Dialer) NoteCallers(handler http.Handler) http.Handler {
 			addr = caller.Addrs[0] // a machine may call from another address than it listens on
 		}
 		d.HeardFrom(caller.Peer, addr)
+		go func() {
+			for wait.For(r.Context(), callLifetime/2) {
+				d.HeardFrom(caller.Peer, addr)
+			}
+		}()
 		handler.ServeHTTP(w, r)
 	})
 }

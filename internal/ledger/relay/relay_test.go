@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -183,4 +185,26 @@ func TestOneHostCannotTakeAllOfARelay(t *testing.T) {
 		}
 	}
 	must.Get(NewDialer(store.Identity(pki.Host, "other"), slog.Default()).dialThrough(relay, member)).Close()
+}
+
+// In a large fleet the leader polls a quiet host only once a minute, and otherwise just listens to its pulse.
+func TestACallThatStaysOpenKeepsItsCallerARelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := NewDialer(nil, slog.Default())
+		call, hangUp := context.WithCancel(daemon.WithCaller(t.Context(), pki.Grant{Peer: pki.Peer{Role: pki.Controller, Name: "c"}}))
+		pulse := d.NoteCallers(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-call.Done() }))
+		go pulse.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(call, http.MethodPost, "/", nil))
+		relaysAfter := func(rest time.Duration) (relays []node) {
+			time.Sleep(rest)
+			d.update(func() { relays = d.choice.take("member", time.Now()) })
+			return relays
+		}
+		if relays := relaysAfter(3 * callLifetime); len(relays) != 1 {
+			t.Errorf("during the call, the relays are %v", relays)
+		}
+		hangUp()
+		if relays := relaysAfter(2 * callLifetime); len(relays) != 0 {
+			t.Errorf("long after the call, the relays are %v", relays)
+		}
+	})
 }

@@ -18,8 +18,7 @@ const (
 	// relayTimeout bounds a connection through a relay: one dial to it, and one from it.
 	relayTimeout = 2*dialTimeout + time.Second
 
-	// callLifetime is how long a call shows that its caller can reach this host. At
-	// 4,000 hosts the leading controller calls each one every 8 s.
+	// callLifetime is how long a call shows that its caller can reach this host.
 	callLifetime = 10 * time.Second
 
 	// directRetryInterval is how often a host that uses a relay tries the direct path again.
