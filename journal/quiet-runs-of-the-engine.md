@@ -47,4 +47,8 @@ Every run failed a limit of the scenario. The drain is a little quicker, and the
 For several seconds its agents missed polls, which have a limit of 1 s. The gate alone had raised the machine's load to over 100. A create fails at once if the last poll of its host was missed,
 as it did before the stored goals. Why this lab was starved is not known.
 
-The test had passed twice on a busier machine, and was neither changed nor run again. A create should ask its host again, with a limit of its own, before it gives up. The harness may also count too few cores for the newer labs.
+The test had passed twice on a busier machine, and was neither changed nor run again. The harness may count too few cores for the newer labs.
+
+**Fixed.** A create did ask a named host again, but again for only 1 s. A longer limit alone would not do: a silent host is polled five times a second, and those later polls timed out first and outranked the slow answer.
+Now every command that reads a VM's state or chooses a host calls `Inventory.Insist`. That waits until the host has been silent for 10 s, and a poll that times out cannot undo an answer which came after it was sent.
+A refused connection and a host that is declared down cost no wait. The test is `TestCommandsWaitForAHostThatIsOnlySlow`.

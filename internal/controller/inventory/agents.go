@@ -120,7 +120,7 @@ func (inv *Inventory) Poll(ctx context.Context, reconnect func(context.Context, 
 		for _, h := range inv.due() {
 			polls.Go(func() {
 				defer inv.listen(ctx, h)
-				inv.ask(ctx, h)
+				inv.ask(ctx, h, statusTimeout)
 				for _, vm := range inv.toReconnect(h) {
 					reconnect(ctx, vm)
 				}
@@ -182,7 +182,7 @@ func (inv *Inventory) Ask(ctx context.Context, hosts ...string) {
 	var asks sync.WaitGroup
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(hosts))) {
 		if h, _ := inv.Host(name); h.HasAgent() {
-			asks.Go(func() { inv.ask(ctx, name) })
+			asks.Go(func() { inv.ask(ctx, name, statusTimeout) })
 		}
 	}
 	asks.Wait()
@@ -204,31 +204,35 @@ func (inv *Inventory) AskUnasked(ctx context.Context) {
 	}
 }
 
-func (inv *Inventory) ask(ctx context.Context, name string) {
+// ask gets a host's report. It reports whether the host has failed only by taking too long.
+func (inv *Inventory) ask(ctx context.Context, name string, timeout time.Duration) (tooSlow bool) {
 	record, _ := inv.Host(name) // before the client is made, so that a later address is never credited
 	agent, err := inv.Agent(name)
 	if err != nil {
-		return
+		return false
 	}
 	asked, stopped := time.Now(), inv.stoppedOn(name)
 	sent := time.Now() // the wait for the lock is no fault of the host's
-	call, cancel := context.WithTimeout(ctx, statusTimeout)
+	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{
 		Stopped: stopped, Term: inv.Term(), HostsTimeNs: record.Report.Clock.atLeast(), LedgerTimeNs: inv.ledgerTime(),
 	}))
 	ended := time.Now()
 	if ctx.Err() != nil {
-		return // the caller gave up, which says nothing about the host
+		return false // the caller gave up, which says nothing about the host
 	}
+	tooSlow = err != nil && ended.Sub(sent) >= statusTimeout
 
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
 	h := inv.host(name)
 	before := h.report
-	if before.Asked.After(asked) {
-		return
+	isSlowAnswer := err == nil && h.tooSlow && asked.After(before.Clock.asked) // which later polls have not waited for
+	if before.Asked.After(asked) && !isSlowAnswer || tooSlow && before.Clock.answered.After(sent) {
+		return tooSlow && before.Silent()
 	}
+	h.tooSlow = tooSlow
 	inv.reportPoll(h, sent, ended, response)
 	defer func() { inv.feed.noteHost(name, !h.report.saysSameOfVMs(before)) }()
 	h.report.Asked = asked
@@ -281,6 +285,7 @@ func (inv *Inventory) ask(ctx context.Context, name string) {
 	if before.Silent() != h.report.Silent() || before.Incarnation != h.report.Incarnation || before.LacksRoutes != h.report.LacksRoutes {
 		inv.notify()
 	}
+	return tooSlow
 }
 
 // stoppedOn tells a host which records to keep. It leaves out a VM that is being started or deleted.

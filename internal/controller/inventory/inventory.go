@@ -107,6 +107,7 @@ type host struct {
 	pulse   pulse
 	report  Report
 	asking  bool
+	tooSlow bool      // its report is silent only because an answer took too long
 	polled  time.Time // when the last poll began
 
 	stopsChanged time.Time // the record of a stopped VM has come, gone or changed; the host is told at once

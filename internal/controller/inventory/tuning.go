@@ -11,6 +11,10 @@ const (
 	// a healthy agent answers from memory.
 	statusTimeout = time.Second
 
+	// A command waits for a slow agent until that has been silent for insistTimeout. Agents on a
+	// machine with a load of 100 have missed polls for several seconds.
+	insistTimeout = 10 * time.Second
+
 	// An agent whose host may have changed is asked every pollEvery, or as often as pollsPerSecond
 	// allows. An agent that is in trouble is asked at every pollTick. All three are guesses.
 	pollEvery      = time.Second

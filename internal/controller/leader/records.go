@@ -36,7 +36,7 @@ func (t *Term) CurrentVMs(ctx context.Context, names ...string) map[string]inven
 			hosts = append(hosts, inventory.Holders(vm)...)
 		}
 	}
-	t.Fleet.Ask(ctx, hosts...)
+	t.Fleet.Insist(ctx, hosts...)
 	vms := map[string]inventory.VM{}
 	for _, name := range names {
 		if vm, known := t.Fleet.Describe(name); known {

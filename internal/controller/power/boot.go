@@ -60,7 +60,7 @@ func (d *Driver) assign(ctx context.Context, p *pursuit) error {
 	if err := d.confirmAbsent(ctx, vm); err != nil {
 		return err
 	}
-	err := d.Jobs.WithRoom(func(room plan.Fleet) error {
+	err := d.Place(ctx, func(room plan.Fleet) error {
 		// Under the lock, so that of two rivals which are started at once only one passes.
 		if err := d.checkNoRivalRuns(vm, p.goal.NewDisk); err != nil {
 			return err

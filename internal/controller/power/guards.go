@@ -34,13 +34,13 @@ func (d *Driver) checkMayBoot(ctx context.Context, vm inventory.VM, goal lifecyc
 	if vm.Stopped || goal.MayStay || goal.InPlace {
 		return nil
 	}
-	_, err := d.forecastHost(vm.VM, goal.At)
+	_, err := d.forecastHost(ctx, vm.VM, goal.At)
 	return err
 }
 
 // forecastHost names the host that would get a VM which still takes room on its own.
-func (d *Driver) forecastHost(vm fleet.VM, at string) (host string, err error) {
-	err = d.Jobs.WithRoom(func(room plan.Fleet) error {
+func (d *Driver) forecastHost(ctx context.Context, vm fleet.VM, at string) (host string, err error) {
+	err = d.Place(ctx, func(room plan.Fleet) error {
 		host, err = site.New(room).Without(vm).PlaceAgain(vm.Spec, at, vm.Host)
 		return err
 	})
@@ -142,7 +142,7 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, vm inventory.VM, at str
 	if !host.Cordoned && !host.Down && plan.In(host.Host, at) {
 		return nil
 	}
-	next, err := d.forecastHost(vm.VM, at)
+	next, err := d.forecastHost(ctx, vm.VM, at)
 	if err != nil && at == "" {
 		return fmt.Errorf("%s is cordoned, and %s", vm.Host, outcome.MessageOf(err))
 	}
@@ -158,7 +158,7 @@ func (d *Driver) checkSourceHasLetGo(ctx context.Context, vm fleet.VM) error {
 	if vm.Move.State != fleet.Settled || vm.Guest.Disk == "" {
 		return nil
 	}
-	d.Fleet.Ask(ctx, vm.Move.From)
+	d.Fleet.Insist(ctx, vm.Move.From)
 	source, _ := d.Fleet.Host(vm.Move.From)
 	neverHeard := !source.Report.Addr.IsValid()
 	if source.Report.Silent() && !source.Down && (neverHeard || source.Report.CopyOf(vm.Name) != nil) {

@@ -63,7 +63,7 @@ func (c *Creator) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsRequest) 
 	}
 
 	var boots map[string]power.Boot
-	err = c.Jobs.WithRoom(func(room plan.Fleet) error {
+	err = c.Place(ctx, func(room plan.Fleet) error {
 		vms, err := c.draft(ctx, req, room, servers)
 		if err == nil {
 			boots, err = c.record(ctx, vms)
@@ -101,7 +101,7 @@ func (c *Creator) ensureRunning(ctx context.Context, name string) (inventory.VM,
 func (c *Creator) checkHostsAnswer(ctx context.Context, wanted []*ferryv1.NewVM) error {
 	for _, w := range wanted {
 		if h, _ := c.Fleet.Host(w.At); h.Report.Silent() {
-			c.Fleet.Ask(ctx, w.At) // it may be back
+			c.Fleet.Insist(ctx, w.At)
 		}
 		if h, _ := c.Fleet.Host(w.At); h.Report.Silent() {
 			return outcome.FromAgent("create "+w.Spec.GetName(), w.At, h.Report.Err)

@@ -24,7 +24,7 @@ func (m *Mender) DiscardCopy(ctx context.Context, req *ferryv1.DiscardCopyReques
 	if err != nil {
 		return nil, err
 	}
-	m.Fleet.Ask(ctx, req.Host, before.VM.Host)
+	m.Fleet.Insist(ctx, req.Host, before.VM.Host)
 	host, _ := m.Fleet.Host(req.Host)
 	owner, _ := m.Fleet.Host(before.VM.Host)
 	after, err := m.Ledger.VM(ctx, req.Vm)

@@ -30,8 +30,24 @@ func New(room plan.Fleet) *Site {
 // binds only Ferry's own choices: an operator who names a host gets it.
 func (s *Site) Place(vm fleet.Spec, at string) (string, error) { return s.PlaceAgain(vm, at, "") }
 
+// A NoHost says why no host of a place will have a VM.
+type NoHost struct {
+	error
+	At string
+}
+
+func (e NoHost) Unwrap() error { return e.error }
+
 // PlaceAgain is Place for a VM that has run before, and prefers the host on which it did.
 func (s *Site) PlaceAgain(vm fleet.Spec, at, home string) (string, error) {
+	host, err := s.place(vm, at, home)
+	if err != nil {
+		return "", NoHost{err, at}
+	}
+	return host, nil
+}
+
+func (s *Site) place(vm fleet.Spec, at, home string) (string, error) {
 	better := func(a, b *plan.Host) bool {
 		switch {
 		case fits(vm, a) != fits(vm, b):
