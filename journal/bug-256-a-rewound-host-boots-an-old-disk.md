@@ -13,6 +13,6 @@ Agents on one machine can share a local file system, so a file also notes whethe
 
 Raising the disk's generation at each move was considered. The record could follow only after the handover, which leaves a window.
 
-**Limit.** The ledger names the host whose word counts. If the store is restored along with the drive, and the true host is fenced, nothing that answers knows of the move.
+**Limit.** A restore of the store along with the drive was [bug 269](bug-269-a-restored-store-and-drive.md).
 
 **Test.** `TestARewoundHostBootsNoOldDiskWhileTheTrueOneIsDown`.

@@ -38,8 +38,9 @@ be deleted must hold them durably. That check never reads the ledger, so it cove
 Twenty-six variants each take one step out of the rule, and the exploration fails for each. Two of them passed at first, which showed that the model's
 power cut had forgotten to touch the drive.
 
-A search of one move under three faults ended after 3.4 million states, on routes and not on disks. After a restart, a power cut and a restore, a recovered source advertises
-a lower sequence than its dead destination had. The controller's repair of stale routes is meant for that case, and is not in the model. Three faults are therefore unexplored for a running VM.
+A search of one move under three faults fails on routes, with a disk or without one (after 1.6 million states). The store restarts, and the destination claims the VM at sequence 1004 and loses power.
+The store is then restored, and the source, which an operator recovers, claims it at 1003. That is real, and no rule of the handover can avoid it: a source cannot know how many restores its destination saw.
+It runs no second copy. The dead host's route wins until the controller outbids it, which `ferry recover` waits for. The bound `outbids` puts that repair into the model.
 
 ## Power cuts
 

@@ -2,10 +2,10 @@ package test
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/lab/drive"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/test/cmdline"
 )
@@ -13,8 +13,6 @@ import (
 // The reflectors are restored too, since the VM's route would show that it has moved.
 func TestAHostThatIsRestoredWithTheStoreBootsNoOldDisk(t *testing.T) {
 	l := newLab(t, fleetWithLocalDisk("qemu")).up()
-	bug := knownbug.Expect(t, 269, "from its old disk")
-	defer bug.End()
 	restored := []string{"store0", "store1", "store2", "controller0", "controller1", "reflector0", "reflector1", "r0h0"}
 	copyDrives := func(from, to string) {
 		l.ferry(cmdline.With([]string{"lab", "power", "off"}, restored...)...)
@@ -36,7 +34,18 @@ func TestAHostThatIsRestoredWithTheStoreBootsNoOldDisk(t *testing.T) {
 	l.eventuallyRuns("host", "down", "r1h0")
 	var started result
 	if soon(func() bool { started = l.try("vm", "start", "db-0", "--fenced"); return started.code == 0 }) {
-		bug.Error("r0h0 has booted the VM from its old disk")
+		t.Fatal("r0h0 has booted the VM from its old disk")
 	}
-	t.Log(started)
+	if !strings.Contains(started.stderr, "ferry recover db-0 --lose-writes r1h0") {
+		t.Errorf("the refusal gives no way out: %v", started)
+	}
+	l.ferry("host", "down", "r1h0", "--fenced")
+	for _, command := range []string{"vm start db-0", "vm start db-0 --fenced --new-disk", "vm reboot db-0", "recover db-0 --boot --fenced"} {
+		if r := l.try(strings.Fields(command)...); r.code == 0 {
+			t.Fatalf("ferry %s has booted the VM from its old disk", command)
+		}
+	}
+	l.ferry("recover", "--lose-writes", "r1h0")
+	l.ferry("vm", "start", "db-0", "--fenced")
+	l.awaitLabel("r0h0", "live")
 }

@@ -169,6 +169,8 @@ func (a *api) SettleDisks(ctx context.Context, req *connect.Request[agentv1.Sett
 	var label handover.DiskLabel
 	switch set, found := a.findDisks(record.VM.Spec, req.Msg.Id); {
 	case err != nil || !found:
+	case req.Msg.LeastEpoch > 0:
+		label, err = a.disks.Outrank(set, req.Msg.LeastEpoch)
 	case req.Msg.LoseWrites:
 		label, err = a.disks.LoseWrites(set, req.Msg.Peer)
 	default:
@@ -177,9 +179,17 @@ func (a *api) SettleDisks(ctx context.Context, req *connect.Request[agentv1.Sett
 	return reply(&agentv1.SettleDisksResponse{Label: agentv1.DiskLabelOf(label)}, err)
 }
 
-func (a *api) unsettledDisks() (all []*agentv1.UnsettledDisks) {
+func (a *api) ListDisks(context.Context, *connect.Request[agentv1.ListDisksRequest]) (*connect.Response[agentv1.ListDisksResponse], error) {
+	return reply(&agentv1.ListDisksResponse{Disks: a.listDisks(func(l localdisk.Labelled) bool { return l.Label.MayBeTrue() })}, nil)
+}
+
+func (a *api) unsettledDisks() []*agentv1.UnsettledDisks {
+	return a.listDisks(localdisk.Labelled.IsUnsettled)
+}
+
+func (a *api) listDisks(keep func(localdisk.Labelled) bool) (all []*agentv1.UnsettledDisks) {
 	for _, known := range a.disks.Known() {
-		if known.IsUnsettled() {
+		if keep(known) {
 			all = append(all, &agentv1.UnsettledDisks{Vm: known.VM, Id: known.ID, Label: agentv1.DiskLabelOf(known.Label)})
 		}
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -14,7 +15,7 @@ func init() { verbs = append(verbs, recoverCommand) }
 
 func recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "recover VM",
+		Use:   "recover [VM]",
 		Short: "Bring back a VM that is in doubt or lost",
 		Long: `A VM is in doubt when the destination host of its move vanished just as it took
 over. Ferry cannot know whether the VM ran there, so the source host keeps a
@@ -39,11 +40,20 @@ copies of the VM will run.
 A VM can neither start nor resume if a host vanished just as its local disks changed
 hands. Power that host on, and the disks' move ends by itself. If the host is lost for
 good, declare it down, and name it in --lose-writes. The other host's copy then becomes
-the true one.`,
+the true one.
+
+After the store has restarted or been restored, a stopped VM with local disks waits for
+every host that has not answered since, because any of them may have a newer copy. Name
+such a host in --lose-writes too. Without a VM, that frees all the VMs that wait so.`,
 		Example: "  ferry recover db --boot\n  ferry recover db --boot --fenced",
-		Args:    cobra.ExactArgs(1),
 	}
 	var request ferryv1.RecoverVMRequest
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if request.LoseWrites != "" && len(args) == 0 {
+			return nil
+		}
+		return cobra.ExactArgs(1)(cmd, args)
+	}
 	// --boot and --resume each get a VM that is in doubt running again. Both are off because each loses something, and
 	// the operator must choose. Use --boot if the disk may have been written since the pause, and --resume to keep the
 	// memory if it has not. The gain was not measured. See journal/bug-07-resume-on-a-used-disk.md.
@@ -57,7 +67,12 @@ the true one.`,
 	// flushed writes. Turn it on only if the host will not come back. See journal/local-disks.md.
 	cmd.Flags().StringVar(&request.LoseWrites, "lose-writes", "", "give up this `host`'s copy of the VM's local disks, with any writes that only it has")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
-		request.Name = args[0]
+		if len(args) == 0 {
+			return giveUpHost(ctx, c, &request)
+		}
+		if request.Name = args[0]; request.Name == "" {
+			return errors.New("the VM's name is empty")
+		}
 		recovered, err := c.RecoverVM(ctx, &request)
 		if err != nil {
 			return err
@@ -69,6 +84,15 @@ the true one.`,
 				showRecovery(w, recovered)
 			}
 		})
+	})
+}
+
+func giveUpHost(ctx context.Context, c *console, request *ferryv1.RecoverVMRequest) error {
+	if _, err := c.RecoverVM(ctx, request); err != nil {
+		return err
+	}
+	return c.print(map[string]string{"given_up": request.LoseWrites}, func(w io.Writer) {
+		fmt.Fprintf(w, "VMs may now start without whatever copies of their local disks the store has forgotten on %s\n", request.LoseWrites)
 	})
 }
 

@@ -55,6 +55,8 @@ const (
 	AgentServiceInspectDiskProcedure = "/ferry.agent.v1.AgentService/InspectDisk"
 	// AgentServiceShowDisksProcedure is the fully-qualified name of the AgentService's ShowDisks RPC.
 	AgentServiceShowDisksProcedure = "/ferry.agent.v1.AgentService/ShowDisks"
+	// AgentServiceListDisksProcedure is the fully-qualified name of the AgentService's ListDisks RPC.
+	AgentServiceListDisksProcedure = "/ferry.agent.v1.AgentService/ListDisks"
 	// AgentServiceOfferDisksProcedure is the fully-qualified name of the AgentService's OfferDisks RPC.
 	AgentServiceOfferDisksProcedure = "/ferry.agent.v1.AgentService/OfferDisks"
 	// AgentServiceAcceptDisksProcedure is the fully-qualified name of the AgentService's AcceptDisks
@@ -131,6 +133,8 @@ type AgentServiceClient interface {
 	InspectDisk(context.Context, *connect.Request[InspectDiskRequest]) (*connect.Response[InspectDiskResponse], error)
 	// ShowDisks returns the label of this host's copy of a VM's local disks.
 	ShowDisks(context.Context, *connect.Request[ShowDisksRequest]) (*connect.Response[ShowDisksResponse], error)
+	// ListDisks returns the labels of all the local disks here that are no spares.
+	ListDisks(context.Context, *connect.Request[ListDisksRequest]) (*connect.Response[ListDisksResponse], error)
 	// OfferDisks begins to move the local disks of a stopped VM away from this host.
 	OfferDisks(context.Context, *connect.Request[OfferDisksRequest]) (*connect.Response[OfferDisksResponse], error)
 	// AcceptDisks makes room for those disks on the other host.
@@ -236,6 +240,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AgentServiceShowDisksProcedure,
 			connect.WithSchema(agentServiceMethods.ByName("ShowDisks")),
+			connect.WithClientOptions(opts...),
+		),
+		listDisks: connect.NewClient[ListDisksRequest, ListDisksResponse](
+			httpClient,
+			baseURL+AgentServiceListDisksProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ListDisks")),
 			connect.WithClientOptions(opts...),
 		),
 		offerDisks: connect.NewClient[OfferDisksRequest, OfferDisksResponse](
@@ -400,6 +410,7 @@ type agentServiceClient struct {
 	identifyDisk    *connect.Client[IdentifyDiskRequest, IdentifyDiskResponse]
 	inspectDisk     *connect.Client[InspectDiskRequest, InspectDiskResponse]
 	showDisks       *connect.Client[ShowDisksRequest, ShowDisksResponse]
+	listDisks       *connect.Client[ListDisksRequest, ListDisksResponse]
 	offerDisks      *connect.Client[OfferDisksRequest, OfferDisksResponse]
 	acceptDisks     *connect.Client[AcceptDisksRequest, AcceptDisksResponse]
 	sendDisks       *connect.Client[SendDisksRequest, SendDisksResponse]
@@ -460,6 +471,11 @@ func (c *agentServiceClient) InspectDisk(ctx context.Context, req *connect.Reque
 // ShowDisks calls ferry.agent.v1.AgentService.ShowDisks.
 func (c *agentServiceClient) ShowDisks(ctx context.Context, req *connect.Request[ShowDisksRequest]) (*connect.Response[ShowDisksResponse], error) {
 	return c.showDisks.CallUnary(ctx, req)
+}
+
+// ListDisks calls ferry.agent.v1.AgentService.ListDisks.
+func (c *agentServiceClient) ListDisks(ctx context.Context, req *connect.Request[ListDisksRequest]) (*connect.Response[ListDisksResponse], error) {
+	return c.listDisks.CallUnary(ctx, req)
 }
 
 // OfferDisks calls ferry.agent.v1.AgentService.OfferDisks.
@@ -604,6 +620,8 @@ type AgentServiceHandler interface {
 	InspectDisk(context.Context, *connect.Request[InspectDiskRequest]) (*connect.Response[InspectDiskResponse], error)
 	// ShowDisks returns the label of this host's copy of a VM's local disks.
 	ShowDisks(context.Context, *connect.Request[ShowDisksRequest]) (*connect.Response[ShowDisksResponse], error)
+	// ListDisks returns the labels of all the local disks here that are no spares.
+	ListDisks(context.Context, *connect.Request[ListDisksRequest]) (*connect.Response[ListDisksResponse], error)
 	// OfferDisks begins to move the local disks of a stopped VM away from this host.
 	OfferDisks(context.Context, *connect.Request[OfferDisksRequest]) (*connect.Response[OfferDisksResponse], error)
 	// AcceptDisks makes room for those disks on the other host.
@@ -705,6 +723,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceShowDisksProcedure,
 		svc.ShowDisks,
 		connect.WithSchema(agentServiceMethods.ByName("ShowDisks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceListDisksHandler := connect.NewUnaryHandler(
+		AgentServiceListDisksProcedure,
+		svc.ListDisks,
+		connect.WithSchema(agentServiceMethods.ByName("ListDisks")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceOfferDisksHandler := connect.NewUnaryHandler(
@@ -873,6 +897,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceInspectDiskHandler.ServeHTTP(w, r)
 		case AgentServiceShowDisksProcedure:
 			agentServiceShowDisksHandler.ServeHTTP(w, r)
+		case AgentServiceListDisksProcedure:
+			agentServiceListDisksHandler.ServeHTTP(w, r)
 		case AgentServiceOfferDisksProcedure:
 			agentServiceOfferDisksHandler.ServeHTTP(w, r)
 		case AgentServiceAcceptDisksProcedure:
@@ -958,6 +984,10 @@ func (UnimplementedAgentServiceHandler) InspectDisk(context.Context, *connect.Re
 
 func (UnimplementedAgentServiceHandler) ShowDisks(context.Context, *connect.Request[ShowDisksRequest]) (*connect.Response[ShowDisksResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.ShowDisks is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ListDisks(context.Context, *connect.Request[ListDisksRequest]) (*connect.Response[ListDisksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.ListDisks is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) OfferDisks(context.Context, *connect.Request[OfferDisksRequest]) (*connect.Response[OfferDisksResponse], error) {

@@ -1066,6 +1066,86 @@ func (x *ShowDisksResponse) GetObstacle() string {
 	return ""
 }
 
+type ListDisksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDisksRequest) Reset() {
+	*x = ListDisksRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDisksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDisksRequest) ProtoMessage() {}
+
+func (x *ListDisksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDisksRequest.ProtoReflect.Descriptor instead.
+func (*ListDisksRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
+}
+
+type ListDisksResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Disks         []*UnsettledDisks      `protobuf:"bytes,1,rep,name=disks,proto3" json:"disks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListDisksResponse) Reset() {
+	*x = ListDisksResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListDisksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListDisksResponse) ProtoMessage() {}
+
+func (x *ListDisksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListDisksResponse.ProtoReflect.Descriptor instead.
+func (*ListDisksResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListDisksResponse) GetDisks() []*UnsettledDisks {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
+}
+
 type OfferDisksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
@@ -1077,7 +1157,7 @@ type OfferDisksRequest struct {
 
 func (x *OfferDisksRequest) Reset() {
 	*x = OfferDisksRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1169,7 @@ func (x *OfferDisksRequest) String() string {
 func (*OfferDisksRequest) ProtoMessage() {}
 
 func (x *OfferDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[17]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1182,7 @@ func (x *OfferDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferDisksRequest.ProtoReflect.Descriptor instead.
 func (*OfferDisksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OfferDisksRequest) GetVm() string {
@@ -1139,7 +1219,7 @@ type OfferDisksResponse struct {
 
 func (x *OfferDisksResponse) Reset() {
 	*x = OfferDisksResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1231,7 @@ func (x *OfferDisksResponse) String() string {
 func (*OfferDisksResponse) ProtoMessage() {}
 
 func (x *OfferDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[18]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1244,7 @@ func (x *OfferDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferDisksResponse.ProtoReflect.Descriptor instead.
 func (*OfferDisksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{18}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OfferDisksResponse) GetLabel() *DiskLabel {
@@ -1201,7 +1281,7 @@ type AcceptDisksRequest struct {
 
 func (x *AcceptDisksRequest) Reset() {
 	*x = AcceptDisksRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1293,7 @@ func (x *AcceptDisksRequest) String() string {
 func (*AcceptDisksRequest) ProtoMessage() {}
 
 func (x *AcceptDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[19]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1306,7 @@ func (x *AcceptDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDisksRequest.ProtoReflect.Descriptor instead.
 func (*AcceptDisksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{19}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AcceptDisksRequest) GetVm() string {
@@ -1265,7 +1345,7 @@ type AcceptDisksResponse struct {
 
 func (x *AcceptDisksResponse) Reset() {
 	*x = AcceptDisksResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1357,7 @@ func (x *AcceptDisksResponse) String() string {
 func (*AcceptDisksResponse) ProtoMessage() {}
 
 func (x *AcceptDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[20]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1370,7 @@ func (x *AcceptDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptDisksResponse.ProtoReflect.Descriptor instead.
 func (*AcceptDisksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{20}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
 }
 
 type SendDisksRequest struct {
@@ -1306,7 +1386,7 @@ type SendDisksRequest struct {
 
 func (x *SendDisksRequest) Reset() {
 	*x = SendDisksRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1398,7 @@ func (x *SendDisksRequest) String() string {
 func (*SendDisksRequest) ProtoMessage() {}
 
 func (x *SendDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[21]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1411,7 @@ func (x *SendDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendDisksRequest.ProtoReflect.Descriptor instead.
 func (*SendDisksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{21}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SendDisksRequest) GetId() string {
@@ -1373,7 +1453,7 @@ type SendDisksResponse struct {
 
 func (x *SendDisksResponse) Reset() {
 	*x = SendDisksResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1465,7 @@ func (x *SendDisksResponse) String() string {
 func (*SendDisksResponse) ProtoMessage() {}
 
 func (x *SendDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[22]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1478,7 @@ func (x *SendDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendDisksResponse.ProtoReflect.Descriptor instead.
 func (*SendDisksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{22}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SendDisksResponse) GetLabel() *DiskLabel {
@@ -1423,14 +1503,16 @@ type SettleDisksRequest struct {
 	// The peer's.
 	Label *DiskLabel `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
 	// In place of that label: an operator gives up what the peer has written.
-	LoseWrites    bool `protobuf:"varint,5,opt,name=lose_writes,json=loseWrites,proto3" json:"lose_writes,omitempty"`
+	LoseWrites bool `protobuf:"varint,5,opt,name=lose_writes,json=loseWrites,proto3" json:"lose_writes,omitempty"`
+	// In place of a peer: an operator has given up a host whose label is unknown, so a live label takes this epoch.
+	LeastEpoch    uint64 `protobuf:"varint,6,opt,name=least_epoch,json=leastEpoch,proto3" json:"least_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SettleDisksRequest) Reset() {
 	*x = SettleDisksRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1524,7 @@ func (x *SettleDisksRequest) String() string {
 func (*SettleDisksRequest) ProtoMessage() {}
 
 func (x *SettleDisksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[23]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1537,7 @@ func (x *SettleDisksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleDisksRequest.ProtoReflect.Descriptor instead.
 func (*SettleDisksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{23}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SettleDisksRequest) GetVm() string {
@@ -1493,6 +1575,13 @@ func (x *SettleDisksRequest) GetLoseWrites() bool {
 	return false
 }
 
+func (x *SettleDisksRequest) GetLeastEpoch() uint64 {
+	if x != nil {
+		return x.LeastEpoch
+	}
+	return 0
+}
+
 type SettleDisksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Label         *DiskLabel             `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
@@ -1502,7 +1591,7 @@ type SettleDisksResponse struct {
 
 func (x *SettleDisksResponse) Reset() {
 	*x = SettleDisksResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1603,7 @@ func (x *SettleDisksResponse) String() string {
 func (*SettleDisksResponse) ProtoMessage() {}
 
 func (x *SettleDisksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[24]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1616,7 @@ func (x *SettleDisksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleDisksResponse.ProtoReflect.Descriptor instead.
 func (*SettleDisksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{24}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SettleDisksResponse) GetLabel() *DiskLabel {
@@ -1549,7 +1638,7 @@ type UnsettledDisks struct {
 
 func (x *UnsettledDisks) Reset() {
 	*x = UnsettledDisks{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1650,7 @@ func (x *UnsettledDisks) String() string {
 func (*UnsettledDisks) ProtoMessage() {}
 
 func (x *UnsettledDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[25]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1663,7 @@ func (x *UnsettledDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledDisks.ProtoReflect.Descriptor instead.
 func (*UnsettledDisks) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{25}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *UnsettledDisks) GetVm() string {
@@ -1610,7 +1699,7 @@ type ConsoleRequest struct {
 
 func (x *ConsoleRequest) Reset() {
 	*x = ConsoleRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1711,7 @@ func (x *ConsoleRequest) String() string {
 func (*ConsoleRequest) ProtoMessage() {}
 
 func (x *ConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[26]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1724,7 @@ func (x *ConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{26}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConsoleRequest) GetVm() string {
@@ -1670,7 +1759,7 @@ type ConsoleResponse struct {
 
 func (x *ConsoleResponse) Reset() {
 	*x = ConsoleResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1771,7 @@ func (x *ConsoleResponse) String() string {
 func (*ConsoleResponse) ProtoMessage() {}
 
 func (x *ConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1784,7 @@ func (x *ConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ConsoleResponse) GetOutput() []byte {
@@ -1720,7 +1809,7 @@ type DescribeDomainsRequest struct {
 
 func (x *DescribeDomainsRequest) Reset() {
 	*x = DescribeDomainsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1821,7 @@ func (x *DescribeDomainsRequest) String() string {
 func (*DescribeDomainsRequest) ProtoMessage() {}
 
 func (x *DescribeDomainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1834,7 @@ func (x *DescribeDomainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeDomainsRequest.ProtoReflect.Descriptor instead.
 func (*DescribeDomainsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 type DescribeDomainsResponse struct {
@@ -1757,7 +1846,7 @@ type DescribeDomainsResponse struct {
 
 func (x *DescribeDomainsResponse) Reset() {
 	*x = DescribeDomainsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1858,7 @@ func (x *DescribeDomainsResponse) String() string {
 func (*DescribeDomainsResponse) ProtoMessage() {}
 
 func (x *DescribeDomainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1871,7 @@ func (x *DescribeDomainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeDomainsResponse.ProtoReflect.Descriptor instead.
 func (*DescribeDomainsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DescribeDomainsResponse) GetDomains() []*Domain {
@@ -1806,7 +1895,7 @@ type Domain struct {
 
 func (x *Domain) Reset() {
 	*x = Domain{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1907,7 @@ func (x *Domain) String() string {
 func (*Domain) ProtoMessage() {}
 
 func (x *Domain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1920,7 @@ func (x *Domain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Domain.ProtoReflect.Descriptor instead.
 func (*Domain) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Domain) GetName() string {
@@ -1891,7 +1980,7 @@ type DomainInterface struct {
 
 func (x *DomainInterface) Reset() {
 	*x = DomainInterface{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1992,7 @@ func (x *DomainInterface) String() string {
 func (*DomainInterface) ProtoMessage() {}
 
 func (x *DomainInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2005,7 @@ func (x *DomainInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainInterface.ProtoReflect.Descriptor instead.
 func (*DomainInterface) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DomainInterface) GetMac() []byte {
@@ -1960,7 +2049,7 @@ type UnmanagedDomain struct {
 
 func (x *UnmanagedDomain) Reset() {
 	*x = UnmanagedDomain{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2061,7 @@ func (x *UnmanagedDomain) String() string {
 func (*UnmanagedDomain) ProtoMessage() {}
 
 func (x *UnmanagedDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2074,7 @@ func (x *UnmanagedDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmanagedDomain.ProtoReflect.Descriptor instead.
 func (*UnmanagedDomain) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UnmanagedDomain) GetName() string {
@@ -2022,7 +2111,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2123,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2136,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Leftover) GetName() string {
@@ -2080,7 +2169,7 @@ type PulseRequest struct {
 
 func (x *PulseRequest) Reset() {
 	*x = PulseRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2181,7 @@ func (x *PulseRequest) String() string {
 func (*PulseRequest) ProtoMessage() {}
 
 func (x *PulseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2194,7 @@ func (x *PulseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseRequest.ProtoReflect.Descriptor instead.
 func (*PulseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PulseRequest) GetIntervalNs() int64 {
@@ -2125,7 +2214,7 @@ type PulseResponse struct {
 
 func (x *PulseResponse) Reset() {
 	*x = PulseResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2226,7 @@ func (x *PulseResponse) String() string {
 func (*PulseResponse) ProtoMessage() {}
 
 func (x *PulseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2239,7 @@ func (x *PulseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseResponse.ProtoReflect.Descriptor instead.
 func (*PulseResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PulseResponse) GetDigest() uint64 {
@@ -2177,7 +2266,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2278,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2291,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StatusRequest) GetStopped() *StoppedVMs {
@@ -2243,7 +2332,7 @@ type StoppedVMs struct {
 
 func (x *StoppedVMs) Reset() {
 	*x = StoppedVMs{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2344,7 @@ func (x *StoppedVMs) String() string {
 func (*StoppedVMs) ProtoMessage() {}
 
 func (x *StoppedVMs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2357,7 @@ func (x *StoppedVMs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedVMs.ProtoReflect.Descriptor instead.
 func (*StoppedVMs) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *StoppedVMs) GetDigests() map[string]uint64 {
@@ -2331,7 +2420,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2432,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2445,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StatusResponse) GetCopies() []*Copy {
@@ -2537,7 +2626,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2638,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2651,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Allowance) GetDevicesNs() int64 {
@@ -2610,7 +2699,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2711,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2724,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Copy) GetVm() string {
@@ -2747,7 +2836,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2848,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2861,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Edition) GetFounded() int64 {
@@ -2801,7 +2890,7 @@ type HostList struct {
 
 func (x *HostList) Reset() {
 	*x = HostList{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2902,7 @@ func (x *HostList) String() string {
 func (*HostList) ProtoMessage() {}
 
 func (x *HostList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2915,7 @@ func (x *HostList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostList.ProtoReflect.Descriptor instead.
 func (*HostList) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HostList) GetEdition() *Edition {
@@ -2859,7 +2948,7 @@ type KeepHostListRequest struct {
 
 func (x *KeepHostListRequest) Reset() {
 	*x = KeepHostListRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2960,7 @@ func (x *KeepHostListRequest) String() string {
 func (*KeepHostListRequest) ProtoMessage() {}
 
 func (x *KeepHostListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2973,7 @@ func (x *KeepHostListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepHostListRequest.ProtoReflect.Descriptor instead.
 func (*KeepHostListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *KeepHostListRequest) GetList() *HostList {
@@ -2902,7 +2991,7 @@ type KeepHostListResponse struct {
 
 func (x *KeepHostListResponse) Reset() {
 	*x = KeepHostListResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2914,7 +3003,7 @@ func (x *KeepHostListResponse) String() string {
 func (*KeepHostListResponse) ProtoMessage() {}
 
 func (x *KeepHostListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2927,7 +3016,7 @@ func (x *KeepHostListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepHostListResponse.ProtoReflect.Descriptor instead.
 func (*KeepHostListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
 }
 
 type ShowHostListRequest struct {
@@ -2938,7 +3027,7 @@ type ShowHostListRequest struct {
 
 func (x *ShowHostListRequest) Reset() {
 	*x = ShowHostListRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3039,7 @@ func (x *ShowHostListRequest) String() string {
 func (*ShowHostListRequest) ProtoMessage() {}
 
 func (x *ShowHostListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3052,7 @@ func (x *ShowHostListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowHostListRequest.ProtoReflect.Descriptor instead.
 func (*ShowHostListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
 }
 
 type ShowHostListResponse struct {
@@ -2975,7 +3064,7 @@ type ShowHostListResponse struct {
 
 func (x *ShowHostListResponse) Reset() {
 	*x = ShowHostListResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3076,7 @@ func (x *ShowHostListResponse) String() string {
 func (*ShowHostListResponse) ProtoMessage() {}
 
 func (x *ShowHostListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3089,7 @@ func (x *ShowHostListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowHostListResponse.ProtoReflect.Descriptor instead.
 func (*ShowHostListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ShowHostListResponse) GetList() *HostList {
@@ -3020,7 +3109,7 @@ type NextHopsRequest struct {
 
 func (x *NextHopsRequest) Reset() {
 	*x = NextHopsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3121,7 @@ func (x *NextHopsRequest) String() string {
 func (*NextHopsRequest) ProtoMessage() {}
 
 func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3134,7 @@ func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsRequest.ProtoReflect.Descriptor instead.
 func (*NextHopsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NextHopsRequest) GetRoutesTo() []string {
@@ -3065,7 +3154,7 @@ type NextHopsResponse struct {
 
 func (x *NextHopsResponse) Reset() {
 	*x = NextHopsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3166,7 @@ func (x *NextHopsResponse) String() string {
 func (*NextHopsResponse) ProtoMessage() {}
 
 func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3179,7 @@ func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsResponse.ProtoReflect.Descriptor instead.
 func (*NextHopsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NextHopsResponse) GetAddrs() []string {
@@ -3118,7 +3207,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3130,7 +3219,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3143,7 +3232,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Route) GetAddr() string {
@@ -3180,7 +3269,7 @@ type LearnRequest struct {
 
 func (x *LearnRequest) Reset() {
 	*x = LearnRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3281,7 @@ func (x *LearnRequest) String() string {
 func (*LearnRequest) ProtoMessage() {}
 
 func (x *LearnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3294,7 @@ func (x *LearnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnRequest.ProtoReflect.Descriptor instead.
 func (*LearnRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *LearnRequest) GetRoutes() []*KnownRoute {
@@ -3248,7 +3337,7 @@ type KnownRight struct {
 
 func (x *KnownRight) Reset() {
 	*x = KnownRight{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3349,7 @@ func (x *KnownRight) String() string {
 func (*KnownRight) ProtoMessage() {}
 
 func (x *KnownRight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3273,7 +3362,7 @@ func (x *KnownRight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRight.ProtoReflect.Descriptor instead.
 func (*KnownRight) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *KnownRight) GetVni() uint32 {
@@ -3305,7 +3394,7 @@ type LearnResponse struct {
 
 func (x *LearnResponse) Reset() {
 	*x = LearnResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3406,7 @@ func (x *LearnResponse) String() string {
 func (*LearnResponse) ProtoMessage() {}
 
 func (x *LearnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3419,7 @@ func (x *LearnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnResponse.ProtoReflect.Descriptor instead.
 func (*LearnResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
 }
 
 // A KnownRoute is a location.Route that is no tombstone.
@@ -3348,7 +3437,7 @@ type KnownRoute struct {
 
 func (x *KnownRoute) Reset() {
 	*x = KnownRoute{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3360,7 +3449,7 @@ func (x *KnownRoute) String() string {
 func (*KnownRoute) ProtoMessage() {}
 
 func (x *KnownRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3373,7 +3462,7 @@ func (x *KnownRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRoute.ProtoReflect.Descriptor instead.
 func (*KnownRoute) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *KnownRoute) GetVni() uint32 {
@@ -3427,7 +3516,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3439,7 +3528,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3452,7 +3541,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ProbeRequest) GetAddrs() []string {
@@ -3474,7 +3563,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3575,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3588,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ProbeResponse) GetAnswered() []bool {
@@ -3526,7 +3615,7 @@ type SequencesRequest struct {
 
 func (x *SequencesRequest) Reset() {
 	*x = SequencesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3627,7 @@ func (x *SequencesRequest) String() string {
 func (*SequencesRequest) ProtoMessage() {}
 
 func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3640,7 @@ func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesRequest.ProtoReflect.Descriptor instead.
 func (*SequencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SequencesRequest) GetRoutes() []*Route {
@@ -3571,7 +3660,7 @@ type SequencesResponse struct {
 
 func (x *SequencesResponse) Reset() {
 	*x = SequencesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3672,7 @@ func (x *SequencesResponse) String() string {
 func (*SequencesResponse) ProtoMessage() {}
 
 func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3685,7 @@ func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesResponse.ProtoReflect.Descriptor instead.
 func (*SequencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SequencesResponse) GetSequences() []uint32 {
@@ -3615,7 +3704,7 @@ type ProfileRequest struct {
 
 func (x *ProfileRequest) Reset() {
 	*x = ProfileRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3716,7 @@ func (x *ProfileRequest) String() string {
 func (*ProfileRequest) ProtoMessage() {}
 
 func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3729,7 @@ func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileRequest.ProtoReflect.Descriptor instead.
 func (*ProfileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ProfileRequest) GetVms() []string {
@@ -3660,7 +3749,7 @@ type ProfileResponse struct {
 
 func (x *ProfileResponse) Reset() {
 	*x = ProfileResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3761,7 @@ func (x *ProfileResponse) String() string {
 func (*ProfileResponse) ProtoMessage() {}
 
 func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3774,7 @@ func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileResponse.ProtoReflect.Descriptor instead.
 func (*ProfileResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ProfileResponse) GetProfiles() map[string]*Profile {
@@ -3724,7 +3813,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3825,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3838,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Profile) GetMemory() int64 {
@@ -3872,7 +3961,7 @@ type Bursts struct {
 
 func (x *Bursts) Reset() {
 	*x = Bursts{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +3973,7 @@ func (x *Bursts) String() string {
 func (*Bursts) ProtoMessage() {}
 
 func (x *Bursts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +3986,7 @@ func (x *Bursts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bursts.ProtoReflect.Descriptor instead.
 func (*Bursts) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Bursts) GetForNs() int64 {
@@ -3953,7 +4042,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4054,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4067,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -4004,7 +4093,7 @@ type NeedsRequest struct {
 
 func (x *NeedsRequest) Reset() {
 	*x = NeedsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4016,7 +4105,7 @@ func (x *NeedsRequest) String() string {
 func (*NeedsRequest) ProtoMessage() {}
 
 func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4029,7 +4118,7 @@ func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsRequest.ProtoReflect.Descriptor instead.
 func (*NeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *NeedsRequest) GetVms() []string {
@@ -4051,7 +4140,7 @@ type NeedsResponse struct {
 
 func (x *NeedsResponse) Reset() {
 	*x = NeedsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4152,7 @@ func (x *NeedsResponse) String() string {
 func (*NeedsResponse) ProtoMessage() {}
 
 func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4165,7 @@ func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsResponse.ProtoReflect.Descriptor instead.
 func (*NeedsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *NeedsResponse) GetNeeds() map[string][]byte {
@@ -4106,7 +4195,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4118,7 +4207,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4131,7 +4220,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -4167,7 +4256,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4179,7 +4268,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4281,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *AdmitResponse) GetObstacles() map[string]string {
@@ -4221,7 +4310,7 @@ type MeasurePathRequest struct {
 
 func (x *MeasurePathRequest) Reset() {
 	*x = MeasurePathRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4233,7 +4322,7 @@ func (x *MeasurePathRequest) String() string {
 func (*MeasurePathRequest) ProtoMessage() {}
 
 func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4246,7 +4335,7 @@ func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathRequest.ProtoReflect.Descriptor instead.
 func (*MeasurePathRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *MeasurePathRequest) GetTo() string {
@@ -4280,7 +4369,7 @@ type MeasurePathResponse struct {
 
 func (x *MeasurePathResponse) Reset() {
 	*x = MeasurePathResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4381,7 @@ func (x *MeasurePathResponse) String() string {
 func (*MeasurePathResponse) ProtoMessage() {}
 
 func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4394,7 @@ func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathResponse.ProtoReflect.Descriptor instead.
 func (*MeasurePathResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *MeasurePathResponse) GetRate() float64 {
@@ -4326,7 +4415,7 @@ type MovesRequest struct {
 
 func (x *MovesRequest) Reset() {
 	*x = MovesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4427,7 @@ func (x *MovesRequest) String() string {
 func (*MovesRequest) ProtoMessage() {}
 
 func (x *MovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4440,7 @@ func (x *MovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesRequest.ProtoReflect.Descriptor instead.
 func (*MovesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *MovesRequest) GetSentAfterNs() int64 {
@@ -4384,7 +4473,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4396,7 +4485,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4409,7 +4498,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Instruction) GetCall() uint64 {
@@ -4458,7 +4547,7 @@ type MovesResponse struct {
 
 func (x *MovesResponse) Reset() {
 	*x = MovesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4470,7 +4559,7 @@ func (x *MovesResponse) String() string {
 func (*MovesResponse) ProtoMessage() {}
 
 func (x *MovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4483,7 +4572,7 @@ func (x *MovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesResponse.ProtoReflect.Descriptor instead.
 func (*MovesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *MovesResponse) GetClockNs() int64 {
@@ -4513,7 +4602,7 @@ type MoveReport struct {
 
 func (x *MoveReport) Reset() {
 	*x = MoveReport{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4525,7 +4614,7 @@ func (x *MoveReport) String() string {
 func (*MoveReport) ProtoMessage() {}
 
 func (x *MoveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4538,7 +4627,7 @@ func (x *MoveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReport.ProtoReflect.Descriptor instead.
 func (*MoveReport) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *MoveReport) GetCall() uint64 {
@@ -4585,7 +4674,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +4686,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +4699,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -4666,7 +4755,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4767,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4780,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -4782,7 +4871,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4794,7 +4883,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4807,7 +4896,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -4876,7 +4965,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4888,7 +4977,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4901,7 +4990,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -4929,7 +5018,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4941,7 +5030,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4954,7 +5043,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -4995,7 +5084,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5007,7 +5096,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5020,7 +5109,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -5097,7 +5186,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +5198,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5122,7 +5211,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -5154,7 +5243,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5166,7 +5255,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5179,7 +5268,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
 }
 
 type CancelRequest struct {
@@ -5195,7 +5284,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5207,7 +5296,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5220,7 +5309,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -5259,7 +5348,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5271,7 +5360,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5284,7 +5373,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
 }
 
 type RecoverRequest struct {
@@ -5298,7 +5387,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5310,7 +5399,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5323,7 +5412,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -5349,7 +5438,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5361,7 +5450,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5374,7 +5463,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -5393,7 +5482,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5405,7 +5494,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5418,7 +5507,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -5437,7 +5526,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5449,7 +5538,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5462,7 +5551,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -5483,7 +5572,7 @@ type MarkDamagedRequest struct {
 
 func (x *MarkDamagedRequest) Reset() {
 	*x = MarkDamagedRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5495,7 +5584,7 @@ func (x *MarkDamagedRequest) String() string {
 func (*MarkDamagedRequest) ProtoMessage() {}
 
 func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5508,7 +5597,7 @@ func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedRequest.ProtoReflect.Descriptor instead.
 func (*MarkDamagedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{87}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *MarkDamagedRequest) GetVm() string {
@@ -5533,7 +5622,7 @@ type MarkDamagedResponse struct {
 
 func (x *MarkDamagedResponse) Reset() {
 	*x = MarkDamagedResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5545,7 +5634,7 @@ func (x *MarkDamagedResponse) String() string {
 func (*MarkDamagedResponse) ProtoMessage() {}
 
 func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5558,7 +5647,7 @@ func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedResponse.ProtoReflect.Descriptor instead.
 func (*MarkDamagedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{88}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{90}
 }
 
 var File_internal_agent_agentv1_agent_proto protoreflect.FileDescriptor
@@ -5619,7 +5708,10 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\avisible\x18\x02 \x01(\bR\avisible\x12\x14\n" +
 	"\x05local\x18\x03 \x01(\bR\x05local\x12$\n" +
 	"\x0eused_by_others\x18\x05 \x01(\bR\fusedByOthers\x12%\n" +
-	"\bobstacle\x18\x04 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\bobstacle\"G\n" +
+	"\bobstacle\x18\x04 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\bobstacle\"\x12\n" +
+	"\x10ListDisksRequest\"T\n" +
+	"\x11ListDisksResponse\x12?\n" +
+	"\x05disks\x18\x01 \x03(\v2\x1e.ferry.agent.v1.UnsettledDisksB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x05disks\"G\n" +
 	"\x11OfferDisksRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04move\x18\x02 \x01(\tR\x04move\x12\x0e\n" +
@@ -5641,14 +5733,16 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04rate\x18\x04 \x01(\x01R\x04rate\"j\n" +
 	"\x11SendDisksResponse\x12/\n" +
 	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12$\n" +
-	"\x04sent\x18\x02 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04sent\"\x9a\x01\n" +
+	"\x04sent\x18\x02 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04sent\"\xbb\x01\n" +
 	"\x12SettleDisksRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
 	"\x04peer\x18\x03 \x01(\tR\x04peer\x12/\n" +
 	"\x05label\x18\x04 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12\x1f\n" +
 	"\vlose_writes\x18\x05 \x01(\bR\n" +
-	"loseWrites\"F\n" +
+	"loseWrites\x12\x1f\n" +
+	"\vleast_epoch\x18\x06 \x01(\x04R\n" +
+	"leastEpoch\"F\n" +
 	"\x13SettleDisksResponse\x12/\n" +
 	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\"\xa9\x01\n" +
 	"\x0eUnsettledDisks\x128\n" +
@@ -6010,7 +6104,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fSTAGE_PAUSED\x10\n" +
 	"\x12\x11\n" +
 	"\rSTAGE_RESUMED\x10\v\x12\x0f\n" +
-	"\vSTAGE_ENDED\x10\f2\x81\x14\n" +
+	"\vSTAGE_ENDED\x10\f2\xd3\x14\n" +
 	"\fAgentService\x12D\n" +
 	"\x05Start\x12\x1c.ferry.agent.v1.StartRequest\x1a\x1d.ferry.agent.v1.StartResponse\x12A\n" +
 	"\x04Stop\x12\x1b.ferry.agent.v1.StopRequest\x1a\x1c.ferry.agent.v1.StopResponse\x12M\n" +
@@ -6018,7 +6112,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\rConfirmAbsent\x12$.ferry.agent.v1.ConfirmAbsentRequest\x1a%.ferry.agent.v1.ConfirmAbsentResponse\x12Y\n" +
 	"\fIdentifyDisk\x12#.ferry.agent.v1.IdentifyDiskRequest\x1a$.ferry.agent.v1.IdentifyDiskResponse\x12V\n" +
 	"\vInspectDisk\x12\".ferry.agent.v1.InspectDiskRequest\x1a#.ferry.agent.v1.InspectDiskResponse\x12P\n" +
-	"\tShowDisks\x12 .ferry.agent.v1.ShowDisksRequest\x1a!.ferry.agent.v1.ShowDisksResponse\x12S\n" +
+	"\tShowDisks\x12 .ferry.agent.v1.ShowDisksRequest\x1a!.ferry.agent.v1.ShowDisksResponse\x12P\n" +
+	"\tListDisks\x12 .ferry.agent.v1.ListDisksRequest\x1a!.ferry.agent.v1.ListDisksResponse\x12S\n" +
 	"\n" +
 	"OfferDisks\x12!.ferry.agent.v1.OfferDisksRequest\x1a\".ferry.agent.v1.OfferDisksResponse\x12V\n" +
 	"\vAcceptDisks\x12\".ferry.agent.v1.AcceptDisksRequest\x1a#.ferry.agent.v1.AcceptDisksResponse\x12P\n" +
@@ -6059,7 +6154,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 97)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 99)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                       // 0: ferry.agent.v1.Mode
 	(Stage)(0),                      // 1: ferry.agent.v1.Stage
@@ -6080,211 +6175,216 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*DiskLabel)(nil),               // 16: ferry.agent.v1.DiskLabel
 	(*ShowDisksRequest)(nil),        // 17: ferry.agent.v1.ShowDisksRequest
 	(*ShowDisksResponse)(nil),       // 18: ferry.agent.v1.ShowDisksResponse
-	(*OfferDisksRequest)(nil),       // 19: ferry.agent.v1.OfferDisksRequest
-	(*OfferDisksResponse)(nil),      // 20: ferry.agent.v1.OfferDisksResponse
-	(*AcceptDisksRequest)(nil),      // 21: ferry.agent.v1.AcceptDisksRequest
-	(*AcceptDisksResponse)(nil),     // 22: ferry.agent.v1.AcceptDisksResponse
-	(*SendDisksRequest)(nil),        // 23: ferry.agent.v1.SendDisksRequest
-	(*SendDisksResponse)(nil),       // 24: ferry.agent.v1.SendDisksResponse
-	(*SettleDisksRequest)(nil),      // 25: ferry.agent.v1.SettleDisksRequest
-	(*SettleDisksResponse)(nil),     // 26: ferry.agent.v1.SettleDisksResponse
-	(*UnsettledDisks)(nil),          // 27: ferry.agent.v1.UnsettledDisks
-	(*ConsoleRequest)(nil),          // 28: ferry.agent.v1.ConsoleRequest
-	(*ConsoleResponse)(nil),         // 29: ferry.agent.v1.ConsoleResponse
-	(*DescribeDomainsRequest)(nil),  // 30: ferry.agent.v1.DescribeDomainsRequest
-	(*DescribeDomainsResponse)(nil), // 31: ferry.agent.v1.DescribeDomainsResponse
-	(*Domain)(nil),                  // 32: ferry.agent.v1.Domain
-	(*DomainInterface)(nil),         // 33: ferry.agent.v1.DomainInterface
-	(*UnmanagedDomain)(nil),         // 34: ferry.agent.v1.UnmanagedDomain
-	(*Leftover)(nil),                // 35: ferry.agent.v1.Leftover
-	(*PulseRequest)(nil),            // 36: ferry.agent.v1.PulseRequest
-	(*PulseResponse)(nil),           // 37: ferry.agent.v1.PulseResponse
-	(*StatusRequest)(nil),           // 38: ferry.agent.v1.StatusRequest
-	(*StoppedVMs)(nil),              // 39: ferry.agent.v1.StoppedVMs
-	(*StatusResponse)(nil),          // 40: ferry.agent.v1.StatusResponse
-	(*Allowance)(nil),               // 41: ferry.agent.v1.Allowance
-	(*Copy)(nil),                    // 42: ferry.agent.v1.Copy
-	(*Edition)(nil),                 // 43: ferry.agent.v1.Edition
-	(*HostList)(nil),                // 44: ferry.agent.v1.HostList
-	(*KeepHostListRequest)(nil),     // 45: ferry.agent.v1.KeepHostListRequest
-	(*KeepHostListResponse)(nil),    // 46: ferry.agent.v1.KeepHostListResponse
-	(*ShowHostListRequest)(nil),     // 47: ferry.agent.v1.ShowHostListRequest
-	(*ShowHostListResponse)(nil),    // 48: ferry.agent.v1.ShowHostListResponse
-	(*NextHopsRequest)(nil),         // 49: ferry.agent.v1.NextHopsRequest
-	(*NextHopsResponse)(nil),        // 50: ferry.agent.v1.NextHopsResponse
-	(*Route)(nil),                   // 51: ferry.agent.v1.Route
-	(*LearnRequest)(nil),            // 52: ferry.agent.v1.LearnRequest
-	(*KnownRight)(nil),              // 53: ferry.agent.v1.KnownRight
-	(*LearnResponse)(nil),           // 54: ferry.agent.v1.LearnResponse
-	(*KnownRoute)(nil),              // 55: ferry.agent.v1.KnownRoute
-	(*ProbeRequest)(nil),            // 56: ferry.agent.v1.ProbeRequest
-	(*ProbeResponse)(nil),           // 57: ferry.agent.v1.ProbeResponse
-	(*SequencesRequest)(nil),        // 58: ferry.agent.v1.SequencesRequest
-	(*SequencesResponse)(nil),       // 59: ferry.agent.v1.SequencesResponse
-	(*ProfileRequest)(nil),          // 60: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),         // 61: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),                 // 62: ferry.agent.v1.Profile
-	(*Bursts)(nil),                  // 63: ferry.agent.v1.Bursts
-	(*Written)(nil),                 // 64: ferry.agent.v1.Written
-	(*NeedsRequest)(nil),            // 65: ferry.agent.v1.NeedsRequest
-	(*NeedsResponse)(nil),           // 66: ferry.agent.v1.NeedsResponse
-	(*AdmitRequest)(nil),            // 67: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),           // 68: ferry.agent.v1.AdmitResponse
-	(*MeasurePathRequest)(nil),      // 69: ferry.agent.v1.MeasurePathRequest
-	(*MeasurePathResponse)(nil),     // 70: ferry.agent.v1.MeasurePathResponse
-	(*MovesRequest)(nil),            // 71: ferry.agent.v1.MovesRequest
-	(*Instruction)(nil),             // 72: ferry.agent.v1.Instruction
-	(*MovesResponse)(nil),           // 73: ferry.agent.v1.MovesResponse
-	(*MoveReport)(nil),              // 74: ferry.agent.v1.MoveReport
-	(*SendRequest)(nil),             // 75: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                  // 76: ferry.agent.v1.Permit
-	(*Grant)(nil),                   // 77: ferry.agent.v1.Grant
-	(*Window)(nil),                  // 78: ferry.agent.v1.Window
-	(*Policy)(nil),                  // 79: ferry.agent.v1.Policy
-	(*Progress)(nil),                // 80: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),            // 81: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),           // 82: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),           // 83: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),          // 84: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),          // 85: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 86: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),         // 87: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),        // 88: ferry.agent.v1.ReassertResponse
-	(*MarkDamagedRequest)(nil),      // 89: ferry.agent.v1.MarkDamagedRequest
-	(*MarkDamagedResponse)(nil),     // 90: ferry.agent.v1.MarkDamagedResponse
-	nil,                             // 91: ferry.agent.v1.StoppedVMs.DigestsEntry
-	nil,                             // 92: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                             // 93: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                             // 94: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                             // 95: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                             // 96: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                             // 97: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                             // 98: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*ListDisksRequest)(nil),        // 19: ferry.agent.v1.ListDisksRequest
+	(*ListDisksResponse)(nil),       // 20: ferry.agent.v1.ListDisksResponse
+	(*OfferDisksRequest)(nil),       // 21: ferry.agent.v1.OfferDisksRequest
+	(*OfferDisksResponse)(nil),      // 22: ferry.agent.v1.OfferDisksResponse
+	(*AcceptDisksRequest)(nil),      // 23: ferry.agent.v1.AcceptDisksRequest
+	(*AcceptDisksResponse)(nil),     // 24: ferry.agent.v1.AcceptDisksResponse
+	(*SendDisksRequest)(nil),        // 25: ferry.agent.v1.SendDisksRequest
+	(*SendDisksResponse)(nil),       // 26: ferry.agent.v1.SendDisksResponse
+	(*SettleDisksRequest)(nil),      // 27: ferry.agent.v1.SettleDisksRequest
+	(*SettleDisksResponse)(nil),     // 28: ferry.agent.v1.SettleDisksResponse
+	(*UnsettledDisks)(nil),          // 29: ferry.agent.v1.UnsettledDisks
+	(*ConsoleRequest)(nil),          // 30: ferry.agent.v1.ConsoleRequest
+	(*ConsoleResponse)(nil),         // 31: ferry.agent.v1.ConsoleResponse
+	(*DescribeDomainsRequest)(nil),  // 32: ferry.agent.v1.DescribeDomainsRequest
+	(*DescribeDomainsResponse)(nil), // 33: ferry.agent.v1.DescribeDomainsResponse
+	(*Domain)(nil),                  // 34: ferry.agent.v1.Domain
+	(*DomainInterface)(nil),         // 35: ferry.agent.v1.DomainInterface
+	(*UnmanagedDomain)(nil),         // 36: ferry.agent.v1.UnmanagedDomain
+	(*Leftover)(nil),                // 37: ferry.agent.v1.Leftover
+	(*PulseRequest)(nil),            // 38: ferry.agent.v1.PulseRequest
+	(*PulseResponse)(nil),           // 39: ferry.agent.v1.PulseResponse
+	(*StatusRequest)(nil),           // 40: ferry.agent.v1.StatusRequest
+	(*StoppedVMs)(nil),              // 41: ferry.agent.v1.StoppedVMs
+	(*StatusResponse)(nil),          // 42: ferry.agent.v1.StatusResponse
+	(*Allowance)(nil),               // 43: ferry.agent.v1.Allowance
+	(*Copy)(nil),                    // 44: ferry.agent.v1.Copy
+	(*Edition)(nil),                 // 45: ferry.agent.v1.Edition
+	(*HostList)(nil),                // 46: ferry.agent.v1.HostList
+	(*KeepHostListRequest)(nil),     // 47: ferry.agent.v1.KeepHostListRequest
+	(*KeepHostListResponse)(nil),    // 48: ferry.agent.v1.KeepHostListResponse
+	(*ShowHostListRequest)(nil),     // 49: ferry.agent.v1.ShowHostListRequest
+	(*ShowHostListResponse)(nil),    // 50: ferry.agent.v1.ShowHostListResponse
+	(*NextHopsRequest)(nil),         // 51: ferry.agent.v1.NextHopsRequest
+	(*NextHopsResponse)(nil),        // 52: ferry.agent.v1.NextHopsResponse
+	(*Route)(nil),                   // 53: ferry.agent.v1.Route
+	(*LearnRequest)(nil),            // 54: ferry.agent.v1.LearnRequest
+	(*KnownRight)(nil),              // 55: ferry.agent.v1.KnownRight
+	(*LearnResponse)(nil),           // 56: ferry.agent.v1.LearnResponse
+	(*KnownRoute)(nil),              // 57: ferry.agent.v1.KnownRoute
+	(*ProbeRequest)(nil),            // 58: ferry.agent.v1.ProbeRequest
+	(*ProbeResponse)(nil),           // 59: ferry.agent.v1.ProbeResponse
+	(*SequencesRequest)(nil),        // 60: ferry.agent.v1.SequencesRequest
+	(*SequencesResponse)(nil),       // 61: ferry.agent.v1.SequencesResponse
+	(*ProfileRequest)(nil),          // 62: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),         // 63: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),                 // 64: ferry.agent.v1.Profile
+	(*Bursts)(nil),                  // 65: ferry.agent.v1.Bursts
+	(*Written)(nil),                 // 66: ferry.agent.v1.Written
+	(*NeedsRequest)(nil),            // 67: ferry.agent.v1.NeedsRequest
+	(*NeedsResponse)(nil),           // 68: ferry.agent.v1.NeedsResponse
+	(*AdmitRequest)(nil),            // 69: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),           // 70: ferry.agent.v1.AdmitResponse
+	(*MeasurePathRequest)(nil),      // 71: ferry.agent.v1.MeasurePathRequest
+	(*MeasurePathResponse)(nil),     // 72: ferry.agent.v1.MeasurePathResponse
+	(*MovesRequest)(nil),            // 73: ferry.agent.v1.MovesRequest
+	(*Instruction)(nil),             // 74: ferry.agent.v1.Instruction
+	(*MovesResponse)(nil),           // 75: ferry.agent.v1.MovesResponse
+	(*MoveReport)(nil),              // 76: ferry.agent.v1.MoveReport
+	(*SendRequest)(nil),             // 77: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                  // 78: ferry.agent.v1.Permit
+	(*Grant)(nil),                   // 79: ferry.agent.v1.Grant
+	(*Window)(nil),                  // 80: ferry.agent.v1.Window
+	(*Policy)(nil),                  // 81: ferry.agent.v1.Policy
+	(*Progress)(nil),                // 82: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),            // 83: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),           // 84: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),           // 85: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),          // 86: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),          // 87: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),         // 88: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),         // 89: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),        // 90: ferry.agent.v1.ReassertResponse
+	(*MarkDamagedRequest)(nil),      // 91: ferry.agent.v1.MarkDamagedRequest
+	(*MarkDamagedResponse)(nil),     // 92: ferry.agent.v1.MarkDamagedResponse
+	nil,                             // 93: ferry.agent.v1.StoppedVMs.DigestsEntry
+	nil,                             // 94: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                             // 95: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                             // 96: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                             // 97: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                             // 98: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                             // 99: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                             // 100: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
-	3,  // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
-	3,  // 1: ferry.agent.v1.StopRequest.term:type_name -> ferry.agent.v1.Term
-	3,  // 2: ferry.agent.v1.ShutDownRequest.term:type_name -> ferry.agent.v1.Term
-	15, // 3: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
-	16, // 4: ferry.agent.v1.ShowDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
-	16, // 5: ferry.agent.v1.OfferDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
-	16, // 6: ferry.agent.v1.AcceptDisksRequest.label:type_name -> ferry.agent.v1.DiskLabel
-	16, // 7: ferry.agent.v1.SendDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
-	16, // 8: ferry.agent.v1.SettleDisksRequest.label:type_name -> ferry.agent.v1.DiskLabel
-	16, // 9: ferry.agent.v1.SettleDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
-	16, // 10: ferry.agent.v1.UnsettledDisks.label:type_name -> ferry.agent.v1.DiskLabel
-	32, // 11: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
-	33, // 12: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
-	39, // 13: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
-	3,  // 14: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
-	91, // 15: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
-	42, // 16: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	92, // 17: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	93, // 18: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
-	34, // 19: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
-	35, // 20: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
-	27, // 21: ferry.agent.v1.StatusResponse.unsettled_disks:type_name -> ferry.agent.v1.UnsettledDisks
-	43, // 22: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
-	43, // 23: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
-	44, // 24: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
-	44, // 25: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
-	51, // 26: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
-	55, // 27: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
-	53, // 28: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
-	51, // 29: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
-	94, // 30: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	64, // 31: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	63, // 32: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	64, // 33: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	95, // 34: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	96, // 35: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	97, // 36: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	98, // 37: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	72, // 38: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
-	75, // 39: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
-	81, // 40: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
-	83, // 41: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
-	74, // 42: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
-	80, // 43: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
-	76, // 44: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	77, // 45: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
-	0,  // 46: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	78, // 47: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	79, // 48: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	62, // 49: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
-	1,  // 50: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	77, // 51: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
-	41, // 52: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
-	62, // 53: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	2,  // 54: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	5,  // 55: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	7,  // 56: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
-	9,  // 57: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
-	11, // 58: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
-	13, // 59: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
-	17, // 60: ferry.agent.v1.AgentService.ShowDisks:input_type -> ferry.agent.v1.ShowDisksRequest
-	19, // 61: ferry.agent.v1.AgentService.OfferDisks:input_type -> ferry.agent.v1.OfferDisksRequest
-	21, // 62: ferry.agent.v1.AgentService.AcceptDisks:input_type -> ferry.agent.v1.AcceptDisksRequest
-	23, // 63: ferry.agent.v1.AgentService.SendDisks:input_type -> ferry.agent.v1.SendDisksRequest
-	25, // 64: ferry.agent.v1.AgentService.SettleDisks:input_type -> ferry.agent.v1.SettleDisksRequest
-	28, // 65: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
-	30, // 66: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
-	38, // 67: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	36, // 68: ferry.agent.v1.AgentService.Pulse:input_type -> ferry.agent.v1.PulseRequest
-	45, // 69: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
-	47, // 70: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
-	49, // 71: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	52, // 72: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
-	56, // 73: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
-	58, // 74: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
-	60, // 75: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	65, // 76: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
-	67, // 77: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	69, // 78: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
-	71, // 79: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
-	75, // 80: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	81, // 81: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	83, // 82: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	85, // 83: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	87, // 84: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	89, // 85: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
-	4,  // 86: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	6,  // 87: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	8,  // 88: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	10, // 89: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	12, // 90: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	14, // 91: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	18, // 92: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
-	20, // 93: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
-	22, // 94: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
-	24, // 95: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
-	26, // 96: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
-	29, // 97: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	31, // 98: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	40, // 99: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	37, // 100: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
-	46, // 101: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
-	48, // 102: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
-	50, // 103: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	54, // 104: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	57, // 105: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
-	59, // 106: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
-	61, // 107: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	66, // 108: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	68, // 109: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	70, // 110: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
-	73, // 111: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
-	80, // 112: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	82, // 113: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	84, // 114: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	86, // 115: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	88, // 116: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	90, // 117: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
-	86, // [86:118] is the sub-list for method output_type
-	54, // [54:86] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	3,   // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
+	3,   // 1: ferry.agent.v1.StopRequest.term:type_name -> ferry.agent.v1.Term
+	3,   // 2: ferry.agent.v1.ShutDownRequest.term:type_name -> ferry.agent.v1.Term
+	15,  // 3: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
+	16,  // 4: ferry.agent.v1.ShowDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
+	29,  // 5: ferry.agent.v1.ListDisksResponse.disks:type_name -> ferry.agent.v1.UnsettledDisks
+	16,  // 6: ferry.agent.v1.OfferDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
+	16,  // 7: ferry.agent.v1.AcceptDisksRequest.label:type_name -> ferry.agent.v1.DiskLabel
+	16,  // 8: ferry.agent.v1.SendDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
+	16,  // 9: ferry.agent.v1.SettleDisksRequest.label:type_name -> ferry.agent.v1.DiskLabel
+	16,  // 10: ferry.agent.v1.SettleDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
+	16,  // 11: ferry.agent.v1.UnsettledDisks.label:type_name -> ferry.agent.v1.DiskLabel
+	34,  // 12: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
+	35,  // 13: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
+	41,  // 14: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
+	3,   // 15: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
+	93,  // 16: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	44,  // 17: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
+	94,  // 18: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	95,  // 19: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	36,  // 20: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
+	37,  // 21: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
+	29,  // 22: ferry.agent.v1.StatusResponse.unsettled_disks:type_name -> ferry.agent.v1.UnsettledDisks
+	45,  // 23: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
+	45,  // 24: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
+	46,  // 25: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
+	46,  // 26: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
+	53,  // 27: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
+	57,  // 28: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
+	55,  // 29: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
+	53,  // 30: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
+	96,  // 31: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	66,  // 32: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	65,  // 33: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	66,  // 34: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	97,  // 35: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	98,  // 36: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	99,  // 37: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	100, // 38: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	74,  // 39: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
+	77,  // 40: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
+	83,  // 41: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
+	85,  // 42: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
+	76,  // 43: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
+	82,  // 44: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
+	78,  // 45: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	79,  // 46: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,   // 47: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	80,  // 48: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	81,  // 49: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	64,  // 50: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,   // 51: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	79,  // 52: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	43,  // 53: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
+	64,  // 54: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	2,   // 55: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	5,   // 56: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	7,   // 57: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
+	9,   // 58: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
+	11,  // 59: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
+	13,  // 60: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
+	17,  // 61: ferry.agent.v1.AgentService.ShowDisks:input_type -> ferry.agent.v1.ShowDisksRequest
+	19,  // 62: ferry.agent.v1.AgentService.ListDisks:input_type -> ferry.agent.v1.ListDisksRequest
+	21,  // 63: ferry.agent.v1.AgentService.OfferDisks:input_type -> ferry.agent.v1.OfferDisksRequest
+	23,  // 64: ferry.agent.v1.AgentService.AcceptDisks:input_type -> ferry.agent.v1.AcceptDisksRequest
+	25,  // 65: ferry.agent.v1.AgentService.SendDisks:input_type -> ferry.agent.v1.SendDisksRequest
+	27,  // 66: ferry.agent.v1.AgentService.SettleDisks:input_type -> ferry.agent.v1.SettleDisksRequest
+	30,  // 67: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
+	32,  // 68: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
+	40,  // 69: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	38,  // 70: ferry.agent.v1.AgentService.Pulse:input_type -> ferry.agent.v1.PulseRequest
+	47,  // 71: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
+	49,  // 72: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
+	51,  // 73: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	54,  // 74: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
+	58,  // 75: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
+	60,  // 76: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
+	62,  // 77: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	67,  // 78: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
+	69,  // 79: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	71,  // 80: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
+	73,  // 81: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
+	77,  // 82: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	83,  // 83: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	85,  // 84: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	87,  // 85: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	89,  // 86: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	91,  // 87: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
+	4,   // 88: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	6,   // 89: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	8,   // 90: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	10,  // 91: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	12,  // 92: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	14,  // 93: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	18,  // 94: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
+	20,  // 95: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
+	22,  // 96: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
+	24,  // 97: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
+	26,  // 98: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
+	28,  // 99: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
+	31,  // 100: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	33,  // 101: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	42,  // 102: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	39,  // 103: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
+	48,  // 104: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
+	50,  // 105: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
+	52,  // 106: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	56,  // 107: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	59,  // 108: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
+	61,  // 109: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
+	63,  // 110: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	68,  // 111: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	70,  // 112: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	72,  // 113: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
+	75,  // 114: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
+	82,  // 115: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	84,  // 116: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	86,  // 117: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	88,  // 118: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	90,  // 119: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	92,  // 120: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
+	88,  // [88:121] is the sub-list for method output_type
+	55,  // [55:88] is the sub-list for method input_type
+	55,  // [55:55] is the sub-list for extension type_name
+	55,  // [55:55] is the sub-list for extension extendee
+	0,   // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -6298,7 +6398,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   97,
+			NumMessages:   99,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -97,7 +97,10 @@ func Open(ctx context.Context, config Config) *Host {
 			config.Log.Warn("cannot read the note of a local disk, so its spare will not be deleted", "note", path)
 			continue
 		}
-		label, _ := readLabel(set) // Tend reports a failure
+		label, err := readLabel(set)
+		if err != nil { // Tend reports it
+			label.State = handover.DiskDamaged
+		}
 		h.copyOf(set).known.Store(&Labelled{set, label})
 	}
 	return h
@@ -273,4 +276,11 @@ func (h *Host) Settle(set Set, peer string, theirs handover.DiskLabel) (handover
 // LoseWrites makes a copy live that has been waiting for that host.
 func (h *Host) LoseWrites(set Set, host string) (handover.DiskLabel, error) {
 	return h.relabel(set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) { return label.LoseWrites(host) })
+}
+
+// Outrank raises the epoch of a copy that may boot, and gives it a label if it has none.
+func (h *Host) Outrank(set Set, epoch uint64) (handover.DiskLabel, error) {
+	return h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
+		return label.Outrank(epoch), h.note(c.latest(set), label)
+	})
 }

@@ -189,15 +189,21 @@ func (f *localFiles) readyToPause() (bool, error) {
 }
 
 // flushInPause sends the disk's last writes. After an error the VM runs again.
-func (f *localFiles) flushInPause() error {
+func (f *localFiles) flushInPause(last lastPass) error {
 	if f == nil {
 		return nil
 	}
 	err := f.move.blameForFiles(f.Flush(f.move.copying, false))
 	if err != nil {
-		err = errors.Join(err, f.move.vm.CallOffPause())
+		return last.abandon(err, f.move.vm.CallOffPause)
 	}
-	return err
+	return nil
+}
+
+// abandon lets the VM run again once the check of its paused memory has ended. The check would take
+// any later write for one that tracking has missed, and the VM would never be moved again.
+func (l lastPass) abandon(failure error, callOffPause func() error) error {
+	return errors.Join(l.missedWriteOr(failure), callOffPause())
 }
 
 // endLocalFiles comes before the move's last report, so that the next move finds the labels settled.

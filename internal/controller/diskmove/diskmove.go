@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,17 +23,20 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A Mover is safe for concurrent use.
 type Mover struct {
-	Fleet *inventory.Inventory
+	Fleet  *inventory.Inventory
+	Ledger *ledger.Client
 
 	// Give changes the record of a VM that does not run, so that it is stopped on another host.
 	Give func(ctx context.Context, vm fleet.VM, to string) error
 
+	census census
 	busy   sync.Map // by VM: the *work on its disks
 	drives sync.Map // by host: a channel that is full while the host copies a disk
 }
@@ -107,6 +111,13 @@ func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, copying fu
 		return fmt.Errorf("%w: %s lacks its disk, and %s cannot send it: %s", jobs.ErrUnfitHost, to, vm.Host, cmp.Or(here.GetObstacle(), there.Obstacle))
 	case here.Obstacle != "":
 		return fmt.Errorf("%w: %s", jobs.ErrMustStay, here.Obstacle)
+	}
+	if err := m.CheckIsNewest(ctx, vm, vm.Host); err != nil {
+		if refused, is := errors.AsType[*connect.Error](err); is && refused.Code() == connect.CodeFailedPrecondition {
+			reason, _, _ := strings.Cut(refused.Message(), "\n")
+			return fmt.Errorf("%w: %s", jobs.ErrMustStay, reason)
+		}
+		return err
 	}
 	return m.move(ctx, vm, to, copying)
 }

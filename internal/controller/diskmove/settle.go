@@ -99,6 +99,9 @@ func (m *Mover) Run(ctx context.Context) {
 	var settling sync.WaitGroup
 	defer settling.Wait()
 	for wait.For(ctx, checkInterval) {
+		if m.Fleet.HasStaleDisks() { // so that a host which fails later has been counted
+			_ = m.withCensus(ctx, func([]inventory.Host) error { return nil }) // the next round tries again
+		}
 		for _, found := range m.Fleet.UnsettledDisks() {
 			vm, _ := m.Fleet.Describe(found.Vm)
 			if _, busy := m.busy.Load(found.Vm); busy || vm.State == ferryv1.Moving {
@@ -246,7 +249,7 @@ func (m *Mover) LoseWrites(ctx context.Context, vm fleet.VM, lost string) (gaveU
 		}
 		if !m.isOff(lost) {
 			if theirs, err := m.labelOn(ctx, d, lost); err != nil || theirs.MayBoot() || theirs.Move == found.Label.GetMove() {
-				return false, refusal("%s may have the true disks of %s, and is not declared down\n  try: power %[1]s on, and the move ends by itself; or confirm that it is off for good, run ferry host down %[1]s, and repeat this command", lost, vm.Name)
+				return false, notDeclaredDown(lost, vm.Name)
 			}
 		}
 		if err := m.follow(ctx, d, lost, found.Host); err != nil {
@@ -256,7 +259,13 @@ func (m *Mover) LoseWrites(ctx context.Context, vm fleet.VM, lost string) (gaveU
 		_, err = call(ctx, m, found.Host, callTimeout, agentv1.AgentServiceClient.SettleDisks, &agentv1.SettleDisksRequest{Vm: d.vm, Id: d.id, Peer: lost, LoseWrites: true})
 		return true, err
 	}
-	return false, refusal("no copy of the disks of %s is waiting for %s, so there are no writes to give up\n  try: ferry vm start %[1]s, which says what the VM is waiting for", vm.Name, lost)
+	err = refusal("no copy of the disks of %s is waiting for %s, so there are no writes to give up\n  try: ferry vm start %[1]s, which says what the VM is waiting for", vm.Name, lost)
+	if vm.Incarnation != m.Fleet.Incarnation() && d.id != "" && lost != vm.Host {
+		if label, errLabel := m.labelOn(ctx, d, vm.Host); errLabel != nil || !label.MayDelete() || label.Peer != lost { // or else no copy would be left
+			err = m.giveUp(ctx, d.id, lost, err)
+		}
+	}
+	return err == nil, err
 }
 
 func refusal(format string, args ...any) error {

@@ -13,6 +13,10 @@ const (
 
 	checkInterval = time.Second
 
+	// A census asks censusBatch hosts at once, and each has censusTimeout to list its labels.
+	censusBatch   = 256
+	censusTimeout = 2 * time.Second
+
 	// silenceLimit is how long a host may be silent before its copy is stopped. The next attempt must read both drives again.
 	silenceLimit = 3 * time.Second
 

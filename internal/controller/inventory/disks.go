@@ -46,3 +46,15 @@ func (u UnsettledDisks) Blocker() *ferryv1.Blocker {
 		Cure:   fmt.Sprintf("wait until the agent of %s answers; if that host is lost for good, ferry recover %s --lose-writes %[1]s", label.Peer, u.Vm),
 	}
 }
+
+// HasStaleDisks reports whether a VM that may have local disks has a record from before the store began again.
+func (inv *Inventory) HasStaleDisks() bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	for name := range inv.stale { // any order
+		if inv.vms[name].DisksID() != "" {
+			return true
+		}
+	}
+	return false
+}

@@ -45,7 +45,7 @@ type Driver struct {
 // New returns a Driver that needs Resume.
 func New(t *leader.Term, prover *proof.Prover, mender *repair.Mender) *Driver {
 	d := &Driver{Term: t, proof: prover, mender: mender, images: images.New(t, prover), goals: newGoalBook(t.Ctx, t.Ledger)}
-	d.Disks = &diskmove.Mover{Fleet: t.Fleet, Give: d.reassign}
+	d.Disks = &diskmove.Mover{Fleet: t.Fleet, Ledger: t.Ledger, Give: d.reassign}
 	return d
 }
 

@@ -29,6 +29,9 @@ func (d *Driver) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMRequest) (
 	if req.LoseWrites != "" && (req.Boot || req.Resume || req.Fenced) {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "--lose-writes only decides which disk is true; give --boot, --resume or --fenced in a second command")
 	}
+	if req.LoseWrites != "" && req.Name == "" {
+		return &ferryv1.RecoverVMResponse{LostWrites: true}, d.Disks.GiveUpHost(ctx, req.LoseWrites)
+	}
 	vm, known := d.CurrentVMs(ctx, req.Name)[req.Name]
 	switch {
 	case !known:

@@ -193,6 +193,9 @@ func (d *Driver) renew(ctx context.Context, vm fleet.VM, edit func(next *fleet.V
 	next := handover.Reboot(handover.Record{VM: vm, Exists: true, Incarnation: d.Fleet.Incarnation()})
 	edit(&next)
 	forgotten, err := d.mender.ClearForRenewal(ctx, vm, next)
+	if err == nil {
+		err = d.Disks.CheckIsNewest(ctx, vm, next.Host)
+	}
 	if err != nil {
 		return vm, err
 	}

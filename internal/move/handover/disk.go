@@ -7,7 +7,7 @@ import (
 
 // This file decides which copy of a local disk is true. Each host keeps a durable label beside its
 // copy, and only the labels decide. The ledger follows them, so no restore of the store can make an
-// old copy bootable.
+// old copy bootable. A restored drive has an old label, which only another host's Outdates.
 //
 //	source                             destination
 //	Offer: live, a new epoch ────────► Accept: incoming
@@ -52,6 +52,25 @@ func (l DiskLabel) MayDelete() bool { return l.State == DiskSpare }
 
 // AwaitsPeer reports whether only the peer's label can say if this copy is the true one.
 func (l DiskLabel) AwaitsPeer() bool { return l.State == DiskLeaving || l.State == DiskArrived }
+
+// MayBeTrue is false of a copy that is known to be old or partial, and of a host that has none.
+func (l DiskLabel) MayBeTrue() bool { return l.MayBoot() || l.AwaitsPeer() || l.State == DiskDamaged }
+
+// Outdates reports whether this copy may have writes that another lacks, because the other's drive has
+// been restored. After a restore of the store, a copy boots only if no host's label outdates its own.
+func (l DiskLabel) Outdates(other DiskLabel) bool {
+	tookItsOffer := l.Epoch == other.Epoch && other.MayBoot() && other.Move != ""
+	return l.MayBeTrue() && (l.Epoch > other.Epoch || tookItsOffer || l.State == DiskDamaged)
+}
+
+// Outrank follows an operator's order to do without a host whose label is unknown. The epoch must be
+// above any that was ever used, so that this copy outdates whatever that host comes back with.
+func (l DiskLabel) Outrank(epoch uint64) DiskLabel {
+	if l.MayBoot() || l.State == "" {
+		return DiskLabel{State: DiskLive, Epoch: max(l.Epoch+1, epoch)}
+	}
+	return l
+}
 
 // Offer begins an attempt to move the disk. The copy stays live.
 func (l DiskLabel) Offer(move, to string) (DiskLabel, error) {

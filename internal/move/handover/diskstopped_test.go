@@ -262,3 +262,59 @@ func TestEachStepOfTheRuleIsNeededForAStoppedVM(t *testing.T) {
 		})
 	}
 }
+
+// exploreRestores restores the store and some drives, each drive to any earlier instant, in every
+// state that a few moves can reach. The ledger may then name any host. Such a host boots if its label
+// is live, and if no label that the census has heard outdates it.
+func exploreRestores(b bounds, outdates func(l, other DiskLabel) bool, waitsForAll bool) (cases int, problem string) {
+	worlds := []stoppedWorld{{drives: newDrives()}}
+	for seen := map[stoppedWorld]bool{}; len(worlds) > 0; worlds = worlds[1:] {
+		w := worlds[0]
+		w.steps(b, diskBug{}, func(next stoppedWorld, _ bool, _ int, _ string) {
+			if !seen[next] {
+				seen[next], worlds = true, append(worlds, next)
+			}
+		})
+		for newest := range w.drives { // the one drive that is not restored
+			if state := w.label(newest).State; !w.drives[newest].stable.whole || !w.label(newest).MayBeTrue() || state == DiskLeaving {
+				continue
+			}
+			for restored := range w.drives {
+				var labels []DiskLabel
+				if restored == 0 { // the disk has no label before its first move
+					labels = []DiskLabel{{}, {State: DiskLive}}
+				}
+				w.each(restored, func(l DiskLabel) { labels = append(labels, l) })
+				for _, old := range labels {
+					if restored == newest || !old.MayBoot() && old.State != "" {
+						continue
+					}
+					if cases++; !waitsForAll || !outdates(w.label(newest), old) {
+						return cases, fmt.Sprintf("%s boots a stale disk under %#v, and the true one is under %#v", diskHosts[restored], old, w.label(newest))
+					}
+					if w.label(newest).MayBoot() && outdates(old, w.label(newest)) {
+						return cases, fmt.Sprintf("the restored %#v keeps the true %#v from booting", old, w.label(newest))
+					}
+					if raised := old.Outrank(2 * maxMoves); w.label(newest).State != DiskDamaged && (outdates(w.label(newest), raised) || !outdates(raised, w.label(newest))) {
+						return cases, fmt.Sprintf("%#v was given up for %#v, and is a stale disk that may boot", w.label(newest), raised)
+					}
+				}
+			}
+		}
+	}
+	return cases, ""
+}
+
+func TestNoRestoreOfTheStoreAndOfDrivesBootsAStaleDisk(t *testing.T) {
+	b := bounds{moves: 3, faults: 1}
+	cases, problem := exploreRestores(b, DiskLabel.Outdates, true)
+	if t.Log(cases, "restores"); problem != "" || cases == 0 {
+		t.Fatal(problem)
+	}
+	if _, problem := exploreRestores(b, DiskLabel.Outdates, false); !strings.Contains(problem, "stale disk") {
+		t.Errorf("with a fenced host taken for empty, the exploration found %q", problem)
+	}
+	if _, problem := exploreRestores(bounds{moves: 1}, func(l, other DiskLabel) bool { return l.Epoch > other.Epoch }, true); !strings.Contains(problem, "stale disk") {
+		t.Errorf("with epochs alone, the exploration found %q", problem)
+	}
+}

@@ -24,6 +24,10 @@ type bounds struct {
 	deaths        bool // a copy that has yet to run may stall or die under its agent; see deaths_test.go
 	localDisk     bool // see diskrunning_test.go
 	liar          bool // a former owner of the VM is hostile
+
+	// outbids stands for the controller, which raises the sequence of a VM that an operator recovers after a
+	// restore above its dead destination's route. No source can know how many restores that destination saw.
+	outbids bool
 }
 
 // -deep explores more histories. It is off because it takes minutes and several GiB. Turn it on after a change to the
@@ -438,7 +442,11 @@ func (s *stepper) operator(i int) {
 	source := s.from.hosts[i].source.value()
 	fenced := s.from.hosts[1-i].gate == ""
 	if actions, err := source.Recover(fenced); err == nil && s.from.mayRecover(i) {
-		s.step(anOperator, i, "an operator recovers it", func(w *world) { w.hosts[i].queue(actions) })
+		s.step(anOperator, i, "an operator recovers it", func(w *world) {
+			if w.hosts[i].queue(actions); s.bounds.outbids && w.hosts[1-i] == (host{}) && w.ledger.value().stale() {
+				w.advertised, w.settled = 0, 0
+			}
+		})
 	}
 }
 
