@@ -76,7 +76,6 @@ Letting libvirtd hold the stream was not tried: the job would stay open while Fe
 
 **The cost.** A domain that was suspended in its move has the reason `migrating`, since libvirt changes a reason only by running the guest. libvirtd logs one error for each move.
 
-**What is left** is a suspend between QEMU's leave to pause and its pause. If QEMU then sends the whole guest, the guest runs for a moment, since nothing else makes QEMU 7.2's disks active again.
-If the keeper and libvirtd both die just then, the suspend is undone. Like a suspend in the pause itself, it cannot be told from the move's own: QEMU's state is the same, and the events died with libvirtd.
+**What was left,** a suspend between QEMU's leave to pause and its pause, was [bug 270](bug-270-a-suspend-just-before-the-pause.md).
 
 **Tests.** `TestASuspendOutlastsTheDeathOfTheKeeperAndTheAgent` and `TestAResumeEndsASuspendThatCameDuringAMove` have lost their marks.

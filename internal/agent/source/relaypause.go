@@ -191,9 +191,6 @@ func (c *convergence) allowPause() error {
 	if q.isAllowed() {
 		return nil
 	}
-	if err := q.ExpectPause(); err != nil {
-		return err
-	}
 	c.reached(trace.Event{Phase: trace.Pausing})
 	q.mu.Lock()
 	q.allowed = true

@@ -25,6 +25,9 @@ type Source struct {
 
 	// TakesLeave means that QEMU knows the message switchover-ack, and NeedsLeave that it does not pause without it.
 	TakesLeave, NeedsLeave bool
+
+	// NoteOwnStop is called once the stream shows that the migration has stopped the guest, before it may complete.
+	NoteOwnStop func() error
 }
 
 // A Destination is what the destination's QEMU has been given. It outlasts the source's migrations.
@@ -156,10 +159,20 @@ func (r *Relay) run() {
 	r.logged = r.parser.err == nil
 	r.changed.Broadcast()
 	devices := r.parser.readDevices()
-	if r.err = cmp.Or(r.err, r.parser.err); r.err == nil && r.parser.returnPath {
-		r.err = r.answer(loadedWell) // any sooner, and QEMU would close its stream
+	if r.err = cmp.Or(r.err, r.parser.err); r.err == nil {
+		r.err = r.complete(devices)
 	}
 	r.devices = devices
+}
+
+// complete needs the whole device state. Any sooner, and QEMU would close its stream.
+func (r *Relay) complete(devices []byte) error {
+	var witness StopWitness
+	witness.See(devices)
+	if err := witness.Vouch(r.source.NoteOwnStop); err != nil || !r.parser.returnPath {
+		return err
+	}
+	return r.answer(loadedWell)
 }
 
 func (r *Relay) answer(message string) error {

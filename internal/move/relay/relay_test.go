@@ -85,7 +85,7 @@ func (q *modelQEMU) start(t *testing.T) (Source, <-chan error) {
 	ended := make(chan error, 1)
 	go func() { ended <- q.migrate() }()
 	setBuffer := func(size int) error { return ends[0].SetWriteBuffer(size / 2) }
-	return Source{Stream: ends[1], SetBuffer: setBuffer, TakesLeave: q.needsLeave, NeedsLeave: q.needsLeave}, ended
+	return Source{Stream: ends[1], NoteOwnStop: func() error { return nil }, SetBuffer: setBuffer, TakesLeave: q.needsLeave, NeedsLeave: q.needsLeave}, ended
 }
 
 func (q *modelQEMU) migrate() error {
@@ -216,7 +216,7 @@ var small = Preamble{"pc", 2, []Block{{"pc.ram", 4 * page}, {"pc.bios", page}}}
 
 // relayWhole reads a whole stream of the guest that is small.
 func relayWhole(stream []byte) (written []memory.Span, rest []byte, err error) {
-	source := Source{Stream: recordedStream{bytes.NewReader(stream), io.Discard}, SetBuffer: func(int) error { return nil }}
+	source := Source{Stream: recordedStream{bytes.NewReader(stream), io.Discard}, NoteOwnStop: func() error { return nil }, SetBuffer: func(int) error { return nil }}
 	r := New(source, NewDestination(small.Blocks[:1], keyed.Key{}))
 	r.Drain()
 	preamble, err := r.Open()
@@ -267,10 +267,37 @@ func TestOnlyAStreamWithAnUnknownPartIsLeftToQEMU(t *testing.T) {
 func TestAGuestThatIsStoppedWithoutLeaveIsNotTakenForPaused(t *testing.T) {
 	var answers bytes.Buffer
 	stream := recordedStream{bytes.NewReader(smallStream("\x08"+openReturnPath, nil)), &answers}
-	r := New(Source{Stream: stream, SetBuffer: func(int) error { return nil }, TakesLeave: true, NeedsLeave: true}, NewDestination(small.Blocks[:1], keyed.Key{}))
+	r := New(Source{Stream: stream, NoteOwnStop: func() error { return nil }, SetBuffer: func(int) error { return nil }, TakesLeave: true, NeedsLeave: true}, NewDestination(small.Blocks[:1], keyed.Key{}))
 	must.Get(r.Open())
 	if _, err := r.Devices(); err == nil || r.Paused() || answers.Len() > 0 {
 		t.Errorf("the relay has answered %x, and gave %v", answers.Bytes(), err)
+	}
+}
+
+func TestAMigrationCompletesOnlyIfItHasStoppedTheGuestItself(t *testing.T) {
+	const running, paused = runStateSection + wasRunning, runStateSection + "\x07paused\x00\x00"
+	for sections, own := range map[string]bool{running: true, paused + running: true, paused: false, running + paused: false} {
+		whole := smallStream("\x08"+openReturnPath, nil)
+		whole = slices.Insert(whole, len(whole)-len(streamsEnd), []byte(sections)...)
+		var answers bytes.Buffer
+		noted := false
+		source := Source{Stream: recordedStream{bytes.NewReader(whole), &answers}, SetBuffer: func(int) error { return nil }}
+		source.NoteOwnStop = func() error { noted = answers.Len() == 0; return nil }
+		r := New(source, NewDestination(small.Blocks[:1], keyed.Key{}))
+		r.Drain()
+		must.Get(r.Open())
+		if _, err := r.Devices(); errors.Is(err, ErrStoppedBefore) == own || noted != own || Completes(answers.Bytes()) != own {
+			t.Errorf("after %q the relay has answered %x, and gave %v; noted: %v", sections, answers.Bytes(), err, noted)
+		}
+		for size := 1; size < 3*runStateSize; size++ {
+			var witness StopWitness
+			for part := range slices.Chunk(whole, size) {
+				witness.See(part)
+			}
+			if err := witness.Vouch(source.NoteOwnStop); (err == nil) != own {
+				t.Errorf("%q in parts of %d bytes gave %v", sections, size, err)
+			}
+		}
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net"
-	"strings"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -79,7 +78,7 @@ func (k *domainKeeper) standInForLibvirt(n note) {
 	case status == "paused":
 		k.noteStoppedByCommand()
 	case status != "postmigrate" || n.Disks.CheckUnchanged() != nil:
-	case mayRun && strings.HasPrefix(ask("query-migrate"), "cancel"): // and QEMU has not resumed the guest, so it had not stopped it
+	case ask("query-migrate") != "completed": // and QEMU has not resumed the guest, so it had not stopped it
 		k.noteStoppedByCommand()
 	case mayRun:
 		ask("cont")

@@ -72,9 +72,6 @@ type note struct {
 	// RestartsAs is the XML that was offered, if libvirt would restart a guest that powers off. See reboot.go.
 	RestartsAs string `json:"restarts_as,omitzero"`
 
-	// NeedsLeave means that QEMU stops the guest in that move only if its relay says so.
-	NeedsLeave bool `json:"needs_leave,omitzero"`
-
 	// Stamps are nil until that move has sealed this copy. They are written with its release.
 	Stamps *libvirt.Stamps `json:"stamps,omitzero"`
 

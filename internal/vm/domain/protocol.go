@@ -85,7 +85,8 @@ type reply struct {
 //	0: the last release
 //	1: offers have an Origin, autostart is never turned off, and every source has a freezer
 //	2: the note says where the memory of a guest that is sent lies
-const keeperVersion = 2
+//	3: a guest counts as unsent until its migration may complete, and not just until it may pause
+const keeperVersion = 3
 
 // News is how far QEMU has come with a stream. One field is set.
 type News struct {

@@ -28,6 +28,7 @@ func (s *Sending) StartRelayed(cookie []byte, noteHeld func(bool)) (relay.Source
 	return relay.Source{
 		Stream: stream, SetBuffer: func(size int) error { return n.QEMU.setSendBuffer(s.copy.files.stream(), size) },
 		TakesLeave: libvirt.OffersSwitchoverAck(s.cookie), NeedsLeave: libvirt.OffersSwitchoverAck(s.cookie, cookie),
+		NoteOwnStop: s.noteOwnStop,
 	}, nil
 }
 
@@ -59,9 +60,6 @@ func (s *Sending) CheckQEMUAnswers() error {
 	_, _, err := s.copy.State() // or another QEMU has answered
 	return err
 }
-
-// ExpectPause must come before QEMU is given leave to pause the guest.
-func (s *Sending) ExpectPause() error { return libvirt.NoteUnpausable(s.copy.spec.Name, false) }
 
 func (s *Sending) runState(ctx context.Context) (libvirt.RunState, error) {
 	ctx, hangUp := context.WithCancel(ctx)

@@ -92,7 +92,7 @@ func (k *domainKeeper) callOff(now situation) error {
 		}
 		_ = now.daemon.ConfirmFailure(now.handle()) // a libvirt that has restarted has no job, and makeRun finds out
 	}
-	_ = libvirt.NoteUnpausable(now.Spec.Name, false) // the next offer does so too
+	_ = libvirt.NoteUnsent(now.Spec.Name, false) // the hook heeds it only while the domain has a marker
 	k.abortBegan = time.Time{}
 	if k.closeJob() {
 		return nil
@@ -123,7 +123,10 @@ func (k *domainKeeper) takeBack(now situation) error {
 	if err != nil {
 		return err
 	}
-	return now.daemon.TakeBack(now.handle(), !suspended && !needsLibvirt)
+	if err := now.daemon.TakeBack(now.handle(), !suspended && !needsLibvirt); err != nil || needsLibvirt && !suspended {
+		return err
+	}
+	return libvirt.NoteUnsent(now.Spec.Name, true) // the job is still open, and any further stop is the operator's
 }
 
 // hastenAbort first leaves the job to fail by itself, since its stream is cut. An abort that meets QEMU's

@@ -120,9 +120,6 @@ func (k *domainKeeper) sendAndSeal(s *sending, n note) error {
 		return err
 	}
 	go k.obeyAgent(s, n.handle())
-	if err := k.lockAndEdit(func(n *note) { n.NeedsLeave = libvirt.OffersSwitchoverAck(s.offered.Cookie, cookie) }); err != nil {
-		return err
-	}
 	if err := k.watchFrames(n); err != nil {
 		return err
 	}
@@ -214,13 +211,13 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	if s.devices, err = devicesToSend(job, domain); err != nil {
 		return nil, err
 	}
-	if err := libvirt.NoteUnpausable(domain.Name, len(s.layout.Blocks) > 0); err != nil {
+	if err := libvirt.NoteUnsent(domain.Name, true); err != nil {
 		return nil, err
 	}
 	s.offered = offer
 	restartsAs := n.restartsAs(offer)
 	if err := k.lockAndEdit(func(n *note) {
-		n.RestartsAs, n.NeedsLeave = restartsAs, false
+		n.RestartsAs = restartsAs
 		n.SharesFiles = offer.SharesFiles
 		n.Disks = libvirt.Disks{Files: offer.Files, User: user, Elsewhere: offer.WritesElsewhere}
 		n.Stamps, n.Layout = nil, s.layout

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/move/relay"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -17,6 +18,7 @@ import (
 // except SetLimits and Close.
 type Sending struct {
 	ctx     context.Context
+	abort   context.CancelCauseFunc
 	copy    *Copy
 	keeper  *ipc.Conn
 	cookie  []byte // of the offer
@@ -35,7 +37,8 @@ func (c *Copy) Send(ctx context.Context, limits Limits, layout Layout) (s *Sendi
 	if err != nil {
 		return nil, offer, err
 	}
-	s = &Sending{ctx: ctx, copy: c, keeper: conn}
+	ctx, abort := context.WithCancelCause(ctx)
+	s = &Sending{ctx: ctx, abort: abort, copy: c, keeper: conn}
 	s.copying, s.endCopying = context.WithCancel(ctx)
 	context.AfterFunc(ctx, conn.Shutdown)
 	_, passed, err := c.exchange(conn, request{Op: opSend, Limits: limits, Layout: layout})
@@ -58,7 +61,40 @@ func (s *Sending) Start(cookie []byte, noteHeld func(bool)) (net.Conn, error) {
 		return nil, err
 	}
 	time.Sleep(FirstMeasure)
-	return stream, nil
+	return &pipedStream{Conn: stream, sending: s}, nil
+}
+
+// noteOwnStop lets a libvirt that restarts resume the guest.
+func (s *Sending) noteOwnStop() error { return libvirt.NoteUnsent(s.copy.spec.Name, false) }
+
+// A pipedStream goes to the destination's QEMU as it is. Like a relay, it lets the migration complete
+// only if that has stopped the guest itself.
+type pipedStream struct {
+	net.Conn
+	sending *Sending
+
+	mu      sync.Mutex
+	witness relay.StopWitness
+}
+
+func (p *pipedStream) Read(into []byte) (int, error) {
+	n, err := p.Conn.Read(into)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.witness.See(into[:n])
+	return n, err
+}
+
+func (p *pipedStream) Write(messages []byte) (int, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if relay.Completes(messages) {
+		if err := p.witness.Vouch(p.sending.noteOwnStop); err != nil {
+			p.sending.abort(err) // an error of this call would be blamed on the destination
+			return len(messages), nil
+		}
+	}
+	return p.Conn.Write(messages)
 }
 
 func (s *Sending) start(cookie []byte, noteHeld func(bool)) (_ *heldStream, n note, err error) {
@@ -87,6 +123,9 @@ func (s *Sending) Next() (News, error) {
 	r, _, err := s.copy.receive(s.keeper)
 	if !r.News.PausedAt.IsZero() || err != nil {
 		s.endCopying()
+	}
+	if cause := context.Cause(s.ctx); err != nil && errors.Is(cause, relay.ErrStoppedBefore) {
+		return r.News, cause
 	}
 	if errors.Is(err, errKeeperDied) && s.ctx.Err() == nil {
 		// The caller is about to cut the stream, and libvirt would then resume even a guest that was suspended.

@@ -16,6 +16,9 @@ import (
 // stops.go), and asks it if the events do not tell at once. Such a stop ends the attempt. libvirt has
 // been made to forget that the guest ran, and the keeper repeats the stop if libvirt resumes it all the same.
 //
+// A stop that the events do not show is kept too, since only a migration that has stopped the guest
+// itself may complete (relay.StopWitness), and nobody but QEMU resumes the guest of any other.
+//
 // A new keeper asks QEMU too, while the agent keeps the stream whole, and reads the events that the
 // last keeper has missed. One whose libvirt has died asks at QEMU's monitor: see monitor.go.
 
@@ -35,7 +38,7 @@ func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Dom
 			k.notePoweredOff()
 		}
 		switch byCommand := s.stops.hear(event); {
-		case byCommand, event == libvirt.GuestStopped && (s.performing == nil || !s.stops.ended && k.note.cannotHavePaused()):
+		case byCommand, event == libvirt.GuestStopped && s.performing == nil:
 			k.keepSuspended(s)
 		case k.sending != s:
 		case event == libvirt.GuestStopped:
@@ -49,9 +52,6 @@ func (k *domainKeeper) watchStops(s *sending, job *libvirt.Conn, domain virt.Dom
 		}
 	})
 }
-
-// cannotHavePaused reports whether QEMU is known to have stopped no guest for the move so far.
-func (n note) cannotHavePaused() bool { return n.NeedsLeave && libvirt.IsUnpausable(n.Spec.Name) }
 
 // askWhoStopped returns once it is known who has stopped the guest, if it is stopped.
 func (k *domainKeeper) askWhoStopped(s *sending, domain virt.Domain) {
@@ -106,11 +106,6 @@ func (k *domainKeeper) askForLastKeeper(now situation, phase libvirt.Phase) {
 	missed := now.daemon.UnreadEvents(now.Anchor)
 	if slices.Contains(missed, libvirt.GuestPoweredOff) {
 		k.update(k.notePoweredOff)
-	}
-	if now.cannotHavePaused() { // so its switchover says no more of a stop than a pass would
-		if i := slices.Index(missed, libvirt.SwitchingOver); i >= 0 {
-			missed[i] = libvirt.PassBegan
-		}
 	}
 	if state == libvirt.StoppedByCommand || isSuspendedAfter(missed) {
 		k.noteStoppedByCommand()

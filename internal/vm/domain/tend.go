@@ -198,8 +198,12 @@ func makeRun(daemon *libvirt.Conn, n note) error {
 		}
 		return daemon.DomainSuspend(n.handle())
 	case status == libvirt.PausedForMove && !n.Owed.Resume:
-		if state, err := daemon.RunState(n.handle()); err != nil || state == libvirt.StoppedByCommand {
+		state, err := daemon.RunState(n.handle())
+		if err != nil || state == libvirt.StoppedByCommand {
 			return err
+		}
+		if state == libvirt.InSwitchover {
+			return errors.New("QEMU has yet to end its migration")
 		}
 		return daemon.DomainResume(n.handle())
 	case status != libvirt.Running && n.Owed.Resume:

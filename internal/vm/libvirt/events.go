@@ -82,19 +82,28 @@ type RunState string
 const (
 	GuestRuns        RunState = "running"
 	StoppedByCommand RunState = "paused"
+	InSwitchover     RunState = "finish-migrate"
+	sent             RunState = "postmigrate"
 )
 
 // WasSent reports whether a migration has stopped the guest, and nothing has run it since.
-func (s RunState) WasSent() bool { return s == "postmigrate" || s == "finish-migrate" }
+func (s RunState) WasSent() bool { return s == sent || s == InSwitchover }
 
 // GuestHasEnded reports whether the guest has powered off or panicked.
 func (s RunState) GuestHasEnded() bool { return s == "shutdown" || s == "guest-panicked" }
 
-// RunState asks QEMU.
+// RunState asks QEMU. A guest that a failed migration has left stopped was stopped before that came to its pause.
 func (c *Conn) RunState(domain virt.Domain) (RunState, error) {
 	var answer struct{ Status RunState }
 	err := c.askQEMU(domain, `{"execute": "query-status"}`, &answer)
-	return answer.Status, err
+	if err != nil || answer.Status != sent {
+		return answer.Status, err
+	}
+	var migration struct{ Status string }
+	if err := c.askQEMU(domain, `{"execute": "query-migrate"}`, &migration); err != nil || migration.Status == "completed" {
+		return sent, err
+	}
+	return StoppedByCommand, nil
 }
 
 // askQEMU has the daemon pass a question on. The daemon then calls this run of the domain tainted.

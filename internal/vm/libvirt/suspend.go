@@ -48,21 +48,15 @@ func (c *Conn) TakeBack(domain virt.Domain, keepRunning bool) error {
 	return c.askQEMU(domain, `{"execute": "stop"}`, new(struct{}))
 }
 
-// unpausable has a file for each domain whose move cannot have paused it. The hook knows this path too,
-// and keeps a daemon that restarts from resuming such a guest.
-const unpausable = "/run/libvirt/ferry-unpausable"
+// unsent has a file for each moving domain whose migration cannot have completed. QEMU resumes such a
+// guest by itself if it has stopped it. The hook knows this path too, and keeps a daemon that restarts from doing so.
+const unsent = "/run/libvirt/ferry-unpausable"
 
-// NoteUnpausable says whether any pause of a domain that is moving must be its operator's.
-func NoteUnpausable(name string, is bool) error {
-	path := filepath.Join(unpausable, name)
+// NoteUnsent says whether a daemon that restarts must leave a paused domain as it is.
+func NoteUnsent(name string, is bool) error {
+	path := filepath.Join(unsent, name)
 	if !is {
 		return os.RemoveAll(path)
 	}
-	return errors.Join(os.MkdirAll(unpausable, 0o700), os.WriteFile(path, nil, 0o600))
-}
-
-// IsUnpausable returns what NoteUnpausable has said.
-func IsUnpausable(name string) bool {
-	_, err := os.Stat(filepath.Join(unpausable, name))
-	return err == nil
+	return errors.Join(os.MkdirAll(unsent, 0o700), os.WriteFile(path, nil, 0o600))
 }
