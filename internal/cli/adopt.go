@@ -90,6 +90,9 @@ func adoptCommand(vm *ferryv1.VM) []string {
 		}
 	}
 	p := cmp.Or(s.Policy, &ferryv1.Policy{})
+	for key, value := range fleet.InOrder(p.Require) {
+		words = append(words, "--require="+key+"="+value)
+	}
 	return append(words, fmt.Sprint("--max-silence=", p.MaxSilence.AsDuration()), fmt.Sprint("--spread=", p.GetSpread()), fmt.Sprint("--spread-racks=", p.GetSpreadRacks()))
 }
 

@@ -199,6 +199,7 @@ func createCommand(vm *ferryv1.VM) ([]string, error) {
 	add("max-slowdown", s.Policy.MaxSlowdown)
 	add("spread", s.Policy.Spread)
 	add("spread-racks", s.Policy.SpreadRacks)
+	add("require", string(s.Policy.Require))
 	return words, err
 }
 

@@ -192,6 +192,7 @@ and then shows the whole policy.`,
 			if err != nil {
 				return err
 			}
+			c.warnOf(changed.Warnings)
 			return c.printVMs(changed.Vms, show.Policies)
 		}
 		list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{Names: args})
@@ -204,7 +205,7 @@ and then shows the whole policy.`,
 
 // policyFlags returns a policy that states only what was given.
 func policyFlags(flags *pflag.FlagSet) *ferryv1.Policy {
-	p, usual := &ferryv1.Policy{}, fleet.DefaultPolicy
+	p, usual := &ferryv1.Policy{Require: map[string]string{}}, fleet.DefaultPolicy
 	flags.Func("max-silence", fmt.Sprintf("the longest downtime that a move may cause, as a `duration` (%v for a new VM)", usual.MaxSilence), func(text string) error {
 		d, err := time.ParseDuration(text)
 		p.MaxSilence = durationpb.New(d)
@@ -227,6 +228,9 @@ func policyFlags(flags *pflag.FlagSet) *ferryv1.Policy {
 		spread, err := strconv.ParseBool(text)
 		p.SpreadRacks = &spread
 		return err
+	})
+	strict.Repeatable(flags, "require", "never move or boot the VM on a host that lacks the label `KEY=VALUE`; KEY= drops the requirement", func(text string) error {
+		return fleet.ParseLabelChanges(p.Require, text)
 	})
 	return p
 }

@@ -162,6 +162,7 @@ type Policy struct {
 	MaxSlowdown float64       `json:"max_slowdown"`          // share of write speed; 0 forbids throttling
 	Spread      bool          `json:"spread,omitzero"`       // no move may join two VMs of the group on a host
 	SpreadRacks bool          `json:"spread_racks,omitzero"` // nor in a rack; this implies Spread
+	Require     Labels        `json:"require,omitzero"`      // no move or boot may put the VM on a host that lacks one of these
 }
 
 // MustSpread reports whether the VM has to be kept apart from the others of its group. No

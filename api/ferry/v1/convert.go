@@ -103,7 +103,7 @@ func PolicyOf(p fleet.Policy) *Policy {
 	if p == (fleet.Policy{}) {
 		return nil
 	}
-	return &Policy{MaxSilence: span(p.MaxSilence), MaxSlowdown: &p.MaxSlowdown, Spread: &p.Spread, SpreadRacks: &p.SpreadRacks}
+	return &Policy{MaxSilence: span(p.MaxSilence), MaxSlowdown: &p.MaxSlowdown, Spread: &p.Spread, SpreadRacks: &p.SpreadRacks, Require: p.Require.Map()}
 }
 
 // Names end up in the ledger's keys and in the paths of sockets.
@@ -239,7 +239,7 @@ func (s *Standin) workload() (fleet.Workload, error) {
 }
 
 // Apply returns base, changed by what p states.
-func (p *Policy) Apply(base fleet.Policy) (fleet.Policy, error) {
+func (p *Policy) Apply(base fleet.Policy) (_ fleet.Policy, err error) {
 	if p == nil {
 		return base, nil
 	}
@@ -261,7 +261,8 @@ func (p *Policy) Apply(base fleet.Policy) (fleet.Policy, error) {
 	if !within(base.MaxSlowdown, 1) {
 		return base, fmt.Errorf("max_slowdown is %v; it is a share of write speed, from 0 to 1", base.MaxSlowdown)
 	}
-	return base, nil
+	base.Require, err = base.Require.With(p.Require)
+	return base, err
 }
 
 // AttemptOf describes move m, of which its source gave report r.

@@ -58,7 +58,9 @@ type Host struct {
 	Vcpus     int32 `protobuf:"varint,22,opt,name=vcpus,proto3" json:"vcpus,omitempty"`
 	VcpusUsed int32 `protobuf:"varint,23,opt,name=vcpus_used,json=vcpusUsed,proto3" json:"vcpus_used,omitempty"`
 	// Absent unless it has failed in the last two hours, or is slow.
-	Health        *HostHealth `protobuf:"bytes,30,opt,name=health,proto3" json:"health,omitempty"`
+	Health *HostHealth `protobuf:"bytes,30,opt,name=health,proto3" json:"health,omitempty"`
+	// What an operator has said of it, and a policy can require.
+	Labels        map[string]string `protobuf:"bytes,80,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *Host) GetVcpusUsed() int32 {
 func (x *Host) GetHealth() *HostHealth {
 	if x != nil {
 		return x.Health
+	}
+	return nil
+}
+
+func (x *Host) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
@@ -750,7 +759,10 @@ type Policy struct {
 	// No move may put two VMs of its group on one host, or pause two at once.
 	Spread *bool `protobuf:"varint,3,opt,name=spread,proto3,oneof" json:"spread,omitempty"`
 	// No move may put two VMs of its group in one rack. This implies spread.
-	SpreadRacks   *bool `protobuf:"varint,4,opt,name=spread_racks,json=spreadRacks,proto3,oneof" json:"spread_racks,omitempty"`
+	SpreadRacks *bool `protobuf:"varint,4,opt,name=spread_racks,json=spreadRacks,proto3,oneof" json:"spread_racks,omitempty"`
+	// No move or boot may put it on a host that lacks one of these labels. In a change, an empty value
+	// removes its key, and the keys that are left out stay.
+	Require       map[string]string `protobuf:"bytes,5,rep,name=require,proto3" json:"require,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +823,13 @@ func (x *Policy) GetSpreadRacks() bool {
 		return *x.SpreadRacks
 	}
 	return false
+}
+
+func (x *Policy) GetRequire() map[string]string {
+	if x != nil {
+		return x.Require
+	}
+	return nil
 }
 
 // A Standin is a process that uses memory and the network as a VM does.
@@ -1270,7 +1289,7 @@ var File_api_ferry_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\x04\n" +
+	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfe\x04\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -1295,7 +1314,11 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\x05vcpus\x18\x16 \x01(\x05R\x05vcpus\x12\x1d\n" +
 	"\n" +
 	"vcpus_used\x18\x17 \x01(\x05R\tvcpusUsed\x12,\n" +
-	"\x06health\x18\x1e \x01(\v2\x14.ferry.v1.HostHealthR\x06health\"\xbf\x01\n" +
+	"\x06health\x18\x1e \x01(\v2\x14.ferry.v1.HostHealthR\x06health\x122\n" +
+	"\x06labels\x18P \x03(\v2\x1a.ferry.v1.Host.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbf\x01\n" +
 	"\n" +
 	"HostHealth\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12A\n" +
@@ -1337,13 +1360,17 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\vvirtual_ips\x18\x0e \x03(\tR\n" +
 	"virtualIpsB\f\n" +
 	"\n" +
-	"hypervisor\"\xde\x01\n" +
+	"hypervisor\"\xd3\x02\n" +
 	"\x06Policy\x12:\n" +
 	"\vmax_silence\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"maxSilence\x12&\n" +
 	"\fmax_slowdown\x18\x02 \x01(\x01H\x00R\vmaxSlowdown\x88\x01\x01\x12\x1b\n" +
 	"\x06spread\x18\x03 \x01(\bH\x01R\x06spread\x88\x01\x01\x12&\n" +
-	"\fspread_racks\x18\x04 \x01(\bH\x02R\vspreadRacks\x88\x01\x01B\x0f\n" +
+	"\fspread_racks\x18\x04 \x01(\bH\x02R\vspreadRacks\x88\x01\x01\x127\n" +
+	"\arequire\x18\x05 \x03(\v2\x1d.ferry.v1.Policy.RequireEntryR\arequire\x1a:\n" +
+	"\fRequireEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
 	"\r_max_slowdownB\t\n" +
 	"\a_spreadB\x0f\n" +
 	"\r_spread_racks\"\x9b\x03\n" +
@@ -1402,7 +1429,7 @@ func file_api_ferry_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_fleet_proto_rawDescData
 }
 
-var file_api_ferry_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_ferry_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_ferry_v1_fleet_proto_goTypes = []any{
 	(*Host)(nil),                  // 0: ferry.v1.Host
 	(*HostHealth)(nil),            // 1: ferry.v1.HostHealth
@@ -1416,33 +1443,37 @@ var file_api_ferry_v1_fleet_proto_goTypes = []any{
 	(*External)(nil),              // 9: ferry.v1.External
 	(*Libvirt)(nil),               // 10: ferry.v1.Libvirt
 	(*Attachment)(nil),            // 11: ferry.v1.Attachment
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
+	nil,                           // 12: ferry.v1.Host.LabelsEntry
+	nil,                           // 13: ferry.v1.Policy.RequireEntry
+	(*timestamppb.Timestamp)(nil), // 14: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
 }
 var file_api_ferry_v1_fleet_proto_depIdxs = []int32{
 	3,  // 0: ferry.v1.Host.holds:type_name -> ferry.v1.Hold
 	1,  // 1: ferry.v1.Host.health:type_name -> ferry.v1.HostHealth
-	12, // 2: ferry.v1.HostHealth.probation_ends:type_name -> google.protobuf.Timestamp
-	2,  // 3: ferry.v1.HostHealth.failures:type_name -> ferry.v1.HostFailure
-	12, // 4: ferry.v1.HostFailure.began:type_name -> google.protobuf.Timestamp
-	12, // 5: ferry.v1.HostFailure.ended:type_name -> google.protobuf.Timestamp
-	12, // 6: ferry.v1.Hold.since:type_name -> google.protobuf.Timestamp
-	5,  // 7: ferry.v1.VM.spec:type_name -> ferry.v1.Spec
-	6,  // 8: ferry.v1.Spec.policy:type_name -> ferry.v1.Policy
-	7,  // 9: ferry.v1.Spec.standin:type_name -> ferry.v1.Standin
-	8,  // 10: ferry.v1.Spec.qemu:type_name -> ferry.v1.Qemu
-	9,  // 11: ferry.v1.Spec.external:type_name -> ferry.v1.External
-	10, // 12: ferry.v1.Spec.libvirt:type_name -> ferry.v1.Libvirt
-	13, // 13: ferry.v1.Policy.max_silence:type_name -> google.protobuf.Duration
-	13, // 14: ferry.v1.Standin.drift:type_name -> google.protobuf.Duration
-	13, // 15: ferry.v1.Standin.burst_every:type_name -> google.protobuf.Duration
-	13, // 16: ferry.v1.Standin.burst_for:type_name -> google.protobuf.Duration
-	11, // 17: ferry.v1.Libvirt.more:type_name -> ferry.v1.Attachment
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 2: ferry.v1.Host.labels:type_name -> ferry.v1.Host.LabelsEntry
+	14, // 3: ferry.v1.HostHealth.probation_ends:type_name -> google.protobuf.Timestamp
+	2,  // 4: ferry.v1.HostHealth.failures:type_name -> ferry.v1.HostFailure
+	14, // 5: ferry.v1.HostFailure.began:type_name -> google.protobuf.Timestamp
+	14, // 6: ferry.v1.HostFailure.ended:type_name -> google.protobuf.Timestamp
+	14, // 7: ferry.v1.Hold.since:type_name -> google.protobuf.Timestamp
+	5,  // 8: ferry.v1.VM.spec:type_name -> ferry.v1.Spec
+	6,  // 9: ferry.v1.Spec.policy:type_name -> ferry.v1.Policy
+	7,  // 10: ferry.v1.Spec.standin:type_name -> ferry.v1.Standin
+	8,  // 11: ferry.v1.Spec.qemu:type_name -> ferry.v1.Qemu
+	9,  // 12: ferry.v1.Spec.external:type_name -> ferry.v1.External
+	10, // 13: ferry.v1.Spec.libvirt:type_name -> ferry.v1.Libvirt
+	15, // 14: ferry.v1.Policy.max_silence:type_name -> google.protobuf.Duration
+	13, // 15: ferry.v1.Policy.require:type_name -> ferry.v1.Policy.RequireEntry
+	15, // 16: ferry.v1.Standin.drift:type_name -> google.protobuf.Duration
+	15, // 17: ferry.v1.Standin.burst_every:type_name -> google.protobuf.Duration
+	15, // 18: ferry.v1.Standin.burst_for:type_name -> google.protobuf.Duration
+	11, // 19: ferry.v1.Libvirt.more:type_name -> ferry.v1.Attachment
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_fleet_proto_init() }
@@ -1463,7 +1494,7 @@ func file_api_ferry_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_fleet_proto_rawDesc), len(file_api_ferry_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -81,6 +81,8 @@ const (
 	FerryServiceReaddressHostProcedure = "/ferry.v1.FerryService/ReaddressHost"
 	// FerryServiceMarkHostsProcedure is the fully-qualified name of the FerryService's MarkHosts RPC.
 	FerryServiceMarkHostsProcedure = "/ferry.v1.FerryService/MarkHosts"
+	// FerryServiceLabelHostsProcedure is the fully-qualified name of the FerryService's LabelHosts RPC.
+	FerryServiceLabelHostsProcedure = "/ferry.v1.FerryService/LabelHosts"
 	// FerryServiceUndrainProcedure is the fully-qualified name of the FerryService's Undrain RPC.
 	FerryServiceUndrainProcedure = "/ferry.v1.FerryService/Undrain"
 	// FerryServiceListMaintenancesProcedure is the fully-qualified name of the FerryService's
@@ -163,6 +165,8 @@ type FerryServiceClient interface {
 	ReaddressHost(context.Context, *ReaddressHostRequest) (*ReaddressHostResponse, error)
 	// MarkHosts cordons hosts or declares them down, or takes either back.
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
+	// LabelHosts changes hosts' labels. It returns once the moves that needed a removed label have ended.
+	LabelHosts(context.Context, *LabelHostsRequest) (*LabelHostsResponse, error)
 	// Undrain ends the maintenances that hold a rack or host, and moves nothing. Other
 	// holds stay. It is `failed_precondition` while a job is draining the place.
 	Undrain(context.Context, *UndrainRequest) (*UndrainResponse, error)
@@ -335,6 +339,12 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(ferryServiceMethods.ByName("MarkHosts")),
 			connect.WithClientOptions(opts...),
 		),
+		labelHosts: connect.NewClient[LabelHostsRequest, LabelHostsResponse](
+			httpClient,
+			baseURL+FerryServiceLabelHostsProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("LabelHosts")),
+			connect.WithClientOptions(opts...),
+		),
 		undrain: connect.NewClient[UndrainRequest, UndrainResponse](
 			httpClient,
 			baseURL+FerryServiceUndrainProcedure,
@@ -427,6 +437,7 @@ type ferryServiceClient struct {
 	removeHost       *connect.Client[RemoveHostRequest, RemoveHostResponse]
 	readdressHost    *connect.Client[ReaddressHostRequest, ReaddressHostResponse]
 	markHosts        *connect.Client[MarkHostsRequest, MarkHostsResponse]
+	labelHosts       *connect.Client[LabelHostsRequest, LabelHostsResponse]
 	undrain          *connect.Client[UndrainRequest, UndrainResponse]
 	listMaintenances *connect.Client[ListMaintenancesRequest, ListMaintenancesResponse]
 	checkPowerOff    *connect.Client[CheckPowerOffRequest, CheckPowerOffResponse]
@@ -628,6 +639,15 @@ func (c *ferryServiceClient) MarkHosts(ctx context.Context, req *MarkHostsReques
 	return nil, err
 }
 
+// LabelHosts calls ferry.v1.FerryService.LabelHosts.
+func (c *ferryServiceClient) LabelHosts(ctx context.Context, req *LabelHostsRequest) (*LabelHostsResponse, error) {
+	response, err := c.labelHosts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Undrain calls ferry.v1.FerryService.Undrain.
 func (c *ferryServiceClient) Undrain(ctx context.Context, req *UndrainRequest) (*UndrainResponse, error) {
 	response, err := c.undrain.CallUnary(ctx, connect.NewRequest(req))
@@ -770,6 +790,8 @@ type FerryServiceHandler interface {
 	ReaddressHost(context.Context, *ReaddressHostRequest) (*ReaddressHostResponse, error)
 	// MarkHosts cordons hosts or declares them down, or takes either back.
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
+	// LabelHosts changes hosts' labels. It returns once the moves that needed a removed label have ended.
+	LabelHosts(context.Context, *LabelHostsRequest) (*LabelHostsResponse, error)
 	// Undrain ends the maintenances that hold a rack or host, and moves nothing. Other
 	// holds stay. It is `failed_precondition` while a job is draining the place.
 	Undrain(context.Context, *UndrainRequest) (*UndrainResponse, error)
@@ -938,6 +960,12 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(ferryServiceMethods.ByName("MarkHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ferryServiceLabelHostsHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceLabelHostsProcedure,
+		svc.LabelHosts,
+		connect.WithSchema(ferryServiceMethods.ByName("LabelHosts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ferryServiceUndrainHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceUndrainProcedure,
 		svc.Undrain,
@@ -1048,6 +1076,8 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceReaddressHostHandler.ServeHTTP(w, r)
 		case FerryServiceMarkHostsProcedure:
 			ferryServiceMarkHostsHandler.ServeHTTP(w, r)
+		case FerryServiceLabelHostsProcedure:
+			ferryServiceLabelHostsHandler.ServeHTTP(w, r)
 		case FerryServiceUndrainProcedure:
 			ferryServiceUndrainHandler.ServeHTTP(w, r)
 		case FerryServiceListMaintenancesProcedure:
@@ -1159,6 +1189,10 @@ func (UnimplementedFerryServiceHandler) ReaddressHost(context.Context, *Readdres
 
 func (UnimplementedFerryServiceHandler) MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.MarkHosts is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) LabelHosts(context.Context, *LabelHostsRequest) (*LabelHostsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.LabelHosts is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) Undrain(context.Context, *UndrainRequest) (*UndrainResponse, error) {

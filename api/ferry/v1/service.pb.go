@@ -1211,8 +1211,10 @@ func (x *SetPolicyRequest) GetPolicy() *Policy {
 }
 
 type SetPolicyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vms           []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vms   []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	// One for each of the VMs that requires a label which its host lacks.
+	Warnings      []string `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,6 +1252,13 @@ func (*SetPolicyResponse) Descriptor() ([]byte, []int) {
 func (x *SetPolicyResponse) GetVms() []*VM {
 	if x != nil {
 		return x.Vms
+	}
+	return nil
+}
+
+func (x *SetPolicyResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -2046,6 +2055,113 @@ func (x *MarkHostsResponse) GetHosts() []*Host {
 	return nil
 }
 
+type LabelHostsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A host or a rack.
+	Place string `protobuf:"bytes,1,opt,name=place,proto3" json:"place,omitempty"`
+	// An empty value removes its key. The keys that are left out stay.
+	Labels        map[string]string `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelHostsRequest) Reset() {
+	*x = LabelHostsRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelHostsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelHostsRequest) ProtoMessage() {}
+
+func (x *LabelHostsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelHostsRequest.ProtoReflect.Descriptor instead.
+func (*LabelHostsRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *LabelHostsRequest) GetPlace() string {
+	if x != nil {
+		return x.Place
+	}
+	return ""
+}
+
+func (x *LabelHostsRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+type LabelHostsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hosts []*Host                `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// One for each VM that runs on one of the hosts, and requires a label which that host lacks.
+	Warnings      []string `protobuf:"bytes,2,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LabelHostsResponse) Reset() {
+	*x = LabelHostsResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LabelHostsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LabelHostsResponse) ProtoMessage() {}
+
+func (x *LabelHostsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LabelHostsResponse.ProtoReflect.Descriptor instead.
+func (*LabelHostsResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *LabelHostsResponse) GetHosts() []*Host {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *LabelHostsResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type UndrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A host or a rack.
@@ -2056,7 +2172,7 @@ type UndrainRequest struct {
 
 func (x *UndrainRequest) Reset() {
 	*x = UndrainRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2184,7 @@ func (x *UndrainRequest) String() string {
 func (*UndrainRequest) ProtoMessage() {}
 
 func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[36]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2197,7 @@ func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
 func (*UndrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UndrainRequest) GetPlace() string {
@@ -2103,7 +2219,7 @@ type UndrainResponse struct {
 
 func (x *UndrainResponse) Reset() {
 	*x = UndrainResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2231,7 @@ func (x *UndrainResponse) String() string {
 func (*UndrainResponse) ProtoMessage() {}
 
 func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[37]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2244,7 @@ func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
 func (*UndrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UndrainResponse) GetHosts() []*Host {
@@ -2153,7 +2269,7 @@ type ListMaintenancesRequest struct {
 
 func (x *ListMaintenancesRequest) Reset() {
 	*x = ListMaintenancesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2281,7 @@ func (x *ListMaintenancesRequest) String() string {
 func (*ListMaintenancesRequest) ProtoMessage() {}
 
 func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2294,7 @@ func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesRequest.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 type ListMaintenancesResponse struct {
@@ -2192,7 +2308,7 @@ type ListMaintenancesResponse struct {
 
 func (x *ListMaintenancesResponse) Reset() {
 	*x = ListMaintenancesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2320,7 @@ func (x *ListMaintenancesResponse) String() string {
 func (*ListMaintenancesResponse) ProtoMessage() {}
 
 func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2333,7 @@ func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesResponse.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListMaintenancesResponse) GetMaintenances() []*Maintenance {
@@ -2246,7 +2362,7 @@ type CheckPowerOffRequest struct {
 
 func (x *CheckPowerOffRequest) Reset() {
 	*x = CheckPowerOffRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2374,7 @@ func (x *CheckPowerOffRequest) String() string {
 func (*CheckPowerOffRequest) ProtoMessage() {}
 
 func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2387,7 @@ func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffRequest.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CheckPowerOffRequest) GetTarget() string {
@@ -2304,7 +2420,7 @@ type CheckPowerOffResponse struct {
 
 func (x *CheckPowerOffResponse) Reset() {
 	*x = CheckPowerOffResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2316,7 +2432,7 @@ func (x *CheckPowerOffResponse) String() string {
 func (*CheckPowerOffResponse) ProtoMessage() {}
 
 func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2329,7 +2445,7 @@ func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffResponse.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CheckPowerOffResponse) GetSafe() bool {
@@ -2368,7 +2484,7 @@ type ListLaggingRequest struct {
 
 func (x *ListLaggingRequest) Reset() {
 	*x = ListLaggingRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2496,7 @@ func (x *ListLaggingRequest) String() string {
 func (*ListLaggingRequest) ProtoMessage() {}
 
 func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2509,7 @@ func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingRequest.ProtoReflect.Descriptor instead.
 func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 type ListLaggingResponse struct {
@@ -2407,7 +2523,7 @@ type ListLaggingResponse struct {
 
 func (x *ListLaggingResponse) Reset() {
 	*x = ListLaggingResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2535,7 @@ func (x *ListLaggingResponse) String() string {
 func (*ListLaggingResponse) ProtoMessage() {}
 
 func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2548,7 @@ func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingResponse.ProtoReflect.Descriptor instead.
 func (*ListLaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListLaggingResponse) GetEndpoints() int32 {
@@ -2460,7 +2576,7 @@ type Laggard struct {
 
 func (x *Laggard) Reset() {
 	*x = Laggard{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2588,7 @@ func (x *Laggard) String() string {
 func (*Laggard) ProtoMessage() {}
 
 func (x *Laggard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2601,7 @@ func (x *Laggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
 func (*Laggard) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Laggard) GetName() string {
@@ -2510,7 +2626,7 @@ type AuditRoutesRequest struct {
 
 func (x *AuditRoutesRequest) Reset() {
 	*x = AuditRoutesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2638,7 @@ func (x *AuditRoutesRequest) String() string {
 func (*AuditRoutesRequest) ProtoMessage() {}
 
 func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2651,7 @@ func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesRequest.ProtoReflect.Descriptor instead.
 func (*AuditRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 type AuditRoutesResponse struct {
@@ -2552,7 +2668,7 @@ type AuditRoutesResponse struct {
 
 func (x *AuditRoutesResponse) Reset() {
 	*x = AuditRoutesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2564,7 +2680,7 @@ func (x *AuditRoutesResponse) String() string {
 func (*AuditRoutesResponse) ProtoMessage() {}
 
 func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2577,7 +2693,7 @@ func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesResponse.ProtoReflect.Descriptor instead.
 func (*AuditRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AuditRoutesResponse) GetEndpoints() int32 {
@@ -2623,7 +2739,7 @@ type WrongRecord struct {
 
 func (x *WrongRecord) Reset() {
 	*x = WrongRecord{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2751,7 @@ func (x *WrongRecord) String() string {
 func (*WrongRecord) ProtoMessage() {}
 
 func (x *WrongRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2764,7 @@ func (x *WrongRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRecord.ProtoReflect.Descriptor instead.
 func (*WrongRecord) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *WrongRecord) GetVm() string {
@@ -2699,7 +2815,7 @@ type WrongRoute struct {
 
 func (x *WrongRoute) Reset() {
 	*x = WrongRoute{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2827,7 @@ func (x *WrongRoute) String() string {
 func (*WrongRoute) ProtoMessage() {}
 
 func (x *WrongRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2840,7 @@ func (x *WrongRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRoute.ProtoReflect.Descriptor instead.
 func (*WrongRoute) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WrongRoute) GetSubject() string {
@@ -2788,7 +2904,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2916,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2929,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -2841,7 +2957,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2969,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2982,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -2885,7 +3001,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +3013,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3026,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -2929,7 +3045,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3057,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3070,7 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
@@ -2981,7 +3097,7 @@ type SteerJobRequest struct {
 
 func (x *SteerJobRequest) Reset() {
 	*x = SteerJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3109,7 @@ func (x *SteerJobRequest) String() string {
 func (*SteerJobRequest) ProtoMessage() {}
 
 func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3122,7 @@ func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
 func (*SteerJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SteerJobRequest) GetId() string {
@@ -3047,7 +3163,7 @@ type SteerJobResponse struct {
 
 func (x *SteerJobResponse) Reset() {
 	*x = SteerJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3175,7 @@ func (x *SteerJobResponse) String() string {
 func (*SteerJobResponse) ProtoMessage() {}
 
 func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3188,7 @@ func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
 func (*SteerJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SteerJobResponse) GetJob() *Job {
@@ -3091,7 +3207,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3219,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3232,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -3135,7 +3251,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3263,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3276,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -3182,7 +3298,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3194,7 +3310,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3207,7 +3323,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -3233,7 +3349,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3361,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3374,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -3355,9 +3471,10 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x13DiscardCopyResponse\"R\n" +
 	"\x10SetPolicyRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12(\n" +
-	"\x06policy\x18\x02 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\"3\n" +
+	"\x06policy\x18\x02 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\"O\n" +
 	"\x11SetPolicyResponse\x12\x1e\n" +
-	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"Z\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\x12\x1a\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"Z\n" +
 	"\x14SetVirtualIPsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x14\n" +
 	"\x05allow\x18\x02 \x03(\tR\x05allow\x12\x16\n" +
@@ -3409,7 +3526,16 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\t_cordonedB\a\n" +
 	"\x05_down\"9\n" +
 	"\x11MarkHostsResponse\x12$\n" +
-	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\"&\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\"\xa5\x01\n" +
+	"\x11LabelHostsRequest\x12\x14\n" +
+	"\x05place\x18\x01 \x01(\tR\x05place\x12?\n" +
+	"\x06labels\x18\x02 \x03(\v2'.ferry.v1.LabelHostsRequest.LabelsEntryR\x06labels\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"V\n" +
+	"\x12LabelHostsResponse\x12$\n" +
+	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\x12\x1a\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"&\n" +
 	"\x0eUndrainRequest\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\"O\n" +
 	"\x0fUndrainResponse\x12$\n" +
@@ -3484,7 +3610,7 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\x92\x12\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xdb\x12\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
@@ -3509,7 +3635,9 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"RemoveHost\x12\x1b.ferry.v1.RemoveHostRequest\x1a\x1c.ferry.v1.RemoveHostResponse\x12P\n" +
 	"\rReaddressHost\x12\x1e.ferry.v1.ReaddressHostRequest\x1a\x1f.ferry.v1.ReaddressHostResponse\x12D\n" +
-	"\tMarkHosts\x12\x1a.ferry.v1.MarkHostsRequest\x1a\x1b.ferry.v1.MarkHostsResponse\x12>\n" +
+	"\tMarkHosts\x12\x1a.ferry.v1.MarkHostsRequest\x1a\x1b.ferry.v1.MarkHostsResponse\x12G\n" +
+	"\n" +
+	"LabelHosts\x12\x1b.ferry.v1.LabelHostsRequest\x1a\x1c.ferry.v1.LabelHostsResponse\x12>\n" +
 	"\aUndrain\x12\x18.ferry.v1.UndrainRequest\x1a\x19.ferry.v1.UndrainResponse\x12^\n" +
 	"\x10ListMaintenances\x12!.ferry.v1.ListMaintenancesRequest\x1a\".ferry.v1.ListMaintenancesResponse\"\x03\x90\x02\x01\x12U\n" +
 	"\rCheckPowerOff\x12\x1e.ferry.v1.CheckPowerOffRequest\x1a\x1f.ferry.v1.CheckPowerOffResponse\"\x03\x90\x02\x01\x12O\n" +
@@ -3533,7 +3661,7 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),         // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),        // 1: ferry.v1.GetLeaderResponse
@@ -3571,157 +3699,164 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*ReaddressHostResponse)(nil),    // 33: ferry.v1.ReaddressHostResponse
 	(*MarkHostsRequest)(nil),         // 34: ferry.v1.MarkHostsRequest
 	(*MarkHostsResponse)(nil),        // 35: ferry.v1.MarkHostsResponse
-	(*UndrainRequest)(nil),           // 36: ferry.v1.UndrainRequest
-	(*UndrainResponse)(nil),          // 37: ferry.v1.UndrainResponse
-	(*ListMaintenancesRequest)(nil),  // 38: ferry.v1.ListMaintenancesRequest
-	(*ListMaintenancesResponse)(nil), // 39: ferry.v1.ListMaintenancesResponse
-	(*CheckPowerOffRequest)(nil),     // 40: ferry.v1.CheckPowerOffRequest
-	(*CheckPowerOffResponse)(nil),    // 41: ferry.v1.CheckPowerOffResponse
-	(*ListLaggingRequest)(nil),       // 42: ferry.v1.ListLaggingRequest
-	(*ListLaggingResponse)(nil),      // 43: ferry.v1.ListLaggingResponse
-	(*Laggard)(nil),                  // 44: ferry.v1.Laggard
-	(*AuditRoutesRequest)(nil),       // 45: ferry.v1.AuditRoutesRequest
-	(*AuditRoutesResponse)(nil),      // 46: ferry.v1.AuditRoutesResponse
-	(*WrongRecord)(nil),              // 47: ferry.v1.WrongRecord
-	(*WrongRoute)(nil),               // 48: ferry.v1.WrongRoute
-	(*SubmitJobRequest)(nil),         // 49: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),        // 50: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),          // 51: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),         // 52: ferry.v1.WatchJobResponse
-	(*SteerJobRequest)(nil),          // 53: ferry.v1.SteerJobRequest
-	(*SteerJobResponse)(nil),         // 54: ferry.v1.SteerJobResponse
-	(*GetJobRequest)(nil),            // 55: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 56: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 57: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 58: ferry.v1.ListJobsResponse
-	nil,                              // 59: ferry.v1.AdoptDomainsRequest.JoinEntry
-	nil,                              // 60: ferry.v1.AdoptDomainsRequest.IpsEntry
-	nil,                              // 61: ferry.v1.AdoptDomainsResponse.FailuresEntry
-	nil,                              // 62: ferry.v1.StopVMsRequest.SequencesEntry
-	(*Policy)(nil),                   // 63: ferry.v1.Policy
-	(*VM)(nil),                       // 64: ferry.v1.VM
-	(*Spec)(nil),                     // 65: ferry.v1.Spec
-	(*durationpb.Duration)(nil),      // 66: google.protobuf.Duration
-	(*Host)(nil),                     // 67: ferry.v1.Host
-	(*Maintenance)(nil),              // 68: ferry.v1.Maintenance
-	(*Blocker)(nil),                  // 69: ferry.v1.Blocker
-	(*Order)(nil),                    // 70: ferry.v1.Order
-	(*Job)(nil),                      // 71: ferry.v1.Job
-	(*ListEventsRequest)(nil),        // 72: ferry.v1.ListEventsRequest
-	(*CreateNetworkRequest)(nil),     // 73: ferry.v1.CreateNetworkRequest
-	(*ListNetworksRequest)(nil),      // 74: ferry.v1.ListNetworksRequest
-	(*DeleteNetworkRequest)(nil),     // 75: ferry.v1.DeleteNetworkRequest
-	(*ListEventsResponse)(nil),       // 76: ferry.v1.ListEventsResponse
-	(*CreateNetworkResponse)(nil),    // 77: ferry.v1.CreateNetworkResponse
-	(*ListNetworksResponse)(nil),     // 78: ferry.v1.ListNetworksResponse
-	(*DeleteNetworkResponse)(nil),    // 79: ferry.v1.DeleteNetworkResponse
+	(*LabelHostsRequest)(nil),        // 36: ferry.v1.LabelHostsRequest
+	(*LabelHostsResponse)(nil),       // 37: ferry.v1.LabelHostsResponse
+	(*UndrainRequest)(nil),           // 38: ferry.v1.UndrainRequest
+	(*UndrainResponse)(nil),          // 39: ferry.v1.UndrainResponse
+	(*ListMaintenancesRequest)(nil),  // 40: ferry.v1.ListMaintenancesRequest
+	(*ListMaintenancesResponse)(nil), // 41: ferry.v1.ListMaintenancesResponse
+	(*CheckPowerOffRequest)(nil),     // 42: ferry.v1.CheckPowerOffRequest
+	(*CheckPowerOffResponse)(nil),    // 43: ferry.v1.CheckPowerOffResponse
+	(*ListLaggingRequest)(nil),       // 44: ferry.v1.ListLaggingRequest
+	(*ListLaggingResponse)(nil),      // 45: ferry.v1.ListLaggingResponse
+	(*Laggard)(nil),                  // 46: ferry.v1.Laggard
+	(*AuditRoutesRequest)(nil),       // 47: ferry.v1.AuditRoutesRequest
+	(*AuditRoutesResponse)(nil),      // 48: ferry.v1.AuditRoutesResponse
+	(*WrongRecord)(nil),              // 49: ferry.v1.WrongRecord
+	(*WrongRoute)(nil),               // 50: ferry.v1.WrongRoute
+	(*SubmitJobRequest)(nil),         // 51: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),        // 52: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),          // 53: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),         // 54: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),          // 55: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),         // 56: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),            // 57: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 58: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 59: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 60: ferry.v1.ListJobsResponse
+	nil,                              // 61: ferry.v1.AdoptDomainsRequest.JoinEntry
+	nil,                              // 62: ferry.v1.AdoptDomainsRequest.IpsEntry
+	nil,                              // 63: ferry.v1.AdoptDomainsResponse.FailuresEntry
+	nil,                              // 64: ferry.v1.StopVMsRequest.SequencesEntry
+	nil,                              // 65: ferry.v1.LabelHostsRequest.LabelsEntry
+	(*Policy)(nil),                   // 66: ferry.v1.Policy
+	(*VM)(nil),                       // 67: ferry.v1.VM
+	(*Spec)(nil),                     // 68: ferry.v1.Spec
+	(*durationpb.Duration)(nil),      // 69: google.protobuf.Duration
+	(*Host)(nil),                     // 70: ferry.v1.Host
+	(*Maintenance)(nil),              // 71: ferry.v1.Maintenance
+	(*Blocker)(nil),                  // 72: ferry.v1.Blocker
+	(*Order)(nil),                    // 73: ferry.v1.Order
+	(*Job)(nil),                      // 74: ferry.v1.Job
+	(*ListEventsRequest)(nil),        // 75: ferry.v1.ListEventsRequest
+	(*CreateNetworkRequest)(nil),     // 76: ferry.v1.CreateNetworkRequest
+	(*ListNetworksRequest)(nil),      // 77: ferry.v1.ListNetworksRequest
+	(*DeleteNetworkRequest)(nil),     // 78: ferry.v1.DeleteNetworkRequest
+	(*ListEventsResponse)(nil),       // 79: ferry.v1.ListEventsResponse
+	(*CreateNetworkResponse)(nil),    // 80: ferry.v1.CreateNetworkResponse
+	(*ListNetworksResponse)(nil),     // 81: ferry.v1.ListNetworksResponse
+	(*DeleteNetworkResponse)(nil),    // 82: ferry.v1.DeleteNetworkResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
-	59, // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
-	60, // 1: ferry.v1.AdoptDomainsRequest.ips:type_name -> ferry.v1.AdoptDomainsRequest.IpsEntry
-	63, // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
-	64, // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
-	61, // 4: ferry.v1.AdoptDomainsResponse.failures:type_name -> ferry.v1.AdoptDomainsResponse.FailuresEntry
+	61, // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
+	62, // 1: ferry.v1.AdoptDomainsRequest.ips:type_name -> ferry.v1.AdoptDomainsRequest.IpsEntry
+	66, // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
+	67, // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
+	63, // 4: ferry.v1.AdoptDomainsResponse.failures:type_name -> ferry.v1.AdoptDomainsResponse.FailuresEntry
 	5,  // 5: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	65, // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	64, // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	64, // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	66, // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
-	62, // 10: ferry.v1.StopVMsRequest.sequences:type_name -> ferry.v1.StopVMsRequest.SequencesEntry
-	64, // 11: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
-	64, // 12: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
+	68, // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	67, // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	67, // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	69, // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
+	64, // 10: ferry.v1.StopVMsRequest.sequences:type_name -> ferry.v1.StopVMsRequest.SequencesEntry
+	67, // 11: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
+	67, // 12: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
 	15, // 13: ferry.v1.UseConsoleRequest.after:type_name -> ferry.v1.ConsolePosition
 	15, // 14: ferry.v1.UseConsoleResponse.end:type_name -> ferry.v1.ConsolePosition
-	63, // 15: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	64, // 16: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	64, // 17: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
-	64, // 18: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	67, // 19: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	67, // 20: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
-	67, // 21: ferry.v1.ReaddressHostResponse.host:type_name -> ferry.v1.Host
-	67, // 22: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	67, // 23: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
-	68, // 24: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
-	66, // 25: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	69, // 26: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	44, // 27: ferry.v1.CheckPowerOffResponse.passed_over:type_name -> ferry.v1.Laggard
-	44, // 28: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	48, // 29: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	47, // 30: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
-	70, // 31: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	66, // 32: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	71, // 33: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	71, // 34: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	71, // 35: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	71, // 36: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	71, // 37: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 38: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	72, // 39: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
-	4,  // 40: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	2,  // 41: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
-	7,  // 42: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	9,  // 43: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
-	11, // 44: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
-	13, // 45: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
-	16, // 46: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	18, // 47: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
-	20, // 48: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	22, // 49: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
-	24, // 50: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	73, // 51: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
-	74, // 52: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
-	75, // 53: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
-	26, // 54: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	28, // 55: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	30, // 56: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	32, // 57: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
-	34, // 58: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	36, // 59: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
-	38, // 60: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
-	40, // 61: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	42, // 62: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	45, // 63: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	49, // 64: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	51, // 65: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	53, // 66: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	55, // 67: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	57, // 68: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 69: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	76, // 70: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	6,  // 71: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	3,  // 72: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
-	8,  // 73: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	10, // 74: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
-	12, // 75: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
-	14, // 76: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
-	17, // 77: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	19, // 78: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	21, // 79: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	23, // 80: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
-	25, // 81: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	77, // 82: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
-	78, // 83: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
-	79, // 84: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
-	27, // 85: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	29, // 86: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	31, // 87: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	33, // 88: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
-	35, // 89: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	37, // 90: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
-	39, // 91: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
-	41, // 92: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	43, // 93: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	46, // 94: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	50, // 95: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	52, // 96: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	54, // 97: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	56, // 98: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	58, // 99: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	69, // [69:100] is the sub-list for method output_type
-	38, // [38:69] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	66, // 15: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	67, // 16: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	67, // 17: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
+	67, // 18: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	70, // 19: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	70, // 20: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	70, // 21: ferry.v1.ReaddressHostResponse.host:type_name -> ferry.v1.Host
+	70, // 22: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	65, // 23: ferry.v1.LabelHostsRequest.labels:type_name -> ferry.v1.LabelHostsRequest.LabelsEntry
+	70, // 24: ferry.v1.LabelHostsResponse.hosts:type_name -> ferry.v1.Host
+	70, // 25: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
+	71, // 26: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
+	69, // 27: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	72, // 28: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	46, // 29: ferry.v1.CheckPowerOffResponse.passed_over:type_name -> ferry.v1.Laggard
+	46, // 30: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	50, // 31: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	49, // 32: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	73, // 33: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	69, // 34: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	74, // 35: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	74, // 36: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	74, // 37: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	74, // 38: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	74, // 39: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 40: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	75, // 41: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
+	4,  // 42: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	2,  // 43: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
+	7,  // 44: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	9,  // 45: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
+	11, // 46: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
+	13, // 47: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
+	16, // 48: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	18, // 49: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	20, // 50: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	22, // 51: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
+	24, // 52: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	76, // 53: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
+	77, // 54: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
+	78, // 55: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
+	26, // 56: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	28, // 57: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	30, // 58: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	32, // 59: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
+	34, // 60: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	36, // 61: ferry.v1.FerryService.LabelHosts:input_type -> ferry.v1.LabelHostsRequest
+	38, // 62: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
+	40, // 63: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
+	42, // 64: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	44, // 65: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	47, // 66: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	51, // 67: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	53, // 68: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	55, // 69: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	57, // 70: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	59, // 71: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	1,  // 72: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	79, // 73: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	6,  // 74: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	3,  // 75: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
+	8,  // 76: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	10, // 77: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
+	12, // 78: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
+	14, // 79: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
+	17, // 80: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	19, // 81: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	21, // 82: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	23, // 83: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
+	25, // 84: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	80, // 85: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
+	81, // 86: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
+	82, // 87: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
+	27, // 88: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	29, // 89: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	31, // 90: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	33, // 91: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
+	35, // 92: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	37, // 93: ferry.v1.FerryService.LabelHosts:output_type -> ferry.v1.LabelHostsResponse
+	39, // 94: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	41, // 95: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	43, // 96: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	45, // 97: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	48, // 98: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	52, // 99: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	54, // 100: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	56, // 101: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	58, // 102: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	60, // 103: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	72, // [72:104] is the sub-list for method output_type
+	40, // [40:72] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -3734,14 +3869,14 @@ func file_api_ferry_v1_service_proto_init() {
 	file_api_ferry_v1_job_proto_init()
 	file_api_ferry_v1_network_proto_init()
 	file_api_ferry_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_ferry_v1_service_proto_msgTypes[53].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   63,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

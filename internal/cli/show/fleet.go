@@ -78,12 +78,26 @@ func Networks(w io.Writer, networks []*ferryv1.Network) {
 
 // Policies lists VMs' policies in a table.
 func Policies(w io.Writer, vms []*ferryv1.VM) {
-	t := newTable(w, "NAME", "GROUP", "MAX_SILENCE", "MAX_SLOWDOWN", "SPREAD", "SPREAD_RACKS")
+	t := newTable(w, "NAME", "GROUP", "MAX_SILENCE", "MAX_SLOWDOWN", "SPREAD", "SPREAD_RACKS", "REQUIRE")
 	for _, vm := range vms {
 		p := vm.Spec.Policy
-		t.row(vm.Spec.Name, cmp.Or(vm.Spec.Group, "-"), span(p.GetMaxSilence()), p.GetMaxSlowdown(), p.GetSpread(), p.GetSpreadRacks())
+		t.row(vm.Spec.Name, cmp.Or(vm.Spec.Group, "-"), span(p.GetMaxSilence()), p.GetMaxSlowdown(), p.GetSpread(), p.GetSpreadRacks(), labels(p.GetRequire()))
 	}
 	t.Flush()
+}
+
+// Labels lists hosts' labels in a table.
+func Labels(w io.Writer, hosts []*ferryv1.Host) {
+	t := newTable(w, "NAME", "RACK", "LABELS")
+	for _, h := range hosts {
+		t.row(h.Name, cmp.Or(h.Rack, "-"), labels(h.Labels))
+	}
+	t.Flush()
+}
+
+func labels(byKey map[string]string) fleet.Labels {
+	all, _ := fleet.Labels("").With(byKey) // the controller has checked them
+	return cmp.Or(all, "-")
 }
 
 // VirtualIPs lists the addresses that VMs may hold, in a table.

@@ -34,6 +34,7 @@ type memory struct {
 	Networks []fleet.TenantNetwork `json:"networks,omitempty"`
 	Absences []Absence             `json:"absences,omitempty"`
 	Version  ledger.Version        `json:"version,omitzero"`
+	Labels   labelBook             `json:"labels,omitzero"`
 }
 
 // updateInterval is how far a standby's disk may lag behind the ledger. It is a guess.
@@ -194,6 +195,11 @@ func (b *Backup) update(ctx context.Context, edit func(*recovery.State)) (recove
 		return recovery.State{}, nil, ledger.ErrDeposed
 	}
 	b.fleet.NoteRecovery(state)
+	labels, err := b.labelsAt(ctx, state)
+	if err != nil {
+		return recovery.State{}, nil, err
+	}
+	b.fleet.SetLabels(labels.Hosts)
 	networks, absences, err := b.recordsAt(ctx, state)
 	if err != nil {
 		return recovery.State{}, nil, err
@@ -202,7 +208,7 @@ func (b *Backup) update(ctx context.Context, edit func(*recovery.State)) (recove
 	if err != nil {
 		return recovery.State{}, nil, err
 	}
-	b.remember(memory{incarnation, state.Checkpoint(hosts), state.Controllers, networks, absences, version})
+	b.remember(memory{incarnation, state.Checkpoint(hosts), state.Controllers, networks, absences, version, labels})
 	return state, hosts, nil
 }
 

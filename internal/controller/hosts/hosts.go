@@ -116,6 +116,10 @@ func (r *Registry) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostReques
 		if err := r.recordForgottenHosts(ctx, []inventory.Host{host}); err != nil {
 			return err
 		}
+		// A later machine of that name may be quite another.
+		if err := r.Backup.EditLabels(ctx, func(byHost map[string]fleet.Labels) error { delete(byHost, req.Name); return nil }); err != nil {
+			return err
+		}
 		if err := r.Ledger.RemoveHost(ctx, req.Name); err != nil {
 			return err
 		}
@@ -255,6 +259,7 @@ func DescribeHosts(hosts []inventory.Host, reserved map[string]fleet.Bytes) []*f
 		d := ferryv1.HostOf(h.Host)
 		d.MemoryUsed = int64(h.Used)
 		d.MemoryReserved = int64(reserved[h.Name])
+		d.Labels = h.Labels.Map()
 		d.Vms = int32(h.VMs)
 		d.Unreachable = h.Report.Silent()
 		d.VcpusUsed = int32(h.UsedVCPUs)

@@ -46,6 +46,7 @@ type Inventory struct {
 	handingOver   map[*fleet.VM]bool
 	arrived       map[string]time.Time // by VM: when its host may last have gained a copy
 	hosts         map[string]*host
+	labels        map[string]fleet.Labels             // by host
 	spread        map[string]spreadCount              // by group
 	tenants       map[uint32]*tenant                  // by VNI
 	trueAddrs     map[string]netip.Addr               // by host: see ExpectHosts
@@ -355,6 +356,7 @@ func (inv *Inventory) VM(name string) (fleet.VM, bool) {
 // A Host is a host's record, what counts there, and what its agent last said.
 type Host struct {
 	fleet.Host
+	Labels    fleet.Labels
 	Used      fleet.Bytes
 	UsedVCPUs int
 	VMs       int
@@ -376,7 +378,7 @@ func (inv *Inventory) Host(name string) (Host, bool) {
 }
 
 func (inv *Inventory) describeHost(h *host) Host {
-	return Host{h.Host, h.used, h.usedVCPUs, len(h.vms), h.report, inv.hasVouched(h), h.forgotten, inv.hasFalseAddress(h)}
+	return Host{h.Host, inv.labels[h.Name], h.used, h.usedVCPUs, len(h.vms), h.report, inv.hasVouched(h), h.forgotten, inv.hasFalseAddress(h)}
 }
 
 // ForgetLostHolds is for a host whose lost holds have been put back, or are no longer wanted.

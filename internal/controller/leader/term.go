@@ -17,10 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
-	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
-	"github.com/tallowmere/ferry/internal/controller/site"
-	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
 )
@@ -63,28 +60,6 @@ func (t *Term) GiveOut(call context.Context, write func(context.Context) error) 
 		t.Resign()
 	}
 	return cmp.Or(errWrite, errCount)
-}
-
-// Place calls choose, which finds hosts for VMs, under the lock on the fleet's room. If choose finds
-// none, Place asks the silent hosts, which may only have missed a poll, and calls choose once more.
-func (t *Term) Place(ctx context.Context, choose func(plan.Fleet) error) error {
-	var silent []string
-	err := t.Jobs.WithRoom(func(room plan.Fleet) error {
-		err := choose(room)
-		if none := (site.NoHost{}); errors.As(err, &none) {
-			for name, h := range fleet.InOrder(room) {
-				if h.Silent && !h.Cordoned && !h.Down && plan.In(h.Host, none.At) && len(silent) < HostsAskedAtOnce {
-					silent = append(silent, name)
-				}
-			}
-		}
-		return err
-	})
-	if len(silent) == 0 {
-		return err
-	}
-	t.Fleet.Insist(ctx, silent...)
-	return t.Jobs.WithRoom(choose)
 }
 
 // ForEach calls do for each item, several at a time, and returns the first error.

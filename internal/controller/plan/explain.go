@@ -1,9 +1,11 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -17,6 +19,10 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 	if len(hosts) == 0 {
 		return noneOpen(m, p.candidates(m))
 	}
+	open := hosts
+	if hosts = filter(open, func(n *node) bool { return n.Labels.Has(m.VM.Policy.Require) }); len(hosts) == 0 {
+		return lacksLabels(m, open)
+	}
 	able := filter(hosts, func(n *node) bool { return p.allows(m, n) })
 	excludesSome := slices.ContainsFunc(hosts, func(n *node) bool { return m.Barred[n.Name] == Excluded })
 	if len(able) == 0 && excludesSome {
@@ -24,7 +30,7 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 	}
 	if len(able) == 0 {
 		return Blocker{Hypervisor, m, fmt.Sprintf("%s cannot run on %s", m.VM.Name, wantedPlace(m)),
-			hosts[0].Name + ": " + m.Barred[hosts[0].Name], "set that host up like " + m.From + ", or " + otherHost(m)}
+			hosts[0].Name + ": " + m.Barred[hosts[0].Name], "set that host up like " + cmp.Or(m.From, "the VM's own") + ", or " + otherHost(m)}
 	}
 	fast := filter(able, func(n *node) bool { return p.fastEnough(m, n) })
 	if len(fast) == 0 {
@@ -34,10 +40,21 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 	if apart := filter(fast, func(n *node) bool { return n.keepsApart(m) }); len(apart) > 0 {
 		b = noRoom(m, apart, left)
 	}
+	if len(hosts) < len(open) {
+		b.Detail += fmt.Sprintf("; only the hosts that are labelled %s count", m.VM.Policy.Require)
+	}
 	if excludesSome {
 		b.Cure = excludeFewer + "; or " + b.Cure
 	}
 	return b
+}
+
+func lacksLabels(m *Transfer, open []*node) Blocker {
+	label := open[0].Labels.Lacks(m.VM.Policy.Require)
+	key, _, _ := strings.Cut(label, "=")
+	return Blocker{Label, m, fmt.Sprintf("%s cannot go to %s: its policy requires a host that is labelled %s", m.VM.Name, wantedPlace(m), m.VM.Policy.Require),
+		fmt.Sprintf("no host there that takes VMs is labelled so; %s lacks %s", open[0].Name, label),
+		fmt.Sprintf("ferry host label HOST %s, or drop the requirement with ferry vm policy %s --require %s=", label, m.VM.Name, key)}
 }
 
 // excludeFewer also has to make sense for a drain that has its exclusions from an earlier one.
@@ -53,6 +70,9 @@ func otherHost(m *Transfer) string {
 
 // moreHosts advises how to give a move more destinations. Opening a rack helps only a move that may go anywhere.
 func moreHosts(m *Transfer) string {
+	if m.isBoot() {
+		return "name other hosts with --at"
+	}
 	if m.Within == "" {
 		return "undrain another rack"
 	}
@@ -81,6 +101,9 @@ func filter[T any](all []T, keep func(T) bool) []T {
 
 // wantedPlace names where the move was to go.
 func wantedPlace(m *Transfer) string {
+	if m.isBoot() {
+		return cmp.Or(m.Within, "any host")
+	}
 	if m.Within == "" {
 		return "any other host"
 	}
@@ -128,6 +151,10 @@ func noRoom(m *Transfer, hosts []*node, left []*Transfer) Blocker {
 		return Blocker{Room, m, fmt.Sprintf("%s needs %d vCPUs, and there is no room for it on %s", m.VM.Name, m.VM.Guest.CPUs, wantedPlace(m)),
 			fmt.Sprintf("after the other moves, %s has the most free memory, but only %d of its %d vCPUs free", roomiest.Name, max(roomiest.freeVCPUs, 0), roomiest.VCPUs),
 			"stop some guests there, raise vcpus in the agents' configuration, or " + moreHosts(m)}
+	}
+	if m.isBoot() {
+		return Blocker{Room, m, fmt.Sprintf("%s needs %v, and the most that is free on %s is %v, on %s", m.VM.Name, m.VM.Memory, wantedPlace(m), max(roomiest.free, 0), roomiest.Name),
+			"what moves and prepared drains have reserved is not free", "free some memory, or " + moreHosts(m)}
 	}
 	var short fleet.Bytes
 	for _, other := range left {

@@ -155,7 +155,7 @@ func (p *placer) stillGood(m *Transfer, to *node) bool {
 // allows reports whether the host is one that the move could go to, if it had
 // room.
 func (p *placer) allows(m *Transfer, to *node) bool {
-	if to.Name == m.From || !to.isIn(m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" {
+	if to.Name == m.From || !to.isIn(m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" || !to.Labels.Has(m.VM.Policy.Require) {
 		return false
 	}
 	return p.mayGoTo(m, to) && !to.offLimits
@@ -170,6 +170,9 @@ func (p *placer) mayGoTo(m *Transfer, to *node) bool {
 }
 
 func (p *placer) fastEnough(m *Transfer, to *node) bool {
+	if m.isBoot() {
+		return true
+	}
 	path := p.path(p.node(m.From), to, p.finishingLimit(m.Job))
 	return m.fitsAt(path.rate())
 }
@@ -240,6 +243,7 @@ func (p *placer) placeInWaves(moves []*Transfer) []*Transfer {
 func hardestFirst(a, b *Transfer) int {
 	return cmp.Or(
 		trueFirst(a.Within != "", b.Within != ""),
+		cmp.Compare(len(b.VM.Policy.Require), len(a.VM.Policy.Require)),
 		trueFirst(a.VM.Policy.SpreadRacks, b.VM.Policy.SpreadRacks),
 		trueFirst(a.VM.MustSpread(), b.VM.MustSpread()),
 		cmp.Compare(b.VM.Memory, a.VM.Memory),

@@ -25,6 +25,7 @@ type Fleet map[string]*Host
 // source alone.
 type Host struct {
 	fleet.Host
+	Labels    fleet.Labels
 	Used      fleet.Bytes
 	UsedVCPUs int
 	Groups    map[string]int // how many VMs of each group
@@ -77,7 +78,7 @@ func (h *Host) Open() bool { return !h.Cordoned && !h.Down && !h.Silent }
 // drain then moves it on.
 func (f Fleet) MayGoTo(m *Transfer, host string) bool {
 	switch h := f[host]; {
-	case h == nil || h.Down || h.DrainPrepared && m.Job.Ahead:
+	case h == nil || h.Down || h.DrainPrepared && m.Job.Ahead || !h.Labels.Has(m.VM.Policy.Require):
 		return false
 	case !h.Cordoned || host == m.Within:
 		return true
@@ -232,6 +233,7 @@ const (
 	Deadline   Kind = "deadline"
 	Room       Kind = "room"
 	Spread     Kind = "spread"
+	Label      Kind = "label"
 	Policy     Kind = "policy"
 	Hypervisor Kind = "hypervisor"
 	Closed     Kind = "host"

@@ -65,7 +65,7 @@ func (s *packingSearch) search(i int, needed fleet.Bytes) bool {
 	m := s.moves[i]
 	usable, now := s.usableMemory(i)
 	// Hosts with equal free memory are interchangeable only to moves that go anywhere.
-	interchangeable := !m.VM.MustSpread() && !s.countsVCPUs && len(m.Barred) == 0 && s.fleet[m.From].Cordoned
+	interchangeable := !m.VM.MustSpread() && !s.countsVCPUs && m.VM.Policy.Require == "" && len(m.Barred) == 0 && s.fleet[m.From].Cordoned
 	if usable < needed || interchangeable && s.failed[now] {
 		return false
 	}

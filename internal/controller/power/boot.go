@@ -18,7 +18,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/controller/routefeed"
-	"github.com/tallowmere/ferry/internal/controller/site"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -60,16 +59,16 @@ func (d *Driver) assign(ctx context.Context, p *pursuit) error {
 	if err := d.confirmAbsent(ctx, vm); err != nil {
 		return err
 	}
-	err := d.Place(ctx, func(room plan.Fleet) error {
+	err := d.Place(ctx, func(find leader.HostFinder) error {
 		// Under the lock, so that of two rivals which are started at once only one passes.
 		if err := d.checkNoRivalRuns(vm, p.goal.NewDisk); err != nil {
 			return err
 		}
-		host, err := site.New(room).Only(p.fitHosts).PlaceAgain(vm.Spec, p.goal.At, vm.Host)
+		host, err := find(plan.Boot{VM: vm.Spec, Within: p.goal.At, Home: vm.Host, Only: p.fitHosts})
 		if err == nil && host != vm.Host {
 			err = d.mender.CheckNoStrayWaits(ctx, fleet.VM{Spec: vm.Spec, Host: host})
 		}
-		if err != nil && p.goal.MayStay {
+		if home, _ := d.Fleet.Host(vm.Host); err != nil && p.goal.MayStay && home.Labels.Has(vm.Policy.Require) {
 			p.vm.VM, err = d.stay(ctx, vm)
 		} else if err == nil {
 			p.vm.VM, err = d.renew(ctx, vm, func(next *fleet.VM) { next.Host = host })

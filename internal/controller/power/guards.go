@@ -7,10 +7,10 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/leader"
 	"github.com/tallowmere/ferry/internal/controller/lifecycle"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/controller/plan"
-	"github.com/tallowmere/ferry/internal/controller/site"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -40,11 +40,15 @@ func (d *Driver) checkMayBoot(ctx context.Context, vm inventory.VM, goal lifecyc
 
 // forecastHost names the host that would get a VM which still takes room on its own.
 func (d *Driver) forecastHost(ctx context.Context, vm fleet.VM, at string) (host string, err error) {
-	err = d.Place(ctx, func(room plan.Fleet) error {
-		host, err = site.New(room).Without(vm).PlaceAgain(vm.Spec, at, vm.Host)
+	err = d.Place(ctx, func(find leader.HostFinder) error {
+		host, err = find(bootOf(vm, at))
 		return err
 	})
 	return host, err
+}
+
+func bootOf(vm fleet.VM, at string) plan.Boot {
+	return plan.Boot{VM: vm.Spec, Within: at, Home: vm.Host, AtHome: !vm.Stopped}
 }
 
 // checkNoCopyRuns fails unless the VM is known not to run. A host that does not answer may only
@@ -98,6 +102,8 @@ func (d *Driver) checkHostIsOpen(vm inventory.VM, goal lifecycle.Goal) error {
 		return outcome.Refusef(`%s is lost, and cannot be booted again because %s is cordoned or declared down
   try: ferry status, to see what holds %[2]s; then reopen it, and repeat this command
   To boot it on another host: ferry vm start %[1]s`, vm.Name, vm.Host)
+	} else if label := host.Labels.Lacks(vm.Policy.Require); isLost && label != "" {
+		return outcome.Refusef("%s requires the label %s, which %s lacks\n  try: ferry vm start %[1]s, which boots it on a host that has the label", vm.Name, label, vm.Host)
 	}
 	return nil
 }
@@ -139,11 +145,12 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, vm inventory.VM, at str
 			return err
 		}
 	}
-	if !host.Cordoned && !host.Down && plan.In(host.Host, at) {
+	label := host.Labels.Lacks(vm.Policy.Require)
+	if !host.Cordoned && !host.Down && plan.In(host.Host, at) && label == "" {
 		return nil
 	}
 	next, err := d.forecastHost(ctx, vm.VM, at)
-	if err != nil && at == "" {
+	if err != nil && at == "" && label == "" {
 		return fmt.Errorf("%s is cordoned, and %s", vm.Host, outcome.MessageOf(err))
 	}
 	if other, _ := d.Fleet.Host(next); err != nil || !hasCopy || !other.HasAgent() {

@@ -12,7 +12,6 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/controller/plan"
-	"github.com/tallowmere/ferry/internal/controller/site"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -43,7 +42,7 @@ func (d *Driver) findFitHosts(ctx context.Context, vm fleet.VM, at string) []str
 // hostsToAsk draws some other hosts of a place that have room for the VM.
 func (d *Driver) hostsToAsk(vm fleet.VM, at string) (hosts []string) {
 	_ = d.Jobs.WithRoom(func(room plan.Fleet) error { // if this fails, no host is asked
-		hosts = site.New(room).Without(vm).Others(vm, at)
+		hosts = slices.DeleteFunc(room.Site().Hosts(bootOf(vm, at)), func(host string) bool { return host == vm.Host })
 		return nil
 	})
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })

@@ -23,7 +23,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/power"
 	"github.com/tallowmere/ferry/internal/controller/proof"
 	"github.com/tallowmere/ferry/internal/controller/repair"
-	"github.com/tallowmere/ferry/internal/controller/site"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -63,8 +62,8 @@ func (c *Creator) CreateVMs(ctx context.Context, req *ferryv1.CreateVMsRequest) 
 	}
 
 	var boots map[string]power.Boot
-	err = c.Place(ctx, func(room plan.Fleet) error {
-		vms, err := c.draft(ctx, req, room, servers)
+	err = c.Place(ctx, func(find leader.HostFinder) error {
+		vms, err := c.draft(ctx, req, find, servers)
 		if err == nil {
 			boots, err = c.record(ctx, vms)
 		}
@@ -111,7 +110,7 @@ func (c *Creator) checkHostsAnswer(ctx context.Context, wanted []*ferryv1.NewVM)
 }
 
 // draft gives each VM that does not exist a host and addresses. If one cannot have them, none is made.
-func (c *Creator) draft(ctx context.Context, req *ferryv1.CreateVMsRequest, room plan.Fleet, forgottenServers []fleet.Spec) ([]power.NewVM, error) {
+func (c *Creator) draft(ctx context.Context, req *ferryv1.CreateVMsRequest, find leader.HostFinder, forgottenServers []fleet.Spec) ([]power.NewVM, error) {
 	wanted := req.Vms
 	book, err := c.AddressBook(ctx, tenantsOf(wanted))
 	if err != nil {
@@ -121,7 +120,6 @@ func (c *Creator) draft(ctx context.Context, req *ferryv1.CreateVMsRequest, room
 	if req.WithoutBroadcast {
 		book.AllowLargeTenants()
 	}
-	hosts := site.New(room)
 	var vms []power.NewVM
 	var records []fleet.VM
 	var chosenMACs []*fleet.VM
@@ -143,7 +141,7 @@ func (c *Creator) draft(ctx context.Context, req *ferryv1.CreateVMsRequest, room
 		} else if exists {
 			continue
 		}
-		vm, err := c.draftOne(ctx, spec, w.At, hosts, book)
+		vm, err := c.draftOne(ctx, spec, w.At, find, book)
 		if err != nil {
 			return nil, err
 		}
@@ -183,14 +181,14 @@ func satisfies(have, want fleet.Spec) bool {
 	return have == want
 }
 
-func (c *Creator) draftOne(ctx context.Context, spec fleet.Spec, at string, hosts *site.Site, book *address.Book) (fleet.VM, error) {
+func (c *Creator) draftOne(ctx context.Context, spec fleet.Spec, at string, find leader.HostFinder, book *address.Book) (fleet.VM, error) {
 	vm := fleet.VM{Spec: spec, Host: at, Sequence: 1, Incarnation: c.Fleet.Incarnation()}
 	if network, own := book.Network(spec.Tenant); own { // for its MTU
 		spec.Network = network.Network
 	}
 	var err error
 	if _, isHost := c.Fleet.Host(at); spec.Hypervisor != fleet.External {
-		vm.Host, err = hosts.Place(spec, at)
+		vm.Host, err = find(plan.Boot{VM: spec, Within: at})
 	} else if !isHost {
 		err = outcome.Errorf(connect.CodeNotFound, "no host is named %q; use --at to name the host that has the interface %s", at, spec.Interface)
 	}

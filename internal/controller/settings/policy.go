@@ -67,7 +67,11 @@ func (e *Editor) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyRequest) (
 	if err := cmp.Or(ctx.Err(), err); err != nil {
 		return nil, err // the register may lack the change, so the client asks the next leader
 	}
-	return response, nil
+	if len(req.Policy.GetRequire()) > 0 {
+		err = e.Jobs.AwaitForbiddenMoves(ctx)
+	}
+	response.Warnings = e.Fleet.Misplaced(vms)
+	return response, err
 }
 
 // announcePolicies has the VMs' hosts read their records again. A move reads its

@@ -189,13 +189,14 @@ func (s *State) takeInHosts(changes *View, now time.Time) {
 // A standing is what decides whether a host is a good destination, apart from its room.
 type standing struct {
 	rack                                  string
+	labels                                fleet.Labels
 	holds                                 int
 	health                                plan.Health
 	cordoned, down, silent, drainPrepared bool
 }
 
 func standingOf(h *plan.Host) standing {
-	return standing{h.Rack, len(h.Holds), h.Health, h.Cordoned, h.Down, h.Silent, h.DrainPrepared}
+	return standing{h.Rack, h.Labels, len(h.Holds), h.Health, h.Cordoned, h.Down, h.Silent, h.DrainPrepared}
 }
 
 // copyEntry makes one map agree with another about a key.

@@ -209,6 +209,8 @@ func (s *State) cancelReason(task, next *Task, t turn) string {
 		return "another job needs the room on " + a.To
 	case task.Parent.Ahead && to != nil && to.DrainPrepared:
 		return "a drain of " + a.To + " is being prepared"
+	case to != nil && !to.Labels.Has(task.VM.Policy.Require):
+		return a.To + " lacks the label " + to.Labels.Lacks(task.VM.Policy.Require)
 	case !t.view.Fleet.MayGoTo(&task.Transfer, a.To):
 		return a.To + " has been cordoned or declared down"
 	case t.view.joinsItsGroup(task):

@@ -64,6 +64,8 @@ func CheckOrder(order *ferryv1.Order) error {
 		return errors.New("only a move can go beyond its VMs' policies, and not beyond `spread`")
 	case order.Policy != nil && order.Reason == "":
 		return errors.New("a move beyond a VM's policy is kept on record, and needs a reason; add --reason")
+	case len(order.Policy.GetRequire()) > 0:
+		return errors.New("no order can change the labels that a VM requires; use `ferry vm policy --require`")
 	case order.At != nil && (!order.At.IsValid() || order.At.AsTime().Year() > lastYear):
 		return errors.New("the time in `at` is out of range")
 	case slices.ContainsFunc([]*durationpb.Duration{order.Deadline, order.Keep, order.Policy.GetMaxSilence()}, isMalformed):

@@ -11,9 +11,11 @@ import (
 // Spread is a rule about a pair of VMs, so it binds a move if either of the two asks for it. It is
 // checked at every review until the pause, since a prepared copy waits for hours.
 
-// adoptSpread makes the task keep to the strictest spread that any VM of its group has.
+// adoptSpread makes the task keep to the strictest spread that any VM of its group has, and to
+// the labels that its VM requires now.
 func (t *Task) adoptSpread(vm VM) {
 	if vm.Name != "" {
+		t.VM.Policy.Require = vm.Policy.Require
 		t.VM.Policy.Spread = vm.Policy.Spread || vm.GroupSpread
 		t.VM.Policy.SpreadRacks = vm.Policy.SpreadRacks || vm.GroupSpreadRacks
 	}

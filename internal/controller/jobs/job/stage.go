@@ -205,6 +205,8 @@ func (s *State) whyNotHome(t *Task, v *View) string {
 		return "an operator has moved the VM by hand"
 	case home == nil:
 		return "its home, " + t.Within + ", has left the fleet"
+	case v.VMs[t.VM.Name].Host != t.Within && !home.Labels.Has(v.VMs[t.VM.Name].Policy.Require):
+		return "its home, " + t.Within + ", lacks the label " + home.Labels.Lacks(v.VMs[t.VM.Name].Policy.Require)
 	}
 	for _, hold := range home.Holds {
 		if !t.Parent.ownsHold(hold) {

@@ -72,9 +72,9 @@ func (s *State) mayMoveWithoutTask(vm VM) bool {
 }
 
 // mayOffer reports whether the host is still worth asking to take the stopped VM.
-func (j *Job) mayOffer(vm, host string) bool {
-	refused := j.refusedStopped[vm]
-	return j.staying[vm] == "" && len(refused) < maxStoppedRefusals && !slices.Contains(refused, host)
+func (j *Job) mayOffer(vm fleet.VM, h *plan.Host) bool {
+	refused := j.refusedStopped[vm.Name]
+	return j.staying[vm.Name] == "" && len(refused) < maxStoppedRefusals && !slices.Contains(refused, h.Name) && h.Labels.Has(vm.Policy.Require)
 }
 
 func (Reassign) action() {}
@@ -108,12 +108,15 @@ func (j *Job) planForStopped(vm VM, v *View) string {
 		return ferryv1.ToReassign
 	}
 	for _, h := range v.Fleet { // any order
-		if j.mayReassignTo(h) && j.mayOffer(vm.Name, h.Name) {
+		if j.mayReassignTo(h) && j.mayOffer(vm.VM, h) {
 			return ferryv1.ToReassign
 		}
 	}
 	if refused := j.refusedStopped[vm.Name]; len(refused) > 0 {
 		return fmt.Sprintf("the VM is stopped, and the hosts that were asked, such as %s, could not run it%s", refused[0], j.lastRefusal[vm.Name])
+	}
+	if vm.Policy.Require != "" {
+		return "the VM is stopped, and no other host that is open is labelled " + string(vm.Policy.Require)
 	}
 	return "the VM is stopped, and no other host is open"
 }
@@ -168,9 +171,9 @@ func (j *Job) reassignments(v *View) (all []Reassign) {
 			all = append(all, Reassign{Job: j, VM: vm})
 			continue
 		}
-		for k := range min(len(open), maxStoppedRefusals) {
-			if to := open[(i+k)%len(open)].Name; j.mayOffer(vm.Name, to) {
-				all = append(all, Reassign{Job: j, VM: vm, To: to, Ask: hasLargeMTU(vm.Spec)})
+		for k := range open {
+			if to := open[(i+k)%len(open)]; j.mayOffer(vm, to) {
+				all = append(all, Reassign{Job: j, VM: vm, To: to.Name, Ask: hasLargeMTU(vm.Spec)})
 				break
 			}
 		}
@@ -207,7 +210,7 @@ func (j *Job) awaitHostForDisks(v *View) *ferryv1.Blocker {
 		}
 		for _, h := range fleet.InOrder(v.Fleet) {
 			answering := *h
-			if answering.Silent = false; j.mayReassignTo(&answering) && j.mayOffer(name, h.Name) {
+			if answering.Silent = false; j.mayReassignTo(&answering) && j.mayOffer(v.VMs[name].VM, h) {
 				return &ferryv1.Blocker{
 					Kind: ferryv1.BlockedByHost, Reason: fmt.Sprintf("%s is stopped, and its local disks wait for %s, whose agent does not answer", name, h.Name),
 					Cure: "start that agent, or open another host",

@@ -113,6 +113,10 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 		task.SetProfile(task.Profile()) // this drops the forecasts that were made under the old policy
 		s.PlaceAgain()
 	}
+	if to := t.view.Fleet[task.To]; to != nil && !to.Labels.Has(task.VM.Policy.Require) {
+		task.To = ""
+		s.PlaceAgain()
+	}
 	task.Origin = cmp.Or(task.Origin, vm.Host)
 	if seal, sealed := t.view.sealed[task.To]; sealed && task.Within != "" {
 		s.failIfStuck(task, TaskAborted, fmt.Sprintf("%s is held by %v", task.To, seal), t)

@@ -1,0 +1,96 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// A Boot is a VM that is to be created or started. It may go wherever a move could take it, and is
+// refused for the same reasons. It sends nothing, so no link decides among the hosts.
+type Boot struct {
+	VM     fleet.Spec
+	Within string   // the host or rack that it must go to; empty for any. A host overrides spread.
+	Home   string   // the host that had it last, which is preferred
+	AtHome bool     // it still takes room there
+	Only   []string // if there are any, the only hosts that it may go to
+}
+
+// A Site finds hosts for boots, and books each one's room.
+type Site struct{ p *placer }
+
+// Site returns a Site on which nothing is booked. It does not change the fleet.
+func (f Fleet) Site() Site { return Site{newNetwork(f).placer()} }
+
+// Place books the best host for a boot, or says why none will do.
+func (s Site) Place(b Boot) (string, *Blocker) {
+	hosts, blocker := s.hosts(b)
+	if blocker != nil {
+		return "", blocker
+	}
+	best := slices.MinFunc(hosts, func(x, y *node) int {
+		return cmp.Or(
+			trueFirst(x.seemsToRun(&b.VM), y.seemsToRun(&b.VM)),
+			trueFirst(x.Name == b.Home, y.Name == b.Home),
+			cmp.Compare(x.Health, y.Health),
+			trueFirst(!x.isLastResort(), !y.isLastResort()),
+			cmp.Compare(y.roomForMore(&b.VM), x.roomForMore(&b.VM)),
+		)
+	})
+	best.book(&b.VM, 1)
+	return best.Name, nil
+}
+
+// Hosts names all the hosts that would do for a boot.
+func (s Site) Hosts(b Boot) (names []string) {
+	hosts, _ := s.hosts(b)
+	for _, n := range hosts {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+func (s Site) hosts(b Boot) ([]*node, *Blocker) {
+	if home := s.p.nodes[b.Home]; home != nil && b.AtHome {
+		home.book(&b.VM, -1)
+		defer home.book(&b.VM, 1)
+	}
+	m := &Transfer{Job: &Job{}, VM: b.VM, Within: b.Within, Barred: map[string]string{}}
+	if named := s.p.nodes[b.Within]; named != nil && (named.Cordoned || named.Down) {
+		return nil, new(noneOpen(m, []*node{named}))
+	} else if named != nil {
+		m.VM.Policy.Spread, m.VM.Policy.SpreadRacks = false, false
+	} else if !slices.ContainsFunc(s.p.candidates(m), (*node).Open) {
+		return nil, new(noneOpen(m, s.p.candidates(m)))
+	}
+	for _, n := range s.p.candidates(m) {
+		if len(b.Only) > 0 && !slices.Contains(b.Only, n.Name) {
+			m.Barred[n.Name] = "it has not shown that it has what the VM needs"
+		}
+	}
+	if hosts := filter(s.p.candidates(m), func(n *node) bool { return s.p.stillGood(m, n) }); len(hosts) > 0 {
+		return hosts, nil
+	}
+	return nil, new(s.p.explain(m, []*Transfer{m}))
+}
+
+// isBoot reports whether the transfer stands for a Boot, which has no source.
+func (m *Transfer) isBoot() bool { return m.From == "" }
+
+// seemsToRun is false if the host would refuse the VM for its accelerator or its network's MTU. A
+// report can be out of date, so this only ranks hosts, and the refusal is left to them.
+func (n *node) seemsToRun(vm *fleet.Spec) bool {
+	mtu := vm.Network.OrDefault().MTU
+	carries := mtu <= fleet.DefaultMTU || n.LinkMTU == 0 || n.LinkMTU >= mtu+fleet.TunnelOverhead
+	return carries && (vm.Guest.Accelerator != fleet.KVM || n.Accelerator == fleet.KVM)
+}
+
+// roomForMore is how many VMs like this one the host could take, by its memory and by its vCPUs.
+func (n *node) roomForMore(vm *fleet.Spec) float64 {
+	room := float64(n.free) / float64(max(vm.Memory, 1))
+	if vm.Guest.CPUs > 0 {
+		room = min(room, float64(n.freeVCPUs)/float64(vm.Guest.CPUs))
+	}
+	return room
+}
