@@ -1,10 +1,13 @@
 package test
 
 import (
-	"regexp"
+	"fmt"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/tallowmere/ferry/internal/system/cores"
 )
 
 // In these tests a domain depends on its host, and the destination differs.
@@ -120,16 +123,24 @@ func TestAConsoleOnTheSourcesOwnAddressGetsTheDestinations(t *testing.T) {
 	}
 }
 
+// The destination may use two CPUs, and all three domains are pinned to the first.
 func TestNoDomainIsPinnedToAnothersCPU(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
-	cpu := regexp.MustCompile(`\d+`).FindString(here.sh("grep Cpus_allowed_list /proc/self/status"))
-	for _, name := range []string{"db", "web"} {
-		here.adoptNamed(name, "", "<os>", "<cputune><vcpupin vcpu='0' cpuset='"+cpu+"'/></cputune><os>")
+	cpus := cores.Of(os.Getpid())[:2]
+	there.agent = append(there.agent, "--pinned-cpus", fmt.Sprintf("%d,%d", cpus[0], cpus[1]))
+	there.confine("/var/log")
+	for _, name := range []string{"cache", "db", "web"} {
+		here.adoptNamed(name, "", "<os>", fmt.Sprintf("<cputune><vcpupin vcpu='0' cpuset='%d'/></cputune><os>", cpus[0]))
 	}
-	collision := "would be pinned to its CPU " + cpu
-	l.eventuallySays("drain r0h0 --dry-run", collision) // although neither is there yet
-	l.ferry("move", "web", "--to", there.name)
-	there.awaitRefusal("both db and web "+collision, "shared-cpus")
+	l.eventuallySays("drain r0h0 --dry-run", "no free cores") // although none is there yet
+	l.ferry("move", "cache", "web", "--to", there.name)
+	for _, definition := range []string{"--live", "--config"} {
+		got := there.sh("for name in cache web; do virsh -q vcpupin $name %s; done | awk '{print $2}' | sort -n | xargs", definition)
+		if got != fmt.Sprint(cpus[0], cpus[1]) {
+			t.Errorf("with %s, two domains that came at once are pinned to %q, want %v", definition, got, cpus)
+		}
+	}
+	there.awaitRefusal("no free cores", "would be pinned to its CPU "+fmt.Sprint(cpus[0]), "shared-cpus")
 
 	there.confine("shared-cpus")
 	l.ferry("move", "db", "--to", there.name)

@@ -32,6 +32,7 @@ var pure = []string{
 	"internal/move/format",
 	"internal/move/handover",
 	"internal/move/precopy",
+	"internal/vm/libvirt/pinning",
 	"internal/move/refresh",
 	"internal/move/trace",
 	"internal/network/evpn",

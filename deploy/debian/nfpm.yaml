@@ -27,5 +27,6 @@ contents:
   - {src: "${STAGE}/fish", dst: /usr/share/fish/vendor_completions.d/ferry.fish, expand: true}
   - {src: deploy/alerts.yaml, dst: /usr/share/ferry/alerts.yaml}
   - {src: deploy/dashboard.json, dst: /usr/share/ferry/dashboard.json}
+  - {src: deploy/examples/move-hook, dst: /usr/share/ferry/examples/move-hook, file_info: {mode: 0755}}
   - {src: CHANGELOG.md, dst: /usr/share/doc/ferry/CHANGELOG.md}
   - {src: LICENSE, dst: /usr/share/doc/ferry/copyright}

@@ -37,6 +37,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/priority"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/domain/movehook"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -66,6 +67,10 @@ type Config struct {
 
 	// Libvirt is the daemon whose domains may be adopted. It need not be installed.
 	Libvirt libvirt.Daemon
+
+	// MoveHook is the operator's program for the moves of domains. PinnedCPUs are those that their pinned vCPUs may get.
+	MoveHook   movehook.Config
+	PinnedCPUs libvirt.CPUSet
 
 	// MoveEmulated lets domains move that run without KVM, although QEMU may corrupt them.
 	MoveEmulated bool
@@ -128,7 +133,13 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 		Daemon: config.Libvirt, Dir: filepath.Join(config.Run, "domains"), StopNotes: stopNotes, MoveEmulated: config.MoveEmulated, Witness: hooks.WitnessDir(),
 		Departed: filepath.Join(node.Data, "departed"), Autostarts: domain.Autostarts(filepath.Join(node.Data, "autostart")), Markers: libvirt.MarkersIn(node.Data),
 		Arrivals: vet.Rules{GuestDirs: config.GuestDirs, Allowed: config.DomainsMayUse}, Addr: node.Addr,
+		Pins: &libvirt.Pins{Allowed: config.PinnedCPUs},
 	}
+	domains.Hook, err = movehook.Open(config.MoveHook, filepath.Join(node.Data, "move-hook"), localvm.JudgeMoves(self.Name, localvm.Records{Ledger: store}, domains))
+	if err != nil {
+		return err
+	}
+	go domains.Hook.Run(ctx, node.Log)
 	moveBegins := make(chan struct{}, 1)
 	if platform.Keepers == nil {
 		go keeper.Supervise(ctx, keepersDir, node.Log)

@@ -168,7 +168,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 	status.UnsettledDisks = a.unsettledDisks()
 	status.DiscardedMoves = a.receiver.Discarded()
 	for _, leftover := range a.vms.Leftovers() { // last, so that a copy that is given up meanwhile is not missed
-		status.Leftovers = append(status.Leftovers, &agentv1.Leftover{Name: leftover.Name, Uuid: leftover.UUID, Ending: leftover.Ending})
+		status.Leftovers = append(status.Leftovers, &agentv1.Leftover{Name: leftover.Name, Uuid: leftover.UUID, Ending: leftover.Ending, Hook: leftover.Hook})
 	}
 	for _, domain := range unmanaged {
 		status.Unmanaged = append(status.Unmanaged, &agentv1.UnmanagedDomain{Name: domain.Name, Uuid: domain.UUID, Joined: a.domains.Markers.IsJoined(domain.UUID)})
@@ -281,9 +281,12 @@ func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileR
 }
 
 func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {
-	obstacles := map[string]string{}
+	obstacles := a.askMoveHook(ctx, req.Msg.Needs)
 	reception := a.domains.NewReception()
 	for _, name := range req.Msg.Vms {
+		if obstacles[name] != "" {
+			continue
+		}
 		record, err := a.records.Read(ctx, name)
 		if err != nil {
 			return reply[agentv1.AdmitResponse](nil, err)

@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/agent/localdisk"
@@ -96,4 +98,31 @@ func (a *api) admitDomain(ctx context.Context, reception *libvirt.Reception, vm 
 		return err
 	}
 	return a.domains.Admit(ctx, reception, vm, needs)
+}
+
+// askMoveHook returns the hook's refusals, and gives the needs of the other domains its edits.
+func (a *api) askMoveHook(ctx context.Context, needs map[string][]byte) (obstacles map[string]string) {
+	obstacles = map[string]string{}
+	if !a.domains.Hook.IsSet() {
+		return obstacles
+	}
+	var checks errgroup.Group
+	var mu sync.Mutex
+	checks.SetLimit(hookChecksAtOnce)
+	for name, text := range maps.Clone(needs) { // any order
+		checks.Go(func() error {
+			record, err := a.records.Read(ctx, name)
+			if err == nil && record.VM.Hypervisor == fleet.Libvirt {
+				text, err = a.domains.AskHook(ctx, record.VM.Spec, fleet.Move{From: record.VM.Host, To: a.self}, text)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if needs[name] = text; err != nil {
+				obstacles[name] = err.Error()
+			}
+			return nil
+		})
+	}
+	_ = checks.Wait() // none fails
+	return obstacles
 }

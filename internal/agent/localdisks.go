@@ -118,7 +118,7 @@ func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.Acce
 }
 
 func (a *api) expectDomain(ctx context.Context, vm fleet.VM, offered localdisk.Set) (onLive json.RawMessage, _ localdisk.Admit, err error) {
-	arrival := domain.Arrival{VM: vm.Spec}
+	arrival := domain.Arrival{VM: vm.Spec, Move: fleet.Move{From: vm.Host, To: a.self}}
 	if err := json.Unmarshal(offered.OnLive, &arrival.ShutOff); err != nil {
 		return nil, nil, err
 	}
@@ -135,19 +135,20 @@ func (a *api) expectDomain(ctx context.Context, vm fleet.VM, offered localdisk.S
 }
 
 // followDisks is the localdisk.Config's Conclude. It has a domain's definition follow its disks.
-func followDisks(ctx context.Context, domains domain.Config) func(handover.DiskLabel, json.RawMessage) error {
+func followDisks(ctx context.Context, self string, domains domain.Config) func(handover.DiskLabel, json.RawMessage) error {
 	return func(label handover.DiskLabel, owed json.RawMessage) error {
 		var arrival domain.Arrival
 		if label.MayBoot() {
 			if err := json.Unmarshal(owed, &arrival); err != nil {
 				return err
 			}
+			arrival.Move = fleet.Move{ID: label.Move, From: label.Peer, To: self}
 			return domains.Define(ctx, arrival)
 		}
 		if err := json.Unmarshal(owed, &arrival.VM); err != nil {
 			return err
 		}
-		return domains.Undefine(ctx, arrival.VM)
+		return domains.Undefine(ctx, arrival.VM, fleet.Move{ID: label.Move, From: self, To: label.Peer})
 	}
 }
 

@@ -41,7 +41,7 @@ func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFr
 	}
 	m.disks = localdisk.Open(ctx, localdisk.Config{
 		GuestDirs: append(slices.Clone(host.Keepers.GuestDirs), libvirt.ImagesDir), NotesDir: host.DisksDir,
-		Dial: dialHost, Compression: host.Compression, Log: host.Log, Conclude: followDisks(ctx, host.Domains), GateOf: m.gateOf,
+		Dial: dialHost, Compression: host.Compression, Log: host.Log, Conclude: followDisks(ctx, host.Self.Name, host.Domains), GateOf: m.gateOf,
 	})
 	m.sender = source.NewSender(ctx, source.Config{
 		Self: m.self, FindHost: host.Records.Host, HearRevocation: host.Records.HearRevocation,

@@ -70,3 +70,6 @@ const (
 	digestInterval = time.Second
 	notableTraffic = 10e6 // bytes a second
 )
+
+// hookChecksAtOnce is for how many domains of one dry run the move hook is called at a time. It is a guess.
+const hookChecksAtOnce = 16

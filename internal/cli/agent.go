@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/compress"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/vm/domain/movehook"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -47,6 +48,12 @@ func agentCommand() *cobra.Command {
 	// use whatever it lists. List a part when a dry run refuses a domain for it, and you trust every host with it. The
 	// gain was not measured. See journal/bug-22-definitions-from-sources.md.
 	flags.StringSliceVar(&config.DomainsMayUse, "domains-may-use", nil, "more `parts` that a domain from another host may have: directories, storage such as rbd://host:port/pool, secret:UUID, or elements of its XML such as devices/filesystem")
+	// --move-hook lets domains move under another manager. It is unset because only the site can write one. Set it if
+	// a destination must be readied for a domain, or anything else records domains' hosts. It gains no speed. See
+	// journal/move-hook.md.
+	flags.StringVar(&config.MoveHook.Program, "move-hook", "", "a `program` that checks, prepares, commits and undoes the moves of libvirt's domains")
+	flags.DurationVar(&config.MoveHook.Timeout, "move-hook-timeout", movehook.DefaultTimeout, "how long each call of the move hook may take")
+	flags.StringVar((*string)(&config.PinnedCPUs), "pinned-cpus", "", "the `CPUs` that the pinned vCPUs of arriving domains may get, such as 4-31 (default: the kernel's isolated CPUs, or else all)")
 	// --move-emulated-domains lets a machine without KVM move domains. It is off because QEMU's copy of one such guest
 	// left 23 to 53 pages wrong. Turn it on only in a lab. The gain was not measured. See
 	// journal/bug-20-emulated-domains.md.
@@ -68,6 +75,10 @@ func agentCommand() *cobra.Command {
 			return badInput(config.GuestDirs.Check())
 		case config.Libvirt.Check() != nil:
 			return badInput(config.Libvirt.Check())
+		case config.MoveHook.Check() != nil:
+			return badInput(config.MoveHook.Check())
+		case config.PinnedCPUs.Check() != nil:
+			return badInput(config.PinnedCPUs.Check())
 		case config.VCPUs < 0:
 			return badInput(fmt.Errorf("--vcpus is %d; give a positive number, or leave it out", config.VCPUs))
 		case !(config.CompressionCores >= 0 && config.CompressionCores <= 1024):

@@ -2104,7 +2104,9 @@ type Leftover struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Uuid  string                 `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
 	// Its keeper has only just begun to end it, as after any move.
-	Ending        bool `protobuf:"varint,3,opt,name=ending,proto3" json:"ending,omitempty"`
+	Ending bool `protobuf:"varint,3,opt,name=ending,proto3" json:"ending,omitempty"`
+	// Set if all that is left is a call of the move hook. It says why that is still owed.
+	Hook          string `protobuf:"bytes,4,opt,name=hook,proto3" json:"hook,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2158,6 +2160,13 @@ func (x *Leftover) GetEnding() bool {
 		return x.Ending
 	}
 	return false
+}
+
+func (x *Leftover) GetHook() string {
+	if x != nil {
+		return x.Hook
+	}
+	return ""
 }
 
 type PulseRequest struct {
@@ -5778,11 +5787,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0fUnmanagedDomain\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
-	"\x06joined\x18\x03 \x01(\bR\x06joined\"n\n" +
+	"\x06joined\x18\x03 \x01(\bR\x06joined\"\x8c\x01\n" +
 	"\bLeftover\x12\x1c\n" +
 	"\x04name\x18\x01 \x01(\tB\b\xbaH\x05r\x03(\x80\x02R\x04name\x12,\n" +
 	"\x04uuid\x18\x02 \x01(\tB\x18\xbaH\x15r\x132\x11^[0-9a-f-]{0,36}$R\x04uuid\x12\x16\n" +
-	"\x06ending\x18\x03 \x01(\bR\x06ending\"/\n" +
+	"\x06ending\x18\x03 \x01(\bR\x06ending\x12\x1c\n" +
+	"\x04hook\x18\x04 \x01(\tB\b\xbaH\x05r\x03(\x80\bR\x04hook\"/\n" +
 	"\fPulseRequest\x12\x1f\n" +
 	"\vinterval_ns\x18\x01 \x01(\x03R\n" +
 	"intervalNs\"0\n" +

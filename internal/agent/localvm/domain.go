@@ -136,7 +136,7 @@ func (c *Copy) connectDomain() error { return c.port.(*domainPorts).connect() }
 
 // ReceiveDomain has libvirt start the QEMU of a staged copy, and connects its interfaces.
 func (c *Copy) ReceiveDomain(offer libvirt.Offer) (*domain.Receiving, error) {
-	receiving, err := c.Domain().Receive(offer)
+	receiving, err := c.Domain().Arrive(c.State().Label.Move, offer)
 	if err != nil {
 		return nil, err
 	}

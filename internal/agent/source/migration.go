@@ -79,6 +79,10 @@ func (m *Outbound) beginMigration(layout domain.Layout) (_ *migration, err error
 		abandon()
 		return nil, err
 	}
+	if err := m.vm.Domain().ExpectLeave(ctx, m.move, g.offer); err != nil {
+		g.close()
+		return nil, err
+	}
 	return g, nil
 }
 

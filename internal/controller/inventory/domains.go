@@ -123,6 +123,10 @@ func LeftoverBlocker(host string, leftover *agentv1.Leftover) *ferryv1.Blocker {
 		Cure: fmt.Sprintf("Ferry clears that up once libvirtd answers there, and the ledger shows whose the domain is: see ferry vm list %s. "+
 			"If it is no longer Ferry's, run virsh undefine --keep-nvram --keep-tpm %[1]s on %s", leftover.Name, host),
 	}
+	if leftover.Hook != "" {
+		b.Reason = fmt.Sprintf("%s is not done with a move of the domain %s: %s", host, leftover.Name, leftover.Hook)
+		b.Cure = fmt.Sprintf("mend what the hook reports; Ferry calls it until it succeeds. To give the call up, remove move-hook/%s in the data directory of that host's agent", leftover.Uuid)
+	}
 	if leftover.Ending {
 		b.Cure = "wait a few seconds, and check again"
 	}

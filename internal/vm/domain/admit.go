@@ -53,7 +53,7 @@ func (c Config) checkNotEmulated(d *libvirt.Definition) error {
 
 // NewReception begins the checks of one dry run, or of one move.
 func (c Config) NewReception() *libvirt.Reception {
-	return &libvirt.Reception{Rules: c.Arrivals, Agent: c.Addr}
+	return &libvirt.Reception{Rules: c.Arrivals, Agent: c.Addr, Pins: c.Pins}
 }
 
 // Admit says why this host could not take a domain, beside those that the reception has admitted.

@@ -1,6 +1,7 @@
 package domain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -25,6 +26,9 @@ type Leftover struct {
 
 	// Ending means that its keeper has only just begun to end it, as after any move.
 	Ending bool
+
+	// Hook is set if all that is left is a call of the move hook. It says why that is still owed.
+	Hook string
 }
 
 func (l Leftover) spec() fleet.Spec {
@@ -37,7 +41,12 @@ func (c Config) Leftovers() (all []Leftover) {
 	for _, orphan := range kept {
 		written, statErr := os.Stat(orphan.files.note())
 		if n, err := orphan.files.read(); errors.Join(err, statErr) == nil && n.Ending && n.Gate != fleet.Running {
-			all = append(all, Leftover{n.Spec.Name, n.Spec.Domain.UUID, time.Since(written.ModTime()) < endingTime})
+			all = append(all, Leftover{Name: n.Spec.Name, UUID: n.Spec.Domain.UUID, Ending: time.Since(written.ModTime()) < endingTime})
+		}
+	}
+	for _, debt := range c.Hook.Debts() {
+		if n, err := c.filesOf(debt.VM).read(); err != nil || n.Ending || debt.Failure != "" { // or else its copy stands for it
+			all = append(all, Leftover{Name: debt.VM, UUID: debt.UUID, Ending: debt.Failure == "", Hook: cmp.Or(debt.Failure, "its move hook has yet to finish")})
 		}
 	}
 	return append(all, c.Unkept()...)

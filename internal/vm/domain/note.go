@@ -11,6 +11,7 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/domain/movehook"
 	"github.com/tallowmere/ferry/internal/vm/domain/tap"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
@@ -33,6 +34,10 @@ type Config struct {
 
 	// Arrivals is what a domain that another host sends may have.
 	Arrivals vet.Rules `json:",omitzero"`
+
+	// Hook and Pins edit arriving domains. Only the agent has them. See arrival.go.
+	Hook *movehook.Hook `json:"-"`
+	Pins *libvirt.Pins  `json:"-"`
 
 	// Addr is the agent's own.
 	Addr netip.Addr `json:",omitzero"`

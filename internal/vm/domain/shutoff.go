@@ -10,6 +10,7 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/domain/movehook"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -54,14 +55,36 @@ type Arrival struct {
 	ShutOff  libvirt.ShutOff `json:"shut_off"`
 	Paths    []string        `json:"paths"`              // of those files
 	ReadOnly []string        `json:"read_only,omitzero"` // those of them that other domains may use
+	Move     fleet.Move      `json:"move,omitzero"`      // for the move hook
 }
 
 // AdmitShutOff says why this host would not define the domain. It reads each image at the path that find gives.
 func (c Config) AdmitShutOff(ctx context.Context, a Arrival, find func(path string) string) error {
+	if c.Hook.IsSet() {
+		offered, err := c.forHook(ctx, a, find)
+		if err != nil {
+			return err
+		}
+		edited, provided, err := c.Hook.Check(ctx, hookMove(a.VM, a.Move), offered)
+		if err != nil {
+			return err
+		}
+		a.ShutOff = a.ShutOff.Edited(edited.Persistent, provided)
+	}
 	return c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
 		_, err := c.admitShutOff(daemon, domain, a, find)
 		return err
 	})
+}
+
+// forHook vets the definition, and misses nothing that the hook may yet provide.
+func (c Config) forHook(ctx context.Context, a Arrival, find func(string) string) (offered movehook.Definitions, err error) {
+	a.ShutOff.Origin.Surroundings = nil
+	err = c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
+		offered.Persistent, err = c.admitShutOff(daemon, domain, a, find)
+		return err
+	})
+	return offered, err
 }
 
 func (c Config) admitShutOff(daemon *libvirt.Conn, domain virt.Domain, a Arrival, find func(string) string) (string, error) {
@@ -88,8 +111,24 @@ func (c Config) admitShutOff(daemon *libvirt.Conn, domain virt.Domain, a Arrival
 
 // Define gives this host the domain, now that it has the true disks.
 func (c Config) Define(ctx context.Context, a Arrival) error {
+	if !c.Hook.IsSet() {
+		return c.define(ctx, a)
+	}
+	offered, err := c.forHook(ctx, a, atItsPath)
+	if err != nil {
+		return err
+	}
+	return c.Hook.Prepare(ctx, hookMove(a.VM, a.Move), offered, func(edited movehook.Definitions) error {
+		a.ShutOff = a.ShutOff.Edited(edited.Persistent, nil)
+		return c.define(ctx, a)
+	})
+}
+
+func atItsPath(path string) string { return path }
+
+func (c Config) define(ctx context.Context, a Arrival) error {
 	return c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
-		text, err := c.admitShutOff(daemon, domain, a, func(path string) string { return path })
+		text, err := c.admitShutOff(daemon, domain, a, atItsPath)
 		if err := cmp.Or(err, c.noteJoined(a.VM)); err != nil {
 			return err
 		}
@@ -101,9 +140,13 @@ func (c Config) Define(ctx context.Context, a Arrival) error {
 }
 
 // Undefine takes the domain from a host whose disks have become spares.
-func (c Config) Undefine(ctx context.Context, vm fleet.Spec) error {
+func (c Config) Undefine(ctx context.Context, vm fleet.Spec, move fleet.Move) error {
 	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error {
-		if err := c.keepDeparted(daemon, vm); err != nil {
+		text, err := daemon.DomainGetXMLDesc(domain, virt.DomainXMLInactive)
+		if err == nil {
+			err = c.Hook.ExpectLeave(ctx, hookMove(vm, move), movehook.Definitions{Persistent: text})
+		}
+		if err := cmp.Or(c.keepDeparted(daemon, vm), err); err != nil && !virt.IsNotFound(err) {
 			return err
 		}
 		return cmp.Or(daemon.Undefine(domain), libvirt.SyncDefinitions())

@@ -32,6 +32,9 @@ type claims struct {
 
 	pinned    []int // the CPUs to which any of its vCPUs is confined
 	dedicated []int // those of a vCPU that is confined to one core
+	helpers   []int // those of another of QEMU's threads that is confined likewise
+
+	bindsMemory bool // to some NUMA nodes
 
 	ports     []netip.AddrPort
 	taps      []string
@@ -39,14 +42,14 @@ type claims struct {
 	hugePages map[fleet.Bytes]fleet.Bytes // by the size of a page
 }
 
-// claimsOf reads definitions that have been vetted, or that this host's daemon has written.
+// claimsOf finds nothing in XML that is not well formed.
 func claimsOf(definitions ...string) (c claims) {
 	c.hugePages = map[fleet.Bytes]fleet.Bytes{}
 	for _, text := range definitions {
 		var memory fleet.Bytes
 		var sets []string // of all vCPUs, and then of each
 		vcpus := 0
-		_, _ = vet.Walk(text, func(p vet.Part) { // it has been parsed before
+		_, _ = vet.Walk(text, func(p vet.Part) { // vetting reports bad XML
 			switch p.Kind {
 			case "name":
 				c.domain = p.Text()
@@ -57,6 +60,12 @@ func claimsOf(definitions ...string) (c claims) {
 				sets = slices.Insert(sets, 0, p.Get("cpuset"))
 			case "cputune/vcpupin":
 				sets = append(sets, p.Get("cpuset"))
+			case "cputune/emulatorpin", "cputune/iothreadpin":
+				if cpus := parseSet(p.Get("cpuset")); len(cpus) <= threadsOfACore {
+					c.helpers = append(c.helpers, cpus...)
+				}
+			case "numatune":
+				c.bindsMemory = true
 			case "memoryBacking/hugepages":
 				if page := p.Child("page"); page.Get("nodeset") == "" {
 					c.hugePages[hugePageSize(page)] = max(c.hugePages[hugePageSize(page)], memory)
@@ -65,7 +74,7 @@ func claimsOf(definitions ...string) (c claims) {
 				c.noteDevice(p)
 			}
 		})
-		if len(sets) > vcpus {
+		if len(sets) > max(vcpus, 0) {
 			sets = sets[1:] // every vCPU has a set of its own
 		}
 		for _, set := range sets {

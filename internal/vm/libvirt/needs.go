@@ -11,6 +11,7 @@ import (
 	"libvirt.org/go/libvirtxml"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/libvirt/pinning"
 )
 
 // This file says, before anything is copied, why a domain cannot move or a host cannot run it.
@@ -43,6 +44,10 @@ type Origin struct {
 	Surroundings  Surroundings `json:"surroundings,omitzero"`
 	Listeners     Listeners    `json:"listeners,omitzero"`
 	AutostartOnce bool         `json:"autostart_once,omitzero"`
+
+	// CPUs are those that vCPUs have to themselves. A destination sets KeepPins if its move hook has chosen others.
+	CPUs     []pinning.CPU `json:"cpus,omitzero"`
+	KeepPins bool          `json:"keep_pins,omitzero"`
 }
 
 // originOf takes the address of this host's agent.
@@ -52,6 +57,9 @@ func (c *Conn) originOf(domain virt.Domain, agent netip.Addr, running, persisten
 	}
 	if o.Listeners, err = listenersOf(agent, running, persistent); err != nil {
 		return o, err
+	}
+	if dedicated := claimsOf(running, persistent).dedicated; len(dedicated) > 0 {
+		o.CPUs = shapeOf(dedicated, onlineCPUs())
 	}
 	o.AutostartOnce, err = once.get(c, domain)
 	return o, err

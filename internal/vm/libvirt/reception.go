@@ -20,6 +20,7 @@ import (
 type Reception struct {
 	Rules vet.Rules
 	Agent netip.Addr // the address of this host's agent
+	Pins  *Pins      // for a dry run; a move has its CPUs before it comes here
 
 	// Coming lists, for a dry run, the read-only images that the moves will copy here.
 	Coming []string
@@ -32,7 +33,7 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 	if _, err := c.capabilities(needs); err != nil {
 		return fmt.Errorf("its libvirt cannot run a %s domain on the machine type %s: %w", needs.Type, needs.Machine, err)
 	}
-	if err := c.VetNeeds(r.Rules, needs); err != nil {
+	if _, _, err := c.VetNeeds(r.Rules, needs); err != nil {
 		return err
 	}
 	if err := c.checkLinks(needs); err != nil {
@@ -40,10 +41,10 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 	}
 	needs.ReadOnlyFiles = slices.DeleteFunc(needs.ReadOnlyFiles, func(f File) bool { return slices.Contains(r.Coming, f.Path) })
 	needs.Origin.Surroundings.forget(r.Coming)
-	_, _, err := r.check(c, Offer{
-		Running: string(needs.Running), Persistent: string(needs.Persistent), Origin: needs.Origin,
-		Files: needs.Files, ReadOnlyFiles: needs.ReadOnlyFiles,
-	}, needs)
+	offer, err := r.Pins.try(c, r.Rules, needs.offer(), r.planned)
+	if err == nil {
+		_, _, err = r.check(c, offer, needs)
+	}
 	return err
 }
 

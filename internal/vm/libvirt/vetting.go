@@ -40,20 +40,18 @@ func (c *Conn) Vet(rules vet.Rules, offer Offer) (Offer, error) {
 
 // VetNeeds is Vet for a dry run. Neither definition says more there than a persistent one
 // does, and the source may have left both out.
-func (c *Conn) VetNeeds(rules vet.Rules, needs Needs) error {
+func (c *Conn) VetNeeds(rules vet.Rules, needs Needs) (running, persistent string, err error) {
 	host, err := c.thisHost()
+	if err == nil && len(needs.Running) > 0 {
+		running, err = rules.Persistent(host, string(needs.Running))
+	}
+	if err == nil && len(needs.Persistent) > 0 {
+		persistent, err = rules.Persistent(host, string(needs.Persistent))
+	}
 	if err != nil {
-		return err
+		return "", "", err
 	}
-	for _, definition := range [][]byte{needs.Running, needs.Persistent} {
-		if len(definition) == 0 {
-			continue
-		}
-		if _, err := rules.Persistent(host, string(definition)); err != nil {
-			return err
-		}
-	}
-	return host.vetFiles(rules, slices.Concat(needs.Files, needs.ReadOnlyFiles))
+	return running, persistent, host.vetFiles(rules, slices.Concat(needs.Files, needs.ReadOnlyFiles))
 }
 
 // vetFiles comes before this host looks at them, and so tells the source of their size or their contents.

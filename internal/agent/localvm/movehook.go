@@ -1,0 +1,23 @@
+package localvm
+
+import (
+	"context"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/domain/movehook"
+)
+
+// JudgeMoves tells the move hook how each move has ended, by the ledger.
+func JudgeMoves(self string, records Records, domains domain.Config) movehook.Judge {
+	return func(ctx context.Context, debt movehook.Debt) movehook.Place {
+		record, err := records.Read(ctx, debt.VM)
+		if err != nil || record.VM.AbortPresumed && record.VM.Move.ID == debt.ID && domains.Holds(debt.VM) {
+			return movehook.Undecided
+		}
+		if record.VM.Move.ID != debt.ID {
+			record.VM.Move = fleet.Move{} // a later move to or from this host waits for this verdict
+		}
+		return domains.PlaceOf(ctx, debt, ownerOf(record, debt.UUID, self), record.Exists && record.VM.Domain.UUID == debt.UUID)
+	}
+}

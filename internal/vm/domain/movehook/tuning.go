@@ -1,0 +1,27 @@
+package movehook
+
+import "time"
+
+// All these numbers are guesses.
+const (
+	// DefaultTimeout leaves time to log in to a SAN. The source's libvirt holds commands back during a
+	// prepare, and fails each after as long.
+	DefaultTimeout = 30 * time.Second
+	MaxTimeout     = 5 * time.Minute
+
+	// A commit, an undo or a leave that fails is repeated after firstRetry, and then up to every lastRetry.
+	firstRetry, lastRetry = 500 * time.Millisecond, 15 * time.Second
+
+	// judgeInterval is how often the ledger is asked about each call that is owed, and judgeTimeout how long it may take.
+	judgeInterval = 250 * time.Millisecond
+	judgeTimeout  = 5 * time.Second
+
+	// outputWait is how long the standard error of a program that has ended may stay open.
+	outputWait = 100 * time.Millisecond
+
+	// maxQuoted is how many bytes of that an error quotes.
+	maxQuoted = 300
+
+	// maxResult bounds each file that the program leaves. libvirt takes no longer definition.
+	maxResult = 4 << 20
+)

@@ -1,0 +1,84 @@
+package libvirt
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
+)
+
+// This file carries the edits of a move hook over to the rest of what a source has said of its domain.
+
+// Edited returns the offer with other definitions, which have yet to be vetted. A disk that has another
+// path in them must still be the one that the source has open.
+func (o Offer) Edited(running, persistent string) Offer {
+	renamed := renamedDisks(o.Running, running)
+	o.Files, o.ReadOnlyFiles = slices.Clone(o.Files), slices.Clone(o.ReadOnlyFiles)
+	for _, files := range [][]File{o.Files, o.ReadOnlyFiles} {
+		for i, file := range files {
+			files[i].Path = cmp.Or(renamed[file.Path], file.Path)
+		}
+	}
+	found := o.Origin.Surroundings
+	o.Origin.Surroundings = maps.Clone(found)
+	for was, now := range renamedDisks(o.Persistent, persistent) { // any order
+		for _, kind := range []dependencyKind{writableDisk, readOnlyDisk} {
+			if properties, has := found[dependency{kind: kind, name: was}.String()]; has {
+				o.Origin.Surroundings[dependency{kind: kind, name: now}.String()] = properties
+			}
+		}
+	}
+	o.Origin.KeepPins = !slices.Equal(claimsOf(o.Running, o.Persistent).pinned, claimsOf(running, persistent).pinned)
+	o.Running, o.Persistent = running, persistent
+	return o
+}
+
+// Edited is Offer.Edited for a dry run, which is not to miss the files, bridges and so on that will be provided.
+func (n Needs) Edited(running, persistent string, provided []string) Needs {
+	offer := n.offer().Edited(running, persistent)
+	offer.Origin.Surroundings.forget(provided)
+	isProvided := func(name string) bool { return slices.Contains(provided, name) }
+	fileIsProvided := func(f File) bool { return isProvided(f.Path) }
+	n.Running, n.Persistent, n.Origin = []byte(running), []byte(persistent), offer.Origin
+	n.Files, n.ReadOnlyFiles = slices.DeleteFunc(offer.Files, fileIsProvided), slices.DeleteFunc(offer.ReadOnlyFiles, fileIsProvided)
+	isNotNeeded := func(name string) bool { return isProvided(name) || !strings.Contains(running, name) }
+	n.Bridges, n.Networks = slices.DeleteFunc(slices.Clone(n.Bridges), isNotNeeded), slices.DeleteFunc(slices.Clone(n.Networks), isNotNeeded)
+	return n
+}
+
+// Edited is Needs.Edited for a domain that is shut off.
+func (s ShutOff) Edited(definition string, provided []string) ShutOff {
+	s.Origin = Offer{Persistent: s.Definition, Origin: s.Origin}.Edited("", definition).Origin
+	s.Origin.Surroundings.forget(provided)
+	s.Definition = definition
+	return s
+}
+
+func (n Needs) offer() Offer {
+	return Offer{Running: string(n.Running), Persistent: string(n.Persistent), Origin: n.Origin, Files: n.Files, ReadOnlyFiles: n.ReadOnlyFiles}
+}
+
+// renamedDisks leads from each path that a disk or a backing file no longer has to its new one.
+func renamedDisks(before, after string) map[string]string {
+	renamed, now := map[string]string{}, pathsOfDisks(after)
+	for layer, was := range pathsOfDisks(before) { // any order
+		if now[layer] != "" && now[layer] != was {
+			renamed[was] = now[layer]
+		}
+	}
+	return renamed
+}
+
+// pathsOfDisks names each by its target and its depth among the backing files.
+func pathsOfDisks(definition string) map[string]string {
+	paths := map[string]string{}
+	_, _ = vet.Walk(definition, func(p vet.Part) { // vetting reports bad XML
+		for layer, depth := p, 0; p.Kind == "devices/disk" && p.Child("target").Exists() && layer.Exists(); layer, depth = layer.Child("backingStore"), depth+1 {
+			paths[fmt.Sprint(p.Child("target").Get("dev"), "/", depth)] = cmp.Or(layer.Child("source").Get("file"), layer.Child("source").Get("dev"))
+		}
+	})
+	return paths
+}

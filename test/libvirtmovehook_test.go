@@ -1,0 +1,89 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// wrappedHook logs each call of the shipped example but for checks, and then runs any script that the test has left for that call.
+const wrappedHook = `#!/bin/sh -e
+[ $1 = check ] || echo $1 >>/var/lib/calls
+SITE=%[1]s %[1]s/example $1
+[ ! -f /var/lib/$1 ] || . /var/lib/$1
+`
+
+func TestTheExampleMoveHookFollowsADomainThroughRefusalsAndCrashes(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	must.Do(t, os.WriteFile(filepath.Join(l.behind, "example"), must.Get(os.ReadFile("../deploy/examples/move-hook")), 0o755))
+	must.Do(t, os.WriteFile(filepath.Join(l.behind, "hook"), fmt.Appendf(nil, wrappedHook, l.shared), 0o755))
+	for _, h := range l.hosts {
+		h.agent = append(h.agent, "--move-hook", l.shared+"/hook")
+		h.confine("/var/log/instance", "/var/lib/volumes")
+	}
+	here.sh("mkdir -p %s/volumes %[1]s/records /var/lib/volumes/r0h0 /var/log/instance", l.shared)
+	here.sh("ln -s %s /var/lib/volumes/r0h0/", l.image("volumes/db.raw", 'A'))
+	here.adopt(diskXML("/var/lib/volumes/r0h0/db.raw", "raw", "vda", "") + "<parallel type='pty'><log file='/var/log/instance/console.log'/></parallel>")
+
+	awaitCalls := func(h *libvirtHost, want string) {
+		t.Helper()
+		l.eventually(h.name+" owes no call", func() bool { return !h.succeeds("ls %s/move-hook/*/live.xml | grep -v checks", h.data) })
+		if calls := h.sh("touch /var/lib/calls; uniq /var/lib/calls | tail -n %d | xargs; rm /var/lib/calls", max(len(strings.Fields(want)), 1)); calls != want {
+			t.Fatalf("the hook of %s was last called for %q, want %q", h.name, calls, want)
+		}
+	}
+	checkOnlyOn := func(owner, other *libvirtHost) {
+		t.Helper()
+		if owner.awaitTicks("db")[0] != 'A' || other.succeeds("ls /var/lib/volumes/*/db.raw") || owner.sh("cat %s/records/*", l.shared) != owner.name {
+			t.Fatal("the volume or the record is not only", owner.name+"'s")
+		}
+	}
+
+	// A refusal reaches the dry run, and edits are vetted there and in the move.
+	there.sh("echo 'echo the quota is used up >&2; exit 1' >/var/lib/check")
+	there.awaitRefusal("the quota is used up")
+	there.sh("echo 'sed -i s,/var/log/instance/console.log,/etc/motd, live.xml' >/var/lib/check")
+	there.awaitRefusal("/etc/motd", "domains-may-use")
+	there.sh("mv /var/lib/check /var/lib/prepare")
+	l.moveUntilRefused("/etc/motd")
+	awaitCalls(there, "prepare undo")
+	there.sh("echo 'ln -sf %s /var/lib/volumes/r1h0/db.raw' >/var/lib/prepare", l.image("other.raw", 'B'))
+	l.try("move", "db", "--to", there.name, "--id", "another-disk", "--detach")
+	l.eventuallySays("explain another-disk db", "is another file here")
+	l.try("cancel", "another-disk")
+	l.try("attach", "another-disk")
+	awaitCalls(there, "prepare undo")
+	awaitCalls(here, "")
+	there.sh("rm /var/lib/prepare; [ ! -e /var/log/instance ] && [ ! -L /var/lib/volumes/r1h0/db.raw ]")
+
+	// A commit that fails is named, and outlasts its agent.
+	there.sh("echo 'echo the database is down >&2; exit 1' >/var/lib/commit")
+	l.ferry("move", "db", "--to", there.name)
+	l.eventuallySays("audit", "the database is down")
+	there.kill(there.pids(l.bin)...)
+	there.sh("rm /var/lib/commit; flock %s/move-hook/*-*-* rm %s/records/*", there.data, l.shared)
+	there.startAgent()
+	awaitCalls(there, "prepare commit")
+	awaitCalls(here, "leave")
+	checkOnlyOn(there, here)
+
+	// A destination that loses power in the pause undoes its prepare once it is back.
+	cut := make(chan struct{})
+	l.at(trace.Paused, func() {
+		here.cutPower()
+		close(cut)
+	})
+	l.ferry("move", "db", "--to", here.name, "--id", "back", "--detach")
+	l.eventually("the move has come to its pause", func() bool { return l.hasStruck(result{}) })
+	<-cut
+	l.try("cancel", "back")
+	here.boot()
+	awaitCalls(here, "prepare undo")
+	awaitCalls(there, "")
+	checkOnlyOn(there, here)
+}
