@@ -56,23 +56,26 @@ A run takes root, 2 cores, 8GiB of memory, 8GB of disk and about 50 minutes.`,
 	cmd.Flags().Var(rateValue(&run.Refresh), "refresh", "the most that is sent during the wait; the default is these guests' part of a tenth of a real rack's uplink")
 	// For why --json is off, and when to use it, see the same flag in operator.go.
 	cmd.Flags().BoolVar(&run.JSON, "json", false, "print the result as JSON")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if err := errors.Join(guestbench.Check(), os.MkdirAll(client.LabDir(), 0o755)); err != nil {
-			return badInput(err)
-		}
-		dir, err := os.MkdirTemp(client.LabDir(), "guests")
-		if err == nil {
-			dir, err = filepath.Abs(dir)
-		}
-		if err := errors.Join(err, os.Chmod(dir, 0o755)); err != nil { // the database's owner must reach it
-			return err
-		}
-		input, _ := json.Marshal(run) // of plain fields
-		if _, err := sandbox.Start(cmd.Context(), []string{guestbench.InsideVerb, dir}, bytes.NewReader(input)); err != nil {
-			cmd.PrintErrln("the logs are in", dir)
-			return labExit(errors.Join(err, os.RemoveAll(filepath.Join(dir, guestbench.DisksDir))))
-		}
-		return os.RemoveAll(dir)
-	}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return benchWithGuests(cmd, guestbench.InsideVerb, run) }
 	return cmd
+}
+
+// benchWithGuests runs a hidden verb in a sandbox, with a directory for the guests' disks.
+func benchWithGuests(cmd *cobra.Command, verb string, run any) error {
+	if err := errors.Join(guestbench.Check(), os.MkdirAll(client.LabDir(), 0o755)); err != nil {
+		return badInput(err)
+	}
+	dir, err := os.MkdirTemp(client.LabDir(), "guests")
+	if err == nil {
+		dir, err = filepath.Abs(dir)
+	}
+	if err := errors.Join(err, os.Chmod(dir, 0o755)); err != nil { // the database's owner must reach it
+		return err
+	}
+	input, _ := json.Marshal(run) // of plain fields
+	if _, err := sandbox.Start(cmd.Context(), []string{verb, dir}, bytes.NewReader(input)); err != nil {
+		cmd.PrintErrln("the logs are in", dir)
+		return labExit(errors.Join(err, os.RemoveAll(filepath.Join(dir, guestbench.DisksDir))))
+	}
+	return os.RemoveAll(dir)
 }

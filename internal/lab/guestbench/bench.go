@@ -62,38 +62,51 @@ func Inside(ctx context.Context, dir string, config Config) (result Result, err 
 	if err != nil {
 		return result, err
 	}
-	plan := layout.New(layout.Config{Dir: dir, Scenario: s, AgentFlags: []string{"--compression-cores", compressionCores}})
-	local, err := machine.NewLocal(plan, nil, fail)
+	r, err := newRun(layout.New(layout.Config{Dir: dir, Scenario: s, AgentFlags: []string{"--compression-cores", compressionCores}}), fail)
 	if err != nil {
 		return result, err
 	}
-	r := &run{Testbed: &testbed.Testbed{Layout: plan, Local: local, Progress: progress.New(false), Fail: fail}, Config: config}
+	r.Config = config
 	if err := r.bootGuests(ctx, filepath.Join(dir, DisksDir)); err != nil {
 		return result, err
 	}
 	return r.measure(ctx)
 }
 
-func (r *run) bootGuests(ctx context.Context, dir string) error {
+func newRun(plan *layout.Layout, fail func(error)) (*run, error) {
+	local, err := machine.NewLocal(plan, nil, fail)
+	return &run{Testbed: &testbed.Testbed{Layout: plan, Local: local, Progress: progress.New(false), Fail: fail}}, err
+}
+
+// buildAndBoot makes the guests' files in dir, and boots the fleet. It returns the guests, which have yet to boot.
+func (r *run) buildAndBoot(ctx context.Context, dir string) (specs []fleet.Spec, err error) {
 	r.Progress.Printf("building the guests")
 	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return err
+		return nil, err
 	}
 	image, err := linux.BuildDiskBoot(filepath.Join(dir, "initrd"))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := buildDisks(dir); err != nil {
-		return err
+		return nil, err
 	}
-	if err := r.Boot(ctx); err != nil {
-		return err
-	}
-	var request ferryv1.CreateVMsRequest
-	for i, guest := range guests {
+	for _, guest := range guests {
 		spec := fleet.Spec{Name: guest.role, Tenant: "guests", Memory: guest.memory, Policy: policy, Hypervisor: fleet.QEMU, Guest: fleet.DefaultGuest}
 		spec.Guest.Kernel, spec.Guest.Initrd, spec.Guest.Disk = image.Kernel, image.Initrd, filepath.Join(dir, guest.role+".img")
 		spec.Guest.Cmdline = "console=ttyS0 quiet tsc=reliable no_timer_check mitigations=off role=" + guest.role
+		specs = append(specs, spec)
+	}
+	return specs, r.Boot(ctx)
+}
+
+func (r *run) bootGuests(ctx context.Context, dir string) error {
+	specs, err := r.buildAndBoot(ctx, dir)
+	if err != nil {
+		return err
+	}
+	var request ferryv1.CreateVMsRequest
+	for i, spec := range specs {
 		request.Vms = append(request.Vms, &ferryv1.NewVM{Spec: ferryv1.SpecOf(spec), At: scenario.HostName(0, i)})
 	}
 	if _, err := r.API.CreateVMs(ctx, &request); err != nil {
@@ -106,6 +119,10 @@ func (r *run) bootGuests(ctx context.Context, dir string) error {
 		}
 		r.vms = append(r.vms, entry.VM)
 	}
+	return r.awaitGuests(ctx)
+}
+
+func (r *run) awaitGuests(ctx context.Context) (err error) {
 	if r.port, err = r.OpenPort(ctx, "guests", scenario.HostName(2, 0)); err != nil {
 		return err
 	}
@@ -178,7 +195,7 @@ func checkJob(job *ferryv1.Job, err error) error {
 	if err != nil {
 		return err
 	}
-	if !slices.Contains([]string{ferryv1.Prepared, ferryv1.Drained}, job.Outcome) {
+	if !slices.Contains([]string{ferryv1.Prepared, ferryv1.Drained, ferryv1.Committed}, job.Outcome) {
 		return fmt.Errorf("the job for %s ended %s: %v", job.Order.Drain, job.Outcome, job)
 	}
 	for _, m := range job.Moves {

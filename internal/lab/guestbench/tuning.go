@@ -43,3 +43,23 @@ const (
 	// A drain's bytes are counted from windowLead before its window, so that none is missed.
 	windowLead = 200 * time.Millisecond
 )
+
+// These are for the comparison with virsh.
+const (
+	// domainsFleetFile takes the number of domains, and the link in Mb/s.
+	domainsFleetFile = `
+name: domains
+fleet: {racks: 3, hosts_per_rack: 1, host_memory: %dGiB, host_link: %[2]fMbit, rack_uplink: %[2]fMbit, store_members: 1, controllers: 1, reflectors: 1}
+`
+	// With domainsCPUs, a busy program seldom keeps the guest from answering its client.
+	domainsCPUs = 2
+
+	parallelStreams = "4"
+	virshTimeout    = 10 * time.Minute
+
+	// probeInterval is the precision of a silence. Each request costs the emulated guest time.
+	probeInterval = 2 * time.Millisecond
+
+	// afterwards is how long a move's silence is looked for after its end, and how long an answer may take.
+	afterwards = 2 * time.Second
+)

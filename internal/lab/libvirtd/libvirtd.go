@@ -65,7 +65,7 @@ func (d Daemon) Start(ctx context.Context, host Host, start func(*exec.Cmd) erro
 // Launch starts the daemon of a host that has just booted, and await returns once it can run guests.
 // start must start a command in the host's network namespace.
 func (d Daemon) Launch(host Host, start func(*exec.Cmd) error) (await func(context.Context) error, err error) {
-	if err := cmp.Or(os.RemoveAll(d.dir()), os.MkdirAll(d.dir(), 0o755)); err != nil {
+	if err := cmp.Or(os.RemoveAll(d.dir()), os.MkdirAll(d.dir(), 0o755), os.MkdirAll(tlsDir, 0o700)); err != nil {
 		return nil, err
 	}
 	log, err := os.Create(filepath.Join(d.dir(), "log"))
@@ -74,7 +74,8 @@ func (d Daemon) Launch(host Host, start func(*exec.Cmd) error) (await func(conte
 	}
 	defer log.Close()
 	id := uuid.NewSHA1(uuid.NameSpaceDNS, []byte(d)).String()
-	cmd := exec.Command("unshare", "--mount", "--uts", "sh", "-euc", daemonScript, "sh", string(d), host.Disk, sandbox.RunDir, id, AsRoot, host.Hook, host.Witness)
+	qemuConf := fmt.Sprintf("%s\nmigrate_tls_x509_cert_dir = %q", AsRoot, tlsDir)
+	cmd := exec.Command("unshare", "--mount", "--uts", "sh", "-euc", daemonScript, "sh", string(d), host.Disk, sandbox.RunDir, id, qemuConf, host.Hook, host.Witness)
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := start(cmd); err != nil {
 		return nil, fmt.Errorf("start the libvirt of %s: %w", d, err)

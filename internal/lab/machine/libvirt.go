@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/record"
+	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -51,4 +52,12 @@ func (n *node) recordDomains() error {
 		n.machine.log.Add(record.Entry{Gates: &record.Gates{Witnesses: []record.Witness{{Host: n.Name, Copy: c}}}})
 	}
 	return err
+}
+
+// Namespace returns that of a port on one of the machine's hosts, or the host's own if port is empty.
+func (m *Local) Namespace(host, port string) *topology.Namespace {
+	if port == "" {
+		return m.nodes[host].ns
+	}
+	return m.nodes[host].portNamespace(port)
 }

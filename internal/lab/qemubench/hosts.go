@@ -2,13 +2,11 @@ package qemubench
 
 import (
 	"errors"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
 
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
@@ -66,17 +64,11 @@ func buildHosts(link fleet.Rate) (h *hosts, err error) {
 
 func (h *host) join(peers []topology.Node) error {
 	h.bridge = &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: libvirtd.Bridge}}
-	tunnel := &netlink.Vxlan{LinkAttrs: netlink.LinkAttrs{Name: "tunnel"}, VxlanId: 1, SrcAddr: h.Addr.AsSlice(), Port: 4789, Learning: true}
-	err := errors.Join(netlink.LinkAdd(h.bridge), netlink.LinkSetUp(h.bridge), netlink.LinkAdd(tunnel), h.attach(tunnel))
+	var addrs []netip.Addr
 	for _, peer := range peers {
-		if peer.Name != h.Name {
-			err = errors.Join(err, netlink.NeighAppend(&netlink.Neigh{
-				LinkIndex: tunnel.Index, Family: unix.AF_BRIDGE, State: netlink.NUD_PERMANENT, Flags: netlink.NTF_SELF,
-				IP: peer.Addr.AsSlice(), HardwareAddr: make(net.HardwareAddr, 6), // where to flood
-			}))
-		}
+		addrs = append(addrs, peer.Addr)
 	}
-	return err
+	return errors.Join(netlink.LinkAdd(h.bridge), netlink.LinkSetUp(h.bridge), libvirtd.Flood(h.bridge, h.Addr, addrs))
 }
 
 func (h *host) attach(link netlink.Link) error {

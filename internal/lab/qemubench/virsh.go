@@ -31,14 +31,14 @@ func bootDomain(ctx context.Context, h *hosts, spec fleet.Spec, tuning Tuning) (
 }
 
 func (d domain) move(ctx context.Context) (arrived bool, err error) {
-	args := []string{"migrate", "--live", "--persistent", "--undefinesource", d.name, d.to.URI(), "--migrateuri", fmt.Sprint("tcp://", destinationAddr)}
+	var args []string
 	if d.tuning.AutoConverge {
 		args = append(args, "--auto-converge")
 	}
 	if d.tuning.Multifd {
 		args = append(args, "--parallel", "--parallel-connections", fmt.Sprint(multifdChannels))
 	}
-	if err = d.from.Virsh(ctx, args...); ctx.Err() != nil {
+	if err = d.from.Migrate(ctx, d.name, d.to, destinationAddr, args...); ctx.Err() != nil {
 		return false, nil
 	}
 	return err == nil, err

@@ -27,21 +27,29 @@ func (b *Testbed) adoptDomains(ctx context.Context) error {
 		if err := libvirtd.Daemon(vm.Host).Boot(ctx, spec); err != nil {
 			return err
 		}
-		adopted, err := b.API.AdoptDomains(ctx, &ferryv1.AdoptDomainsRequest{
-			At: vm.Host, Names: []string{vm.Name}, Group: spec.Group, Policy: ferryv1.PolicyOf(spec.Policy),
-			Join: map[string]string{libvirtd.Bridge: spec.Tenant}, Ips: map[string]string{spec.MAC.String(): spec.IP.String()},
-		})
-		if err != nil {
+		if err := b.Adopt(ctx, vm.Host, spec); err != nil {
 			return err
 		}
-		if reason := adopted.Failures[vm.Name]; reason != "" {
-			return fmt.Errorf("adopt %s: %s", vm.Name, reason)
-		}
-		entry, err := b.Ledger.VM(ctx, vm.Name)
-		if err != nil {
-			return err
-		}
-		b.VMs = append(b.VMs, entry.VM)
 	}
+	return nil
+}
+
+// Adopt has Ferry adopt a domain that a host's libvirt runs, and adds its record to VMs.
+func (b *Testbed) Adopt(ctx context.Context, host string, spec fleet.Spec) error {
+	adopted, err := b.API.AdoptDomains(ctx, &ferryv1.AdoptDomainsRequest{
+		At: host, Names: []string{spec.Name}, Group: spec.Group, Policy: ferryv1.PolicyOf(spec.Policy),
+		Join: map[string]string{libvirtd.Bridge: spec.Tenant}, Ips: map[string]string{spec.MAC.String(): spec.IP.String()},
+	})
+	if err != nil {
+		return err
+	}
+	if reason := adopted.Failures[spec.Name]; reason != "" {
+		return fmt.Errorf("adopt %s: %s", spec.Name, reason)
+	}
+	entry, err := b.Ledger.VM(ctx, spec.Name)
+	if err != nil {
+		return err
+	}
+	b.VMs = append(b.VMs, entry.VM)
 	return nil
 }
