@@ -111,7 +111,6 @@ func (m *Outbound) run() (trace.Outcome, error) {
 	if err := transfer.copyColdPages(); err != nil {
 		return m.abort(err)
 	}
-	m.cpu.endFirstPass()
 	for {
 		last, err := transfer.convergeAndPause()
 		if err == nil {
@@ -343,6 +342,7 @@ func (m *Outbound) reached(e trace.Event) {
 	if e.Phase == trace.Paused {
 		m.vm.NotePause()
 	}
+	m.cpu.notePhase(e.Phase)
 	m.vm.Reached(m.move, e)
 }
 

@@ -8,6 +8,7 @@ import (
 // CPU is [trace.CPU] in seconds for each GiB of memory that was sent, by the agents' own accounts.
 type CPU struct {
 	FirstPass   float64 `json:"first_pass"`
+	Waiting     float64 `json:"waiting"`
 	LaterPasses float64 `json:"later_passes"`
 	Checks      float64 `json:"checks"`
 	Receiving   float64 `json:"receiving"`
@@ -25,5 +26,5 @@ func (c *checker) cpuPerGiB() CPU {
 		}
 	}
 	cpu = cpu.PerGiB(sent)
-	return CPU{cpu.FirstPass.Seconds(), cpu.LaterPasses.Seconds(), cpu.Checks.Seconds(), cpu.Receiving.Seconds(), cpu.Verifying.Seconds(), cpu.Total().Seconds()}
+	return CPU{cpu.FirstPass.Seconds(), cpu.Waiting.Seconds(), cpu.LaterPasses.Seconds(), cpu.Checks.Seconds(), cpu.Receiving.Seconds(), cpu.Verifying.Seconds(), cpu.Total().Seconds()}
 }

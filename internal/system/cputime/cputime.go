@@ -2,8 +2,8 @@
 //
 // Work that never waits is timed exactly, by its thread's clock. A channel's work passes through
 // sockets, the scheduler and the collector, and has no thread of its own. So all the rest of the
-// process's time is shared among the open accounts, by the bytes that each has moved meanwhile. The
-// sum over a host's moves is therefore exact, and so is the figure of a move that ran alone.
+// process's time is shared among the open accounts, by the bytes that each has moved meanwhile. That
+// includes the process's other work. No account pays for a spell in which none has moved a byte.
 package cputime
 
 import (
