@@ -357,6 +357,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 330: a failed flush of a local disk can pass for a missed write](bug-330-a-failed-flush-passes-for-a-missed-write.md) | Fixed: the check ends before the VM runs again. |
 | [Bug 270: a suspend just before a domain's pause can be undone](bug-270-a-suspend-just-before-the-pause.md) | Fixed. A migration completes only if its stream says that the guest was running. |
 | [Bug 279: a VM that has just moved is listed as lost](lists.md#bug-279) | Fixed. |
+| [Bug 350: the case `tiny` gave Ferry a Linux guest](bug-350-the-wrong-guest.md) | Fixed. |
 
 ## Writing an entry
 

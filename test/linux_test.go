@@ -3,6 +3,7 @@ package test
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/linux"
+	"github.com/tallowmere/ferry/internal/lab/qemubench"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -196,6 +198,12 @@ func TestTheComparisonWithQEMURuns(t *testing.T) {
 func TestFerryAndQEMUWithTLSBothMoveTheTinyGuest(t *testing.T) {
 	table := newLab(t, "fleet: {racks: 1, hosts_per_rack: 1, host_memory: 1GiB}").ferry("bench", "qemu", "tiny", "--runs", "1", "--json", "--only", "^ferry$|^qemu tls")
 	if strings.Count(table, `"moved":1`) != 2 || strings.Count(table, "cpu_per_gib") != 2 {
-		t.Error(table)
+		t.Fatal(table)
+	}
+	// Bug 350. The tiny guest uses a quarter of its memory, and Linux all of it.
+	var ferry qemubench.Result
+	must.Do(t, json.NewDecoder(strings.NewReader(table[strings.Index(table, "{"):])).Decode(&ferry))
+	if ferry.WireBytes < 256*fleet.MiB || ferry.WireBytes > 900*fleet.MiB {
+		t.Errorf("Ferry sent %v, so it did not move the tiny guest", ferry.WireBytes)
 	}
 }

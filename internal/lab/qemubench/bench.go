@@ -168,7 +168,7 @@ func (t Trial) Run(ctx context.Context) (Result, error) {
 		if t.Libvirt {
 			s.Groups[0].Hypervisor = fleet.Libvirt
 		}
-		err = lab.Run(ctx, lab.Config{Dir: t.Dir, Scenario: s, Record: dir, Quiet: true, IsolatedGuests: isolated})
+		err = lab.Run(ctx, lab.Config{Dir: t.Dir, Scenario: s, Record: dir, Quiet: true, IsolatedGuests: isolated, TinyGuests: t.Case.Tiny})
 	} else {
 		input, _ := json.Marshal(t)
 		_, err = sandbox.Start(ctx, []string{InsideVerb, t.Dir}, bytes.NewReader(input))
@@ -190,6 +190,7 @@ func (t Trial) Run(ctx context.Context) (Result, error) {
 			return Result{}, fmt.Errorf("a promise was broken:\n%s", report.Table())
 		}
 		result.CPUPerGiB = report.CPU.Total
+		result.WireBytes = fleet.Bytes(report.Steps[0].WireBytes)
 	default:
 		text, unread := os.ReadFile(t.cpuFile())
 		err = cmp.Or(unread, json.Unmarshal(text, &result.CPUPerGiB))

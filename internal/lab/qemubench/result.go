@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 )
@@ -26,6 +27,9 @@ type Result struct {
 
 	// CPUPerGiB is the seconds that both hosts spent for each GiB that was sent. It is not measured for domains.
 	CPUPerGiB float64 `json:"cpu_per_gib,omitzero"`
+
+	// WireBytes is what the links carried. It is measured only for Ferry.
+	WireBytes fleet.Bytes `json:"wire_bytes,omitzero"`
 }
 
 // afterwards is how long a move's silence is looked for after its end.
