@@ -39,8 +39,8 @@ func newSimulation(b *Book) *simulation {
 	return sim
 }
 
-// A run is a flow that has been started. Its stage ends when it has sent its bytes, or
-// when its wait is over.
+// A run is a flow that has been started. Its stage ends when it has sent its bytes, and
+// its wait is over.
 type run struct {
 	*flow
 	bytes fleet.Bytes
@@ -140,7 +140,7 @@ func (r *run) timeLeft() time.Duration {
 	case Staging, Paused:
 		return r.wait
 	case Copying, Converging:
-		return r.speed.Time(r.bytes)
+		return max(r.speed.Time(r.bytes), r.wait)
 	}
 	return fleet.Forever
 }
@@ -149,8 +149,9 @@ func (s *simulation) advance(r *run, span time.Duration) {
 	done := r.timeLeft() <= span+simulationStep
 	r.wait -= span
 	if r.Stage == Copying || r.Stage == Converging {
-		sent := r.speed.In(span)
-		s.wire += r.wire.In(span)
+		sending := min(span, r.speed.Time(r.bytes))
+		sent := r.speed.In(sending)
+		s.wire += r.wire.In(sending)
 		r.bytes -= sent
 		r.Left = r.bytes
 		r.Sent = min(r.Sent+sent, r.cost.Bytes())
@@ -178,6 +179,7 @@ func (s *simulation) enter(f *flow, stage Stage) {
 	r := f.run
 	defer r.refresh()
 	s.setActive(r, stage != Staged || f.cost.WaitsOutBursts || f.Bursting)
+	r.wait = 0
 	switch f.Stage = stage; stage {
 	case Staging:
 		r.wait = stagingTime
@@ -185,6 +187,7 @@ func (s *simulation) enter(f *flow, stage Stage) {
 		r.began, r.bytes = s.now, f.cost.Cold-f.Sent
 		if f.prepared {
 			r.bytes += f.staleAfter(s.now) - f.stale
+			r.wait = f.profile.CatchUpTime(r.bytes)
 		}
 		// The pass leaves out the pages that a burst writes before their turn.
 		r.bytes -= scale(r.bytes, float64(f.dirtiedByBursts(s.now, s.now+f.rate.Time(r.bytes)/2))/float64(f.VM.Memory+1))

@@ -1,6 +1,7 @@
 package precopy
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -17,6 +18,13 @@ func (p Profile) CheckTime() time.Duration {
 
 // RereadTime is about how long a move that was not prepared takes to read the VM's memory again, before its hot passes.
 func (p Profile) RereadTime() time.Duration { return rereadRate.Time(p.NonZero) }
+
+// CatchUpTime is about how long a prepared move takes to send what its copy lacks, however fast its
+// path is. Both hosts hash the whole of each page that has changed in part.
+func (p Profile) CatchUpTime(lacks fleet.Bytes) time.Duration {
+	read := fleet.Bytes(float64(lacks) / max(cmp.Or(p.Changed, 1), smallestPatchShare))
+	return catchUpOverhead + (catchUpRatePerChannel * fleet.Rate(max(p.Channels, usualChannels))).Time(min(read, p.Memory))
+}
 
 // LocalPassTime is about how long each attempt to move a domain takes to start a QEMU, and to read
 // through the source's first pass. That uses no link.

@@ -294,3 +294,16 @@ const (
 	localPassRate   = 2000 * fleet.MBps
 	localZerosRate  = 8000 * fleet.MBps
 )
+
+// Catching up. See journal/whole-drains.md.
+const (
+	// catchUpOverhead is the scans, the round trips for hashes, and the controller's grant to the next move.
+	catchUpOverhead = 50 * time.Millisecond
+
+	// catchUpRatePerChannel is of whole pages. BenchmarkScatteredPages takes about 2 CPU seconds for a GiB
+	// of them, and a channel's two ends take turns.
+	catchUpRatePerChannel = 500 * fleet.MBps
+
+	// smallestPatchShare is the one block of a page that a patch carries at least.
+	smallestPatchShare = 1.0 / 16
+)
