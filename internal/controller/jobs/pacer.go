@@ -75,11 +75,15 @@ func (p *pacer) keepMeasuring(ctx context.Context) {
 func (p *pacer) measure(ctx context.Context, moves int) {
 	ctx, cancel := context.WithTimeout(ctx, paceTimeout+min(time.Duration(moves)*probeTimePerMove, maxProbeTime))
 	defer cancel()
-	pace := p.fabric.Pace(ctx, float64(moves)/quickHandovers.Seconds())
+	wanted := float64(moves) / quickHandovers.Seconds()
+	pace := p.fabric.Pace(ctx, wanted)
 	p.with(func(now time.Time) {
-		if pace == 0 && ctx.Err() != nil {
+		switch {
+		case pace == 0 && ctx.Err() != nil:
 			p.queue.MissPace(now)
-		} else {
+		case wanted > p.queue.UsualPace():
+			p.queue.ProvePace(pace, now)
+		default:
 			p.queue.SetPace(pace, now)
 		}
 	})

@@ -6,7 +6,6 @@
 package turns
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +26,7 @@ type Queue struct {
 	measuredAt time.Time
 	unanswered bool          // by every reflector, at the last measurement
 	recent     []measurement // of the last paceMemory, oldest first
+	provedAt   time.Time     // see ProvePace
 	nextTurn   time.Time     // of a steady stream of handovers at that pace
 	decidedAt  time.Time
 
@@ -125,11 +125,26 @@ func (q *Queue) NeedsPace() bool {
 // Zero is no limit. Turns go by the latest measurements, but an estimate should not: one
 // stall during a probe made a drain of 76 s look like 187 s.
 func (q *Queue) UsualPace() float64 {
-	if len(q.recent) == 0 {
+	var paces []float64
+	for _, m := range q.recent {
+		if !m.at.Before(q.provedAt) {
+			paces = append(paces, m.pace)
+		}
+	}
+	if len(paces) == 0 {
 		return 0
 	}
-	byPace := slices.SortedFunc(slices.Values(q.recent), func(a, b measurement) int { return cmp.Compare(a.pace, b.pace) })
-	return byPace[len(byPace)/2].pace
+	slices.Sort(paces)
+	return paces[len(paces)/2]
+}
+
+// ProvePace is SetPace for an answer that the reflectors have probed their links for. If it is higher
+// than usual, estimates no longer go by the earlier answers, which were of idle links.
+func (q *Queue) ProvePace(pace float64, now time.Time) {
+	if pace > q.UsualPace() {
+		q.provedAt = now
+	}
+	q.SetPace(pace, now)
 }
 
 // SetPace takes in the reflectors' answer. If none has answered, which is zero, the last pace stands.
