@@ -347,6 +347,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 277: one dead host keeps its own rack unsafe](bug-277-a-dead-host-in-the-rack.md) | Open. |
 | [Bug 278: a move is called aborted after its VM has died](bug-278-aborted-and-then-lost.md) | Fixed. |
 | [Bug 280: a drain of an empty rack takes room that was promised](bug-280-an-empty-rack-takes-promised-room.md) | Fixed. |
+| [Bug 380: racks that fail together are pardoned](bug-380-racks-that-fail-together.md) | Fixed. |
 | [Bug 263: a damaged VM passes the dry run](bug-263-a-damaged-vm-passes-the-dry-run.md) | Fixed. |
 | [Bug 264: a domain that is restarted as it is offered ends its drain](bug-264-a-refusal-of-a-domain-that-has-ended.md) | Fixed. |
 | [Bug 268: a preparation waits for an agent that cannot copy a domain ahead](bug-268-a-profile-from-another-host.md) | Fixed. |

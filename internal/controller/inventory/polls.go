@@ -18,7 +18,7 @@ func (inv *Inventory) ReportPolls(ctx context.Context, note func(health.Poll)) {
 
 // reportPoll takes a nil response if the host has not answered. It needs the lock.
 func (inv *Inventory) reportPoll(h *host, asked, ended time.Time, response *connect.Response[agentv1.StatusResponse]) {
-	p := health.Poll{Host: h.Name, Asked: asked, Ended: ended}
+	p := health.Poll{Host: h.Name, Rack: h.Rack, Asked: asked, Ended: ended}
 	if response != nil {
 		p.Answered, p.Run, p.AfterStop = true, response.Msg.Run, response.Msg.AfterStop
 	}
@@ -29,7 +29,7 @@ func (inv *Inventory) reportPoll(h *host, asked, ended time.Time, response *conn
 func (inv *Inventory) reportGap(h *host, began, ended time.Time) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
-	inv.tellWatcher(h, health.Poll{Host: h.Name, Asked: began, Ended: ended, IsGap: true})
+	inv.tellWatcher(h, health.Poll{Host: h.Name, Rack: h.Rack, Asked: began, Ended: ended, IsGap: true})
 }
 
 func (inv *Inventory) tellWatcher(h *host, p health.Poll) {

@@ -31,8 +31,9 @@ type Tracker struct {
 	version int
 
 	sightings map[string]sighting
-	answering int     // how many of the sightings are not silent
-	onsets    []onset // of the latest failures, in the order in which they were noticed
+	racks     map[string]bool // of the sightings
+	answering int             // how many of the sightings are not silent
+	onsets    []onset         // of the latest failures, in the order in which they were noticed
 	accusers  map[string]accuser
 
 	inquiries map[string]*inquiry
@@ -66,7 +67,7 @@ type slowLink struct {
 func NewTracker() *Tracker {
 	return &Tracker{
 		records: map[string]*record{}, changed: map[string]bool{}, saved: map[string]bool{},
-		sightings: map[string]sighting{}, accusers: map[string]accuser{},
+		sightings: map[string]sighting{}, racks: map[string]bool{}, accusers: map[string]accuser{},
 		inquiries: map[string]*inquiry{}, provenAt: map[string]time.Time{}, slowRacks: map[string]slowLink{},
 		backoffs: map[Path]backoff{}, suspects: map[string][]slowLink{}, blamed: map[string]slowLink{},
 		crawls: map[string]crawlFinding{}, gauges: map[linkID]gauge{},

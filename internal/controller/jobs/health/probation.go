@@ -35,6 +35,7 @@ type record struct {
 
 // A sighting is what the last poll of a host has shown.
 type sighting struct {
+	rack   string
 	run    uint64
 	silent bool
 	heldAt time.Time // when it was last in maintenance; zero once it has answered since
@@ -50,7 +51,7 @@ type onset struct {
 
 // A Poll is one call for a host's status, or else a gap in its pulse.
 type Poll struct {
-	Host         string
+	Host, Rack   string
 	Asked, Ended time.Time
 	IsGap        bool
 	Answered     bool
@@ -87,7 +88,7 @@ func (t *Tracker) NotePoll(p Poll) {
 		t.changed[p.Host] = true
 	}
 
-	next := sighting{last.run, !p.Answered, last.heldAt}
+	next := sighting{p.Rack, last.run, !p.Answered, last.heldAt}
 	if known && !last.silent {
 		t.answering--
 	}
@@ -100,7 +101,7 @@ func (t *Tracker) NotePoll(p Poll) {
 	} else if p.Answered && p.Asked.After(last.heldAt) {
 		next.heldAt = time.Time{}
 	}
-	t.sightings[p.Host] = next
+	t.sightings[p.Host], t.racks[p.Rack] = next, true
 }
 
 // NoteFailedMove is for a move that has lost its destination. One source's word counts only
@@ -160,8 +161,8 @@ func (t *Tracker) edit(host string) *record {
 	return t.records[host]
 }
 
-// PardonSharedFailures takes back the failures that too many hosts had at once. It is then far
-// likelier that the controller was cut off, or was short of CPU.
+// PardonSharedFailures takes back the failures that hosts all over the fleet had at once. It is then
+// far likelier that the controller was cut off, or was short of CPU. That cannot explain a crash.
 func (t *Tracker) PardonSharedFailures(now time.Time) {
 	firstAt := func(at time.Time) int {
 		i, _ := slices.BinarySearchFunc(t.onsets, at, func(o onset, at time.Time) int { return o.noticed.Compare(at) })
@@ -173,12 +174,27 @@ func (t *Tracker) PardonSharedFailures(now time.Time) {
 			continue
 		}
 		o.judged = true
-		first := firstAt(o.noticed.Add(-atOnce))
-		if together := firstAt(o.noticed.Add(atOnce)) - first; together > max(min(t.onsets[first].answering/2, mostFailingTogether), 1) {
+		together := t.onsets[firstAt(o.noticed.Add(-atOnce)):firstAt(o.noticed.Add(atOnce))]
+		if last := t.records[o.host].last(); last != nil && last.kind != crash && t.areEverywhere(together) {
 			t.pardon(o.host, o.began)
 		}
 	}
 	t.onsets = t.onsets[firstAt(now.Add(-2*atOnce)):]
+}
+
+// areEverywhere reports whether failures are too widespread for a few racks' power or switches.
+func (t *Tracker) areEverywhere(together []onset) bool {
+	if len(together) > max(together[0].answering/2, 1) {
+		return true
+	}
+	if len(together) <= mostFailingTogether {
+		return false
+	}
+	racks := map[string]bool{}
+	return slices.ContainsFunc(together, func(o onset) bool {
+		racks[t.sightings[o.host].rack] = true
+		return len(racks) > min(len(t.racks)/2, mostRacksFailingTogether)
+	})
 }
 
 // last is nil if the record is, or has no failure.

@@ -176,3 +176,35 @@ func TestAHostThatReceivedNothingStillHasARate(t *testing.T) {
 		t.Errorf("the link lacks %v of %v", a.ShortIn.Link, a.Link)
 	}
 }
+
+func TestRacksThatFailTogetherAreNotPardoned(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		crashes bool
+		afflict func(rack, host int) bool
+		want    plan.Health
+	}{
+		{"two racks are cut off", false, func(rack, _ int) bool { return rack < 2 }, plan.Suspect},
+		{"a pod is cut off", false, func(rack, _ int) bool { return rack < 10 }, plan.Suspect},
+		{"most of the fleet loses power", true, func(rack, _ int) bool { return rack < 60 }, plan.Suspect},
+		{"the controller misses a host of each rack", false, func(_, host int) bool { return host == 0 }, plan.Sound},
+	} {
+		tracker, now := NewTracker(), start
+		for second := range 6 {
+			for i := range 4000 {
+				p := Poll{Host: fmt.Sprint("h", i), Rack: fmt.Sprint("r", i/40), Asked: now, Ended: now, Answered: true, Run: 1}
+				if test.afflict(i/40, i%40) {
+					if p.Answered = second != 1; second > 1 && test.crashes {
+						p.Run++
+					}
+				}
+				tracker.NotePoll(p)
+			}
+			now = now.Add(time.Second)
+			tracker.PardonSharedFailures(now)
+		}
+		if got := tracker.Health("h0", now); got != test.want {
+			t.Errorf("%s: the health is %v, want %v", test.name, got, test.want)
+		}
+	}
+}

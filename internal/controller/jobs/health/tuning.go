@@ -49,10 +49,12 @@ const (
 	sameIncident    = 250 * time.Millisecond
 	failedMoveDelay = 3 * time.Second
 
-	// A failure is not the host's own if over half of the fleet fails within atOnce of it, or over
-	// mostFailingTogether hosts do. That is more than a rack, and half of what one round of polls asks.
-	atOnce              = 1500 * time.Millisecond
-	mostFailingTogether = 50
+	// A failure is not the host's own if over half of the fleet fails within atOnce of it. Nor is it if
+	// over mostFailingTogether hosts do, in over half of the racks or over mostRacksFailingTogether.
+	// Those are half of what one round of polls asks, and about two pods.
+	atOnce                   = 1500 * time.Millisecond
+	mostFailingTogether      = 50
+	mostRacksFailingTogether = 20
 )
 
 // Probes. These are guesses too.
