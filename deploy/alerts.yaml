@@ -122,6 +122,22 @@ groups:
           summary: "as things stand, the schedule of {{ $labels.place }} ({{ $labels.name }}) will not be carried out"
           runbook: docs/runbook.md#a-schedule-is-at-risk
 
+      - alert: FerryRolloutHasStopped
+        expr: ferry_controller_rollout_stage{stage="stopped"} == 1 or ferry_controller_rollout_unclaimed_seconds > 120
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "a rollout has stopped by itself, or no terminal runs its command"
+          runbook: docs/runbook.md#a-rollout-has-stopped
+
+      - alert: FerryRolloutIsPaused
+        expr: ferry_controller_rollout_stage{stage="paused"} == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "a rollout waits for ferry resume, because an operator has paused it or the store was restored"
+          runbook: docs/runbook.md#a-rollout-has-stopped
+
       - alert: FerryMaintenanceIsPartial
         expr: ferry_controller_maintenance_info{stage="partial"} == 1
         for: 5m

@@ -63,6 +63,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Preparing a drain](preparation.md) | A preparation is a job whose moves may not finish, and its drain takes the heaviest writers last. |
 | [Forecasting a prepared drain](forecasts.md) | A sample of each VM's contents shows how fast its copy goes stale, and how well it compresses. |
 | [Jobs are goals](controller.md) | The controller stores what was asked for, and works out the next step afresh each time. |
+| [Rollouts](rollout.md) | One record above maintenances sends VMs to racks that are done, and grants each rack's command to one claim. |
 | [A maintenance is one record](maintenance.md) | Holds, homes and a window that nothing shifts replace two jobs, two flags and the history. |
 | [The job runner's shape](job-runner.md) | Every decision about jobs is made in a pure package, and the runner only carries it out. |
 | [Work follows changes](work-follows-changes.md) | A turn reviews only what has changed, one rack at a time, and plans are made outside the lock. Fixes bug 179. |
@@ -344,7 +345,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 262: a domain moves to a host that has an old saved image of it](bug-262-an-old-saved-image.md) | Fixed. |
 | [Bug 275: a host that was passed over comes back without its agent](bug-275-a-link-returns-without-its-agent.md) | Open. |
 | [Bug 276: a host that flaps briefly is never on probation](bug-276-short-flaps.md) | Fixed. |
-| [Bug 277: one dead host keeps its own rack unsafe](bug-277-a-dead-host-in-the-rack.md) | Open. |
+| [Bug 277: one dead host keeps its own rack unsafe](bug-277-a-dead-host-in-the-rack.md) | Fixed: a silent host that is known to be empty is passed over. |
 | [Bug 278: a move is called aborted after its VM has died](bug-278-aborted-and-then-lost.md) | Fixed. |
 | [Bug 280: a drain of an empty rack takes room that was promised](bug-280-an-empty-rack-takes-promised-room.md) | Fixed. |
 | [Bug 380: racks that fail together are pardoned](bug-380-racks-that-fail-together.md) | Fixed. |

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/controller/confirm"
@@ -43,14 +44,26 @@ func TestAHostThatWasPassedOverCatchesUpWhenOnlyItsLinkReturns(t *testing.T) {
 // r0h1 has never had a VM, and loses power before the drain of its rack.
 func TestADeadHostThatWasEmptyDoesNotKeepItsRackUnsafe(t *testing.T) {
 	l := newLab(t, fourHosts).up()
-	bug := knownbug.Expect(t, 277, "the agent of r0h1 does not answer")
-	defer bug.End()
 	l.kill("r0h1").sh("nft 'add table ip cut; add chain ip cut out { type filter hook postrouting priority 0; policy drop; }'")
 	l.ferry("drain", "r0", "--id", "drain", "--detach")
 	l.awaitJob("drain", func(j listedJob) bool { return j.Outcome == "drained" })
 	if r := l.try("host", "check", "r0", "--wait", (2 * confirm.UnheardFor).String()); r.code != 0 {
-		bug.Error(r)
+		t.Error(r)
 	}
 	l.ferry("host", "down", "r0h1")
 	l.expect(0, "host check r0 --wait 1m", "is safe")
+}
+
+// Both hosts of r0 lose power, and then the leader does. Only r0h0 has a VM.
+func TestASilentHostThatMayRunAVMKeepsItsRackUnsafe(t *testing.T) {
+	l := newLab(t, fourHosts).up()
+	l.ferry("cordon", "r0")
+	l.expect(0, "host check r0h1 --wait 1m", "is safe")
+	l.ferry("lab", "power", "off", "r0")
+	l.expect(0, "host check r0h1 --wait 2m", "is safe", "has had no VM")
+	l.ferry("lab", "power", "cycle", "controller0", "controller1")
+	l.expect(0, "host check r0h1 --wait 2m", "is safe", "has had no VM")
+	if r := l.try("host", "check", "r0", "--wait", "3s"); r.code == 0 || !strings.Contains(r.String(), "the agent of r0h0 does not answer") {
+		t.Error(r)
+	}
 }

@@ -53,6 +53,9 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
+// Controllers returns the addresses of the cluster's controllers.
+func (c *Client) Controllers() []netip.Addr { return c.config.Controllers }
+
 // Close drops the client's connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
@@ -127,7 +130,7 @@ func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, he
 // answered reports whether err is the last word of a leading controller.
 func answered(err error) bool {
 	code := connect.CodeOf(err)
-	return err == nil || errors.Is(err, ErrJobLost) || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeCanceled
+	return err == nil || errors.Is(err, ErrJobLost) || code == connect.CodeUnimplemented || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeCanceled
 }
 
 // whileLeading makes call at the leader, and gives it up if another controller

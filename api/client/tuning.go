@@ -18,4 +18,9 @@ const (
 	// hostsReportTimeout is how long hosts get to report their VMs to a restored
 	// store, before a job that the store has lost is given up. It is a guess.
 	hostsReportTimeout = 30 * time.Second
+
+	// An Attendant reads its rollout every rolloutPollInterval, and gives each round of calls
+	// rolloutCallTimeout. Both are guesses, well within a claim's lease.
+	rolloutPollInterval = 250 * time.Millisecond
+	rolloutCallTimeout  = 10 * time.Second
 )

@@ -25,6 +25,7 @@ var pure = []string{
 	"internal/controller/lifecycle",
 	"internal/controller/plan",
 	"internal/controller/recovery",
+	"internal/controller/rollouts/rollout",
 	"internal/controller/jobs/turns",
 	"internal/fleet",
 	"internal/move/allowance",

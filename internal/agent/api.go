@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/destination"
 	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
+	"github.com/tallowmere/ferry/internal/agent/software"
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
@@ -31,6 +32,7 @@ type api struct {
 	addr         netip.Addr
 	self         string
 	run          agentRun
+	boot         software.Boot
 	identity     *pki.Identity
 	clock        agentv1.Clock
 	ledgerTime   *timeKeeper
@@ -146,7 +148,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 		if !ledgerAgrees(now, status.Incarnation) {
 			status.Incarnation = ""
 		}
-		status.Copies = append(status.Copies, describeCopy(vm.Spec(), now))
+		status.Copies = append(status.Copies, withQEMU(describeCopy(vm.Spec(), now), vm))
 	}
 	for _, vm := range unadopted {
 		if vm.RecordedUnder != status.Incarnation {
@@ -159,6 +161,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 	status.Run, status.AfterStop = a.run.id, a.run.afterStop
 	status.RefusedRack = a.registration.refusedRack()
 	status.LinkMtu = a.kernel.LinkMTU()
+	a.addSoftware(status)
 	status.CutOff = a.routes.CutOff()
 	status.NoSession = a.routes.Sessions() == 0
 	status.RoutesSince = a.routes.FilledUnder()

@@ -64,6 +64,7 @@ func controllerCommand() *cobra.Command {
 		c := controller.New(ledger.Leader{Name: node.Name, Addr: node.Addr}, authority, store, controller.Agents(node.Identity), routes)
 		c.UseDisk(backup.WithTimeout(backup.File(filepath.Join(node.Data, "hosts.json"))), backup.File(filepath.Join(node.Data, "vms.jsonl")))
 		c.Webhooks = webhooks
+		c.Reflectors = reflectors
 		c.Connects = controller.AgentConnects
 		priority.SetLowLatency()
 		node.Check(c.Ready)

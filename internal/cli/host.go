@@ -93,12 +93,19 @@ RESERVED is the memory that is set aside for VMs that are moving to the host, or
 being copied to it ahead of a drain or a return.`,
 		Args: cobra.MaximumNArgs(1),
 	}
+	// --software shows what a rollout has changed. It is off because the table would be too wide, and --json has both.
+	// Turn it on to find hosts that are not patched. See journal/rollout.md.
+	software := cmd.Flags().Bool("software", false, "show each host's boot time, kernel, QEMU and CPU in place of its memory")
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
+		table := show.Hosts
+		if *software {
+			table = show.Software
+		}
 		list, err := c.ListHosts(ctx, &ferryv1.ListHostsRequest{At: strings.Join(args, "")})
 		if err != nil {
 			return err
 		}
-		return c.print(listJSON(list.Hosts), func(w io.Writer) { show.Hosts(w, list.Hosts) })
+		return c.print(listJSON(list.Hosts), func(w io.Writer) { table(w, list.Hosts) })
 	})
 }
 

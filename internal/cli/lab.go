@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 func init() { verbs = append(verbs, labCommand) }
@@ -143,22 +145,33 @@ func labDownCommand() *cobra.Command {
 }
 
 func labPowerCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "power off|on NODE...",
-		Short:   "Cut or restore the power of nodes of the lab that is up",
-		Long:    "Cut or restore the power of nodes of the lab that is up. A cut is the fault `crash`.",
-		Example: "  ferry lab power off r0h0 r1h0",
-		Args:    cobra.MinimumNArgs(2),
-		RunE: func(_ *cobra.Command, args []string) error {
-			if args[0] != "off" && args[0] != "on" {
-				return badInput(fmt.Errorf("power can be turned off or on, and not %q", args[0]))
-			}
-			if err := lab.SetPower(client.LabDir(), args[1:], args[0] == "on"); err != nil {
+	cmd := &cobra.Command{
+		Use:   "power off|on|cycle NODE|RACK...",
+		Short: "Fail or reboot hosts, racks or control machines of the lab that is up",
+		Long: `Power cuts or restores the power of nodes of the lab that is up. A cut is the fault
+"crash": the node's VMs die with it. "cycle" cuts the power and restores it, which is a reboot.`,
+		Example: `  ferry lab power off r0h0 r1h0
+  ferry rollout --all --run 'ferry lab power cycle $FERRY_HOSTS'`,
+		Args: cobra.MinimumNArgs(2),
+	}
+	dark := cmd.Flags().Duration("for", time.Second, "with cycle: how long the power stays off")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		states := map[string][]bool{"off": {false}, "on": {true}, "cycle": {false, true}}[args[0]]
+		switch {
+		case states == nil:
+			return badInput(fmt.Errorf("power can be turned off or on, or cycled, and not %q", args[0]))
+		case len(states) == 1 && cmd.Flags().Changed("for"):
+			return badInput(errors.New("--for is only for `ferry lab power cycle`"))
+		}
+		for i, on := range states {
+			wait.For(cmd.Context(), time.Duration(i)**dark)
+			if err := lab.SetPower(client.LabDir(), args[1:], on); err != nil {
 				return badInput(err)
 			}
-			return nil
-		},
+		}
+		return nil
 	}
+	return cmd
 }
 
 func labExecCommand() *cobra.Command {

@@ -43,6 +43,10 @@ func (kinds nameKinds) list(ctx context.Context, api *client.Client) (names []st
 		for _, job := range jobs.GetJobs() {
 			names = slices.Concat(names, []string{job.Order.GetId()}, job.Order.Places())
 		}
+		rollouts, _ := api.ListRollouts(ctx, &ferryv1.ListRolloutsRequest{})
+		for _, rollout := range rollouts.GetRollouts() {
+			names = append(names, rollout.Order.GetId())
+		}
 	}
 	slices.Sort(names)
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" })

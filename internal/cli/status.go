@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"slices"
 
@@ -30,12 +31,15 @@ stage is one of:
 A schedule is AT RISK if its dry run would be refused now, if one of its sources does
 not answer, or if it is paused.
 
-It also names the hosts that do not answer, with their VMs, and the hosts that are on
-probation because they have failed lately or are slow.
+It also shows the rollout that is under way. It names the hosts that do not answer, with
+their VMs, and the hosts that are on probation because they have failed lately or are slow.
 
 --json prints only the maintenances. "ferry host list --json" has each host's cordons.`,
 		Args: cobra.NoArgs,
 	}
+	// --rollouts gives scripts a rollout's state. It is off because scripts rely on --json listing maintenances. Turn it
+	// on to see how an earlier rollout ended. See journal/rollout.md.
+	allRollouts := cmd.Flags().Bool("rollouts", false, "also show the rollouts that have ended; with --json, print only rollouts")
 	return asOperator(cmd, noNames, func(ctx context.Context, c *console, _ []string) error {
 		list, err := c.listCheckedMaintenances(ctx)
 		if err != nil {
@@ -49,7 +53,21 @@ probation because they have failed lately or are slow.
 		if err != nil {
 			return err
 		}
-		return c.print(listJSON(list.Maintenances), func(w io.Writer) {
+		rollouts, err := c.rollouts(ctx)
+		if err != nil {
+			return err
+		}
+		result := listJSON(list.Maintenances)
+		if *allRollouts {
+			result = listJSON(rollouts)
+		}
+		return c.print(result, func(w io.Writer) {
+			for _, rollout := range rollouts {
+				if *allRollouts || !rollout.Over() {
+					show.Rollout(w, rollout)
+					fmt.Fprintln(w)
+				}
+			}
 			show.Status(w, list.Maintenances, hosts.Hosts)
 			show.DeadHosts(w, hosts.Hosts, stranded)
 		})

@@ -25,16 +25,30 @@ const namingJobs = `
 
 A job is one drain, return or move. Name it by its id, which "ferry history" lists, or
 by the rack, host or VM that it concerns. If only one job is under way, you can leave
-the name out. A schedule must always be named.`
+the name out. A schedule must always be named. A rollout can be named in place of a job.`
 
 func attachCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "attach [JOB]",
-		Short: "Watch a drain or move that is under way",
+		Short: "Watch a drain, move or rollout that is under way",
 		Long: `Attach shows a job's progress and then its outcome. It exits with the same code as
 the command that started the job.` + namingJobs,
 	}
-	return onJob(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	command := cmd.Flags().String("run", "", "for a rollout: "+runUsage)
+	onRollout := func(ctx context.Context, c *console, rollout *ferryv1.Rollout) error {
+		if *command != "" && rollout.Order.Command == "" {
+			return badInput(fmt.Errorf("rollout %s was ordered without --run, so an operator may be at work on its racks", rollout.Order.Id))
+		}
+		whole, err := c.GetRollout(ctx, &ferryv1.GetRolloutRequest{Id: rollout.Order.Id})
+		if err != nil {
+			return err
+		}
+		return c.attend(ctx, cmd, whole.Rollout, *command)
+	}
+	return onJob(cmd, onRollout, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+		if *command != "" {
+			return badInput(fmt.Errorf("--run is for a rollout, and %s is a job", job.Order.Id))
+		}
 		return c.follow(ctx, func(progress func(*ferryv1.Job)) (*ferryv1.Job, error) { return c.Attach(ctx, job.Order.Id, progress) })
 	})
 }
@@ -45,9 +59,10 @@ func pauseCommand() *cobra.Command {
 		Short: "Stop a drain or move from starting on more VMs, until it is resumed",
 		Long: `Pause lets the VMs that are being copied finish their moves, and starts no more. It
 does not pause any VM. The job's window does not wait: what has not moved by the
-deadline stays where it is. A schedule that is paused does not begin.` + namingJobs,
+deadline stays where it is. A schedule that is paused does not begin. A paused
+rollout pauses its drains, closes no more racks and starts no more commands.` + namingJobs,
 	}
-	return onJobs(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJobs(cmd, steering(ferryv1.SteerPause), func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		return c.steer(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Paused: new(true)}, "paused")
 	})
 }
@@ -57,9 +72,23 @@ func resumeCommand() *cobra.Command {
 		Use:   "resume [JOB]",
 		Short: "Continue a paused drain or move",
 		Long: `Resume lets a paused job start moves again. It also confirms a job that Ferry has
-paused because the store was restored or restarted.` + namingJobs,
+paused because the store was restored or restarted.
+
+A rollout that has stopped by itself goes on without its failed racks, which stay closed.` + namingJobs,
 	}
-	return onJobs(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	// --retry runs a command a second time. It is off because only the operator knows whether the first run has ended,
+	// and whether another is harmless. Turn it on once both are so. See journal/rollout.md.
+	retry := cmd.Flags().Bool("retry", false, "for a rollout: take its failed racks through again, and run their commands a second time")
+	onRollout := func(ctx context.Context, c *console, rollout *ferryv1.Rollout) error {
+		if *retry {
+			return c.steerRollout(ctx, rollout, ferryv1.SteerRetry)
+		}
+		return c.steerRollout(ctx, rollout, ferryv1.SteerResume)
+	}
+	return onJobs(cmd, onRollout, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+		if *retry {
+			return badInput(fmt.Errorf("--retry is for a rollout, and %s is a job", job.Order.Id))
+		}
 		return c.steer(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Paused: new(false)}, "resumed")
 	})
 }
@@ -76,7 +105,7 @@ where it is.` + namingJobs,
 	var rate fleet.Rate
 	cmd.Flags().Var(rateValue(&rate), "bandwidth", "the new cap, such as 5Gbit; 0 removes the cap")
 	cmd.MarkFlagRequired("bandwidth")
-	return onJobs(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJobs(cmd, nil, func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		done := "capped at " + rate.Bits()
 		if rate == 0 {
 			done = "uncapped"
@@ -96,9 +125,11 @@ have already moved stay on their new hosts, and a drained rack stays cordoned. R
 If a move's source does not answer, the move may still finish before the job's
 deadline. Cancel then names the move, and exits 1.
 
-Cancelling a preparation or a schedule frees its copies, and moves nothing.` + namingJobs,
+Cancelling a preparation or a schedule frees its copies, and moves nothing. A cancelled
+rollout ends once its running commands have. If it has a command, it reopens the racks
+whose command has not begun.` + namingJobs,
 	}
-	return onJobs(cmd, func(ctx context.Context, c *console, job *ferryv1.Job) error {
+	return onJobs(cmd, steering(ferryv1.SteerCancel), func(ctx context.Context, c *console, job *ferryv1.Job) error {
 		if job.Over() {
 			fmt.Fprintf(c.status, "job %s has already ended, so there is nothing to cancel; see ferry status\n", job.Order.Id)
 		} else if _, err := c.SteerJob(ctx, &ferryv1.SteerJobRequest{Id: job.Order.Id, Cancel: true}); err != nil {
@@ -135,10 +166,35 @@ func (c *console) steer(ctx context.Context, change *ferryv1.SteerJobRequest, do
 	})
 }
 
-// onJob has cmd call run with the job that its argument names.
-func onJob(cmd *cobra.Command, run func(context.Context, *console, *ferryv1.Job) error) *cobra.Command {
+// A rolloutVerb is what a verb does if its argument names a rollout. It is nil if the verb is only for jobs.
+type rolloutVerb func(context.Context, *console, *ferryv1.Rollout) error
+
+func steering(action string) rolloutVerb {
+	return func(ctx context.Context, c *console, rollout *ferryv1.Rollout) error {
+		return c.steerRollout(ctx, rollout, action)
+	}
+}
+
+// onRolloutOr is asOperator for a verb that takes the name of a rollout or of a job.
+func onRolloutOr(cmd *cobra.Command, onRollout rolloutVerb, otherwise func(context.Context, *console, []string) error) *cobra.Command {
 	cmd.Args = cobra.MaximumNArgs(1)
 	return asOperator(cmd, jobNames, func(ctx context.Context, c *console, args []string) error {
+		if onRollout == nil {
+			return otherwise(ctx, c, args)
+		}
+		switch rollout, err := c.findRollout(ctx, strings.Join(args, "")); {
+		case err != nil:
+			return err
+		case rollout != nil:
+			return onRollout(ctx, c, rollout)
+		}
+		return otherwise(ctx, c, args)
+	})
+}
+
+// onJob has cmd call run with the job that its argument names.
+func onJob(cmd *cobra.Command, onRollout rolloutVerb, run func(context.Context, *console, *ferryv1.Job) error) *cobra.Command {
+	return onRolloutOr(cmd, onRollout, func(ctx context.Context, c *console, args []string) error {
 		job, err := c.findJob(ctx, strings.Join(args, ""))
 		if err != nil {
 			return err
@@ -149,9 +205,8 @@ func onJob(cmd *cobra.Command, run func(context.Context, *console, *ferryv1.Job)
 
 // onJobs has cmd call run with each job that its argument names. If other drains of the same
 // hosts are under way, it says so: they would move the VMs that this one no longer does.
-func onJobs(cmd *cobra.Command, run func(context.Context, *console, *ferryv1.Job) error) *cobra.Command {
-	cmd.Args = cobra.MaximumNArgs(1)
-	return asOperator(cmd, jobNames, func(ctx context.Context, c *console, args []string) error {
+func onJobs(cmd *cobra.Command, onRollout rolloutVerb, run func(context.Context, *console, *ferryv1.Job) error) *cobra.Command {
+	return onRolloutOr(cmd, onRollout, func(ctx context.Context, c *console, args []string) error {
 		name := strings.Join(args, "")
 		drains, err := c.runningDrains(ctx)
 		if err != nil {

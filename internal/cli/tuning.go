@@ -59,3 +59,12 @@ const (
 	statusCheckWait    = 300 * time.Millisecond
 	statusCheckTimeout = 3 * time.Second
 )
+
+// These are guesses too.
+const (
+	// cancelRolloutWait is how long `ferry cancel` waits for a rollout to end. A command that is running may take far longer.
+	cancelRolloutWait = 10 * time.Second
+
+	// backgroundProcessWait is how long a rollout waits for the processes that its command has left behind.
+	backgroundProcessWait = 30 * time.Second
+)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -46,6 +47,11 @@ the moves begin. They are no longer safe to power off, since memory is copied to
 			if cmd.Flags().Changed(flag) {
 				return badInput(fmt.Errorf("--%s needs --return, because undrain moves no VMs without it", flag))
 			}
+		}
+		if os.Getenv(claimedRack) == args[0] {
+			return c.print([]apiJSON{}, func(w io.Writer) {
+				fmt.Fprintf(w, "the rollout reopens %s once its command has ended, and the hosts are back\n", args[0])
+			})
 		}
 		return c.undrain(ctx, args[0])
 	})

@@ -303,11 +303,14 @@ type listedVM struct {
 
 	Router     bool     `json:"router,omitzero"`
 	VirtualIPs []string `json:"virtual_ips,omitempty"`
+
+	QEMUVersion  string `json:"qemu_version,omitzero"`
+	QEMUReplaced bool   `json:"qemu_replaced,omitzero"`
 }
 
 func vmJSON(vm *ferryv1.VM) listedVM {
 	s := vm.Spec
-	return listedVM{s.Name, vm.Host, s.Tenant, s.Vni, s.Ip, s.Ip6, s.Mac, vm.Sequence, vm.State, s.Group, s.Memory, apiJSON{s.Policy}, s.Router, s.VirtualIps}
+	return listedVM{s.Name, vm.Host, s.Tenant, s.Vni, s.Ip, s.Ip6, s.Mac, vm.Sequence, vm.State, s.Group, s.Memory, apiJSON{s.Policy}, s.Router, s.VirtualIps, vm.QemuVersion, vm.QemuReplaced}
 }
 
 func vmDiscardCommand() *cobra.Command {

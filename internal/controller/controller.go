@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 
@@ -39,6 +40,9 @@ import (
 type Controller struct {
 	// Webhooks get every event. Set them before Run.
 	Webhooks []*events.Webhook
+
+	// Reflectors are their addresses, so that a rollout knows their racks. Set them before Run.
+	Reflectors []netip.Addr
 
 	// Connects tells a path that loses packets from one that is cut. On a real network, set it to
 	// AgentConnects before Run. Otherwise every silent host counts as cut off.

@@ -49,13 +49,15 @@ func (t *term) guard(next connect.UnaryFunc) connect.UnaryFunc {
 // until it says that it has no side effects.
 func onlyReads(request connect.AnyRequest) bool {
 	submit, _ := request.Any().(*ferryv1.SubmitJobRequest)
-	return request.Spec().IdempotencyLevel == connect.IdempotencyNoSideEffects || submit.GetOrder().GetDryRun()
+	rollout, _ := request.Any().(*ferryv1.SubmitRolloutRequest)
+	return request.Spec().IdempotencyLevel == connect.IdempotencyNoSideEffects || submit.GetOrder().GetDryRun() || rollout.GetOrder().GetDryRun()
 }
 
 // jobCalls are answered by the jobs and the events, which need no word from the store.
 var jobCalls = []string{
 	ferryv1.FerryServiceGetLeaderProcedure, ferryv1.FerryServiceListEventsProcedure, ferryv1.FerryServiceListMaintenancesProcedure,
 	ferryv1.FerryServiceSubmitJobProcedure, ferryv1.FerryServiceSteerJobProcedure, ferryv1.FerryServiceGetJobProcedure, ferryv1.FerryServiceListJobsProcedure,
+	ferryv1.FerryServiceGetRolloutProcedure, ferryv1.FerryServiceListRolloutsProcedure,
 }
 
 // begin starts the work of every other call, with the inventory showing every write made before

@@ -22,8 +22,25 @@ func (t *term) SubmitJob(ctx context.Context, req *ferryv1.SubmitJobRequest) (*f
 		// The wait for the hosts' reports must not put off the order's deadline.
 		req.Waited = durationpb.New(req.Waited.AsDuration() + time.Since(began))
 	}
+	if order := req.GetOrder(); order != nil && !order.DryRun {
+		done, err := t.KeepOff(ctx, order.Places(), order.ReturnTo != "")
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+	}
 	job, err := t.Jobs.Submit(ctx, req, daemon.Caller(ctx).Name)
 	return &ferryv1.SubmitJobResponse{Job: job}, err
+}
+
+// Undrain ends the maintenances that hold a place, unless a rollout's command is running there.
+func (t *term) Undrain(ctx context.Context, req *ferryv1.UndrainRequest) (*ferryv1.UndrainResponse, error) {
+	done, err := t.KeepOff(ctx, []string{req.Place}, true)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	return t.Registry.Undrain(ctx, req)
 }
 
 // WatchJob follows a job to its end.

@@ -28,6 +28,10 @@ var (
 	backlogGauge    = gauge("webhook_backlog", "Events that the slowest webhook has yet to accept.")
 	stageGauge      = gauge("maintenance_info", "1 for each maintenance that has not ended.", "name", "place", "stage")
 	riskGauge       = gauge("maintenance_at_risk", "1 for each maintenance whose schedule would not be carried out as things stand, and 0 for the others.", "name", "place")
+	rolloutGauge    = gauge("rollout_stage", "1 for the stage of the latest rollout, and 0 for the others: running, paused, stopped, cancelling, done, partial or cancelled.", "stage")
+	racksGauge      = gauge("rollout_racks", "The racks of the latest rollout, by stage: waiting, draining, safe, running, returning, done, failed or left-out.", "stage")
+	movesGauge      = gauge("rollout_moves", "The moves that the latest rollout has made.")
+	unclaimedGauge  = gauge("rollout_unclaimed_seconds", "The longest that a safe rack of a running rollout has been waiting for a terminal to run its command.")
 	endedGauge      = gauge("last_job_end_time_seconds", "When a job last ended with each outcome.", "outcome")
 )
 
@@ -45,6 +49,7 @@ func (c *Controller) Metrics() prometheus.Collector {
 		}
 		c.measureFleet(emit)
 		measureJobs(emit, t.Jobs.List("", 0))
+		measureRollout(emit, t.Rollouts())
 		emit(backlogGauge, float64(t.Events.Backlog(c.Webhooks)))
 		for _, m := range t.Jobs.Maintenances() {
 			emit(stageGauge, 1, m.Name, m.Place, m.Stage)
@@ -100,6 +105,22 @@ func measureJobs(emit emitter, jobs []*ferryv1.Job) {
 	for outcome, at := range ended {
 		emit(endedGauge, float64(at), outcome)
 	}
+}
+
+func measureRollout(emit emitter, newestFirst []*ferryv1.Rollout) {
+	var latest *ferryv1.Rollout
+	if len(newestFirst) > 0 {
+		latest = newestFirst[0]
+	}
+	for _, stage := range ferryv1.RolloutStages {
+		emit(rolloutGauge, truth(latest.GetStage() == stage), stage)
+	}
+	for _, stage := range ferryv1.RackStages {
+		emit(racksGauge, float64(len(latest.RacksIn(stage))), stage)
+	}
+	moves, _ := latest.Moves()
+	emit(movesGauge, float64(moves))
+	emit(unclaimedGauge, latest.Unclaimed(time.Now()).Seconds())
 }
 
 func truth(b bool) float64 {

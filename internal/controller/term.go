@@ -27,6 +27,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/provision"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/controller/repair"
+	"github.com/tallowmere/ferry/internal/controller/rollouts"
 	"github.com/tallowmere/ferry/internal/controller/routefeed"
 	"github.com/tallowmere/ferry/internal/controller/settings"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -43,6 +44,7 @@ type term struct {
 	*deletion.Deleter
 	*repair.Mender
 	*poweroff.Checker
+	*rollouts.Roller
 
 	controller *Controller
 	proof      *proof.Prover
@@ -69,7 +71,7 @@ func (c *Controller) lead(ctx context.Context) {
 		return
 	}
 
-	for _, run := range []func(){t.Mender.Run, t.KeepCheckingMaintenances, t.KeepReportingDeadHosts} {
+	for _, run := range []func(){t.Mender.Run, t.KeepCheckingMaintenances, t.KeepReportingDeadHosts, t.KeepRolling} {
 		background.Go(run)
 	}
 	background.Go(func() { t.KeepRetractingFalseDowns(ctx) })
@@ -98,6 +100,7 @@ func (c *Controller) newTerm(shared *leader.Term) (t *term, err error) {
 	t.Editor = settings.New(shared, t.proof, t.Mender)
 	t.Deleter = deletion.New(shared, t.proof, t.Mender, t.Driver)
 	t.Checker = poweroff.New(shared, c.confirmed, t.Registry)
+	t.Roller = rollouts.New(shared, t.Registry, t.Checker, append(c.ledger.Members(), c.Reflectors...))
 	t.handler = newHandler(t)
 	return t, err
 }
@@ -131,6 +134,9 @@ func (c *Controller) takeOver(t *term, background *sync.WaitGroup) error {
 		t.Jobs.InheritRefusals(c.lastRunner)
 	}
 	c.lastRunner = t.Jobs
+	if err := t.ResumeRollouts(); err != nil {
+		return err
+	}
 	return t.Driver.Resume(background)
 }
 

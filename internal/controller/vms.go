@@ -57,7 +57,13 @@ func (t *term) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (*ferry
 			response.NextPageToken = response.Vms[n-1].Spec.Name
 			break
 		}
-		response.Vms = append(response.Vms, describe(vm, state))
+		described := describe(vm, state)
+		if vm.Hypervisor.Abilities().Machine {
+			host, _ := t.Fleet.Host(vm.Host)
+			held := host.Report.CopyOf(vm.Name)
+			described.QemuVersion, described.QemuReplaced = held.GetQemu(), held.GetQemuReplaced()
+		}
+		response.Vms = append(response.Vms, described)
 	}
 	return response, nil
 }

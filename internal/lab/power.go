@@ -7,7 +7,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// SetPower cuts or restores the power of some nodes of the lab that is up in dir.
+// SetPower cuts or restores the power of some nodes or racks of the lab that is up in dir.
 func SetPower(dir string, nodes []string, on bool) error {
 	_, conn, err := reach(dir)
 	if err != nil {
@@ -18,9 +18,12 @@ func SetPower(dir string, nodes []string, on bool) error {
 	return err
 }
 
-func setPower(bed *testbed.Testbed, nodes []string, on bool) error {
-	for _, name := range nodes {
-		if bed.Node(name) == nil {
+func setPower(bed *testbed.Testbed, names []string, on bool) error {
+	var nodes []string
+	for _, name := range names {
+		if hosts := bed.Scenario.Fleet.Hosts(name); len(hosts) > 0 {
+			nodes = append(nodes, hosts...)
+		} else if nodes = append(nodes, name); bed.Node(name) == nil {
 			return fmt.Errorf("the lab has no node named %q; each node's log has its name", name)
 		}
 	}

@@ -74,6 +74,7 @@ func (a *agent) Status(ctx context.Context, req *connect.Request[agentv1.StatusR
 		status.Copies = append(status.Copies, held)
 	}
 	status.HostList = agentv1.EditionOf(a.h.hostList.GetEdition().Fleet())
+	status.Software = &agentv1.Software{Boot: fmt.Sprint(a.h.boots)}
 	a.falsify(status)
 	return connect.NewResponse(status), nil
 }

@@ -112,7 +112,7 @@ func (w *world) checkHostRecord(old, next fleet.Host) {
 		}
 		held := heldHostOf(old.Name, hold)
 		w.note("%s is no longer held by %v", old.Name, hold)
-		if !w.mayLift(held) {
+		if !w.mayLift(held) && !w.rolloutMayLift(held) {
 			w.fail(ruleHolds, "%s is no longer held by %v, which no operator has ended", old.Name, hold)
 		}
 		delete(w.heldSince, held)
@@ -187,7 +187,7 @@ func (w *world) checkClosed(hosts []string, by string) {
 func (w *world) checkMaintenances() {
 	list, _ := peek(w, ferryv1.FerryServiceClient.ListMaintenances, &ferryv1.ListMaintenancesRequest{})
 	for _, m := range list.GetMaintenances() {
-		if slices.ContainsFunc(w.orders, func(o *order) bool { return o.Id == m.Job && !o.denied }) != (m.Job != "") {
+		if slices.ContainsFunc(w.orders, func(o *order) bool { return o.owns(m.Job) && !o.denied }) != (m.Job != "") {
 			w.fail(ruleDryRun, "the maintenance %s has the job %s, which was refused", m.Name, m.Job)
 		}
 		if m.Stage == "safe" && time.Since(w.restored) > oldTermTimeout {

@@ -20,6 +20,7 @@ type host struct {
 
 	agent *process
 	runs  uint64 // of its agent
+	boots int    // before this one
 	off   bool
 
 	slowLink fleet.Rate // unless zero, all that its link carries
@@ -94,6 +95,7 @@ func (h *host) killAgent() {
 func (h *host) powerOff() {
 	h.killAgent()
 	h.off = true
+	h.boots++
 	h.ledgerTime = 0
 	for _, m := range h.moves {
 		m.end(abortedReport("the source lost power"))

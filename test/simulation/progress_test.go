@@ -40,7 +40,7 @@ const (
 // checkJobs notices the jobs that have ended, and checks their outcomes.
 func (w *world) checkJobs() {
 	for _, o := range w.orders {
-		if !o.live() || !w.dueForALook(o) {
+		if !o.live() || o.isRollout() || !w.dueForALook(o) {
 			continue
 		}
 		response, err := peek(w, ferryv1.FerryServiceClient.GetJob, &ferryv1.GetJobRequest{Id: o.Id})

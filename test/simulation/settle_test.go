@@ -15,6 +15,7 @@ const ruleRest rule = "rest"
 // settle ends a run. Once the faults have stopped, every job must end and every maintenance
 // come to a last stage. Once an operator has ended those, nothing may be left over.
 func (w *world) settle() {
+	w.eventually("every rollout ends", w.endRollouts)
 	w.eventually("the faults end", func() error { return failUnless(w.active == 0 && w.creating == 0) })
 	for _, h := range w.hosts {
 		h.lie = honest

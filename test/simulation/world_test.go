@@ -58,6 +58,7 @@ type world struct {
 	eventBook
 	vmBook
 	answerBook
+	rolloutBook
 
 	broken     rule
 	result     result

@@ -60,7 +60,12 @@ type Host struct {
 	// Absent unless it has failed in the last two hours, or is slow.
 	Health *HostHealth `protobuf:"bytes,30,opt,name=health,proto3" json:"health,omitempty"`
 	// What an operator has said of it, and a policy can require.
-	Labels        map[string]string `protobuf:"bytes,80,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Labels map[string]string `protobuf:"bytes,80,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As its agent last reported them to this leader. `qemu` is the version that is installed.
+	Kernel        string                 `protobuf:"bytes,70,opt,name=kernel,proto3" json:"kernel,omitempty"`
+	Qemu          string                 `protobuf:"bytes,71,opt,name=qemu,proto3" json:"qemu,omitempty"`
+	Cpu           string                 `protobuf:"bytes,72,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	Booted        *timestamppb.Timestamp `protobuf:"bytes,73,opt,name=booted,proto3" json:"booted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +236,34 @@ func (x *Host) GetHealth() *HostHealth {
 func (x *Host) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
+	}
+	return nil
+}
+
+func (x *Host) GetKernel() string {
+	if x != nil {
+		return x.Kernel
+	}
+	return ""
+}
+
+func (x *Host) GetQemu() string {
+	if x != nil {
+		return x.Qemu
+	}
+	return ""
+}
+
+func (x *Host) GetCpu() string {
+	if x != nil {
+		return x.Cpu
+	}
+	return ""
+}
+
+func (x *Host) GetBooted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Booted
 	}
 	return nil
 }
@@ -468,7 +501,11 @@ type VM struct {
 	// `unknown` (its host has not vouched for it lately).
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	// The destination of its move, while the ledger has one open.
-	MovingTo      string `protobuf:"bytes,5,opt,name=moving_to,json=movingTo,proto3" json:"moving_to,omitempty"`
+	MovingTo string `protobuf:"bytes,5,opt,name=moving_to,json=movingTo,proto3" json:"moving_to,omitempty"`
+	// Only from ListVMs: the version of the QEMU process that runs it, and whether that program has
+	// since been replaced on its host's disk.
+	QemuVersion   string `protobuf:"bytes,70,opt,name=qemu_version,json=qemuVersion,proto3" json:"qemu_version,omitempty"`
+	QemuReplaced  bool   `protobuf:"varint,71,opt,name=qemu_replaced,json=qemuReplaced,proto3" json:"qemu_replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +573,20 @@ func (x *VM) GetMovingTo() string {
 		return x.MovingTo
 	}
 	return ""
+}
+
+func (x *VM) GetQemuVersion() string {
+	if x != nil {
+		return x.QemuVersion
+	}
+	return ""
+}
+
+func (x *VM) GetQemuReplaced() bool {
+	if x != nil {
+		return x.QemuReplaced
+	}
+	return false
 }
 
 // A Spec is what a VM is, wherever it runs.
@@ -1289,7 +1340,7 @@ var File_api_ferry_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfe\x04\n" +
+	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf0\x05\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -1315,7 +1366,11 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"vcpus_used\x18\x17 \x01(\x05R\tvcpusUsed\x12,\n" +
 	"\x06health\x18\x1e \x01(\v2\x14.ferry.v1.HostHealthR\x06health\x122\n" +
-	"\x06labels\x18P \x03(\v2\x1a.ferry.v1.Host.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18P \x03(\v2\x1a.ferry.v1.Host.LabelsEntryR\x06labels\x12\x16\n" +
+	"\x06kernel\x18F \x01(\tR\x06kernel\x12\x12\n" +
+	"\x04qemu\x18G \x01(\tR\x04qemu\x12\x10\n" +
+	"\x03cpu\x18H \x01(\tR\x03cpu\x122\n" +
+	"\x06booted\x18I \x01(\v2\x1a.google.protobuf.TimestampR\x06booted\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbf\x01\n" +
@@ -1334,13 +1389,15 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\x05place\x18\x02 \x01(\tR\x05place\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x120\n" +
-	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\x8b\x01\n" +
+	"\x05since\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"\xd3\x01\n" +
 	"\x02VM\x12\"\n" +
 	"\x04spec\x18\x01 \x01(\v2\x0e.ferry.v1.SpecR\x04spec\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\rR\bsequence\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12\x1b\n" +
-	"\tmoving_to\x18\x05 \x01(\tR\bmovingTo\"\xcd\x03\n" +
+	"\tmoving_to\x18\x05 \x01(\tR\bmovingTo\x12!\n" +
+	"\fqemu_version\x18F \x01(\tR\vqemuVersion\x12#\n" +
+	"\rqemu_replaced\x18G \x01(\bR\fqemuReplaced\"\xcd\x03\n" +
 	"\x04Spec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
@@ -1452,28 +1509,29 @@ var file_api_ferry_v1_fleet_proto_depIdxs = []int32{
 	3,  // 0: ferry.v1.Host.holds:type_name -> ferry.v1.Hold
 	1,  // 1: ferry.v1.Host.health:type_name -> ferry.v1.HostHealth
 	12, // 2: ferry.v1.Host.labels:type_name -> ferry.v1.Host.LabelsEntry
-	14, // 3: ferry.v1.HostHealth.probation_ends:type_name -> google.protobuf.Timestamp
-	2,  // 4: ferry.v1.HostHealth.failures:type_name -> ferry.v1.HostFailure
-	14, // 5: ferry.v1.HostFailure.began:type_name -> google.protobuf.Timestamp
-	14, // 6: ferry.v1.HostFailure.ended:type_name -> google.protobuf.Timestamp
-	14, // 7: ferry.v1.Hold.since:type_name -> google.protobuf.Timestamp
-	5,  // 8: ferry.v1.VM.spec:type_name -> ferry.v1.Spec
-	6,  // 9: ferry.v1.Spec.policy:type_name -> ferry.v1.Policy
-	7,  // 10: ferry.v1.Spec.standin:type_name -> ferry.v1.Standin
-	8,  // 11: ferry.v1.Spec.qemu:type_name -> ferry.v1.Qemu
-	9,  // 12: ferry.v1.Spec.external:type_name -> ferry.v1.External
-	10, // 13: ferry.v1.Spec.libvirt:type_name -> ferry.v1.Libvirt
-	15, // 14: ferry.v1.Policy.max_silence:type_name -> google.protobuf.Duration
-	13, // 15: ferry.v1.Policy.require:type_name -> ferry.v1.Policy.RequireEntry
-	15, // 16: ferry.v1.Standin.drift:type_name -> google.protobuf.Duration
-	15, // 17: ferry.v1.Standin.burst_every:type_name -> google.protobuf.Duration
-	15, // 18: ferry.v1.Standin.burst_for:type_name -> google.protobuf.Duration
-	11, // 19: ferry.v1.Libvirt.more:type_name -> ferry.v1.Attachment
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 3: ferry.v1.Host.booted:type_name -> google.protobuf.Timestamp
+	14, // 4: ferry.v1.HostHealth.probation_ends:type_name -> google.protobuf.Timestamp
+	2,  // 5: ferry.v1.HostHealth.failures:type_name -> ferry.v1.HostFailure
+	14, // 6: ferry.v1.HostFailure.began:type_name -> google.protobuf.Timestamp
+	14, // 7: ferry.v1.HostFailure.ended:type_name -> google.protobuf.Timestamp
+	14, // 8: ferry.v1.Hold.since:type_name -> google.protobuf.Timestamp
+	5,  // 9: ferry.v1.VM.spec:type_name -> ferry.v1.Spec
+	6,  // 10: ferry.v1.Spec.policy:type_name -> ferry.v1.Policy
+	7,  // 11: ferry.v1.Spec.standin:type_name -> ferry.v1.Standin
+	8,  // 12: ferry.v1.Spec.qemu:type_name -> ferry.v1.Qemu
+	9,  // 13: ferry.v1.Spec.external:type_name -> ferry.v1.External
+	10, // 14: ferry.v1.Spec.libvirt:type_name -> ferry.v1.Libvirt
+	15, // 15: ferry.v1.Policy.max_silence:type_name -> google.protobuf.Duration
+	13, // 16: ferry.v1.Policy.require:type_name -> ferry.v1.Policy.RequireEntry
+	15, // 17: ferry.v1.Standin.drift:type_name -> google.protobuf.Duration
+	15, // 18: ferry.v1.Standin.burst_every:type_name -> google.protobuf.Duration
+	15, // 19: ferry.v1.Standin.burst_for:type_name -> google.protobuf.Duration
+	11, // 20: ferry.v1.Libvirt.more:type_name -> ferry.v1.Attachment
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_fleet_proto_init() }

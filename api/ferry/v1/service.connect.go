@@ -107,6 +107,25 @@ const (
 	FerryServiceGetJobProcedure = "/ferry.v1.FerryService/GetJob"
 	// FerryServiceListJobsProcedure is the fully-qualified name of the FerryService's ListJobs RPC.
 	FerryServiceListJobsProcedure = "/ferry.v1.FerryService/ListJobs"
+	// FerryServiceSubmitRolloutProcedure is the fully-qualified name of the FerryService's
+	// SubmitRollout RPC.
+	FerryServiceSubmitRolloutProcedure = "/ferry.v1.FerryService/SubmitRollout"
+	// FerryServiceGetRolloutProcedure is the fully-qualified name of the FerryService's GetRollout RPC.
+	FerryServiceGetRolloutProcedure = "/ferry.v1.FerryService/GetRollout"
+	// FerryServiceListRolloutsProcedure is the fully-qualified name of the FerryService's ListRollouts
+	// RPC.
+	FerryServiceListRolloutsProcedure = "/ferry.v1.FerryService/ListRollouts"
+	// FerryServiceSteerRolloutProcedure is the fully-qualified name of the FerryService's SteerRollout
+	// RPC.
+	FerryServiceSteerRolloutProcedure = "/ferry.v1.FerryService/SteerRollout"
+	// FerryServiceRestoreRolloutProcedure is the fully-qualified name of the FerryService's
+	// RestoreRollout RPC.
+	FerryServiceRestoreRolloutProcedure = "/ferry.v1.FerryService/RestoreRollout"
+	// FerryServiceClaimRackProcedure is the fully-qualified name of the FerryService's ClaimRack RPC.
+	FerryServiceClaimRackProcedure = "/ferry.v1.FerryService/ClaimRack"
+	// FerryServiceReleaseRackProcedure is the fully-qualified name of the FerryService's ReleaseRack
+	// RPC.
+	FerryServiceReleaseRackProcedure = "/ferry.v1.FerryService/ReleaseRack"
 )
 
 // FerryServiceClient is a client for the ferry.v1.FerryService service.
@@ -195,6 +214,23 @@ type FerryServiceClient interface {
 	GetJob(context.Context, *GetJobRequest) (*GetJobResponse, error)
 	// ListJobs lists jobs, newest first, without their moves.
 	ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error)
+	// SubmitRollout starts a rollout, which then outlives the caller and the controller. If the id is
+	// known, it returns that rollout and starts nothing. Only one rollout is under way at a time.
+	SubmitRollout(context.Context, *SubmitRolloutRequest) (*SubmitRolloutResponse, error)
+	// GetRollout returns a rollout as it is now.
+	GetRollout(context.Context, *GetRolloutRequest) (*GetRolloutResponse, error)
+	// ListRollouts lists the last ten rollouts, newest first, with only those hosts that are left out.
+	ListRollouts(context.Context, *ListRolloutsRequest) (*ListRolloutsResponse, error)
+	// SteerRollout pauses, resumes or cancels a rollout. One that has ended is left as it is.
+	SteerRollout(context.Context, *SteerRolloutRequest) (*SteerRolloutResponse, error)
+	// RestoreRollout puts back a rollout that the store has lost, or has only an older record of. The
+	// rollout is then paused until an operator resumes it.
+	RestoreRollout(context.Context, *RestoreRolloutRequest) (*RestoreRolloutResponse, error)
+	// ClaimRack checks that a rack is safe to power off, and gives one caller the right to run its
+	// command. Start the command only if the answer has come within 15 seconds; otherwise ask again.
+	ClaimRack(context.Context, *ClaimRackRequest) (*ClaimRackResponse, error)
+	// ReleaseRack says how a rack's command has ended.
+	ReleaseRack(context.Context, *ReleaseRackRequest) (*ReleaseRackResponse, error)
 }
 
 // NewFerryServiceClient constructs a client for the ferry.v1.FerryService service. By default, it
@@ -411,6 +447,50 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		submitRollout: connect.NewClient[SubmitRolloutRequest, SubmitRolloutResponse](
+			httpClient,
+			baseURL+FerryServiceSubmitRolloutProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("SubmitRollout")),
+			connect.WithClientOptions(opts...),
+		),
+		getRollout: connect.NewClient[GetRolloutRequest, GetRolloutResponse](
+			httpClient,
+			baseURL+FerryServiceGetRolloutProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("GetRollout")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		listRollouts: connect.NewClient[ListRolloutsRequest, ListRolloutsResponse](
+			httpClient,
+			baseURL+FerryServiceListRolloutsProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("ListRollouts")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		steerRollout: connect.NewClient[SteerRolloutRequest, SteerRolloutResponse](
+			httpClient,
+			baseURL+FerryServiceSteerRolloutProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("SteerRollout")),
+			connect.WithClientOptions(opts...),
+		),
+		restoreRollout: connect.NewClient[RestoreRolloutRequest, RestoreRolloutResponse](
+			httpClient,
+			baseURL+FerryServiceRestoreRolloutProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("RestoreRollout")),
+			connect.WithClientOptions(opts...),
+		),
+		claimRack: connect.NewClient[ClaimRackRequest, ClaimRackResponse](
+			httpClient,
+			baseURL+FerryServiceClaimRackProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("ClaimRack")),
+			connect.WithClientOptions(opts...),
+		),
+		releaseRack: connect.NewClient[ReleaseRackRequest, ReleaseRackResponse](
+			httpClient,
+			baseURL+FerryServiceReleaseRackProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("ReleaseRack")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -448,6 +528,13 @@ type ferryServiceClient struct {
 	steerJob         *connect.Client[SteerJobRequest, SteerJobResponse]
 	getJob           *connect.Client[GetJobRequest, GetJobResponse]
 	listJobs         *connect.Client[ListJobsRequest, ListJobsResponse]
+	submitRollout    *connect.Client[SubmitRolloutRequest, SubmitRolloutResponse]
+	getRollout       *connect.Client[GetRolloutRequest, GetRolloutResponse]
+	listRollouts     *connect.Client[ListRolloutsRequest, ListRolloutsResponse]
+	steerRollout     *connect.Client[SteerRolloutRequest, SteerRolloutResponse]
+	restoreRollout   *connect.Client[RestoreRolloutRequest, RestoreRolloutResponse]
+	claimRack        *connect.Client[ClaimRackRequest, ClaimRackResponse]
+	releaseRack      *connect.Client[ReleaseRackRequest, ReleaseRackResponse]
 }
 
 // GetLeader calls ferry.v1.FerryService.GetLeader.
@@ -734,6 +821,69 @@ func (c *ferryServiceClient) ListJobs(ctx context.Context, req *ListJobsRequest)
 	return nil, err
 }
 
+// SubmitRollout calls ferry.v1.FerryService.SubmitRollout.
+func (c *ferryServiceClient) SubmitRollout(ctx context.Context, req *SubmitRolloutRequest) (*SubmitRolloutResponse, error) {
+	response, err := c.submitRollout.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetRollout calls ferry.v1.FerryService.GetRollout.
+func (c *ferryServiceClient) GetRollout(ctx context.Context, req *GetRolloutRequest) (*GetRolloutResponse, error) {
+	response, err := c.getRollout.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListRollouts calls ferry.v1.FerryService.ListRollouts.
+func (c *ferryServiceClient) ListRollouts(ctx context.Context, req *ListRolloutsRequest) (*ListRolloutsResponse, error) {
+	response, err := c.listRollouts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SteerRollout calls ferry.v1.FerryService.SteerRollout.
+func (c *ferryServiceClient) SteerRollout(ctx context.Context, req *SteerRolloutRequest) (*SteerRolloutResponse, error) {
+	response, err := c.steerRollout.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RestoreRollout calls ferry.v1.FerryService.RestoreRollout.
+func (c *ferryServiceClient) RestoreRollout(ctx context.Context, req *RestoreRolloutRequest) (*RestoreRolloutResponse, error) {
+	response, err := c.restoreRollout.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ClaimRack calls ferry.v1.FerryService.ClaimRack.
+func (c *ferryServiceClient) ClaimRack(ctx context.Context, req *ClaimRackRequest) (*ClaimRackResponse, error) {
+	response, err := c.claimRack.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReleaseRack calls ferry.v1.FerryService.ReleaseRack.
+func (c *ferryServiceClient) ReleaseRack(ctx context.Context, req *ReleaseRackRequest) (*ReleaseRackResponse, error) {
+	response, err := c.releaseRack.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // FerryServiceHandler is an implementation of the ferry.v1.FerryService service.
 type FerryServiceHandler interface {
 	// GetLeader says whether this controller leads. It answers at once.
@@ -820,6 +970,23 @@ type FerryServiceHandler interface {
 	GetJob(context.Context, *GetJobRequest) (*GetJobResponse, error)
 	// ListJobs lists jobs, newest first, without their moves.
 	ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error)
+	// SubmitRollout starts a rollout, which then outlives the caller and the controller. If the id is
+	// known, it returns that rollout and starts nothing. Only one rollout is under way at a time.
+	SubmitRollout(context.Context, *SubmitRolloutRequest) (*SubmitRolloutResponse, error)
+	// GetRollout returns a rollout as it is now.
+	GetRollout(context.Context, *GetRolloutRequest) (*GetRolloutResponse, error)
+	// ListRollouts lists the last ten rollouts, newest first, with only those hosts that are left out.
+	ListRollouts(context.Context, *ListRolloutsRequest) (*ListRolloutsResponse, error)
+	// SteerRollout pauses, resumes or cancels a rollout. One that has ended is left as it is.
+	SteerRollout(context.Context, *SteerRolloutRequest) (*SteerRolloutResponse, error)
+	// RestoreRollout puts back a rollout that the store has lost, or has only an older record of. The
+	// rollout is then paused until an operator resumes it.
+	RestoreRollout(context.Context, *RestoreRolloutRequest) (*RestoreRolloutResponse, error)
+	// ClaimRack checks that a rack is safe to power off, and gives one caller the right to run its
+	// command. Start the command only if the answer has come within 15 seconds; otherwise ask again.
+	ClaimRack(context.Context, *ClaimRackRequest) (*ClaimRackResponse, error)
+	// ReleaseRack says how a rack's command has ended.
+	ReleaseRack(context.Context, *ReleaseRackRequest) (*ReleaseRackResponse, error)
 }
 
 // NewFerryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -1032,6 +1199,50 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	ferryServiceSubmitRolloutHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceSubmitRolloutProcedure,
+		svc.SubmitRollout,
+		connect.WithSchema(ferryServiceMethods.ByName("SubmitRollout")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceGetRolloutHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceGetRolloutProcedure,
+		svc.GetRollout,
+		connect.WithSchema(ferryServiceMethods.ByName("GetRollout")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceListRolloutsHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceListRolloutsProcedure,
+		svc.ListRollouts,
+		connect.WithSchema(ferryServiceMethods.ByName("ListRollouts")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceSteerRolloutHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceSteerRolloutProcedure,
+		svc.SteerRollout,
+		connect.WithSchema(ferryServiceMethods.ByName("SteerRollout")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceRestoreRolloutHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceRestoreRolloutProcedure,
+		svc.RestoreRollout,
+		connect.WithSchema(ferryServiceMethods.ByName("RestoreRollout")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceClaimRackHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceClaimRackProcedure,
+		svc.ClaimRack,
+		connect.WithSchema(ferryServiceMethods.ByName("ClaimRack")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ferryServiceReleaseRackHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceReleaseRackProcedure,
+		svc.ReleaseRack,
+		connect.WithSchema(ferryServiceMethods.ByName("ReleaseRack")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/ferry.v1.FerryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case FerryServiceGetLeaderProcedure:
@@ -1098,6 +1309,20 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceGetJobHandler.ServeHTTP(w, r)
 		case FerryServiceListJobsProcedure:
 			ferryServiceListJobsHandler.ServeHTTP(w, r)
+		case FerryServiceSubmitRolloutProcedure:
+			ferryServiceSubmitRolloutHandler.ServeHTTP(w, r)
+		case FerryServiceGetRolloutProcedure:
+			ferryServiceGetRolloutHandler.ServeHTTP(w, r)
+		case FerryServiceListRolloutsProcedure:
+			ferryServiceListRolloutsHandler.ServeHTTP(w, r)
+		case FerryServiceSteerRolloutProcedure:
+			ferryServiceSteerRolloutHandler.ServeHTTP(w, r)
+		case FerryServiceRestoreRolloutProcedure:
+			ferryServiceRestoreRolloutHandler.ServeHTTP(w, r)
+		case FerryServiceClaimRackProcedure:
+			ferryServiceClaimRackHandler.ServeHTTP(w, r)
+		case FerryServiceReleaseRackProcedure:
+			ferryServiceReleaseRackHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1233,4 +1458,32 @@ func (UnimplementedFerryServiceHandler) GetJob(context.Context, *GetJobRequest) 
 
 func (UnimplementedFerryServiceHandler) ListJobs(context.Context, *ListJobsRequest) (*ListJobsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListJobs is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) SubmitRollout(context.Context, *SubmitRolloutRequest) (*SubmitRolloutResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.SubmitRollout is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) GetRollout(context.Context, *GetRolloutRequest) (*GetRolloutResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.GetRollout is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) ListRollouts(context.Context, *ListRolloutsRequest) (*ListRolloutsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ListRollouts is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) SteerRollout(context.Context, *SteerRolloutRequest) (*SteerRolloutResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.SteerRollout is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) RestoreRollout(context.Context, *RestoreRolloutRequest) (*RestoreRolloutResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.RestoreRollout is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) ClaimRack(context.Context, *ClaimRackRequest) (*ClaimRackResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ClaimRack is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) ReleaseRack(context.Context, *ReleaseRackRequest) (*ReleaseRackResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.ReleaseRack is not implemented"))
 }

@@ -3388,7 +3388,7 @@ var File_api_ferry_v1_service_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/ferry/v1/service.proto\x12\bferry.v1\x1a\x18api/ferry/v1/event.proto\x1a\x18api/ferry/v1/fleet.proto\x1a\x16api/ferry/v1/job.proto\x1a\x1aapi/ferry/v1/network.proto\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
+	"\x1aapi/ferry/v1/service.proto\x12\bferry.v1\x1a\x18api/ferry/v1/event.proto\x1a\x18api/ferry/v1/fleet.proto\x1a\x16api/ferry/v1/job.proto\x1a\x1aapi/ferry/v1/network.proto\x1a\x1aapi/ferry/v1/rollout.proto\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
 	"\x10GetLeaderRequest\"A\n" +
 	"\x11GetLeaderResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -3610,7 +3610,7 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xdb\x12\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\x85\x17\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
@@ -3647,7 +3647,15 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\bWatchJob\x12\x19.ferry.v1.WatchJobRequest\x1a\x1a.ferry.v1.WatchJobResponse\"\x03\x90\x02\x010\x01\x12A\n" +
 	"\bSteerJob\x12\x19.ferry.v1.SteerJobRequest\x1a\x1a.ferry.v1.SteerJobResponse\x12@\n" +
 	"\x06GetJob\x12\x17.ferry.v1.GetJobRequest\x1a\x18.ferry.v1.GetJobResponse\"\x03\x90\x02\x01\x12F\n" +
-	"\bListJobs\x12\x19.ferry.v1.ListJobsRequest\x1a\x1a.ferry.v1.ListJobsResponse\"\x03\x90\x02\x01B2Z0github.com/tallowmere/ferry/api/ferry/v1;ferryv1b\x06proto3"
+	"\bListJobs\x12\x19.ferry.v1.ListJobsRequest\x1a\x1a.ferry.v1.ListJobsResponse\"\x03\x90\x02\x01\x12P\n" +
+	"\rSubmitRollout\x12\x1e.ferry.v1.SubmitRolloutRequest\x1a\x1f.ferry.v1.SubmitRolloutResponse\x12L\n" +
+	"\n" +
+	"GetRollout\x12\x1b.ferry.v1.GetRolloutRequest\x1a\x1c.ferry.v1.GetRolloutResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\fListRollouts\x12\x1d.ferry.v1.ListRolloutsRequest\x1a\x1e.ferry.v1.ListRolloutsResponse\"\x03\x90\x02\x01\x12M\n" +
+	"\fSteerRollout\x12\x1d.ferry.v1.SteerRolloutRequest\x1a\x1e.ferry.v1.SteerRolloutResponse\x12S\n" +
+	"\x0eRestoreRollout\x12\x1f.ferry.v1.RestoreRolloutRequest\x1a .ferry.v1.RestoreRolloutResponse\x12D\n" +
+	"\tClaimRack\x12\x1a.ferry.v1.ClaimRackRequest\x1a\x1b.ferry.v1.ClaimRackResponse\x12J\n" +
+	"\vReleaseRack\x12\x1c.ferry.v1.ReleaseRackRequest\x1a\x1d.ferry.v1.ReleaseRackResponseB2Z0github.com/tallowmere/ferry/api/ferry/v1;ferryv1b\x06proto3"
 
 var (
 	file_api_ferry_v1_service_proto_rawDescOnce sync.Once
@@ -3742,10 +3750,24 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*CreateNetworkRequest)(nil),     // 76: ferry.v1.CreateNetworkRequest
 	(*ListNetworksRequest)(nil),      // 77: ferry.v1.ListNetworksRequest
 	(*DeleteNetworkRequest)(nil),     // 78: ferry.v1.DeleteNetworkRequest
-	(*ListEventsResponse)(nil),       // 79: ferry.v1.ListEventsResponse
-	(*CreateNetworkResponse)(nil),    // 80: ferry.v1.CreateNetworkResponse
-	(*ListNetworksResponse)(nil),     // 81: ferry.v1.ListNetworksResponse
-	(*DeleteNetworkResponse)(nil),    // 82: ferry.v1.DeleteNetworkResponse
+	(*SubmitRolloutRequest)(nil),     // 79: ferry.v1.SubmitRolloutRequest
+	(*GetRolloutRequest)(nil),        // 80: ferry.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),      // 81: ferry.v1.ListRolloutsRequest
+	(*SteerRolloutRequest)(nil),      // 82: ferry.v1.SteerRolloutRequest
+	(*RestoreRolloutRequest)(nil),    // 83: ferry.v1.RestoreRolloutRequest
+	(*ClaimRackRequest)(nil),         // 84: ferry.v1.ClaimRackRequest
+	(*ReleaseRackRequest)(nil),       // 85: ferry.v1.ReleaseRackRequest
+	(*ListEventsResponse)(nil),       // 86: ferry.v1.ListEventsResponse
+	(*CreateNetworkResponse)(nil),    // 87: ferry.v1.CreateNetworkResponse
+	(*ListNetworksResponse)(nil),     // 88: ferry.v1.ListNetworksResponse
+	(*DeleteNetworkResponse)(nil),    // 89: ferry.v1.DeleteNetworkResponse
+	(*SubmitRolloutResponse)(nil),    // 90: ferry.v1.SubmitRolloutResponse
+	(*GetRolloutResponse)(nil),       // 91: ferry.v1.GetRolloutResponse
+	(*ListRolloutsResponse)(nil),     // 92: ferry.v1.ListRolloutsResponse
+	(*SteerRolloutResponse)(nil),     // 93: ferry.v1.SteerRolloutResponse
+	(*RestoreRolloutResponse)(nil),   // 94: ferry.v1.RestoreRolloutResponse
+	(*ClaimRackResponse)(nil),        // 95: ferry.v1.ClaimRackResponse
+	(*ReleaseRackResponse)(nil),      // 96: ferry.v1.ReleaseRackResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	61, // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
@@ -3820,40 +3842,54 @@ var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	55, // 69: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
 	57, // 70: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
 	59, // 71: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	1,  // 72: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	79, // 73: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	6,  // 74: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	3,  // 75: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
-	8,  // 76: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	10, // 77: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
-	12, // 78: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
-	14, // 79: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
-	17, // 80: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	19, // 81: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	21, // 82: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	23, // 83: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
-	25, // 84: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	80, // 85: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
-	81, // 86: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
-	82, // 87: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
-	27, // 88: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	29, // 89: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	31, // 90: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	33, // 91: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
-	35, // 92: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	37, // 93: ferry.v1.FerryService.LabelHosts:output_type -> ferry.v1.LabelHostsResponse
-	39, // 94: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
-	41, // 95: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
-	43, // 96: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	45, // 97: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	48, // 98: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	52, // 99: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	54, // 100: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	56, // 101: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	58, // 102: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	60, // 103: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	72, // [72:104] is the sub-list for method output_type
-	40, // [40:72] is the sub-list for method input_type
+	79, // 72: ferry.v1.FerryService.SubmitRollout:input_type -> ferry.v1.SubmitRolloutRequest
+	80, // 73: ferry.v1.FerryService.GetRollout:input_type -> ferry.v1.GetRolloutRequest
+	81, // 74: ferry.v1.FerryService.ListRollouts:input_type -> ferry.v1.ListRolloutsRequest
+	82, // 75: ferry.v1.FerryService.SteerRollout:input_type -> ferry.v1.SteerRolloutRequest
+	83, // 76: ferry.v1.FerryService.RestoreRollout:input_type -> ferry.v1.RestoreRolloutRequest
+	84, // 77: ferry.v1.FerryService.ClaimRack:input_type -> ferry.v1.ClaimRackRequest
+	85, // 78: ferry.v1.FerryService.ReleaseRack:input_type -> ferry.v1.ReleaseRackRequest
+	1,  // 79: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	86, // 80: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	6,  // 81: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	3,  // 82: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
+	8,  // 83: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	10, // 84: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
+	12, // 85: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
+	14, // 86: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
+	17, // 87: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	19, // 88: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	21, // 89: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	23, // 90: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
+	25, // 91: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	87, // 92: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
+	88, // 93: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
+	89, // 94: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
+	27, // 95: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	29, // 96: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	31, // 97: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	33, // 98: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
+	35, // 99: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	37, // 100: ferry.v1.FerryService.LabelHosts:output_type -> ferry.v1.LabelHostsResponse
+	39, // 101: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	41, // 102: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	43, // 103: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	45, // 104: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	48, // 105: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	52, // 106: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	54, // 107: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	56, // 108: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	58, // 109: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	60, // 110: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	90, // 111: ferry.v1.FerryService.SubmitRollout:output_type -> ferry.v1.SubmitRolloutResponse
+	91, // 112: ferry.v1.FerryService.GetRollout:output_type -> ferry.v1.GetRolloutResponse
+	92, // 113: ferry.v1.FerryService.ListRollouts:output_type -> ferry.v1.ListRolloutsResponse
+	93, // 114: ferry.v1.FerryService.SteerRollout:output_type -> ferry.v1.SteerRolloutResponse
+	94, // 115: ferry.v1.FerryService.RestoreRollout:output_type -> ferry.v1.RestoreRolloutResponse
+	95, // 116: ferry.v1.FerryService.ClaimRack:output_type -> ferry.v1.ClaimRackResponse
+	96, // 117: ferry.v1.FerryService.ReleaseRack:output_type -> ferry.v1.ReleaseRackResponse
+	79, // [79:118] is the sub-list for method output_type
+	40, // [40:79] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -3868,6 +3904,7 @@ func file_api_ferry_v1_service_proto_init() {
 	file_api_ferry_v1_fleet_proto_init()
 	file_api_ferry_v1_job_proto_init()
 	file_api_ferry_v1_network_proto_init()
+	file_api_ferry_v1_rollout_proto_init()
 	file_api_ferry_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
 	file_api_ferry_v1_service_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}

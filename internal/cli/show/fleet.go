@@ -46,6 +46,11 @@ func VM(w io.Writer, vm *ferryv1.VM, create string) {
 	row("mac", s.Mac)
 	row("sequence", vm.Sequence)
 	row("memory", sizeOrDash(s.Memory))
+	if vm.QemuReplaced {
+		row("QEMU", vm.QemuVersion+", which has since been replaced on disk")
+	} else {
+		row("QEMU", vm.QemuVersion)
+	}
 	if g := s.GetQemu(); g != nil {
 		row("vCPUs", g.Cpus)
 		row("disk", g.Disk)

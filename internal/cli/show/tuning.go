@@ -20,3 +20,6 @@ const (
 	// are only named, and --json has them all.
 	blockersShown = 3
 )
+
+// racksPerLine is the width of the picture of a rollout.
+const racksPerLine = 50

@@ -31,7 +31,7 @@ func (c *check) probe(ctx context.Context, silent []inventory.Host) {
 		return
 	}
 	outsiders := pickProbers(slices.DeleteFunc(c.fleet.Hosts(""), func(h inventory.Host) bool { return h.Named(c.place) }), silent)
-	probers := append(slices.DeleteFunc(slices.Clone(c.hosts), func(h inventory.Host) bool { return h.IsOff() || !h.HasAgent() }), outsiders...)
+	probers := append(slices.DeleteFunc(slices.Clone(c.hosts), func(h inventory.Host) bool { return h.IsOff() || !h.HasAgent() || c.IsDeadAndEmpty(h) }), outsiders...)
 	findings := c.probeFromEach(ctx, probers, silent, outsiders)
 	for i, prober := range probers {
 		findings[i].inPlace = prober.Named(c.place)

@@ -18,7 +18,7 @@ func (t *Tracker) Watch(ctx context.Context) {
 		began := time.Now()
 		var silent []inventory.Host
 		for _, h := range t.fleet.HostsWhere(func(h *inventory.Host) bool { return h.Report.Silent() && !h.IsOff() }) {
-			if len(silent) < maxProbed && (!t.knowsVMsOf(h) || len(t.fleet.TenantsOn(h.Name)) > 0) {
+			if len(silent) < maxProbed && (!t.knowsVMsOf(h) || len(t.fleet.TenantsOn(h.Name)) > 0 || t.mayHoldUpItsPlace(h)) {
 				silent = append(silent, h)
 			}
 		}
@@ -27,6 +27,24 @@ func (t *Tracker) Watch(ctx context.Context) {
 			t.probeFromEach(ctx, pickProbers(t.fleet.Hosts(""), silent), silent, nil)
 			rest = liveness.Window - time.Since(began) // probes that fail may return at once
 		}
+	}
+}
+
+// mayHoldUpItsPlace reports whether a check may ask if a silent host IsDeadAndEmpty. It leaves out the
+// hosts that were closed before they fell silent, which are many during a rollout, until a check does ask.
+func (t *Tracker) mayHoldUpItsPlace(h inventory.Host) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_, watched := t.lastSign[h.Name]
+	return h.KnownEmpty && (watched || !h.Cordoned)
+}
+
+// watch begins to watch a host, unless that has begun.
+func (t *Tracker) watch(host string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, watched := t.lastSign[host]; !watched && t.lastSign != nil {
+		t.lastSign[host] = time.Now()
 	}
 }
 

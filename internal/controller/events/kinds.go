@@ -9,31 +9,36 @@ import (
 
 // The fields of requests that name what a command acts on, and those that tell nothing about it.
 var (
-	subjectFields = strings.Fields("name names vm host target targets drain move return_to also place")
-	ignoredFields = strings.Fields("waited seed input")
+	subjectFields = strings.Fields("name names vm host target targets drain move return_to also place rack racks")
+	ignoredFields = strings.Fields("waited seed input claim record control_plane")
 )
 
 // kinds gives the operator's word for each call of the API. A call that is not listed
 // is recorded under its own name.
 var kinds = map[string]string{
-	"CreateVMs":     "vm.create",
-	"AdoptDomains":  "vm.adopt",
-	"StopVMs":       "vm.stop",
-	"StartVMs":      "vm.start",
-	"UseConsole":    "vm.console",
-	"DeleteVMs":     "vm.delete",
-	"DiscardCopy":   "vm.discard",
-	"SetPolicy":     "vm.policy",
-	"SetVirtualIPs": "vm.virtual-ip",
-	"RecoverVM":     "vm.recover",
-	"CreateNetwork": "network.create",
-	"DeleteNetwork": "network.delete",
-	"AddHost":       "host.add",
-	"LabelHosts":    "host.label",
-	"RemoveHost":    "host.remove",
-	"ReaddressHost": "host.readdress",
-	"Undrain":       "maintenance.undrain",
-	"AuditRoutes":   "routes.audit",
+	"CreateVMs":      "vm.create",
+	"AdoptDomains":   "vm.adopt",
+	"StopVMs":        "vm.stop",
+	"StartVMs":       "vm.start",
+	"UseConsole":     "vm.console",
+	"DeleteVMs":      "vm.delete",
+	"DiscardCopy":    "vm.discard",
+	"SetPolicy":      "vm.policy",
+	"SetVirtualIPs":  "vm.virtual-ip",
+	"RecoverVM":      "vm.recover",
+	"CreateNetwork":  "network.create",
+	"DeleteNetwork":  "network.delete",
+	"AddHost":        "host.add",
+	"LabelHosts":     "host.label",
+	"RemoveHost":     "host.remove",
+	"ReaddressHost":  "host.readdress",
+	"Undrain":        "maintenance.undrain",
+	"AuditRoutes":    "routes.audit",
+	"SubmitRollout":  "rollout.order",
+	"SteerRollout":   "rollout.steer",
+	"RestoreRollout": "rollout.restore",
+	"ClaimRack":      "rollout.claim",
+	"ReleaseRack":    "rollout.release",
 }
 
 func (c Command) kind() string {

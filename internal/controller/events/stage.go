@@ -30,6 +30,8 @@ func (l *Log) NoteStage(record proto.Message) {
 			Kind: MaintenanceStage, Subjects: []string{r.Name, r.Place}, Outcome: r.Stage, Reason: clip(r.NotSafe),
 			Details: map[string]string{"owner": r.Owner, "job": r.Job, "reason": r.Reason},
 		}, r.Stage == "done" || r.Stage == ferryv1.Cancelled || r.Stage == ferryv1.Expired)
+	case *ferryv1.Rollout:
+		l.noteRollout(r)
 	case *ferryv1.Job:
 		l.noteStage(jobStageEvent(r), r.Over())
 	}

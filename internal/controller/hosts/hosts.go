@@ -17,6 +17,7 @@ import (
 	"unicode"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/events"
@@ -263,6 +264,9 @@ func DescribeHosts(hosts []inventory.Host, reserved map[string]fleet.Bytes) []*f
 		d.Vms = int32(h.VMs)
 		d.Unreachable = h.Report.Silent()
 		d.VcpusUsed = int32(h.UsedVCPUs)
+		if runs := h.Report.Software; runs != nil {
+			d.Kernel, d.Qemu, d.Cpu, d.Booted = runs.Kernel, runs.Qemu, runs.Cpu, timestamppb.New(time.Unix(runs.BootedS, 0))
+		}
 		described[i] = d
 	}
 	return described

@@ -46,6 +46,8 @@ type Report struct {
 
 	Clock Reading
 
+	Software *agentv1.Software // nil if the agent does not say
+
 	damaged []*agentv1.Copy // those of Copies that are
 
 	RefusedRack string // which its settings name, and its record may not
@@ -270,6 +272,8 @@ func (inv *Inventory) ask(ctx context.Context, name string, timeout time.Duratio
 		}
 		h.report.Leftovers = status.Leftovers
 		h.report.UnsettledDisks = status.UnsettledDisks
+		h.report.Software = status.Software
+		inv.noteIfEmpty(h, status)
 		if inv.hasVouched(h) {
 			delete(inv.inherited.Fenced, name)
 		}

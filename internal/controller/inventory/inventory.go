@@ -90,6 +90,10 @@ type host struct {
 	// heldVMs means that the ledger has given it a VM that takes memory.
 	heldVMs bool
 
+	// emptyUnder is the incarnation under which it has reported no VM, unless it has been given one since.
+	emptyUnder  string
+	lastGivenVM time.Time
+
 	// forgotten means that the store has lost the host's record, and its agent
 	// has not yet registered again. Whatever it runs may be missing too.
 	forgotten bool
@@ -275,6 +279,9 @@ func (inv *Inventory) add(vm fleet.VM, changed time.Time) {
 		to.pulse.changed.Store(true)
 	}
 	h.heldVMs = h.heldVMs || vm.Memory > 0
+	if vm.Memory > 0 && !vm.IsShutDown() {
+		h.emptyUnder, h.lastGivenVM = "", time.Now()
+	}
 	h.count(vm, 1)
 	inv.countSpread(vm, 1)
 }
@@ -365,6 +372,7 @@ type Host struct {
 
 	Forgotten    bool // the store has lost its record
 	FalseAddress bool // its record has an address that no operator has ordered
+	KnownEmpty   bool // it runs no VM even if it is silent, unless one is moving to it
 }
 
 // Host returns one host.
@@ -378,7 +386,7 @@ func (inv *Inventory) Host(name string) (Host, bool) {
 }
 
 func (inv *Inventory) describeHost(h *host) Host {
-	return Host{h.Host, inv.labels[h.Name], h.used, h.usedVCPUs, len(h.vms), h.report, inv.hasVouched(h), h.forgotten, inv.hasFalseAddress(h)}
+	return Host{h.Host, inv.labels[h.Name], h.used, h.usedVCPUs, len(h.vms), h.report, inv.hasVouched(h), h.forgotten, inv.hasFalseAddress(h), inv.isKnownEmpty(h)}
 }
 
 // ForgetLostHolds is for a host whose lost holds have been put back, or are no longer wanted.

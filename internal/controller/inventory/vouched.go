@@ -8,6 +8,9 @@ type Vouched struct {
 	Incarnation string   `json:"incarnation"`
 	Hosts       []string `json:"hosts"` // in order
 
+	// Empty has the hosts that are KnownEmpty, in order.
+	Empty []string `json:"empty,omitzero"`
+
 	// Intact means that the checkpoints and the routes have shown the store to have lost nothing.
 	Intact bool `json:"intact,omitzero"`
 
@@ -28,8 +31,12 @@ func (inv *Inventory) Vouched() Vouched {
 		if inv.hasVouchedToAnyLeader(h) {
 			vouched.Hosts = append(vouched.Hosts, name)
 		}
+		if inv.isKnownEmpty(h) {
+			vouched.Empty = append(vouched.Empty, name)
+		}
 	}
 	slices.Sort(vouched.Hosts)
+	slices.Sort(vouched.Empty)
 	return vouched
 }
 
@@ -38,6 +45,7 @@ func (inv *Inventory) InheritVouched(vouched Vouched) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
 	inv.inherited = vouched
+	inv.inheritEmpty(vouched)
 }
 
 // Fence takes an operator's word that hosts are powered off. They run no VM, and can boot only

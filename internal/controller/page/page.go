@@ -1,5 +1,5 @@
-// Package page is Ferry's web page: what is scheduled or held, the fleet by rack, a job as a timeline with
-// its link use, one move's rounds and pause, and the endpoints that lag.
+// Package page is Ferry's web page: a rollout by waves, what is scheduled or held, the fleet by rack, a
+// job as a timeline with its link use, one move's rounds and pause, and the endpoints that lag.
 //
 // It is one HTML file that loads nothing from elsewhere. Served, it polls the
 // public API, and only reads. Saved, it carries the API's answers inside it.
@@ -20,6 +20,7 @@ import (
 	"os"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -66,7 +67,11 @@ func Save(ctx context.Context, api ferryv1.FerryServiceClient, path string) erro
 	if err != nil {
 		return err
 	}
-	answers := map[string]proto.Message{"ListMaintenances": maintenances, "ListHosts": hosts, "ListLagging": lagging, "ListJobs": jobs}
+	rollouts, err := api.ListRollouts(ctx, &ferryv1.ListRolloutsRequest{})
+	if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented { // the last release has no rollouts
+		return err
+	}
+	answers := map[string]proto.Message{"ListRollouts": rollouts, "ListMaintenances": maintenances, "ListHosts": hosts, "ListLagging": lagging, "ListJobs": jobs}
 	for _, job := range jobs.Jobs {
 		id := job.Order.GetId()
 		answers["GetJob "+id], err = api.GetJob(ctx, &ferryv1.GetJobRequest{Id: id})
@@ -101,7 +106,9 @@ func style() string { return join("page.css") }
 
 // script is the files end to end, as one module. Each uses only those before it
 // until main.js runs.
-func script() string { return join("draw.js", "job.js", "move.js", "fleet.js", "status.js", "main.js") }
+func script() string {
+	return join("draw.js", "job.js", "move.js", "fleet.js", "status.js", "rollout.js", "main.js")
+}
 
 func join(names ...string) (text string) {
 	for _, name := range names {

@@ -55,6 +55,22 @@ func (*fullSize) ListMaintenances(context.Context, *ferryv1.ListMaintenancesRequ
 	}}, nil
 }
 
+func (*fullSize) ListRollouts(context.Context, *ferryv1.ListRolloutsRequest) (*ferryv1.ListRolloutsResponse, error) {
+	now := timestamppb.New(time.Unix(1.8e9, 0))
+	night := &ferryv1.Rollout{Order: &ferryv1.RolloutOrder{Id: "night", AtOnce: 10}, Stage: ferryv1.Running, Due: now, Estimate: durationpb.New(2 * time.Hour)}
+	for i := range int32(100) {
+		rack := &ferryv1.RolloutRack{Name: fmt.Sprint("r", i), Stage: ferryv1.RackWaiting, Since: now, Wave: (i + 19) / 10, Vms: 1200}
+		if i <= 40 {
+			rack.Stage, rack.Moves = ferryv1.RackDone, 1200
+		} else if i <= 50 {
+			rack.Stage = ferryv1.RackStages[1+i%4]
+		}
+		night.Racks = append(night.Racks, rack)
+	}
+	night.Racks[57].Stage, night.Racks[57].Reason = ferryv1.RackFailed, markup
+	return &ferryv1.ListRolloutsResponse{Rollouts: []*ferryv1.Rollout{night}}, nil
+}
+
 func (*fullSize) ListLagging(context.Context, *ferryv1.ListLaggingRequest) (*ferryv1.ListLaggingResponse, error) {
 	return &ferryv1.ListLaggingResponse{Endpoints: 4000, Lagging: []*ferryv1.Laggard{{Name: "r30h34", Reason: markup}}}, nil
 }
@@ -174,6 +190,8 @@ func TestTheServedPageFollowsADrain(t *testing.T) {
 	p.await(`document.querySelectorAll('.host').length == 4000 && document.querySelectorAll('.host.cordoned').length == 40`)
 	p.awaitText("status", "r1 is at risk: db-7 has no room")
 	p.awaitText("status", "Jan 2030")
+	p.awaitText("rollout", "41 of 100")
+	p.await(`document.querySelectorAll('.waves > *').length == 11 && document.querySelectorAll('.tile.rack-done').length == 41`)
 	p.awaitText("move", "vm-719") // the longest pause, until another is chosen
 	p.photograph()
 

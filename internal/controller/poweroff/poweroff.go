@@ -103,7 +103,18 @@ func (c *Checker) checkPowerOff(ctx context.Context, place string) (*ferryv1.Che
 	if len(blockers) == 0 || !c.blamesReturn(blockers[0]) {
 		c.Jobs.NoteCheck(place, blockers, began)
 	}
-	return &ferryv1.CheckPowerOffResponse{Safe: len(blockers) == 0, Blockers: blockers, Warnings: c.vmsOnDownHosts(place), PassedOver: senders.PassedOver}, nil
+	return &ferryv1.CheckPowerOffResponse{Safe: len(blockers) == 0, Blockers: blockers, Warnings: c.vmsOnDownHosts(place), PassedOver: c.withDeadHosts(senders.PassedOver, hostsNow)}, nil
+}
+
+// withDeadHosts adds those of a place's hosts that are dead and empty to the hosts that are passed over.
+func (c *Checker) withDeadHosts(passedOver []*ferryv1.Laggard, hosts []inventory.Host) []*ferryv1.Laggard {
+	for _, h := range hosts {
+		if !h.Down && c.confirmed.IsDeadAndEmpty(h) {
+			passedOver = slices.DeleteFunc(passedOver, func(l *ferryv1.Laggard) bool { return l.Name == h.Name })
+			passedOver = append(passedOver, &ferryv1.Laggard{Name: h.Name, Reason: confirm.DeadAndEmpty})
+		}
+	}
+	return passedOver
 }
 
 // unregisteredBlockers names the hosts that answer, and whose records the store has lost. Such a host
@@ -192,7 +203,7 @@ func (c *Checker) copiesAt(ctx context.Context, target string) (blockers []*ferr
 	for _, name := range withAgents {
 		h, known := c.Fleet.Host(name)
 		switch {
-		case h.Report.Silent() && h.Down:
+		case h.Report.Silent() && h.Down, c.confirmed.IsDeadAndEmpty(h):
 		case h.Report.Silent() || !known:
 			blockers = append(blockers, inventory.Unheard(name))
 		default:

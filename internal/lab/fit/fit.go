@@ -99,6 +99,8 @@ func doubled(s *scenario.Scenario) fleet.Bytes {
 	var hosts, named, prepared []string
 	for _, step := range s.Steps {
 		switch {
+		case step.Verb == scenario.Rollout: // which copies ahead for as many racks as it may close
+			prepared = append(prepared, s.Fleet.Hosts(step.Places()[:min(step.AtOnce, len(step.Places()))]...)...)
 		case step.CopiesAhead():
 			prepared = append(prepared, s.Fleet.Hosts(step.Places()...)...)
 		case step.Verb == scenario.Drain:

@@ -123,6 +123,9 @@ func (c *checker) soundAlternative(m *move) string {
 // reopened it by the start.
 func (c *checker) mayBeClosed(host string, during span) bool {
 	return slices.ContainsFunc(c.Steps, func(closing record.Step) bool {
+		if planned := c.Scenario.Steps[closing.Index]; planned.Verb == scenario.Rollout {
+			return inside(host, planned.Places()...) && closedByRollout(closing, host).overlaps(during)
+		}
 		return closing.Start.UnixNano() < during.to && slices.ContainsFunc(c.Scenario.Steps[closing.Index].Places(), func(place string) bool {
 			return inside(host, place) && !slices.ContainsFunc(c.Steps, func(s record.Step) bool {
 				planned := c.Scenario.Steps[s.Index]
@@ -142,6 +145,8 @@ func (c *checker) choiceOf(m *move) (within string, during span, chosen bool) {
 		case !played.holds(m.from):
 		case concerns && (planned.To == m.To || planned.Verb == scenario.Bounce), planned.Return && inside(m.To, planned.Places()...):
 			return "", span{}, false
+		case planned.Verb == scenario.Rollout && closedByRollout(answer, m.From).holds(m.from):
+			within, during, chosen = "", closedByRollout(answer, m.From), true
 		case concerns && planned.Verb == scenario.Move, (step{Step: planned}).hasPlace() && inside(m.From, planned.Places()...):
 			within, during, chosen = planned.To, played, true
 		}

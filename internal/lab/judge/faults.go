@@ -68,6 +68,7 @@ func (c *checker) gatherFaults() {
 		c.faults = append(c.faults, f)
 	}
 	for _, step := range c.Steps {
+		c.gatherReboots(step)
 		if !step.PoweredOff.IsZero() {
 			c.gatherPlannedOutage(c.Scenario.Steps[step.Index].Subject, step.PoweredOff.UnixNano())
 		}

@@ -117,6 +117,10 @@ type Step struct {
 	WireBound float64          `json:"wire_bound_seconds"`
 	WireRatio float64          `json:"wire_ratio"`
 	WireBytes int64            `json:"wire_bytes"` // that left its VMs' hosts meanwhile
+
+	// Of a rollout: its moves that committed, and the VMs that ran in its racks.
+	Moves int `json:"moves,omitzero"`
+	VMs   int `json:"vms,omitzero"`
 }
 
 // Packets counts the clients' requests, probes included.

@@ -60,7 +60,7 @@ func (c *checker) gatherStep(planned scenario.Step, answer record.Step) step {
 	for _, v := range c.vms {
 		asked := false
 		switch s.Verb {
-		case scenario.Prepare, scenario.Drain:
+		case scenario.Prepare, scenario.Drain, scenario.Rollout:
 			asked = inside(v.hostAt(s.from), s.Places()...) && v.runningAt(s.from)
 		case scenario.Move:
 			asked = slices.Contains(members, v.Name) && !inside(v.hostAt(s.from), s.To)
@@ -119,6 +119,8 @@ func inParentheses(reason string) string {
 // checkAnswer asks whether what the service said is what happened.
 func (c *checker) checkAnswer(s step) {
 	switch {
+	case s.Verb == scenario.Rollout:
+		c.checkRollout(s)
 	case s.answer.Outcome == scenario.Drained:
 		for _, v := range c.vms {
 			if host := v.hostAt(s.to); inside(host, s.Places()...) && v.runningAt(s.to) {
@@ -156,7 +158,7 @@ func (c *checker) anotherStepMayMove(v *vm, s step) bool {
 			return false
 		}
 		switch planned.Verb {
-		case scenario.Drain:
+		case scenario.Drain, scenario.Rollout:
 			return slices.ContainsFunc(v.moves, func(m *move) bool { return inside(m.From, planned.Places()...) })
 		case scenario.Undrain:
 			return planned.Return && slices.ContainsFunc(v.moves, func(m *move) bool { return inside(m.To, planned.Places()...) })
@@ -213,10 +215,13 @@ func (c *checker) checkWindow(s step) {
 // checkDeadline asks that a step which cannot make its deadline be refused or
 // given up, and not run over.
 func (c *checker) checkDeadline(s step) {
-	if !s.hasPlace() && s.Verb != scenario.Move && s.Verb != scenario.Bounce && !s.Return {
+	if !s.hasPlace() && s.Verb != scenario.Move && s.Verb != scenario.Bounce && s.Verb != scenario.Rollout && !s.Return {
 		return
 	}
 	limit := s.Deadline
+	if s.Verb == scenario.Rollout { // whose last reboot may begin at the deadline
+		limit += s.Reboot + time.Duration(recoveryLimit)
+	}
 	if !s.succeeded() || slices.ContainsFunc(s.moves, func(m *move) bool { return m.outcome() == trace.InDoubt }) {
 		limit += answerGrace
 	}
@@ -241,6 +246,9 @@ func (c *checker) measureStep(s step) Step {
 		Estimate:  s.answer.Estimate.Seconds(),
 		WireBound: bound.Seconds(),
 		WireBytes: int64(c.wireBytes(s)),
+	}
+	if s.Verb == scenario.Rollout {
+		measured.Moves, measured.VMs = s.handovers(), len(s.vms)
 	}
 	if bound > 0 && (s.succeeded() || s.answer.Outcome == scenario.Partial) {
 		measured.WireRatio = measured.Seconds / measured.WireBound

@@ -62,6 +62,9 @@ func (s Step) figures() string {
 	if s.Estimate > 0 {
 		text += ", estimated " + seconds(s.Estimate)
 	}
+	if s.VMs > 0 {
+		text += fmt.Sprintf("; %d moves, %.3f for each VM", s.Moves, float64(s.Moves)/float64(s.VMs))
+	}
 	if s.WireRatio > 0 {
 		text += fmt.Sprintf("; %.2f times the wire bound of %s; %s on the wire", s.WireRatio, seconds(s.WireBound), fleet.Bytes(s.WireBytes))
 	}

@@ -35,6 +35,9 @@ func (c *checker) wireBound(s step) time.Duration {
 		}
 		return sum
 	}
+	if s.Verb == scenario.Rollout {
+		return 0 // its time is set by its waves and reboots
+	}
 	var leaving []string
 	if s.hasPlace() {
 		leaving = s.Places()

@@ -145,7 +145,7 @@ func placeControl(s *scenario.Scenario) string {
 	var arrivals, disturbed []string
 	for _, step := range s.Steps {
 		arrivals = append(append(arrivals, step.To), step.Via...)
-		if step.Verb == scenario.Prepare || step.Verb == scenario.Drain || step.Verb == scenario.PowerOff {
+		if step.Verb == scenario.Prepare || step.Verb == scenario.Drain || step.Verb == scenario.PowerOff || step.Verb == scenario.Rollout {
 			disturbed = append(disturbed, step.Places()...)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/agent/rehearsal"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/modelled"
@@ -128,6 +129,11 @@ func (h *modelledHost) enter(next modelled.Condition) error {
 	silent := !next.Powered || next.Frozen
 	if err := silence(silent || h.silent && next.Killed); err != nil {
 		return err
+	}
+	if next.Powered && !h.condition.Powered {
+		if err := rehearsal.NotePowerOn(h.RunDir()); err != nil {
+			return err
+		}
 	}
 	killed, err := h.rack.Set(next)
 	if err == nil && h.condition.Powered && !next.Powered {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/agent/rehearsal"
 	"github.com/tallowmere/ferry/internal/lab/drive"
 	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
@@ -196,7 +197,7 @@ func (n *node) powerOn() (err error) {
 	if n.ns != nil {
 		return nil
 	}
-	if err := cmp.Or(n.mountDrive(), n.machine.net.PowerOn(n.Name), os.MkdirAll(n.RunDir(), 0o755), os.MkdirAll(n.WitnessDir(), 0o755)); err != nil {
+	if err := cmp.Or(n.mountDrive(), n.machine.net.PowerOn(n.Name), rehearsal.NotePowerOn(n.RunDir()), os.MkdirAll(n.WitnessDir(), 0o755)); err != nil {
 		return err
 	}
 	if n.ns, err = n.machine.net.Namespace(n.Name); err != nil {

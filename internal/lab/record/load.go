@@ -147,6 +147,9 @@ func (r *Run) add(e Entry, clock timeline) {
 	case e.Step != nil:
 		for _, order := range append(e.Step.Earlier, *e.Step) {
 			clock.correct(&order.Start, &order.PoweredOff, &order.End)
+			for i := range order.Reboots {
+				clock.correct(&order.Reboots[i].Off, &order.Reboots[i].On, &order.Reboots[i].Back)
+			}
 			order.Earlier = nil
 			r.Steps = append(r.Steps, order)
 		}

@@ -118,6 +118,10 @@ type Step struct {
 	// PoweredOff is when a power_off step began to cut the power, if it did.
 	PoweredOff time.Time `json:"powered_off,omitzero"`
 
+	// Reboots are those that a rollout has asked for, and Done has the racks that it says are done.
+	Reboots []Reboot   `json:"reboots,omitzero"`
+	Done    []DoneRack `json:"done,omitzero"`
+
 	// Results has the final outcome of each VM of a move, and of each single
 	// move of a bounce.
 	Results []Result `json:"results,omitzero"`
@@ -125,6 +129,21 @@ type Step struct {
 	// Earlier has the orders for the same step that the store lost, so that they were given again.
 	// Each is a Step of its own in a Run, and comes before the one that got the answer.
 	Earlier []Step `json:"earlier,omitzero"`
+}
+
+// A Reboot is one spell for which a rollout had a rack's power cut.
+type Reboot struct {
+	Place string    `json:"place"`
+	Off   time.Time `json:"off"`
+	On    time.Time `json:"on"`
+	Back  time.Time `json:"back"` // its hosts were healthy, or the lab had stopped waiting for them
+}
+
+// A DoneRack is a rack that a rollout has closed and reopened, by the service's word.
+type DoneRack struct {
+	Place    string    `json:"place"`
+	Closed   time.Time `json:"closed"`
+	Reopened time.Time `json:"reopened"`
 }
 
 // A Result is the service's answer about one VM.

@@ -45,8 +45,16 @@ func (s *Scenario) complete(fleetLine int) error {
 			return strict.ErrorAt(t.Line, "%v", err)
 		}
 	}
-	for _, step := range s.Steps {
-		if err := s.checkStep(step); err != nil {
+	for i := range s.Steps {
+		step := &s.Steps[i]
+		if step.Verb == Rollout && slices.Equal(step.Places(), []string{AllRacks}) {
+			all := s.Fleet.RackNames()
+			if len(all) == 1 {
+				all = s.Fleet.AllHosts() // as `ferry rollout --all` does
+			}
+			step.Subject, step.Also = all[0], all[1:]
+		}
+		if err := s.checkStep(*step); err != nil {
 			return strict.ErrorAt(step.Line, "%v", err)
 		}
 	}
@@ -139,7 +147,7 @@ func (s *Scenario) checkStep(step Step) error {
 		return fmt.Errorf("expect lists nothing; try %v", step.possibleOutcomes())
 	}
 	switch step.Verb {
-	case Prepare, Drain, PowerOff, Undrain:
+	case Prepare, Drain, Rollout, PowerOff, Undrain:
 		return s.checkPlaces(step.Places()...)
 	case Move:
 		if step.To != "" {

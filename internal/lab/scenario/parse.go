@@ -188,6 +188,7 @@ var outcomes = map[Verb][]Outcome{
 	Recover:  {Done, Refused, Any},
 	PowerOff: {Done, Refused, Any},
 	Undrain:  {Done, Any},
+	Rollout:  {Done, Refused, Partial, Any},
 }
 
 func (s Step) possibleOutcomes() []Outcome {
@@ -199,7 +200,7 @@ func (s Step) possibleOutcomes() []Outcome {
 
 func readStep(s *Step) strict.Reader {
 	return func(_ string, n *yaml.Node) error {
-		verbs := []Verb{Prepare, Drain, Move, Bounce, Wait, Recover, PowerOff, Undrain}
+		verbs := []Verb{Prepare, Drain, Move, Bounce, Wait, Recover, PowerOff, Undrain, Rollout}
 		i := slices.IndexFunc(verbs, func(v Verb) bool { return strict.Lookup(n, string(v)) != nil })
 		if i < 0 {
 			return strict.ErrorAt(n.Line, "a step needs one of the keys %v", verbs)
@@ -222,7 +223,7 @@ func readStep(s *Step) strict.Reader {
 		if verb == Drain || verb == Move || s.Return {
 			known["in"] = duration(&s.In)
 		}
-		if verb == Drain || verb == Prepare {
+		if verb == Drain || verb == Prepare || verb == Rollout {
 			known[string(verb)] = readPlaces(s)
 		}
 		var required []string
@@ -238,6 +239,9 @@ func readStep(s *Step) strict.Reader {
 			required = []string{"via", "moves"}
 		case Undrain:
 			known["return"] = strict.Bool(&s.Return)
+		case Rollout:
+			s.AtOnce = 1
+			known["at_once"], known["reboot"] = strict.Number(&s.AtOnce, 1, 1e4), duration(&s.Reboot)
 		case Wait:
 			known["wait"] = duration(&s.Wait)
 		}

@@ -7,6 +7,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -47,7 +48,7 @@ type Fleet struct {
 	StoreMembers int         `json:"store_members"`
 }
 
-// AllRacks, as the place of a group, stands for every rack.
+// AllRacks, as the place of a group or of a rollout, stands for every rack.
 const AllRacks = "all"
 
 // A Group is a number of like VMs.
@@ -90,6 +91,7 @@ const (
 	Recover  Verb = "recover"
 	PowerOff Verb = "power_off"
 	Undrain  Verb = "undrain"
+	Rollout  Verb = "rollout"
 )
 
 // An Outcome is how a step ended.
@@ -102,7 +104,7 @@ const (
 	Committed Outcome = "committed"
 	Aborted   Outcome = "aborted"
 	Refused   Outcome = "refused"
-	Done      Outcome = "done"   // of a wait, a recover, a power_off or an undrain
+	Done      Outcome = "done"   // of a wait, a recover, a power_off, an undrain or a rollout
 	Failed    Outcome = "failed" // none of the above: an error, or a VM lost or in doubt
 
 	Any Outcome = "any" // only ever expected
@@ -112,7 +114,7 @@ const (
 type Step struct {
 	Verb    Verb     `json:"verb"`
 	Subject string   `json:"subject,omitzero"` // the rack, host, group or VM
-	Also    []string `json:"also,omitzero"`    // more racks or hosts, which a Drain or a Prepare takes in the same job
+	Also    []string `json:"also,omitzero"`    // more racks or hosts, of a Drain, a Prepare or a Rollout
 
 	// A step that is not Timed starts when the one before it has ended.
 	Timed bool          `json:"timed,omitzero"`
@@ -127,6 +129,8 @@ type Step struct {
 	Return    bool          `json:"return,omitzero"`   // an Undrain also brings the VMs home
 	Partial   bool          `json:"partial,omitzero"`
 	Bandwidth fleet.Rate    `json:"bandwidth,omitzero"` // a cap on a Prepare
+	AtOnce    int           `json:"at_once,omitzero"`   // how many racks a Rollout may have closed
+	Reboot    time.Duration `json:"reboot,omitzero"`    // how long each of them is off
 	Expect    []Outcome     `json:"expect"`
 	Line      int           `json:"line"`
 }
@@ -140,12 +144,16 @@ func (s Step) Expects(o Outcome) bool {
 func (s Step) Places() []string { return append([]string{s.Subject}, s.Also...) }
 
 // CopiesAhead reports whether the step has memory copied before any VM may move.
-func (s Step) CopiesAhead() bool { return s.Verb == Prepare || s.In > 0 && s.Verb != Move }
+func (s Step) CopiesAhead() bool {
+	return s.Verb == Prepare || s.Verb == Rollout || s.In > 0 && s.Verb != Move
+}
 
 func (s Step) String() string {
 	switch {
 	case s.Verb == Wait:
 		return "wait " + s.Wait.String()
+	case s.Verb == Rollout && len(s.Also) > 2:
+		return fmt.Sprintf("rollout of %d racks", len(s.Places()))
 	case s.Return:
 		return "return " + s.Subject
 	case s.To != "":
@@ -252,7 +260,7 @@ func (s *Scenario) Scale(f float64) {
 	for i := range s.Steps {
 		step := &s.Steps[i]
 		rates = append(rates, &step.Bandwidth)
-		times = append(times, &step.At, &step.Wait, &step.In, &step.Deadline)
+		times = append(times, &step.At, &step.Wait, &step.In, &step.Reboot, &step.Deadline)
 	}
 	for i := range s.Faults {
 		fault := &s.Faults[i]

@@ -28,24 +28,27 @@ func (p Player) powerOff(ctx context.Context, played *record.Step, step scenario
 		show.PowerOff(&words, step.Subject, check)
 		return connect.NewError(connect.CodeFailedPrecondition, errors.New(strings.TrimSpace(words.String())))
 	}
-	hosts := p.hostsOf(step)
-	p.Recorder.LogStatus(ctx, hosts)
-	played.PoweredOff = time.Now()
-	if err := wait.Each(hosts, func(host *testbed.Node) error { return host.SetPower(false) }); err != nil {
+	if err := p.cutPower(ctx, step.Subject, &played.PoweredOff); err != nil {
 		return err
 	}
-	if scenario.IsRack(step.Subject) {
-		if err := p.Bed.PowerOffSwitch(step.Subject); err != nil {
-			return err
-		}
-	}
 	return p.markDown(ctx, []string{step.Subject}, true)
+}
+
+// cutPower turns off a host, or a rack with its switch, and notes when it began to.
+func (p Player) cutPower(ctx context.Context, place string, began *time.Time) error {
+	hosts := p.hostsOf(place)
+	p.Recorder.LogStatus(ctx, hosts)
+	*began = time.Now()
+	if err := wait.Each(hosts, func(host *testbed.Node) error { return host.SetPower(false) }); err != nil || !scenario.IsRack(place) {
+		return err
+	}
+	return p.Bed.PowerOffSwitch(place)
 }
 
 // undrain turns a rack or a host on, if it is off, and opens it to VMs again. A
 // return is asked for once the hosts are up.
 func (p Player) undrain(ctx context.Context, played *record.Step, step scenario.Step) error {
-	err := wait.Each(p.hostsOf(step), func(host *testbed.Node) error {
+	err := wait.Each(p.hostsOf(step.Subject), func(host *testbed.Node) error {
 		if err := host.SetPower(true); err != nil || !host.Serving() {
 			return err
 		}
@@ -64,8 +67,8 @@ func (p Player) undrain(ctx context.Context, played *record.Step, step scenario.
 	return p.markDown(ctx, []string{step.Subject}, false) // a host may have been off without a maintenance
 }
 
-func (p Player) hostsOf(step scenario.Step) []*testbed.Node {
-	return p.Bed.Nodes(p.Bed.Scenario.Fleet.Hosts(step.Subject)...)
+func (p Player) hostsOf(place string) []*testbed.Node {
+	return p.Bed.Nodes(p.Bed.Scenario.Fleet.Hosts(place)...)
 }
 
 func (p Player) markDown(ctx context.Context, places []string, down bool) error {

@@ -53,7 +53,7 @@ func (p Player) Play(ctx context.Context, start time.Time) {
 // playOne plays a step, and logs what came of it.
 func (p Player) playOne(ctx context.Context, index int, step scenario.Step) {
 	p.Bed.Progress.Printf("%v", step)
-	ctx, cancel := context.WithTimeout(ctx, step.Wait+step.In+step.Deadline+lateAnswerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, step.Wait+step.In+step.Deadline+step.Reboot+lateAnswerTimeout)
 	defer cancel()
 	p.Recorder.LogLinks()
 	played := record.Step{Index: index, Start: time.Now(), Outcome: scenario.Done}
@@ -102,6 +102,8 @@ func (p Player) ask(ctx context.Context, played *record.Step, step scenario.Step
 		return wait.Each(vms, func(vm string) error { return p.recoverVM(ctx, vm, step) })
 	case scenario.PowerOff:
 		return p.powerOff(ctx, played, step)
+	case scenario.Rollout:
+		return p.rollout(ctx, played, step)
 	case scenario.Undrain:
 		return p.undrain(ctx, played, step)
 	}

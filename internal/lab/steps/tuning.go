@@ -14,6 +14,9 @@ const (
 	// safeTimeout is the same for a power_off. It is as long as `ferry drain` waits.
 	safeTimeout = 20 * time.Second
 
+	// bootTimeout is how long a rollout's command waits for its hosts. The judge excuses no longer.
+	bootTimeout = 20 * time.Second
+
 	// moveStartDelay is how long a move that was being set up, when the last
 	// controller went, may still take to begin.
 	moveStartDelay = time.Second

@@ -26,9 +26,10 @@ let latest = {}; // empty until the API has answered
 
 function draw() {
   if (!latest.hosts) return;
-  const {hosts, jobs, job, lag, maintenances} = latest;
+  const {hosts, jobs, job, lag, maintenances, rollouts} = latest;
   const moves = job?.moves ?? [];
   const move = moves.find((m) => m.vm === wanted('vm')) ?? (job && paused(job).at(-1)) ?? moves[0];
+  redraw(drawRollout, rollouts[0]);
   redraw(drawStatus, maintenances, cordonsOf(hosts));
   redraw(drawJob, job, move);
   redraw(drawMove, move);
@@ -39,10 +40,10 @@ function draw() {
 
 async function refresh() {
   try {
-    const [{hosts = []}, {jobs = []}, lag, {maintenances = []}] = await Promise.all([
-      ask('ListHosts'), ask('ListJobs', {limit: 100}), ask('ListLagging'), ask('ListMaintenances')]);
+    const [{hosts = []}, {jobs = []}, lag, {maintenances = []}, {rollouts = []}] = await Promise.all([
+      ask('ListHosts'), ask('ListJobs', {limit: 100}), ask('ListLagging'), ask('ListMaintenances'), ask('ListRollouts')]);
     const id = wanted('job') ?? (jobs.findLast((j) => !j.ended && !j.preparation) ?? jobs.findLast((j) => !j.ended) ?? jobs[0])?.order.id;
-    latest = {hosts, jobs, lag, maintenances, job: undefined};
+    latest = {hosts, jobs, lag, maintenances, rollouts, job: undefined};
     if (id) latest.job = (await ask('GetJob', {id})).job;
     byId('connection').className = '';
     replace('connection', saved ? `saved ${new Date(saved.at).toLocaleString('en-GB')}` : 'live');

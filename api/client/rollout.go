@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// ErrRolloutLost means that the store has forgotten a rollout, and that it could not be put back.
+var ErrRolloutLost = errors.New("the store was restored, and has lost this rollout\n  try: see `ferry status` for the racks that are closed, and order a rollout of those that are not done")
+
+// An Attendant follows a rollout, and runs its command for each rack that it is granted. Any number
+// may attend one rollout: each rack is granted to one of them.
+type Attendant struct {
+	API ferryv1.FerryServiceClient
+
+	// Run is the command, or nil to only watch. It is called for several racks at once.
+	Run func(rack string, hosts []string) error
+
+	// Progress is called with each state of the rollout, unless it is nil.
+	Progress func(*ferryv1.Rollout)
+}
+
+// A claim is one try at running a rack's command.
+type claim struct {
+	*ferryv1.ReleaseRackRequest
+	ended chan struct{} // closed once the request has its result
+}
+
+// Attend returns the rollout once it has ended or stopped. When ctx ends it starts no more commands, but
+// still waits for those that are running, and reports how they ended.
+func (a Attendant) Attend(ctx context.Context, rollout *ferryv1.Rollout) (*ferryv1.Rollout, error) {
+	claims := map[string]claim{} // by rack
+	changed := make(chan struct{}, 1)
+	for heard := time.Now(); ; {
+		calls := ctx
+		if len(claims) > 0 {
+			calls = context.WithoutCancel(ctx)
+		}
+		calls, cancel := context.WithTimeout(calls, rolloutCallTimeout)
+		latest, err := a.refresh(calls, rollout, claims)
+		running := a.releaseEnded(calls, claims, err == nil)
+		cancel()
+		if err == nil {
+			if rollout, heard = latest, time.Now(); a.Progress != nil {
+				a.Progress(rollout)
+			}
+		}
+
+		// The rollout outlives any spell without a leader, so only its deadline or an interruption ends the wait for one.
+		outOfPatience := time.Since(heard) > ferryv1.ClaimLease && (ctx.Err() != nil || time.Now().After(rollout.Due.AsTime()))
+		switch {
+		case running > 0:
+		case err != nil && (outOfPatience || errors.Is(err, ErrRolloutLost) || isRejected(err)):
+			return rollout, err
+		case len(claims) > 0:
+		case rollout.Over() || rollout.Stage == ferryv1.RolloutStopped && err == nil:
+			return rollout, nil
+		case ctx.Err() != nil:
+			return rollout, ctx.Err()
+		}
+
+		for _, rack := range rollout.RacksIn(ferryv1.RackSafe) {
+			if _, claimed := claims[rack.Name]; claimed || a.Run == nil || err != nil || ctx.Err() != nil || rollout.Stage != ferryv1.Running {
+				continue
+			}
+			c := claim{&ferryv1.ReleaseRackRequest{Id: rollout.Order.Id, Rack: rack.Name, Claim: rand.Text()}, make(chan struct{})}
+			claims[rack.Name] = c
+			go func() {
+				c.Result, c.Reason = a.runIfGranted(ctx, &ferryv1.ClaimRackRequest{Id: c.Id, Rack: c.Rack, Claim: c.Claim})
+				close(c.ended)
+				if c.Result != ferryv1.CommandSkipped {
+					wait.Wake(changed)
+				}
+			}()
+		}
+		select {
+		case <-changed:
+		case <-time.After(rolloutPollInterval):
+		}
+	}
+}
+
+// refresh reads the rollout, and renews the claims. If the store has begun again, it first offers the
+// last record that it has seen.
+func (a Attendant) refresh(ctx context.Context, last *ferryv1.Rollout, claims map[string]claim) (*ferryv1.Rollout, error) {
+	request := &ferryv1.GetRolloutRequest{Id: last.Order.Id}
+	for _, c := range fleet.InOrder(claims) {
+		request.Claims = append(request.Claims, c.Claim)
+	}
+	found, err := a.API.GetRollout(ctx, request)
+	isLost := connect.CodeOf(err) == connect.CodeNotFound
+	if !isLost && (err != nil || found.Rollout.Revision >= last.Revision) {
+		return found.GetRollout(), err
+	}
+	record, err := proto.Marshal(last)
+	if err != nil {
+		return nil, err
+	}
+	restored, err := a.API.RestoreRollout(ctx, &ferryv1.RestoreRolloutRequest{Id: last.Order.Id, Record: record})
+	switch code := connect.CodeOf(err); {
+	case code != connect.CodeNotFound && code != connect.CodePermissionDenied && code != connect.CodeInvalidArgument:
+		return restored.GetRollout(), err
+	case isLost:
+		return nil, ErrRolloutLost
+	}
+	return found.Rollout, nil // a viewer may put nothing back
+}
+
+// releaseEnded counts the claims that have not ended. With report, it reports the others, and forgets each
+// once that has succeeded.
+func (a Attendant) releaseEnded(ctx context.Context, claims map[string]claim, report bool) (running int) {
+	for rack, c := range fleet.InOrder(claims) {
+		select {
+		case <-c.ended:
+			if !report {
+				continue
+			}
+			if _, err := a.API.ReleaseRack(ctx, c.ReleaseRackRequest); err == nil {
+				delete(claims, rack)
+				running++ // until the next record shows what has come of it
+			}
+		default:
+			running++
+		}
+	}
+	return running
+}
+
+// runIfGranted starts the command only on a fresh grant. This process may have been frozen, or its machine
+// asleep, for longer than the claim has lasted. Only the wall clock shows the second.
+func (a Attendant) runIfGranted(ctx context.Context, request *ferryv1.ClaimRackRequest) (result, reason string) {
+	asked := time.Now()
+	asking, cancel := context.WithTimeout(ctx, ferryv1.ClaimLease/2)
+	defer cancel()
+	granted, err := a.API.ClaimRack(asking, request)
+	if err != nil || max(time.Since(asked), time.Since(asked.Round(0))) > ferryv1.ClaimLease/2 {
+		return ferryv1.CommandSkipped, ""
+	}
+	if err := a.Run(request.Rack, granted.Hosts); err != nil {
+		return ferryv1.CommandFailed, err.Error()
+	}
+	return ferryv1.CommandSucceeded, ""
+}

@@ -1,0 +1,101 @@
+package ferryv1
+
+import (
+	"slices"
+	"time"
+)
+
+// The stages of a Rollout, besides Running, Partial, Cancelled, Refused and Planned.
+const (
+	RolloutPaused     = "paused"
+	RolloutStopped    = "stopped"
+	RolloutCancelling = "cancelling"
+	RolloutDone       = "done"
+)
+
+// RolloutStages lists the stages of a rollout that has been started.
+var RolloutStages = []string{Running, RolloutPaused, RolloutStopped, RolloutCancelling, RolloutDone, Partial, Cancelled}
+
+// The stages of a RolloutRack.
+const (
+	RackWaiting   = "waiting"
+	RackDraining  = "draining"
+	RackSafe      = "safe"
+	RackRunning   = "running"
+	RackReturning = "returning"
+	RackDone      = "done"
+	RackFailed    = "failed"
+	RackLeftOut   = "left-out"
+)
+
+// RackStages lists those stages in order.
+var RackStages = []string{RackWaiting, RackDraining, RackSafe, RackRunning, RackReturning, RackDone, RackFailed, RackLeftOut}
+
+// The actions of SteerRollout.
+const (
+	SteerPause  = "pause"
+	SteerResume = "resume"
+	SteerRetry  = "retry"
+	SteerCancel = "cancel"
+)
+
+// The results of ReleaseRack.
+const (
+	CommandSucceeded = "succeeded"
+	CommandFailed    = "failed"
+	CommandSkipped   = "skipped"
+)
+
+// The defaults of a RolloutOrder.
+const (
+	DefaultRolloutDeadline = 24 * time.Hour
+	DefaultReturnWithin    = 20 * time.Minute
+)
+
+// ClaimLease is how long a claim lasts after its holder last named it.
+const ClaimLease = 30 * time.Second
+
+// Over reports whether the rollout has ended.
+func (r *Rollout) Over() bool { return r.GetEnded() != nil }
+
+// Rack returns the rollout's rack of that name, or nil.
+func (r *Rollout) Rack(name string) *RolloutRack {
+	if i := slices.IndexFunc(r.GetRacks(), func(rack *RolloutRack) bool { return rack.Name == name }); i >= 0 {
+		return r.Racks[i]
+	}
+	return nil
+}
+
+// RacksIn returns the racks that are in one of the stages, in order.
+func (r *Rollout) RacksIn(stages ...string) (racks []*RolloutRack) {
+	for _, rack := range r.GetRacks() {
+		if slices.Contains(stages, rack.Stage) {
+			racks = append(racks, rack)
+		}
+	}
+	return racks
+}
+
+// Moves returns how many moves the rollout has made, and how many VMs its racks had at its start.
+func (r *Rollout) Moves() (moves, vms int) {
+	for _, rack := range r.GetRacks() {
+		moves += int(rack.Moves)
+		vms += int(rack.Vms)
+	}
+	return moves, vms
+}
+
+// Unclaimed is the longest that a rack has been waiting for somebody to run its command.
+func (r *Rollout) Unclaimed(now time.Time) (longest time.Duration) {
+	for _, rack := range r.RacksIn(RackSafe) {
+		if r.Stage == Running && r.Order.Command != "" {
+			longest = max(longest, now.Sub(rack.Since.AsTime()))
+		}
+	}
+	return longest
+}
+
+// Refusal says why the rollout was refused, if it was.
+func (r *SubmitRolloutResponse) Refusal() (reason string, refused bool) {
+	return r.GetRollout().GetReason(), r.GetRollout().GetStage() == Refused
+}

@@ -1,0 +1,201 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tallowmere/ferry/api/client"
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/cli/show"
+)
+
+func init() { verbs = append(verbs, rolloutCommand) }
+
+const runUsage = "a shell `command` to run here for each rack that is safe to power off, with FERRY_RACK and FERRY_HOSTS set"
+
+func rolloutCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rollout RACK... | --all",
+		Short: "Take many racks through a maintenance, a few at a time",
+		Long: `Rollout drains each rack, runs your command once the rack is safe to power off, waits
+until its hosts are back and healthy, and reopens it. The first rack goes alone, as a
+canary. VMs go to racks that are done, so most move only once, and they stay there.
+
+The command gets the rack in FERRY_RACK, and its hosts in FERRY_HOSTS, separated by
+spaces. It must not return before its reboots have begun. It runs once for each rack. If
+it fails, the rack stays closed. Without --run, a rack is done at "ferry undrain".
+
+A rack that cannot be made safe is left out, and so is a host that is dead or does not
+return. The rollout stops by itself if the canary fails, or too many hosts do. You can
+name hosts in place of racks, and --all does that in a fleet of one rack.
+
+The controller runs the rollout, and only the command runs here. It goes on if the
+terminal is closed. If you interrupt it, the racks wait until you repeat it. With
+--detach, a background process runs the command. "ferry status", "attach", "pause",
+"resume" and "cancel" all take a rollout.
+
+Exit code 0 means that every host is done, and that no VM there runs a QEMU which has
+been replaced. Exit code 1 means that something old is left, which the command names.`,
+		Example: `  ferry rollout --all --at-once 10 --dry-run
+  ferry rollout --all --at-once 10 --deadline 8h --run ./patch-and-reboot
+  ferry rollout r0 r1 --id firmware --detach`,
+	}
+	order, flags := &ferryv1.RolloutOrder{}, cmd.Flags()
+	flags.BoolVar(&order.All, "all", false, "take every rack of the fleet")
+	flags.Int32Var(&order.AtOnce, "at-once", 1, "how many racks may be closed at one time")
+	flags.StringVar(&order.Command, "run", "", runUsage)
+	flags.StringVar(&order.Id, "id", "", "a `name` for the rollout; repeating the command with the same name follows that rollout")
+	flags.StringVar(&order.Reason, "reason", "", "why, for the record and for other operators")
+	flags.StringSliceVar(&order.ControlPlane, "control-plane", nil, "a `rack` that has a control machine which is no host; no two such racks are closed at once")
+	deadline := flags.Duration("deadline", ferryv1.DefaultRolloutDeadline, "pause no VM and start no command after this long")
+	returnWithin := flags.Duration("return-within", 0, "leave out a host that is not back this long after its command (default 20m, or a tenth of a shorter deadline)")
+	maxFailures := flags.Int32("max-failures", 0, "stop once more hosts than this have failed (default 2% of them, or the largest rack)")
+	// --reboots keeps VMs off the canary until it has rebooted, however late that is. It is off because some commands reboot
+	// nothing. Turn it on if the command may return before its reboots begin. See journal/rollout.md.
+	flags.BoolVar(&order.Reboots, "reboots", false, "take no host for done until it has rebooted, not even the canary's")
+	// For why --dry-run and --detach are off, and when to use them, see the same flags in order.go.
+	flags.BoolVar(&order.DryRun, "dry-run", false, "print the waves, the time and every blocker, and change nothing")
+	detach := flags.Bool("detach", false, "return as soon as the rollout is accepted")
+	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
+		if order.AtOnce < 1 {
+			return badInput(errors.New("--at-once must be 1 or more"))
+		}
+		order.Racks, order.Deadline = args, durationpb.New(*deadline)
+		if flags.Changed("return-within") {
+			order.ReturnWithin = durationpb.New(*returnWithin)
+		}
+		if flags.Changed("max-failures") {
+			order.MaxFailures = maxFailures
+		}
+		for _, addr := range c.Controllers() {
+			order.ControlPlane = append(order.ControlPlane, addr.String())
+		}
+		rollout, err := c.submitRollout(ctx, order)
+		if err != nil {
+			return err
+		}
+		if !*detach || rollout.Over() {
+			return c.attend(ctx, cmd, rollout, order.Command)
+		}
+		if err := c.attendInBackground(cmd, order); err != nil {
+			return err
+		}
+		return c.print(apiJSON{rollout}, func(w io.Writer) { show.Rollout(w, rollout) })
+	})
+}
+
+// submitRollout gives an order the id of the same rollout, if that is under way.
+func (c *console) submitRollout(ctx context.Context, order *ferryv1.RolloutOrder) (*ferryv1.Rollout, error) {
+	live, err := c.liveRollout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if given := live.GetOrder(); order.Id == "" && live != nil && given.Command == order.Command && given.AtOnce == order.AtOnce &&
+		given.All == order.All && slices.Equal(given.Racks, order.Racks) && !order.DryRun {
+		order.Id = given.Id
+		fmt.Fprintf(c.status, "%s has already given the same order, which is rollout %s\n", live.User, given.Id)
+	}
+	order.Id = cmp.Or(order.Id, client.NewJobID())
+	submitted, err := c.SubmitRollout(ctx, &ferryv1.SubmitRolloutRequest{Order: order})
+	return submitted.GetRollout(), err
+}
+
+// attend follows a rollout until it ends or stops, runs the command unless that is empty, and turns the outcome into an exit code.
+func (c *console) attend(ctx context.Context, cmd *cobra.Command, rollout *ferryv1.Rollout, command string) (err error) {
+	if !rollout.Over() {
+		attendant := client.Attendant{API: c, Progress: show.NewRolloutMeter(c.status).Update}
+		if command != "" {
+			shell := newRackShell(ctx, cmd, c.json, command)
+			defer shell.close()
+			attendant.Run, attendant.Progress = shell.run, show.NewRolloutMeter(shell.share(c.status)).Update
+		}
+		if rollout, err = attendant.Attend(ctx, rollout); errors.Is(err, client.ErrRolloutLost) {
+			return err
+		} else if err != nil {
+			if ctx.Err() != nil {
+				err = errors.New("interrupted")
+			}
+			return fmt.Errorf("%v\n  rollout %s continues on the controller\n  try: %s, or ferry cancel %[2]s to stop it", plain(err), rollout.Order.Id, show.AttachCommand(rollout))
+		}
+	}
+	if err := c.print(apiJSON{rollout}, func(w io.Writer) { show.Rollout(w, rollout) }); err != nil {
+		return err
+	}
+	switch rollout.Stage {
+	case ferryv1.RolloutDone, ferryv1.Planned:
+		return nil
+	case ferryv1.Refused:
+		return exitError{code: exitRefused}
+	}
+	return exitError{code: exitFailed}
+}
+
+// rollouts lists none if the leader is of a release that has no rollouts.
+func (c *console) rollouts(ctx context.Context) ([]*ferryv1.Rollout, error) {
+	list, err := c.ListRollouts(ctx, &ferryv1.ListRolloutsRequest{})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil, nil
+	}
+	return list.GetRollouts(), err
+}
+
+// liveRollout returns the rollout that is under way, or nil.
+func (c *console) liveRollout(ctx context.Context) (*ferryv1.Rollout, error) {
+	list, err := c.rollouts(ctx)
+	if i := slices.IndexFunc(list, func(r *ferryv1.Rollout) bool { return !r.Over() }); i >= 0 {
+		return list[i], nil
+	}
+	return nil, err
+}
+
+// findRollout returns the rollout that the operator means by a name, or by none. It is nil if a job is meant.
+func (c *console) findRollout(ctx context.Context, name string) (*ferryv1.Rollout, error) {
+	list, err := c.rollouts(ctx)
+	i := slices.IndexFunc(list, func(r *ferryv1.Rollout) bool { return r.Order.Id == name || name == "" && !r.Over() })
+	if i < 0 {
+		return nil, err
+	}
+	id := list[i].Order.Id
+	jobs, err := c.ListJobs(ctx, &ferryv1.ListJobsRequest{})
+	for _, job := range jobs.GetJobs() {
+		isMeant := job.Order.Id == name || slices.Contains(job.Order.Move, name) || name == "" && !job.Scheduled()
+		switch {
+		case job.Over() || !isMeant || strings.HasPrefix(job.Order.Id, id+"."):
+		case list[i].Over():
+			return nil, nil
+		case name == "":
+			return nil, badInput(fmt.Errorf("rollout %s and job %s are both under way; name one of them", id, job.Order.Id))
+		}
+	}
+	return list[i], err
+}
+
+// steerRollout pauses, resumes or cancels a rollout. A cancellation is given a moment to end it.
+func (c *console) steerRollout(ctx context.Context, rollout *ferryv1.Rollout, action string) error {
+	steered, err := c.SteerRollout(ctx, &ferryv1.SteerRolloutRequest{Id: rollout.Order.Id, Action: action})
+	if err != nil {
+		return err
+	}
+	if rollout = steered.Rollout; action == ferryv1.SteerCancel {
+		brief, cancel := context.WithTimeout(ctx, cancelRolloutWait)
+		defer cancel()
+		rollout, _ = client.Attendant{API: c}.Attend(brief, rollout) // or else it is shown as cancelling
+	} else if rollout.Over() {
+		return fmt.Errorf("rollout %s has already ended, with the outcome %s\n  try: ferry attach %[1]s", rollout.Order.Id, rollout.Stage)
+	}
+	return c.print(apiJSON{rollout}, func(w io.Writer) {
+		show.Rollout(w, rollout)
+		if rollout.Stage == ferryv1.Running && rollout.Order.Command != "" {
+			fmt.Fprintf(w, "  unless a terminal still follows it, run: %s\n", show.AttachCommand(rollout))
+		}
+	})
+}

@@ -1,0 +1,209 @@
+package show
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kballard/go-shellquote"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// rackMarks draws a rack in each stage.
+var rackMarks = map[string]string{
+	ferryv1.RackWaiting: "·", ferryv1.RackDraining: "░", ferryv1.RackSafe: "▒", ferryv1.RackRunning: "▒", ferryv1.RackReturning: "▓",
+	ferryv1.RackDone: "█", ferryv1.RackFailed: "!", ferryv1.RackLeftOut: "x",
+}
+
+// Rollout says how far a rollout has come, and what it needs of an operator.
+func Rollout(w io.Writer, r *ferryv1.Rollout) {
+	switch r.Stage {
+	case ferryv1.Refused:
+		fmt.Fprintln(w, "refused: the rollout would not work, and nothing was changed")
+		listBlockers(w, r.Blockers)
+		return
+	case ferryv1.Planned:
+		rolloutPlan(w, r)
+		return
+	}
+	fmt.Fprintf(w, "rollout %s is %s: %s\n", r.Order.Id, r.Stage, rolloutTally(r))
+	for racks := range slices.Chunk(r.Racks, racksPerLine) {
+		fmt.Fprintln(w, " ", strings.Join(each(racks, func(rack *ferryv1.RolloutRack) string { return rackMarks[rack.Stage] }), ""))
+	}
+	if r.Reason != "" {
+		fmt.Fprintln(w, " ", r.Reason)
+	}
+	if r.Over() {
+		rolloutProof(w, r)
+		return
+	}
+	for _, rack := range r.Racks {
+		if rack.Stage != ferryv1.RackDone && rack.Stage != ferryv1.RackWaiting || rack.Reason != "" {
+			fmt.Fprintln(w, " ", rackNews(r, rack))
+		}
+		leftOutHosts(w, rack)
+	}
+	rolloutAdvice(w, r)
+}
+
+func rolloutTally(r *ferryv1.Rollout) string {
+	moves, vms := r.Moves()
+	tally := fmt.Sprintf("%d of %s done, with %s for %s", len(r.RacksIn(ferryv1.RackDone)), Count(len(r.Racks), "rack"), Count(moves, "move"), Count(vms, "VM"))
+	switch {
+	case r.Over():
+		return tally + ", in " + Time(r.Ended.AsTime().Sub(r.Started.AsTime()))
+	case r.Stage == ferryv1.Running && len(r.RacksIn(ferryv1.RackDone)) > 0:
+		return tally + "; about " + span(r.Estimate) + " to go"
+	}
+	return tally
+}
+
+// rackNews says what stage a rack is in.
+func rackNews(r *ferryv1.Rollout, rack *ferryv1.RolloutRack) string {
+	news := rack.Name + " " + cmp.Or(map[string]string{
+		ferryv1.RackSafe: "is safe to power off", ferryv1.RackRunning: "has its command running", ferryv1.RackReturning: "waits for its hosts",
+		ferryv1.RackFailed: "has FAILED, and stays closed", ferryv1.RackLeftOut: "is left out",
+	}[rack.Stage], "is "+rack.Stage)
+	if rack.Stage == ferryv1.RackSafe && r.Order.Command == "" {
+		news += "; afterwards, run: ferry undrain " + rack.Name
+	}
+	return strings.TrimSuffix(news+": "+rack.Reason, ": ")
+}
+
+func leftOutHosts(w io.Writer, rack *ferryv1.RolloutRack) {
+	for _, h := range rack.Hosts {
+		if h.LeftOut != "" {
+			fmt.Fprintf(w, "  %s is left out: it %s\n", h.Name, h.LeftOut)
+		}
+	}
+}
+
+func rolloutAdvice(w io.Writer, r *ferryv1.Rollout) {
+	if failed := r.RacksIn(ferryv1.RackFailed); len(failed) > 0 {
+		fmt.Fprintf(w, "  try: once nothing is at work on %s, ferry resume %s --retry to take it through again; or finish it by hand, and ferry undrain %[1]s\n", failed[0].Name, r.Order.Id)
+	}
+	switch {
+	case r.Stage == ferryv1.RolloutStopped:
+		fmt.Fprintf(w, "  try: ferry resume %s to go on without what has failed, or ferry cancel %[1]s\n", r.Order.Id)
+	case r.Stage == ferryv1.RolloutPaused:
+		fmt.Fprintf(w, "  try: ferry resume %s; its deadline is still %s\n", r.Order.Id, Date(r.Due))
+	case r.Unclaimed(time.Now()) > ferryv1.ClaimLease/3:
+		fmt.Fprintf(w, "  NO TERMINAL runs its command\n  try: %s\n", AttachCommand(r))
+	}
+}
+
+// AttachCommand is what an operator types to follow a rollout, and to run its command.
+func AttachCommand(r *ferryv1.Rollout) string {
+	if r.Order.Command == "" {
+		return "ferry attach " + r.Order.Id
+	}
+	return shellquote.Join("ferry", "attach", r.Order.Id, "--run", r.Order.Command)
+}
+
+// rolloutProof says what the hosts and their VMs run at a rollout's end, and what is left that is old.
+func rolloutProof(w io.Writer, r *ferryv1.Rollout) {
+	for kernel, hosts := range fleet.InOrder(r.Kernels) {
+		fmt.Fprintf(w, "  kernel %s: %s\n", kernel, Count(int(hosts), "host"))
+	}
+	for version, vms := range fleet.InOrder(r.Qemus) {
+		fmt.Fprintf(w, "  QEMU %s: %s\n", version, Count(int(vms), "VM"))
+	}
+	switch {
+	case len(r.Leftovers) > 0:
+		fmt.Fprintln(w, "  left out:")
+	case r.Reboots:
+		fmt.Fprintln(w, "  nothing old is left: every host has rebooted, and no VM there runs a QEMU that has been replaced")
+	default:
+		fmt.Fprintln(w, "  the hosts have NOT rebooted; no VM there runs a QEMU that has been replaced")
+	}
+	for _, old := range r.Leftovers {
+		fmt.Fprintf(w, "    %s: %s\n", old.Name, old.Reason)
+	}
+}
+
+func rolloutPlan(w io.Writer, r *ferryv1.Rollout) {
+	waves := map[int32][]*ferryv1.RolloutRack{}
+	for _, rack := range r.Racks {
+		waves[rack.Wave] = append(waves[rack.Wave], rack)
+	}
+	blocked := waves[0]
+	delete(waves, 0)
+	fmt.Fprintf(w, "dry run: a rollout of %s would take %s; nothing was changed\n", Count(len(r.Racks)-len(blocked), "rack"), Count(len(waves), "wave"))
+	t := newTable(w, "  WAVE", "VMS", "DRAIN", "RACKS")
+	for wave, racks := range fleet.InOrder(waves) {
+		vms, slowest := int32(0), time.Duration(0)
+		for _, rack := range racks {
+			vms, slowest = vms+rack.Vms, max(slowest, rack.Estimate.AsDuration())
+		}
+		t.row(fmt.Sprint("  ", wave), vms, Time(slowest), strings.Join(each(racks, (*ferryv1.RolloutRack).GetName), " "))
+	}
+	t.Flush()
+	spare := max(r.Order.Deadline.AsDuration()-r.Estimate.AsDuration(), 0) / time.Duration(max(len(waves), 1))
+	fmt.Fprintf(w, "  the drains take about %s; the deadline of %s leaves each wave %s for its command and reboot\n", span(r.Estimate), span(r.Order.Deadline), Time(spare))
+	for _, rack := range r.Racks {
+		for _, h := range rack.Hosts {
+			if h.LeftOut != "" {
+				fmt.Fprintf(w, "  %s does not answer, and would be left out\n", h.Name)
+			}
+		}
+	}
+	if len(blocked) > 0 {
+		fmt.Fprintf(w, "as things stand, these would be left out: %s\n", strings.Join(each(blocked, (*ferryv1.RolloutRack).GetName), " "))
+		listBlockers(w, r.Blockers)
+	}
+}
+
+// listBlockers spells out every blocker.
+func listBlockers(w io.Writer, blockers []*ferryv1.Blocker) {
+	for i, b := range blockers {
+		fmt.Fprintln(w, " ", strings.TrimSuffix(b.Reason+"; "+b.Detail, "; "))
+		if b.Cure != "" && (i+1 == len(blockers) || blockers[i+1].Cure != b.Cure) {
+			fmt.Fprintln(w, "    try:", b.Cure)
+		}
+	}
+}
+
+// A RolloutMeter writes a line whenever a rollout or one of its racks reaches another stage.
+type RolloutMeter struct {
+	w    io.Writer
+	last map[string]string // by rack; the rollout itself has no name
+}
+
+// NewRolloutMeter makes a meter for one rollout.
+func NewRolloutMeter(w io.Writer) *RolloutMeter { return &RolloutMeter{w, map[string]string{}} }
+
+// Update shows what has changed.
+func (m *RolloutMeter) Update(r *ferryv1.Rollout) {
+	tell := func(name, news string) {
+		if m.last[name] != news {
+			m.last[name] = news
+			fmt.Fprintf(m.w, "%s  %d/%d  %s\n", time.Now().Format(time.TimeOnly), len(r.RacksIn(ferryv1.RackDone)), len(r.Racks), news)
+		}
+	}
+	if !r.Over() {
+		tell("", strings.TrimSuffix(fmt.Sprintf("rollout %s is %s: %s", r.Order.Id, r.Stage, r.Reason), ": "))
+	}
+	for _, rack := range r.Racks {
+		if rack.Stage != ferryv1.RackWaiting || rack.Reason != "" {
+			tell(rack.Name, rackNews(r, rack))
+		}
+	}
+}
+
+// Software lists what hosts run, in a table.
+func Software(w io.Writer, hosts []*ferryv1.Host) {
+	t := newTable(w, "NAME", "STATE", "BOOTED", "KERNEL", "QEMU", "CPU")
+	for _, h := range hosts {
+		booted := "-"
+		if h.Booted != nil {
+			booted = h.Booted.AsTime().Local().Format(time.DateTime)
+		}
+		t.row(h.Name, hostState(h), booted, cmp.Or(h.Kernel, "-"), cmp.Or(h.Qemu, "-"), cmp.Or(h.Cpu, "-"))
+	}
+	t.Flush()
+}

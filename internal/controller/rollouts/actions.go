@@ -1,0 +1,89 @@
+package rollouts
+
+import (
+	"context"
+	"fmt"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/controller/rollouts/rollout"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// carryOut does what an action asks. It returns what the rollout is to be told in its turn, or nil.
+func (r *Roller) carryOut(a rollout.Action, order *ferryv1.RolloutOrder, user string) (note func(*rollout.State), err error) {
+	ctx := r.Ctx
+	switch a.Kind {
+	case rollout.Submit:
+		job := r.submit(ctx, a.Order, user)
+		return func(s *rollout.State) { s.NoteAnswer(a, job, r.view(), r.now()) }, nil
+	case rollout.Check:
+		blockers := r.check(ctx, a.Rack)
+		if len(blockers) > 0 {
+			wait.For(ctx, repeatAfter)
+		}
+		return func(s *rollout.State) { s.NoteCheck(a, blockers, r.view(), r.now()) }, nil
+	case rollout.PauseJob, rollout.ResumeJob:
+		_, err = r.Jobs.Steer(ctx, &ferryv1.SteerJobRequest{Id: a.Job, Paused: new(a.Kind == rollout.PauseJob)}, events.Ferry)
+	case rollout.CancelJob:
+		_, err = r.Jobs.Steer(ctx, &ferryv1.SteerJobRequest{Id: a.Job, Cancel: true}, events.Ferry)
+		wait.For(ctx, repeatAfter)
+	case rollout.Ask:
+		r.Fleet.Ask(ctx, a.Hosts...)
+		wait.For(ctx, askAgainAfter)
+	case rollout.Cordon:
+		err = r.cordon(ctx, a.Hosts, user, "left out by rollout "+order.Id)
+	case rollout.Reopen:
+		_, err = r.registry.Undrain(ctx, &ferryv1.UndrainRequest{Place: a.Rack})
+		note = func(*rollout.State) {} // so that the next rack need not wait for a tick
+	}
+	return note, err
+}
+
+// submit gives an order. An error counts as a refusal, since no job has come of it.
+func (r *Roller) submit(ctx context.Context, order *ferryv1.Order, user string) *ferryv1.Job {
+	job, err := r.Jobs.Submit(ctx, &ferryv1.SubmitJobRequest{Order: order}, user)
+	if err != nil {
+		return &ferryv1.Job{Outcome: ferryv1.Refused, Plan: &ferryv1.Plan{Blockers: blockersOf(err)}}
+	}
+	return job
+}
+
+func blockersOf(err error) []*ferryv1.Blocker {
+	return []*ferryv1.Blocker{{Kind: ferryv1.BlockedByHost, Reason: outcome.MessageOf(err)}}
+}
+
+// check lists what keeps a rack from being powered off now. A rack that holds part of the control
+// plane also needs every member of the store to answer, so that the store keeps its majority.
+func (r *Roller) check(ctx context.Context, rack string) []*ferryv1.Blocker {
+	var holdsControlPlane bool
+	err := r.with(ctx, func() error {
+		holdsControlPlane = r.current.Rack(rack) != nil && r.current.HoldsControlPlane(rack, r.view())
+		return nil
+	})
+	if err != nil {
+		return blockersOf(err)
+	}
+	if holdsControlPlane {
+		if silent := r.Ledger.SilentMembers(ctx); len(silent) > 0 {
+			return blockersOf(fmt.Errorf("%s holds part of the control plane, and the store's member at %s does not answer", rack, silent[0]))
+		}
+	}
+	answer, err := r.checker.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: rack})
+	if err != nil {
+		return blockersOf(err)
+	}
+	return answer.Blockers
+}
+
+func (r *Roller) cordon(ctx context.Context, hosts []string, user, reason string) error {
+	since := r.now().UTC()
+	err := r.Ledger.UpdateHosts(ctx, hosts, func(h *fleet.Host) { h.Cordon(fleet.Hold{Place: h.Name, Owner: user, Reason: reason, Since: since}) })
+	if err != nil {
+		return err
+	}
+	r.Events.Add(&ferryv1.Event{Author: events.Ferry, Kind: "host.cordon", Subjects: hosts, Outcome: events.Done, Reason: reason})
+	return r.Fleet.Sync(ctx)
+}

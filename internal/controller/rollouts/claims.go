@@ -1,0 +1,131 @@
+package rollouts
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+const maxClaimBytes = 64
+
+// ClaimRack checks a rack anew, and grants its command once the ledger has the claim.
+func (r *Roller) ClaimRack(ctx context.Context, req *ferryv1.ClaimRackRequest) (*ferryv1.ClaimRackResponse, error) {
+	if req.Claim == "" || len(req.Claim) > maxClaimBytes {
+		return nil, outcome.Errorf(connect.CodeInvalidArgument, "a claim is a random text of up to %d bytes", maxClaimBytes)
+	}
+	var drain string // a rack that is drained again during the check may have been open meanwhile
+	mayClaim := func() error {
+		if !r.isCurrent(req.Id) {
+			return outcome.Refusef("rollout %s is not under way", req.Id)
+		}
+		isOrdered := slices.Contains(r.orderedPlaces(), req.Rack)
+		if err := r.current.MayClaim(req.Rack, req.Claim, r.view(), r.now()); err != nil {
+			return outcome.Refusef("%v", err)
+		}
+		job := r.current.Rack(req.Rack).Job
+		if isOrdered || drain != "" && drain != job {
+			return outcome.Refusef("another order for %s has just been given", req.Rack)
+		}
+		drain = job
+		return nil
+	}
+	if err := r.with(ctx, mayClaim); err != nil {
+		return nil, err
+	}
+	blockers, granted := r.check(ctx, req.Rack), &ferryv1.ClaimRackResponse{}
+	err := r.change(ctx, func() (err error) {
+		if err := mayClaim(); err != nil {
+			return err
+		}
+		if granted.Hosts, err = r.current.Claim(req.Rack, req.Claim, blockers, r.view(), r.now()); err != nil {
+			return outcome.Refusef("%v", err)
+		}
+		return nil
+	})
+	return granted, err
+}
+
+// ReleaseRack records how a rack's command has ended.
+func (r *Roller) ReleaseRack(ctx context.Context, req *ferryv1.ReleaseRackRequest) (*ferryv1.ReleaseRackResponse, error) {
+	if req.Claim == "" || !slices.Contains([]string{ferryv1.CommandSucceeded, ferryv1.CommandFailed, ferryv1.CommandSkipped}, req.Result) {
+		return nil, outcome.Errorf(connect.CodeInvalidArgument, "name the claim, and give succeeded, failed or skipped as its result")
+	}
+	defer wait.Wake(r.changed)
+	return &ferryv1.ReleaseRackResponse{}, r.with(ctx, func() error {
+		if r.find(req.Id) == nil {
+			return notFound(req.Id)
+		}
+		if r.isCurrent(req.Id) {
+			r.current.Release(req, r.view(), r.now())
+		}
+		return nil
+	})
+}
+
+// renew notes claims without waiting for the turn.
+func (r *Roller) renew(record *ferryv1.Rollout, claims []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, rack := range record.RacksIn(ferryv1.RackRunning) {
+		if slices.Contains(claims, rack.Claim) {
+			r.renewed[rack.Claim] = true
+		}
+	}
+}
+
+func (r *Roller) takeRenewed() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	defer clear(r.renewed)
+	return slices.Collect(maps.Keys(r.renewed))
+}
+
+// KeepOff is for an operator's own order for some places. No rollout drains them, reopens them or starts
+// their command until done is called. An order that reopens a place is refused while its command runs.
+func (r *Roller) KeepOff(ctx context.Context, places []string, reopens bool) (done func(), err error) {
+	count := func(n int) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, place := range places {
+			if r.ordered[place] += n; r.ordered[place] == 0 {
+				delete(r.ordered, place)
+			}
+		}
+	}
+	count(1)
+	for busy := len(places) > 0; busy && err == nil; {
+		err = r.with(ctx, func() error {
+			busy = slices.ContainsFunc(slices.Collect(maps.Keys(r.underWay)), func(t task) bool { return t.changesHoldsOf(places) })
+			return r.checkNoCommandRuns(places, reopens)
+		})
+		if busy && err == nil && !wait.For(ctx, tick/10) {
+			err = ctx.Err()
+		}
+	}
+	if err != nil {
+		count(-1)
+		return nil, err
+	}
+	return func() { count(-1) }, nil
+}
+
+func (r *Roller) checkNoCommandRuns(places []string, reopens bool) error {
+	for _, place := range places {
+		if reopens && r.current != nil && r.current.Rack(place).GetStage() == ferryv1.RackRunning {
+			return outcome.Refusef("%s stays closed while rollout %s runs its command there\n  try: wait for the command, or end it in the terminal that runs it", place, r.current.Order.Id)
+		}
+	}
+	return nil
+}
+
+func (r *Roller) orderedPlaces() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(maps.Keys(r.ordered))
+}

@@ -1,0 +1,132 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+)
+
+// This file sees to it that a rack's command is started once, and only while the rack is safe.
+
+func (s *State) awaitClaim(rack *ferryv1.RolloutRack) {
+	switch held, own := s.holdOn(rack); {
+	case !held:
+		s.noteUndrained(rack, true)
+	case s.isWindingDown():
+		s.giveBack(rack, s.whyWindingDown())
+	case !own && s.runsCommands():
+		s.enter(rack, ferryv1.RackWaiting, "") // findObstacle names the operator who has taken it over
+	}
+}
+
+// MayClaim says why a claim would be refused even if the rack were found safe.
+func (s *State) MayClaim(name, claim string, v *View, now time.Time) error {
+	s.look(v, now)
+	rack := s.Rack(name)
+	if rack == nil {
+		return fmt.Errorf("rollout %s has no rack named %q", s.Order.Id, name)
+	}
+	repeated := rack.Stage == ferryv1.RackRunning && rack.Claim == claim
+	switch _, own := s.holdOn(rack); {
+	case !s.runsCommands():
+		return fmt.Errorf("rollout %s was ordered without a command", s.Order.Id)
+	case !s.mayBeginWork() || s.Incarnation != v.Incarnation:
+		return fmt.Errorf("rollout %s starts no commands now", s.Order.Id)
+	case rack.Stage != ferryv1.RackSafe && !repeated:
+		return fmt.Errorf("%s is %s, and not waiting for its command", name, rack.Stage)
+	case !own:
+		return fmt.Errorf("rollout %s no longer holds %s", s.Order.Id, name)
+	}
+	return nil
+}
+
+// Claim grants a rack's command, and names the hosts that it is for. The blockers are those of a check
+// that began after the claim was made. The caller must store the record before it answers.
+func (s *State) Claim(name, claim string, blockers []*ferryv1.Blocker, v *View, now time.Time) (hosts []string, err error) {
+	if err := s.MayClaim(name, claim, v, now); err != nil {
+		return nil, err
+	}
+	rack := s.Rack(name)
+	if b := s.findObstacle(rack); b != nil {
+		blockers = append(blockers, b)
+	}
+	if b := s.findRiskToControlPlane(rack); b != nil {
+		blockers = append(blockers, b)
+	}
+	if len(blockers) > 0 {
+		if rack.Stage == ferryv1.RackSafe {
+			notes := s.notes[name]
+			notes.lastProgress = notes.lastProgress.Add(s.timeIn(rack)) // the wait for a claim was not the rack's fault
+			s.enter(rack, ferryv1.RackDraining, blockers[0].Reason)
+		}
+		return nil, fmt.Errorf("%s is not safe to power off: %s", name, blockers[0].Reason)
+	}
+	if rack.Stage == ferryv1.RackSafe {
+		s.enter(rack, ferryv1.RackRunning, "")
+		s.noteHosts(rack)
+	}
+	rack.Claim, s.notes[name].lastHeard = claim, now
+	for _, h := range rack.Hosts {
+		if h.LeftOut == "" {
+			hosts = append(hosts, h.Name)
+		}
+	}
+	return hosts, nil
+}
+
+// findRiskToControlPlane blocks a rack that holds part of the control plane, while a host that is known
+// to hold another part is silent.
+func (s *State) findRiskToControlPlane(rack *ferryv1.RolloutRack) *ferryv1.Blocker {
+	for _, h := range s.view.Hosts {
+		if !h.Silent || h.Rack == rack.Name {
+			continue
+		}
+		if named := s.Order.ControlPlane; (slices.Contains(named, h.Name) || slices.Contains(named, h.Addr.String())) && s.holdsControlPlane(rack) {
+			return &ferryv1.Blocker{Reason: fmt.Sprintf("%s holds part of the control plane, and so does %s, which does not answer", rack.Name, h.Name)}
+		}
+	}
+	return nil
+}
+
+// HoldsControlPlane reports whether a store member, a controller or a reflector is known to be in the rack.
+func (s *State) HoldsControlPlane(name string, v *View) bool {
+	s.view = v
+	return s.holdsControlPlane(s.Rack(name))
+}
+
+// Renew notes that the holders of these claims are still running their commands.
+func (s *State) Renew(claims []string, now time.Time) {
+	for _, rack := range s.RacksIn(ferryv1.RackRunning) {
+		if slices.Contains(claims, rack.Claim) {
+			s.notes[rack.Name].lastHeard = now
+		}
+	}
+}
+
+func (s *State) followCommand(rack *ferryv1.RolloutRack) {
+	switch {
+	case s.now.Sub(s.notes[rack.Name].lastHeard) > ferryv1.ClaimLease:
+		s.fail(rack, "the terminal that ran its command is gone, and the command may still be running")
+	case s.now.Sub(s.Due.AsTime()) > s.Order.ReturnWithin.AsDuration():
+		s.fail(rack, "its command is still running, long after the deadline")
+	}
+}
+
+// Release takes in how a claim's command has ended. A late word counts until an operator has dealt with the rack.
+func (s *State) Release(req *ferryv1.ReleaseRackRequest, v *View, now time.Time) {
+	s.look(v, now)
+	switch rack := s.Rack(req.Rack); {
+	case s.Over() || rack.GetClaim() != req.Claim || rack.Stage != ferryv1.RackRunning && rack.Stage != ferryv1.RackFailed:
+	case req.Result == ferryv1.CommandSucceeded:
+		s.enter(rack, ferryv1.RackReturning, "")
+	case req.Result == ferryv1.CommandSkipped:
+		rack.Claim = ""
+		s.enter(rack, ferryv1.RackSafe, "")
+	case rack.Stage == ferryv1.RackRunning:
+		s.fail(rack, "its command failed: "+req.Reason)
+	default:
+		rack.Reason = clip("its command failed: " + req.Reason)
+	}
+}

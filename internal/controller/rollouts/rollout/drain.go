@@ -1,0 +1,251 @@
+package rollout
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+)
+
+// This file follows a rack's jobs and its maintenance, until the rack is safe or is given up.
+
+// reasonPrefix begins the reason of every hold that a rollout makes.
+const reasonPrefix = "rollout "
+
+var (
+	fitsInJobID  = regexp.MustCompile(`^[a-zA-Z0-9_-]{1,24}$`)
+	isRolloutJob = regexp.MustCompile(`.\.[a-zA-Z0-9_-]+\.[0-9]+\+*$`)
+)
+
+// advance takes one rack as far as the view allows.
+func (s *State) advance(rack *ferryv1.RolloutRack) {
+	if job := s.view.Jobs[rack.Job]; job != nil {
+		rack.Moves = max(rack.Moves, rack.EarlierMoves+job.Progress.GetMoved())
+	}
+	switch rack.Stage {
+	case ferryv1.RackDraining:
+		s.followDrain(rack)
+	case ferryv1.RackSafe:
+		s.awaitClaim(rack)
+	case ferryv1.RackRunning:
+		s.followCommand(rack)
+	case ferryv1.RackReturning:
+		s.awaitHosts(rack)
+	case ferryv1.RackFailed:
+		s.awaitOperator(rack)
+	default:
+		s.reopen(rack)
+	}
+	if rack.Stage != ferryv1.RackDraining {
+		s.cancel(rack, rack.Job)
+	}
+	isNext := rack.Stage == ferryv1.RackWaiting && s.mayBeginWork() && !s.isHeldUpForLong(rack)
+	if !isNext && rack.Stage != ferryv1.RackDraining {
+		s.cancel(rack, rack.Preparation)
+	}
+}
+
+func (s *State) isHeldUpForLong(rack *ferryv1.RolloutRack) bool {
+	since := s.notes[rack.Name].heldUpSince
+	return !since.IsZero() && s.now.Sub(since) >= patience(s.Order, deadAfter)
+}
+
+// jobPrefix begins the id of each of a rack's jobs.
+func (s *State) jobPrefix(rack *ferryv1.RolloutRack) string {
+	if fitsInJobID.MatchString(rack.Name) {
+		return s.Order.Id + "." + rack.Name + "."
+	}
+	return fmt.Sprintf("%s._%d.", s.Order.Id, slices.Index(s.Racks, rack))
+}
+
+func (s *State) nextJobID(rack *ferryv1.RolloutRack) string {
+	for {
+		rack.Orders++
+		if id := fmt.Sprint(s.jobPrefix(rack), rack.Orders); s.view.Jobs[id] == nil {
+			return id
+		}
+	}
+}
+
+// HoldReason is the reason of a rollout's drains and cordons.
+func HoldReason(order *ferryv1.RolloutOrder) string {
+	return clip(strings.TrimSuffix(reasonPrefix+order.Id+": "+order.Reason, ": "))
+}
+
+// submit orders a rack's drain or its preparation.
+func (s *State) submit(rack *ferryv1.RolloutRack, id string) {
+	order := &ferryv1.Order{
+		Id: id, Drain: rack.Name, Prepare: id == rack.Preparation, Deadline: durationpb.New(s.Due.AsTime().Sub(s.now)), Reason: HoldReason(s.Order),
+	}
+	for _, done := range s.RacksIn(ferryv1.RackDone) {
+		order.Prefer = append(order.Prefer, done.Name)
+	}
+	order.Avoid, _ = s.racksToAvoid(rack)
+	isGone := func(place string) bool { return len(s.view.hostsOf(place)) == 0 }
+	order.Prefer, order.Avoid = slices.DeleteFunc(order.Prefer, isGone), slices.DeleteFunc(order.Avoid, isGone)
+	s.do(Action{Kind: Submit, Rack: rack.Name, Job: id, Order: order})
+}
+
+func (s *State) cancel(rack *ferryv1.RolloutRack, job string) {
+	if s.view.isLive(job) && !s.view.Submitting[job] {
+		s.do(Action{Kind: CancelJob, Rack: rack.Name, Job: job})
+	}
+}
+
+// holdOn reports whether a maintenance of the rack holds it, and whether all that do are the rollout's own.
+// One that an operator has joined with a drain is that operator's, who may have been told that it is safe.
+func (s *State) holdOn(rack *ferryv1.RolloutRack) (held, own bool) {
+	own = true
+	for _, m := range s.view.Maintenances {
+		if m.Place == rack.Name && m.Held {
+			held, own = true, own && strings.HasPrefix(cmp.Or(m.Job, m.Name), s.jobPrefix(rack))
+		}
+	}
+	return held, held && own
+}
+
+// mustReopen is for a rack on which nobody works. One that has no job is left to the operator.
+func (s *State) mustReopen(rack *ferryv1.RolloutRack) bool {
+	_, own := s.holdOn(rack)
+	return own && rack.Job != "" && s.runsCommands()
+}
+
+func (s *State) reopen(rack *ferryv1.RolloutRack) {
+	if s.mustReopen(rack) && !s.view.isLive(rack.Job) {
+		s.do(Action{Kind: Reopen, Rack: rack.Name})
+	}
+}
+
+func (s *State) followDrain(rack *ferryv1.RolloutRack) {
+	job, notes := s.view.Jobs[rack.Job], s.notes[rack.Name]
+	if s.view.Submitting[rack.Job] {
+		return
+	}
+	rack.JobAccepted = rack.JobAccepted || job != nil && job.Outcome != ferryv1.Refused
+	obstacle := s.findObstacle(rack)
+	if notes.heldUpSince = cmp.Or(notes.heldUpSince, s.now); obstacle == nil {
+		notes.heldUpSince = time.Time{}
+	}
+	if job.GetPaused() || notes.moves != rack.Moves || !rack.JobAccepted {
+		notes.lastProgress, notes.moves = s.now, rack.Moves
+	}
+	held, _ := s.holdOn(rack)
+	live := s.view.isLive(rack.Job)
+	allowed := patience(s.Order, stuckAfter) + deadAfter
+	if live {
+		allowed += 2 * job.Plan.GetEstimate().AsDuration()
+	}
+
+	switch {
+	case rack.JobAccepted && !live && !held:
+		s.noteUndrained(rack, job == nil || job.Outcome == ferryv1.Drained)
+	case s.isWindingDown():
+		s.giveBack(rack, s.whyWindingDown())
+	case !rack.JobAccepted && !s.mayBeginWork() && !held:
+		s.giveBack(rack, "")
+	case !rack.JobAccepted && obstacle != nil: // or its drain could join an operator's maintenance
+		s.giveBack(rack, obstacle.Reason)
+	case !rack.JobAccepted:
+		s.submit(rack, rack.Job)
+	case cancellerOf(job) != "":
+		rack.Setbacks = maxSetbacks
+		s.giveBack(rack, cancellerOf(job)+" has cancelled its drain")
+	case s.isHeldUpForLong(rack):
+		s.setBack(rack, obstacle.Reason)
+	case s.now.Sub(notes.lastProgress) > allowed:
+		s.setBack(rack, cmp.Or(job.GetHoldup().GetReason(), rack.Reason, "its drain has stopped making progress; see ferry explain "+rack.Job))
+	case !live:
+		s.do(Action{Kind: Check, Rack: rack.Name, Job: rack.Job})
+	default:
+		s.pauseWithRollout(rack, job)
+	}
+}
+
+func cancellerOf(job *ferryv1.Job) string {
+	for _, intervention := range job.GetInterventions() {
+		if intervention.What == ferryv1.Cancelled {
+			return intervention.User
+		}
+	}
+	return ""
+}
+
+// pauseWithRollout leaves alone a drain that an operator has paused by itself.
+func (s *State) pauseWithRollout(rack *ferryv1.RolloutRack, job *ferryv1.Job) {
+	switch paused := s.Stage == ferryv1.RolloutPaused; {
+	case paused && !job.Paused:
+		rack.JobPaused = true
+		s.do(Action{Kind: PauseJob, Rack: rack.Name, Job: rack.Job})
+	case !paused && job.Paused && rack.JobPaused:
+		s.do(Action{Kind: ResumeJob, Rack: rack.Name, Job: rack.Job})
+	case !paused:
+		rack.JobPaused = false
+	}
+}
+
+// NoteAnswer takes in the job with which a Submit was answered.
+func (s *State) NoteAnswer(a Action, job *ferryv1.Job, v *View, now time.Time) {
+	s.look(v, now)
+	rack := s.Rack(a.Rack)
+	if a.Job == rack.Preparation {
+		s.notes[rack.Name].prepared = true // a drain needs no copies, so a refusal costs only time
+	}
+	if a.Job != rack.Job || rack.Stage != ferryv1.RackDraining {
+		return
+	}
+	switch b := refusalOf(job); {
+	case job.Outcome != ferryv1.Refused:
+		rack.JobAccepted = true
+	case len(s.inProgress()) > 1 && slices.Contains([]string{"room", "spread", "deadline"}, b.Kind):
+		s.crowded = true
+		s.giveBack(rack, b.Reason)
+	default:
+		s.setBack(rack, b.Reason)
+	}
+}
+
+// NoteCheck takes in all that a Check has found to keep its rack from being powered off.
+func (s *State) NoteCheck(a Action, blockers []*ferryv1.Blocker, v *View, now time.Time) {
+	s.look(v, now)
+	switch rack := s.Rack(a.Rack); {
+	case a.Job != rack.Job || rack.Stage != ferryv1.RackDraining:
+	case len(blockers) == 0:
+		s.enter(rack, ferryv1.RackSafe, "")
+	default:
+		rack.Reason = clip(blockers[0].Reason)
+	}
+}
+
+// setBack gives up one try at a rack.
+func (s *State) setBack(rack *ferryv1.RolloutRack, reason string) {
+	rack.Setbacks++
+	s.notes[rack.Name].notBefore = s.now.Add(retryDelay)
+	s.giveBack(rack, reason)
+}
+
+// giveBack returns to the queue a rack whose command has not been started, or else leaves it out.
+func (s *State) giveBack(rack *ferryv1.RolloutRack, reason string) {
+	switch _, own := s.holdOn(rack); {
+	case !s.runsCommands() && (own || s.view.isLive(rack.Job)):
+		s.fail(rack, reason)
+	case rack.Setbacks >= maxSetbacks:
+		s.enter(rack, ferryv1.RackLeftOut, reason)
+	default:
+		s.enter(rack, ferryv1.RackWaiting, reason)
+	}
+}
+
+// noteUndrained is for a rack that an operator has reopened before any command was started.
+func (s *State) noteUndrained(rack *ferryv1.RolloutRack, wasDrained bool) {
+	if wasDrained && !s.runsCommands() {
+		s.enter(rack, ferryv1.RackReturning, "")
+	} else {
+		s.enter(rack, ferryv1.RackLeftOut, "an operator reopened it before its maintenance")
+	}
+}

@@ -1,0 +1,107 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+)
+
+// This file decides when a rollout stops by itself, and what an operator's word then does.
+
+// fail keeps a rack closed until an operator deals with it, since nobody knows what state it is in.
+func (s *State) fail(rack *ferryv1.RolloutRack, reason string) {
+	s.enter(rack, ferryv1.RackFailed, reason)
+	s.countFailures(rack, len(rack.Hosts), reason)
+}
+
+// countFailures stops the rollout if too many hosts have now failed, in all or in the canary.
+func (s *State) countFailures(rack *ferryv1.RolloutRack, hosts int, reason string) {
+	s.Failures += int32(hosts)
+	switch {
+	case len(s.RacksIn(ferryv1.RackDone)) == 0 && 100*hosts > canaryToleratedPercent*len(rack.Hosts):
+		s.stop(fmt.Sprintf("the canary, %s, has failed: %s", rack.Name, reason))
+	case s.Failures > s.Order.GetMaxFailures():
+		s.stop(fmt.Sprintf("%d hosts have failed, and --max-failures is %d; the last were in %s", s.Failures, s.Order.GetMaxFailures(), rack.Name))
+	}
+}
+
+func (s *State) stop(reason string) {
+	if s.mayBeginWork() {
+		s.Stage, s.Reason = ferryv1.RolloutStopped, reason
+	}
+}
+
+func (s *State) stopIfBudgetIsSpent() {
+	failed, waiting := s.RacksIn(ferryv1.RackFailed), s.RacksIn(ferryv1.RackWaiting)
+	if len(failed) == 0 || len(waiting) == 0 {
+		return
+	}
+	mayBegin := func(rack *ferryv1.RolloutRack) bool {
+		return !s.holdsControlPlane(rack) || !slices.ContainsFunc(failed, s.holdsControlPlane)
+	}
+	if queue := s.queue(); len(failed) >= s.budget() || len(s.inProgress()) == 0 && len(queue) > 0 && !slices.ContainsFunc(queue, mayBegin) {
+		s.stop(fmt.Sprintf("no more racks may be closed beside %s, which has failed: %s", failed[0].Name, failed[0].Reason))
+	}
+}
+
+func (s *State) stopIfMemoryIsDamaged() {
+	for _, vm := range s.view.Damaged {
+		if !slices.Contains(s.Damaged, vm) {
+			s.stop(vm + ` has failed its memory check; see "The memory check failed" in the runbook`)
+		}
+	}
+}
+
+// awaitOperator takes the undrain of a failed rack for the end of its maintenance, if its hosts bear that out.
+func (s *State) awaitOperator(rack *ferryv1.RolloutRack) {
+	switch held, _ := s.holdOn(rack); {
+	case held || s.view.isLive(rack.Job):
+	case s.showsMaintenance(rack):
+		s.enter(rack, ferryv1.RackReturning, "")
+	default:
+		s.enter(rack, ferryv1.RackLeftOut, rack.Reason)
+	}
+}
+
+// Steer carries out one of the actions of SteerRollout.
+func (s *State) Steer(action, user string, v *View, now time.Time) {
+	s.look(v, now)
+	if s.Over() || s.Stage == ferryv1.RolloutCancelling {
+		return
+	}
+	switch action {
+	case ferryv1.SteerPause:
+		s.Stage, s.Reason = ferryv1.RolloutPaused, user+" has paused it"
+	case ferryv1.SteerCancel:
+		s.Stage, s.Reason = ferryv1.RolloutCancelling, user+" has cancelled it"
+	default:
+		s.resume(action == ferryv1.SteerRetry)
+	}
+}
+
+// resume forgives the failures that have stopped the rollout. It deals only with the failed racks that the
+// operator can have seen, and not with those that a restore now puts in doubt.
+func (s *State) resume(retry bool) {
+	for _, rack := range s.RacksIn(ferryv1.RackFailed) {
+		if retry {
+			s.beginDrain(rack)
+		} else if s.Stage == ferryv1.RolloutStopped {
+			s.leaveClosed(rack)
+		}
+	}
+	if s.Stage == ferryv1.RolloutStopped || retry {
+		s.Failures, s.Damaged = 0, s.view.Damaged
+	}
+	s.Stage, s.Reason = ferryv1.Running, ""
+	if s.Incarnation != s.view.Incarnation {
+		s.catchUpWithFleet()
+	}
+}
+
+// leaveClosed hands a failed rack over to the operator.
+func (s *State) leaveClosed(rack *ferryv1.RolloutRack) {
+	rack.Job = ""
+	s.enter(rack, ferryv1.RackLeftOut, rack.Reason)
+}

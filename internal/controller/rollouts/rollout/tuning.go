@@ -1,0 +1,46 @@
+package rollout
+
+import "time"
+
+// All of these are guesses.
+const (
+	// deadAfter is how long a host may be silent before its rack's drain is given up. It outlasts an
+	// agent's restart and a link's flap.
+	deadAfter = 30 * time.Second
+
+	// stuckAfter is how much longer a drain may move no VM, or an empty rack stay unsafe.
+	stuckAfter = 2 * time.Minute
+
+	// leastPatience is what a short deadline shortens a wait to.
+	leastPatience = 15 * time.Second
+
+	// A rack whose drain has failed is tried again after all others, and no sooner than retryDelay. It is
+	// left out after maxSetbacks.
+	retryDelay  = 5 * time.Second
+	maxSetbacks = 3
+
+	// A host that has not rebooted must stay up for so long after its command. The canary gets longer,
+	// because nothing yet shows whether the command reboots.
+	canarySettleTime = 15 * time.Second
+	usualSettleTime  = 3 * time.Second
+
+	// So many of all hosts, and of the canary's, may fail without stopping the rollout.
+	toleratedPercent       = 2
+	canaryToleratedPercent = 10
+
+	// A drain is prepared if it would take worthCopyingAhead, and if the racks that are done have room
+	// for its VMs and for 1/aheadSlack more.
+	worthCopyingAhead = 20 * time.Second
+	aheadSlack        = 10
+
+	// trialsAtOnce is how many racks' VMs a dry run has profiled at one time.
+	trialsAtOnce = 8
+)
+
+// These bound a record.
+const (
+	longestDeadline = 90 * 24 * time.Hour
+	maxCommandBytes = 16 << 10
+	maxReasonBytes  = 200
+	maxLeftovers    = 1000
+)

@@ -1,0 +1,24 @@
+package rollouts
+
+import "time"
+
+// Tuning: no answer depends on these, only how soon it comes. All are guesses.
+const (
+	// tick is how often a rollout looks at the fleet, besides after each of its own steps.
+	tick = 250 * time.Millisecond
+
+	// repeatAfter is the rest after a check or another step that has failed.
+	repeatAfter = time.Second
+
+	// askAgainAfter is the rest between two questions to hosts that are on their way back.
+	askAgainAfter = 500 * time.Millisecond
+
+	keptRollouts = 10
+)
+
+// A record grows to about so much for each rack and host, and for the list at its end.
+const (
+	rackBytes      = 600
+	hostBytes      = 130
+	leftoversBytes = 600 << 10
+)

@@ -1,0 +1,83 @@
+package rollouts
+
+import (
+	"hash/crc32"
+	"slices"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/rollouts/rollout"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// view shows the fleet to package rollout. It needs the turn.
+func (r *Roller) view() *rollout.View {
+	v := &rollout.View{
+		Jobs: map[string]*ferryv1.Job{}, Submitting: map[string]bool{}, Incarnation: r.Fleet.Incarnation(), Intact: r.Fleet.IsIntact(), Guests: r.guests,
+	}
+	for t := range r.underWay {
+		if t.kind == rollout.Submit {
+			v.Submitting[t.job] = true
+		}
+	}
+	for _, job := range r.Jobs.List("", 0) {
+		v.Jobs[job.Order.Id] = job
+	}
+	v.Maintenances = r.Jobs.Maintenances()
+	for _, vm := range r.Fleet.Damaged() {
+		v.Damaged = append(v.Damaged, vm.Name)
+	}
+	slices.Sort(v.Damaged)
+	now := r.now()
+	for h := range r.Fleet.AllHosts() {
+		if !h.HasAgent() {
+			continue
+		}
+		shown := showHost(h)
+		if !shown.Asked.IsZero() {
+			shown.Asked = now.Add(-time.Since(shown.Asked))
+		}
+		v.Hosts = append(v.Hosts, shown)
+	}
+	return v
+}
+
+func showHost(h *inventory.Host) rollout.Host {
+	report, runs := &h.Report, h.Report.Software
+	shown := rollout.Host{
+		Host: h.Host, Used: h.Used, Asked: report.Asked, Silent: report.Silent(), KnownEmpty: h.KnownEmpty,
+		Kernel: runs.GetKernel(), Boot: hash(runs.GetBoot()), Software: hash(runs.GetKernel() + runs.GetQemu()),
+	}
+	for _, c := range report.Copies {
+		if c.Memory > 0 && fleet.Gate(c.Gate) == fleet.Running { // an external VM has no memory, and never moves
+			shown.VMs++
+		}
+	}
+	if len(report.Unmanaged) > 0 {
+		shown.Unmanaged = report.Unmanaged[0].Name
+	}
+	switch {
+	case runs.GetGoingDown():
+		shown.Trouble = "has a shutdown scheduled"
+	case report.NoSession || !report.LacksRoutes.IsZero():
+		shown.Trouble = "gets no routes from the reflectors"
+	case !h.Vouched:
+		shown.Trouble = "has not registered with the store"
+	}
+	return shown
+}
+
+// hash is zero for the empty text.
+func hash(text string) uint32 { return crc32.ChecksumIEEE([]byte(text)) }
+
+func (r *Roller) guests() (guests []rollout.Guest) {
+	for h := range r.Fleet.AllHosts() {
+		for _, c := range h.Report.Copies {
+			if c.Qemu != "" && fleet.Gate(c.Gate) == fleet.Running && h.Report.Answered() {
+				guests = append(guests, rollout.Guest{Name: c.Vm, Host: h.Name, QEMU: c.Qemu, Replaced: c.QemuReplaced})
+			}
+		}
+	}
+	return guests
+}
