@@ -184,7 +184,7 @@ func (s *shift) powerOff(n *node) (powerOn func(after string)) {
 	}
 	return func(after string) {
 		if n.role() == "agent" {
-			s.tables.forget(n)
+			n.routes.forget(n)
 		}
 		switch after {
 		case "wipe":

@@ -133,6 +133,8 @@ type node struct {
 	older bool       // it is started from the binary of an earlier commit
 
 	anchor int // if it has libvirt, a process in the namespaces where that and the agent run
+
+	routes routeTable // of an agent, as a shift reads it
 }
 
 func (n *node) role() string { return n.args[1] }

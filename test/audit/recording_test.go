@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -31,12 +32,9 @@ import (
 const witnesses = "/run/ferry-lab/witness"
 
 func (s *shift) startRecording() {
-	s.tables = routeTables{open: map[*node]*forwarder.Table{}, seen: map[*node]map[string]record.Route{}}
-	s.repeat(40*time.Millisecond, func() {
-		for _, n := range s.agents {
-			s.routesAt(n)
-		}
-	})
+	for _, n := range s.agents {
+		s.repeat(40*time.Millisecond, func() { s.routesAt(n) })
+	}
 	last := now()
 	s.repeat(10*time.Millisecond, func() {
 		if stall := (record.Span{From: last, To: now()}); stall.To-stall.From > 0.08 {
@@ -157,36 +155,42 @@ func (s *shift) resumedByAnother(p record.Phase) bool {
 	return killed && slices.ContainsFunc(readRuns()[p.VM], func(r *record.Run) bool { return r.Host == p.To && r.From > p.At })
 }
 
-// routeTables are the endpoints' kernels' tables, and what each held when it was last read.
-type routeTables struct {
-	mu   sync.Mutex
-	open map[*node]*forwarder.Table
-	seen map[*node]map[string]record.Route // by VM
+// A routeTable is one endpoint's kernel's table, and what it held when it was last read.
+//
+// Opening a table takes the kernel's one lock on network devices, for which a crowded machine can
+// wait seconds. So a table is opened only after its host's own fault, and holds up no other host's.
+type routeTable struct {
+	mu       sync.Mutex
+	open     *forwarder.Table
+	seen     map[string]record.Route // by VM
+	upgraded atomic.Bool             // its agent may replace it
 }
 
 // routesAt returns an endpoint's routes by VM, and records those that are new.
 func (s *shift) routesAt(n *node) map[string]record.Route {
-	t := &s.tables
+	t := &n.routes
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.open[n] == nil {
-		inside(n.space, func() { t.open[n], _ = forwarder.OpenTable() }) // a host that is booting has none
-		if t.seen[n] = map[string]record.Route{}; t.open[n] == nil {
+	if t.open == nil {
+		inside(n.space, func() { t.open, _ = forwarder.OpenTable() }) // a host that is booting has none
+		if t.seen = map[string]record.Route{}; t.open == nil {
 			return nil
 		}
 	}
-	t.open[n] = inUse(n, t.open[n])
+	if t.upgraded.Load() {
+		t.open = inUse(n, t.open)
+	}
 	current := map[string]record.Route{}
 	for _, v := range s.vms {
-		found, ok, err := t.open[n].Lookup(location.Key{VNI: s.vni, MAC: fleet.MAC(get(net.ParseMAC(v.mac)))})
+		found, ok, err := t.open.Lookup(location.Key{VNI: s.vni, MAC: fleet.MAC(get(net.ParseMAC(v.mac)))})
 		if err != nil || !ok {
 			continue
 		}
-		route, before := record.Route{At: now(), Endpoint: n.name, VM: v.name, Host: s.hostAt(found.Host), Sequence: found.Sequence}, t.seen[n][v.name]
+		route, before := record.Route{At: now(), Endpoint: n.name, VM: v.name, Host: s.hostAt(found.Host), Sequence: found.Sequence}, t.seen[v.name]
 		if current[v.name] = route; route.Host == before.Host && route.Sequence == before.Sequence {
 			continue
 		}
-		if t.seen[n][v.name] = route; route.Sequence < before.Sequence {
+		if t.seen[v.name] = route; route.Sequence < before.Sequence {
 			s.broken("P23", "%+v replaced %+v", route, before)
 		}
 		if s.write(func(r *record.Record) { r.Routes = append(r.Routes, route) }); n.name == clientHost {
@@ -197,12 +201,12 @@ func (s *shift) routesAt(n *node) map[string]record.Route {
 }
 
 // forget clears what a host loses with its power.
-func (t *routeTables) forget(n *node) {
+func (t *routeTable) forget(n *node) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if n.forget(); t.open[n] != nil {
-		t.open[n].Close()
-		delete(t.open, n)
+	if n.forget(); t.open != nil {
+		t.open.Close()
+		t.open = nil
 	}
 }
 

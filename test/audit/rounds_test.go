@@ -347,6 +347,7 @@ func (s *shift) upgradeNext() bool {
 	if unlock, ok := tryLockAll([]*sync.Mutex{&s.delicate, &order[i].busy}); ok {
 		defer unlock()
 		order[i].older = false
+		order[i].routes.upgraded.Store(true)
 		s.inflict(blow{kind: "kill", on: order[i]})()
 		s.require("P103", eventually(patience, order[i].healthy), "%s is not healthy after its upgrade", order[i].name)
 	}

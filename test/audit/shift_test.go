@@ -40,7 +40,6 @@ type shift struct {
 	image  linux.Image
 	vms    []*tenantVM
 	vni    uint32
-	tables routeTables
 
 	weather
 	onPhase atomic.Pointer[func(record.Phase)]
