@@ -101,6 +101,9 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | --- | --- |
 | [Store recovery](store-recovery.md) | A restarted member never votes with the disk that it finds. |
 | [One stored goal](goals.md) | Every boot, stop and reassignment is a goal, which any leader can finish. |
+| [Labels](labels.md) | One document has the hosts' labels, and boots choose a host by the planner's rules. |
+| [Evacuating a dead host](evacuation.md) | The ledger keeps domains' definitions, and a host that has rebooted starts none until the leader confirms it. |
+| [Stuck VMs](stuck-vms.md) | A restart is planned as a move of one page, and carried out as a goal that holds its room. |
 | [Lists and an idle leader](lists.md) | Lists come in pages, and nothing periodic sorts the hosts or walks the VMs. |
 | [One recovery](recovery.md) | Checkpoints show whether a store is intact. If it is not, the store holds every command to the recovery. |
 | [Ending the upgrade from 0.1.0](ending-the-upgrade.md) | The leader migrates old records by itself, and the version lists the hosts that have taken them. |

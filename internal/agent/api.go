@@ -91,7 +91,12 @@ func (a *api) Start(ctx context.Context, req *connect.Request[agentv1.StartReque
 		return reply[agentv1.StartResponse](nil, err)
 	}
 	defer done()
-	return reply(&agentv1.StartResponse{}, a.vms.Boot(ctx, req.Msg.Vm))
+	if d := req.Msg.Definition; d == nil {
+		err = a.vms.Boot(ctx, req.Msg.Vm)
+	} else if err = a.vms.BootDomain(ctx, req.Msg.Vm, d.Packed, d.Host); errors.Is(err, domain.ErrMayRun) {
+		err = connect.NewError(connect.CodeUnavailable, err) // which is no refusal
+	}
+	return reply(&agentv1.StartResponse{}, err)
 }
 
 func (a *api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest]) (*connect.Response[agentv1.StopResponse], error) {
@@ -167,6 +172,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 	status.RoutesSince = a.routes.FilledUnder()
 	status.RoutesToOldAddress = a.routes.HasRoutesToOldAddress()
 	status.HostList = a.hostList.edition()
+	a.addAdoptedDomains(status)
 	status.Spares = a.vms.Spares()
 	status.UnsettledDisks = a.unsettledDisks()
 	status.DiscardedMoves = a.receiver.Discarded()
@@ -294,7 +300,9 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 		if err != nil {
 			return reply[agentv1.AdmitResponse](nil, err)
 		}
-		if record.VM.Hypervisor == fleet.Libvirt {
+		if record.VM.Hypervisor == fleet.Libvirt && req.Msg.ToBoot {
+			err = a.domains.AdmitBoot(ctx, reception, record.VM.Spec, req.Msg.Needs[name], fleet.Move{From: record.VM.Host, To: a.self})
+		} else if record.VM.Hypervisor == fleet.Libvirt {
 			err = a.admitDomain(ctx, reception, record.VM.Spec, req.Msg.Needs[name])
 		} else {
 			err = a.admitGuest(record.VM, req.Msg.Needs[name])
@@ -309,7 +317,7 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 			obstacles[name] = err.Error()
 		}
 	}
-	return reply(&agentv1.AdmitResponse{Obstacles: obstacles, Relays: true}, ctx.Err()) // a check that was cut short has found nothing
+	return reply(&agentv1.AdmitResponse{Obstacles: obstacles, Relays: true, BootsDomains: true}, ctx.Err()) // a check that was cut short has found nothing
 }
 
 func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverRequest]) (*connect.Response[agentv1.RecoverResponse], error) {
@@ -341,7 +349,7 @@ func (a *api) Reassert(ctx context.Context, req *connect.Request[agentv1.Reasser
 	if err := a.vms.CheckKept(ctx, req.Msg.Vm); err != nil {
 		return reply[agentv1.ReassertResponse](nil, err)
 	}
-	if err := a.vms.CheckJoined(req.Msg.Vm); err != nil {
+	if err := errors.Join(a.vms.CheckJoined(req.Msg.Vm), a.vms.CheckAdoption(req.Msg.Vm)); err != nil {
 		return reply[agentv1.ReassertResponse](nil, err)
 	}
 	vm, err := a.find(req.Msg.Vm)

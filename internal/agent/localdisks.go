@@ -64,6 +64,7 @@ func (a *api) ShowDisks(ctx context.Context, req *connect.Request[agentv1.ShowDi
 	if err == nil && req.Msg.Inspect {
 		set, visible, obstacle := a.describeDisks(ctx, record.VM)
 		answer.Visible, answer.Local = visible, len(set.Files) > 0
+		answer.LocalBytes = int64(set.Allocated())
 		answer.UsedByOthers = visible && answer.Local && disk.IsUsedByOthers(record.VM.Guest.Disk, a.self)
 		if obstacle != nil {
 			answer.Obstacle = obstacle.Error()

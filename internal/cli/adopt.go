@@ -90,6 +90,9 @@ func adoptCommand(vm *ferryv1.VM) []string {
 		}
 	}
 	p := cmp.Or(s.Policy, &ferryv1.Policy{})
+	if p.GetIfStuck() == ferryv1.IfStuckRestart {
+		words = append(words, "--if-stuck=restart")
+	}
 	for key, value := range fleet.InOrder(p.Require) {
 		words = append(words, "--require="+key+"="+value)
 	}

@@ -50,6 +50,7 @@ that the memory check of a VM that has moved is pending.`,
 	order := orderFlags(cmd)
 	order.windowFlags(cmd)
 	order.excludeFlag(cmd)
+	cmd.Flags().StringVar(&order.IfStuck, "if-stuck", "", "`block`, or restart on another host each VM that cannot move live, whatever its policy says; needs --reason")
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
 		order.Drain = args[0]
 		for i, place := range args {

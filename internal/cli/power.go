@@ -56,7 +56,7 @@ func vmStartCommand() *cobra.Command {
 		Short: "Boot VMs that are stopped or lost",
 		Long: `Start boots each VM on its own host, or on another if that one is cordoned, down or full.
 It passes over hosts that cannot run the VM, unless that is the own host of a VM with a disk.
-A VM that already runs is left alone.
+A VM that already runs is left alone. A domain takes its definition along.
 
 A VM boots only from the very disk that it had before. After you have restored that disk from
 a backup, copied it to other storage or changed its backing files, pass --new-disk.
@@ -78,6 +78,9 @@ VM will run.`,
 	// file would then lose writes unnoticed. Turn it on after you have replaced or rolled back the image. The gain was
 	// not measured. See journal/bug-08-failed-new-disk.md.
 	cmd.Flags().BoolVar(&request.NewDisk, "new-disk", false, "you have replaced the VM's disk on purpose, and accept the loss of what is only on the old one")
+	// --lose-state boots a domain elsewhere without its TPM's state or its snapshots' records. It is off because a guest
+	// may then be unable to unlock its disks. Turn it on if the domain's host is gone for good. See journal/evacuation.md.
+	cmd.Flags().BoolVar(&request.LoseState, "lose-state", false, "boot a domain on another host without what only its own has, such as the state of its TPM")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		request.Names = args
 		started, err := c.StartVMs(ctx, request)
@@ -199,6 +202,9 @@ func createCommand(vm *ferryv1.VM) ([]string, error) {
 	add("max-slowdown", s.Policy.MaxSlowdown)
 	add("spread", s.Policy.Spread)
 	add("spread-racks", s.Policy.SpreadRacks)
+	if s.Policy.RestartIfStuck {
+		add("if-stuck", ferryv1.IfStuckRestart)
+	}
 	add("require", string(s.Policy.Require))
 	return words, err
 }

@@ -229,6 +229,12 @@ func policyFlags(flags *pflag.FlagSet) *ferryv1.Policy {
 		p.SpreadRacks = &spread
 		return err
 	})
+	// --if-stuck restart keeps a VM that cannot move live from blocking its rack's drain. It is off because the VM then
+	// loses its memory, and is down while it boots. Turn it on for VMs whose tenants accept that. See journal/stuck-vms.md.
+	flags.Func("if-stuck", "what a drain does if the VM cannot move live: `block`, or restart it on another host (block for a new VM)", func(word string) error {
+		p.IfStuck = &word
+		return ferryv1.CheckIfStuck(word)
+	})
 	strict.Repeatable(flags, "require", "never move or boot the VM on a host that lacks the label `KEY=VALUE`; KEY= drops the requirement", func(text string) error {
 		return fleet.ParseLabelChanges(p.Require, text)
 	})

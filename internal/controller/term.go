@@ -71,7 +71,7 @@ func (c *Controller) lead(ctx context.Context) {
 		return
 	}
 
-	for _, run := range []func(){t.Mender.Run, t.KeepCheckingMaintenances, t.KeepReportingDeadHosts, t.KeepRolling} {
+	for _, run := range []func(){t.Mender.Run, t.KeepCheckingMaintenances, t.KeepReportingDeadHosts, t.KeepRolling, t.KeepDefinitions} {
 		background.Go(run)
 	}
 	background.Go(func() { t.KeepRetractingFalseDowns(ctx) })
@@ -133,7 +133,7 @@ func (c *Controller) takeOver(t *term, background *sync.WaitGroup) error {
 	if c.lastRunner != nil {
 		t.Jobs.InheritRefusals(c.lastRunner)
 	}
-	c.lastRunner = t.Jobs
+	c.lastRunner, t.Jobs.Restart = t.Jobs, t.Restart
 	if err := t.ResumeRollouts(); err != nil {
 		return err
 	}

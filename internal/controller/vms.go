@@ -6,8 +6,11 @@ import (
 	"maps"
 	"slices"
 
+	"connectrpc.com/connect"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/leader"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -73,4 +76,22 @@ func (t *term) withStates(vms []fleet.VM) iter.Seq2[fleet.VM, string] {
 		for i := 0; i < len(vms) && yield(t.Fleet.Latest(vms[i])); i++ {
 		}
 	}
+}
+
+// EvacuateHost fences a dead host, and boots its VMs on others.
+func (t *term) EvacuateHost(ctx context.Context, req *ferryv1.EvacuateHostRequest) (*ferryv1.EvacuateHostResponse, error) {
+	if host, _ := t.Fleet.Host(req.Host); !host.HasAgent() {
+		return nil, outcome.Errorf(connect.CodeNotFound, "no host with an agent is named %q; see `ferry host list`", req.Host)
+	}
+	if !req.Fenced {
+		return nil, outcome.Refusef("the VMs of %s may still be running there\n  try: confirm that %[1]s is powered off, and add --fenced; if it still runs, use ferry drain %[1]s", req.Host)
+	}
+	t.Fleet.Insist(ctx, req.Host) // a host that is only slow must not pass for dead
+	if host, _ := t.Fleet.Host(req.Host); host.Report.Answered() {
+		return nil, outcome.Refusef("%s is not powered off: its agent answers\n  try: ferry drain %[1]s, which moves its VMs while they run", req.Host)
+	}
+	if _, err := t.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: []string{req.Host}, Down: new(true), Fenced: true}); err != nil {
+		return nil, err
+	}
+	return t.Evacuate(ctx, req.Host)
 }

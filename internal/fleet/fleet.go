@@ -163,6 +163,9 @@ type Policy struct {
 	Spread      bool          `json:"spread,omitzero"`       // no move may join two VMs of the group on a host
 	SpreadRacks bool          `json:"spread_racks,omitzero"` // nor in a rack; this implies Spread
 	Require     Labels        `json:"require,omitzero"`      // no move or boot may put the VM on a host that lacks one of these
+
+	// RestartIfStuck lets a drain shut the VM down and boot it on another host, if it cannot move live.
+	RestartIfStuck bool `json:"restart_if_stuck,omitzero"`
 }
 
 // MustSpread reports whether the VM has to be kept apart from the others of its group. No

@@ -254,3 +254,17 @@ func BenchmarkClaimsAfterARestart(b *testing.B) {
 		})
 	}
 }
+
+func TestOnlyControllersAndOperatorsReadDomainsDefinitions(t *testing.T) {
+	s := storetest.Start(t)
+	const key = ledgerv1.DefinitionPrefix + "db"
+	must.Do(t, s.Client(pki.Controller, "c").PutDocument(t.Context(), key, []byte("a TPM's keys")))
+	for role, mayRead := range map[pki.Role]bool{pki.Controller: true, pki.Operator: true, pki.Viewer: false, pki.Reflector: false, pki.Host: false} {
+		client := s.Client(role, "caller")
+		read, _ := client.Document(t.Context(), key)
+		listed, _ := client.Documents(t.Context(), ledgerv1.DefinitionPrefix)
+		if (len(read) > 0) != mayRead || (len(listed) > 0 && len(listed[0].Value) > 0) != mayRead {
+			t.Errorf("a %s has read %q, and listed %q", role, read, listed)
+		}
+	}
+}

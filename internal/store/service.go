@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,7 +30,19 @@ func (s service) Read(ctx context.Context, req *connect.Request[ledgerv1.ReadReq
 	if boot := uptime.Boot(); err == nil && boot != "" && daemon.Caller(ctx).Role == pki.Controller {
 		found.Boot, found.UptimeNs = s.Addr.String()+" "+boot, int64(uptime.Now())
 	}
-	return connect.NewResponse(found), err
+	return connect.NewResponse(withoutSecrets(ctx, found)), err
+}
+
+// withoutSecrets empties the records that the caller may not read.
+func withoutSecrets(ctx context.Context, page *ledgerv1.ReadResponse) *ledgerv1.ReadResponse {
+	if role := daemon.Caller(ctx).Role; role == pki.Viewer || role == pki.Reflector {
+		for i, record := range page.GetRecords() {
+			if strings.HasPrefix(record.Key, ledgerv1.DocumentPrefix+ledgerv1.DefinitionPrefix) {
+				page.Records[i] = &ledgerv1.Record{Key: record.Key}
+			}
+		}
+	}
+	return page
 }
 
 func (s service) Write(ctx context.Context, req *connect.Request[ledgerv1.WriteRequest]) (*connect.Response[ledgerv1.WriteResponse], error) {

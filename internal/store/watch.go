@@ -33,7 +33,7 @@ func (s service) List(ctx context.Context, req *connect.Request[ledgerv1.ListReq
 		return err
 	}
 	send := func(records []*ledgerv1.Record) error {
-		return stream.Send(&ledgerv1.ReadResponse{Incarnation: r.Cluster.Incarnation, Revision: revision, Records: records})
+		return stream.Send(withoutSecrets(ctx, &ledgerv1.ReadResponse{Incarnation: r.Cluster.Incarnation, Revision: revision, Records: records}))
 	}
 	err = send(nil) // at once, so that the caller knows to be patient
 	for _, prefix := range req.Msg.Prefixes {
@@ -68,7 +68,7 @@ func (s service) Watch(ctx context.Context, req *connect.Request[ledgerv1.WatchR
 		case batch := <-changes.Chan():
 			err = errors.New("the caller has fallen too far behind")
 			if batch.CompactRevision == 0 {
-				err = stream.Send(pageOf(batch, r.Cluster.Incarnation, req.Msg.Prefixes))
+				err = stream.Send(withoutSecrets(ctx, pageOf(batch, r.Cluster.Incarnation, req.Msg.Prefixes)))
 			}
 		case <-progress:
 			changes.RequestProgress(id)

@@ -103,7 +103,11 @@ func PolicyOf(p fleet.Policy) *Policy {
 	if p == (fleet.Policy{}) {
 		return nil
 	}
-	return &Policy{MaxSilence: span(p.MaxSilence), MaxSlowdown: &p.MaxSlowdown, Spread: &p.Spread, SpreadRacks: &p.SpreadRacks, Require: p.Require.Map()}
+	ifStuck := IfStuckBlock
+	if p.RestartIfStuck {
+		ifStuck = IfStuckRestart
+	}
+	return &Policy{IfStuck: &ifStuck, MaxSilence: span(p.MaxSilence), MaxSlowdown: &p.MaxSlowdown, Spread: &p.Spread, SpreadRacks: &p.SpreadRacks, Require: p.Require.Map()}
 }
 
 // Names end up in the ledger's keys and in the paths of sockets.
@@ -254,6 +258,12 @@ func (p *Policy) Apply(base fleet.Policy) (_ fleet.Policy, err error) {
 	}
 	if p.SpreadRacks != nil {
 		base.SpreadRacks = *p.SpreadRacks
+	}
+	if p.IfStuck != nil {
+		if err := CheckIfStuck(*p.IfStuck); err != nil {
+			return base, err
+		}
+		base.RestartIfStuck = *p.IfStuck == IfStuckRestart
 	}
 	if base.MaxSilence <= 0 {
 		return base, fmt.Errorf("max_silence is %v; no move is that quiet, so give it a time such as 50ms", base.MaxSilence)

@@ -813,7 +813,9 @@ type Policy struct {
 	SpreadRacks *bool `protobuf:"varint,4,opt,name=spread_racks,json=spreadRacks,proto3,oneof" json:"spread_racks,omitempty"`
 	// No move or boot may put it on a host that lacks one of these labels. In a change, an empty value
 	// removes its key, and the keys that are left out stay.
-	Require       map[string]string `protobuf:"bytes,5,rep,name=require,proto3" json:"require,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Require map[string]string `protobuf:"bytes,5,rep,name=require,proto3" json:"require,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// What a drain does if it cannot move live: `block`, or `restart` it on another host. Left out of a new VM's: `block`.
+	IfStuck       *string `protobuf:"bytes,6,opt,name=if_stuck,json=ifStuck,proto3,oneof" json:"if_stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,6 +883,13 @@ func (x *Policy) GetRequire() map[string]string {
 		return x.Require
 	}
 	return nil
+}
+
+func (x *Policy) GetIfStuck() string {
+	if x != nil && x.IfStuck != nil {
+		return *x.IfStuck
+	}
+	return ""
 }
 
 // A Standin is a process that uses memory and the network as a VM does.
@@ -1417,20 +1426,22 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\vvirtual_ips\x18\x0e \x03(\tR\n" +
 	"virtualIpsB\f\n" +
 	"\n" +
-	"hypervisor\"\xd3\x02\n" +
+	"hypervisor\"\x80\x03\n" +
 	"\x06Policy\x12:\n" +
 	"\vmax_silence\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"maxSilence\x12&\n" +
 	"\fmax_slowdown\x18\x02 \x01(\x01H\x00R\vmaxSlowdown\x88\x01\x01\x12\x1b\n" +
 	"\x06spread\x18\x03 \x01(\bH\x01R\x06spread\x88\x01\x01\x12&\n" +
 	"\fspread_racks\x18\x04 \x01(\bH\x02R\vspreadRacks\x88\x01\x01\x127\n" +
-	"\arequire\x18\x05 \x03(\v2\x1d.ferry.v1.Policy.RequireEntryR\arequire\x1a:\n" +
+	"\arequire\x18\x05 \x03(\v2\x1d.ferry.v1.Policy.RequireEntryR\arequire\x12\x1e\n" +
+	"\bif_stuck\x18\x06 \x01(\tH\x03R\aifStuck\x88\x01\x01\x1a:\n" +
 	"\fRequireEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x0f\n" +
 	"\r_max_slowdownB\t\n" +
 	"\a_spreadB\x0f\n" +
-	"\r_spread_racks\"\x9b\x03\n" +
+	"\r_spread_racksB\v\n" +
+	"\t_if_stuck\"\x9b\x03\n" +
 	"\aStandin\x12\x12\n" +
 	"\x04seed\x18\x01 \x01(\x04R\x04seed\x12\x1b\n" +
 	"\tfill_zero\x18\x02 \x01(\x01R\bfillZero\x12\x1b\n" +

@@ -76,7 +76,9 @@ type Order struct {
 	Prefer []string `protobuf:"bytes,25,rep,name=prefer,proto3" json:"prefer,omitempty"`
 	// Racks or hosts that get only the VMs which fit nowhere else. A host's own entry, here or
 	// in `prefer`, counts before that of its rack.
-	Avoid         []string `protobuf:"bytes,26,rep,name=avoid,proto3" json:"avoid,omitempty"`
+	Avoid []string `protobuf:"bytes,26,rep,name=avoid,proto3" json:"avoid,omitempty"`
+	// For a drain: `block` or `restart`, in place of each VM's Policy.if_stuck. It needs a reason.
+	IfStuck       string `protobuf:"bytes,40,opt,name=if_stuck,json=ifStuck,proto3" json:"if_stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *Order) GetAvoid() []string {
 		return x.Avoid
 	}
 	return nil
+}
+
+func (x *Order) GetIfStuck() string {
+	if x != nil {
+		return x.IfStuck
+	}
+	return ""
 }
 
 // A Job is an order, and what has come of it.
@@ -1397,7 +1406,9 @@ type Task struct {
 	// Set once the job has moved the VM. The source then compares the VM's whole memory with what it sent:
 	// `verified` (they are identical), `damaged` (the VM lacks a write) or `pending` (the source has not
 	// reported; a later report replaces this). A domain is `unverified` if QEMU has copied it.
-	MemoryCheck   string `protobuf:"bytes,31,opt,name=memory_check,json=memoryCheck,proto3" json:"memory_check,omitempty"`
+	MemoryCheck string `protobuf:"bytes,31,opt,name=memory_check,json=memoryCheck,proto3" json:"memory_check,omitempty"`
+	// Why the VM cannot move live, if the job restarts it on another host instead. The task then ends as `skipped`.
+	Restart       string `protobuf:"bytes,50,opt,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1554,6 +1565,13 @@ func (x *Task) GetDomain() *Libvirt {
 func (x *Task) GetMemoryCheck() string {
 	if x != nil {
 		return x.MemoryCheck
+	}
+	return ""
+}
+
+func (x *Task) GetRestart() string {
+	if x != nil {
+		return x.Restart
 	}
 	return ""
 }
@@ -2077,7 +2095,7 @@ var File_api_ferry_v1_job_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc4\x04\n" +
+	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdf\x04\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x12\n" +
@@ -2099,7 +2117,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06policy\x18\x11 \x01(\v2\x10.ferry.v1.PolicyR\x06policy\x12'\n" +
 	"\x0fahead_bandwidth\x18\x18 \x01(\x01R\x0eaheadBandwidth\x12\x16\n" +
 	"\x06prefer\x18\x19 \x03(\tR\x06prefer\x12\x14\n" +
-	"\x05avoid\x18\x1a \x03(\tR\x05avoid\"\x8a\b\n" +
+	"\x05avoid\x18\x1a \x03(\tR\x05avoid\x12\x19\n" +
+	"\bif_stuck\x18( \x01(\tR\aifStuck\"\x8a\b\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -2207,7 +2226,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x12\n" +
 	"\x04done\x18\x06 \x01(\x01R\x04done\x12-\n" +
-	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\x92\x04\n" +
+	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\xac\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2227,7 +2246,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06within\x18\x0f \x01(\tR\x06within\x12\x19\n" +
 	"\bin_doubt\x18\x10 \x01(\bR\ainDoubt\x12)\n" +
 	"\x06domain\x18\x1e \x01(\v2\x11.ferry.v1.LibvirtR\x06domain\x12!\n" +
-	"\fmemory_check\x18\x1f \x01(\tR\vmemoryCheck\"\x82\x02\n" +
+	"\fmemory_check\x18\x1f \x01(\tR\vmemoryCheck\x12\x18\n" +
+	"\arestart\x182 \x01(\tR\arestart\"\x82\x02\n" +
 	"\bForecast\x12\x1d\n" +
 	"\n" +
 	"write_rate\x18\x01 \x01(\x01R\twriteRate\x12\x1b\n" +

@@ -83,6 +83,9 @@ const (
 	FerryServiceMarkHostsProcedure = "/ferry.v1.FerryService/MarkHosts"
 	// FerryServiceLabelHostsProcedure is the fully-qualified name of the FerryService's LabelHosts RPC.
 	FerryServiceLabelHostsProcedure = "/ferry.v1.FerryService/LabelHosts"
+	// FerryServiceEvacuateHostProcedure is the fully-qualified name of the FerryService's EvacuateHost
+	// RPC.
+	FerryServiceEvacuateHostProcedure = "/ferry.v1.FerryService/EvacuateHost"
 	// FerryServiceUndrainProcedure is the fully-qualified name of the FerryService's Undrain RPC.
 	FerryServiceUndrainProcedure = "/ferry.v1.FerryService/Undrain"
 	// FerryServiceListMaintenancesProcedure is the fully-qualified name of the FerryService's
@@ -186,6 +189,8 @@ type FerryServiceClient interface {
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
 	// LabelHosts changes hosts' labels. It returns once the moves that needed a removed label have ended.
 	LabelHosts(context.Context, *LabelHostsRequest) (*LabelHostsResponse, error)
+	// EvacuateHost declares a host down and fenced, and boots the VMs that ran there on other hosts.
+	EvacuateHost(context.Context, *EvacuateHostRequest) (*EvacuateHostResponse, error)
 	// Undrain ends the maintenances that hold a rack or host, and moves nothing. Other
 	// holds stay. It is `failed_precondition` while a job is draining the place.
 	Undrain(context.Context, *UndrainRequest) (*UndrainResponse, error)
@@ -381,6 +386,12 @@ func NewFerryServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(ferryServiceMethods.ByName("LabelHosts")),
 			connect.WithClientOptions(opts...),
 		),
+		evacuateHost: connect.NewClient[EvacuateHostRequest, EvacuateHostResponse](
+			httpClient,
+			baseURL+FerryServiceEvacuateHostProcedure,
+			connect.WithSchema(ferryServiceMethods.ByName("EvacuateHost")),
+			connect.WithClientOptions(opts...),
+		),
 		undrain: connect.NewClient[UndrainRequest, UndrainResponse](
 			httpClient,
 			baseURL+FerryServiceUndrainProcedure,
@@ -518,6 +529,7 @@ type ferryServiceClient struct {
 	readdressHost    *connect.Client[ReaddressHostRequest, ReaddressHostResponse]
 	markHosts        *connect.Client[MarkHostsRequest, MarkHostsResponse]
 	labelHosts       *connect.Client[LabelHostsRequest, LabelHostsResponse]
+	evacuateHost     *connect.Client[EvacuateHostRequest, EvacuateHostResponse]
 	undrain          *connect.Client[UndrainRequest, UndrainResponse]
 	listMaintenances *connect.Client[ListMaintenancesRequest, ListMaintenancesResponse]
 	checkPowerOff    *connect.Client[CheckPowerOffRequest, CheckPowerOffResponse]
@@ -735,6 +747,15 @@ func (c *ferryServiceClient) LabelHosts(ctx context.Context, req *LabelHostsRequ
 	return nil, err
 }
 
+// EvacuateHost calls ferry.v1.FerryService.EvacuateHost.
+func (c *ferryServiceClient) EvacuateHost(ctx context.Context, req *EvacuateHostRequest) (*EvacuateHostResponse, error) {
+	response, err := c.evacuateHost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Undrain calls ferry.v1.FerryService.Undrain.
 func (c *ferryServiceClient) Undrain(ctx context.Context, req *UndrainRequest) (*UndrainResponse, error) {
 	response, err := c.undrain.CallUnary(ctx, connect.NewRequest(req))
@@ -942,6 +963,8 @@ type FerryServiceHandler interface {
 	MarkHosts(context.Context, *MarkHostsRequest) (*MarkHostsResponse, error)
 	// LabelHosts changes hosts' labels. It returns once the moves that needed a removed label have ended.
 	LabelHosts(context.Context, *LabelHostsRequest) (*LabelHostsResponse, error)
+	// EvacuateHost declares a host down and fenced, and boots the VMs that ran there on other hosts.
+	EvacuateHost(context.Context, *EvacuateHostRequest) (*EvacuateHostResponse, error)
 	// Undrain ends the maintenances that hold a rack or host, and moves nothing. Other
 	// holds stay. It is `failed_precondition` while a job is draining the place.
 	Undrain(context.Context, *UndrainRequest) (*UndrainResponse, error)
@@ -1133,6 +1156,12 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(ferryServiceMethods.ByName("LabelHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ferryServiceEvacuateHostHandler := connect.NewUnaryHandlerSimple(
+		FerryServiceEvacuateHostProcedure,
+		svc.EvacuateHost,
+		connect.WithSchema(ferryServiceMethods.ByName("EvacuateHost")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ferryServiceUndrainHandler := connect.NewUnaryHandlerSimple(
 		FerryServiceUndrainProcedure,
 		svc.Undrain,
@@ -1289,6 +1318,8 @@ func NewFerryServiceHandler(svc FerryServiceHandler, opts ...connect.HandlerOpti
 			ferryServiceMarkHostsHandler.ServeHTTP(w, r)
 		case FerryServiceLabelHostsProcedure:
 			ferryServiceLabelHostsHandler.ServeHTTP(w, r)
+		case FerryServiceEvacuateHostProcedure:
+			ferryServiceEvacuateHostHandler.ServeHTTP(w, r)
 		case FerryServiceUndrainProcedure:
 			ferryServiceUndrainHandler.ServeHTTP(w, r)
 		case FerryServiceListMaintenancesProcedure:
@@ -1418,6 +1449,10 @@ func (UnimplementedFerryServiceHandler) MarkHosts(context.Context, *MarkHostsReq
 
 func (UnimplementedFerryServiceHandler) LabelHosts(context.Context, *LabelHostsRequest) (*LabelHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.LabelHosts is not implemented"))
+}
+
+func (UnimplementedFerryServiceHandler) EvacuateHost(context.Context, *EvacuateHostRequest) (*EvacuateHostResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.v1.FerryService.EvacuateHost is not implemented"))
 }
 
 func (UnimplementedFerryServiceHandler) Undrain(context.Context, *UndrainRequest) (*UndrainResponse, error) {

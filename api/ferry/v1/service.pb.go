@@ -693,7 +693,9 @@ type StartVMsRequest struct {
 	// The operator's word that the hosts which are declared down are powered off.
 	Fenced bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// The operator's word that whatever is now at each VM's path is to be its disk.
-	NewDisk       bool `protobuf:"varint,4,opt,name=new_disk,json=newDisk,proto3" json:"new_disk,omitempty"`
+	NewDisk bool `protobuf:"varint,4,opt,name=new_disk,json=newDisk,proto3" json:"new_disk,omitempty"`
+	// A domain may boot on another host without the state that only its own has, such as its TPM's.
+	LoseState     bool `protobuf:"varint,5,opt,name=lose_state,json=loseState,proto3" json:"lose_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +754,13 @@ func (x *StartVMsRequest) GetFenced() bool {
 func (x *StartVMsRequest) GetNewDisk() bool {
 	if x != nil {
 		return x.NewDisk
+	}
+	return false
+}
+
+func (x *StartVMsRequest) GetLoseState() bool {
+	if x != nil {
+		return x.LoseState
 	}
 	return false
 }
@@ -2162,6 +2171,122 @@ func (x *LabelHostsResponse) GetWarnings() []string {
 	return nil
 }
 
+type EvacuateHostRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	// The operator's word that the host is powered off. It is required.
+	Fenced        bool `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvacuateHostRequest) Reset() {
+	*x = EvacuateHostRequest{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvacuateHostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvacuateHostRequest) ProtoMessage() {}
+
+func (x *EvacuateHostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvacuateHostRequest.ProtoReflect.Descriptor instead.
+func (*EvacuateHostRequest) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *EvacuateHostRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *EvacuateHostRequest) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
+type EvacuateHostResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that now run on other hosts.
+	Vms []*VM `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	// One for each VM that should run, and does not.
+	Left []*Blocker `protobuf:"bytes,2,rep,name=left,proto3" json:"left,omitempty"`
+	// The VMs that were stopped before, and still belong to the host.
+	Stopped       []string `protobuf:"bytes,3,rep,name=stopped,proto3" json:"stopped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EvacuateHostResponse) Reset() {
+	*x = EvacuateHostResponse{}
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EvacuateHostResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EvacuateHostResponse) ProtoMessage() {}
+
+func (x *EvacuateHostResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EvacuateHostResponse.ProtoReflect.Descriptor instead.
+func (*EvacuateHostResponse) Descriptor() ([]byte, []int) {
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *EvacuateHostResponse) GetVms() []*VM {
+	if x != nil {
+		return x.Vms
+	}
+	return nil
+}
+
+func (x *EvacuateHostResponse) GetLeft() []*Blocker {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *EvacuateHostResponse) GetStopped() []string {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
+}
+
 type UndrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A host or a rack.
@@ -2172,7 +2297,7 @@ type UndrainRequest struct {
 
 func (x *UndrainRequest) Reset() {
 	*x = UndrainRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2309,7 @@ func (x *UndrainRequest) String() string {
 func (*UndrainRequest) ProtoMessage() {}
 
 func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[38]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2322,7 @@ func (x *UndrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainRequest.ProtoReflect.Descriptor instead.
 func (*UndrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UndrainRequest) GetPlace() string {
@@ -2219,7 +2344,7 @@ type UndrainResponse struct {
 
 func (x *UndrainResponse) Reset() {
 	*x = UndrainResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2356,7 @@ func (x *UndrainResponse) String() string {
 func (*UndrainResponse) ProtoMessage() {}
 
 func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[39]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2369,7 @@ func (x *UndrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndrainResponse.ProtoReflect.Descriptor instead.
 func (*UndrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *UndrainResponse) GetHosts() []*Host {
@@ -2269,7 +2394,7 @@ type ListMaintenancesRequest struct {
 
 func (x *ListMaintenancesRequest) Reset() {
 	*x = ListMaintenancesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2406,7 @@ func (x *ListMaintenancesRequest) String() string {
 func (*ListMaintenancesRequest) ProtoMessage() {}
 
 func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[40]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2419,7 @@ func (x *ListMaintenancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesRequest.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 type ListMaintenancesResponse struct {
@@ -2308,7 +2433,7 @@ type ListMaintenancesResponse struct {
 
 func (x *ListMaintenancesResponse) Reset() {
 	*x = ListMaintenancesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2445,7 @@ func (x *ListMaintenancesResponse) String() string {
 func (*ListMaintenancesResponse) ProtoMessage() {}
 
 func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[41]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2458,7 @@ func (x *ListMaintenancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMaintenancesResponse.ProtoReflect.Descriptor instead.
 func (*ListMaintenancesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListMaintenancesResponse) GetMaintenances() []*Maintenance {
@@ -2362,7 +2487,7 @@ type CheckPowerOffRequest struct {
 
 func (x *CheckPowerOffRequest) Reset() {
 	*x = CheckPowerOffRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2499,7 @@ func (x *CheckPowerOffRequest) String() string {
 func (*CheckPowerOffRequest) ProtoMessage() {}
 
 func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[42]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2512,7 @@ func (x *CheckPowerOffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffRequest.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CheckPowerOffRequest) GetTarget() string {
@@ -2420,7 +2545,7 @@ type CheckPowerOffResponse struct {
 
 func (x *CheckPowerOffResponse) Reset() {
 	*x = CheckPowerOffResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2557,7 @@ func (x *CheckPowerOffResponse) String() string {
 func (*CheckPowerOffResponse) ProtoMessage() {}
 
 func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[43]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2570,7 @@ func (x *CheckPowerOffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckPowerOffResponse.ProtoReflect.Descriptor instead.
 func (*CheckPowerOffResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CheckPowerOffResponse) GetSafe() bool {
@@ -2484,7 +2609,7 @@ type ListLaggingRequest struct {
 
 func (x *ListLaggingRequest) Reset() {
 	*x = ListLaggingRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2621,7 @@ func (x *ListLaggingRequest) String() string {
 func (*ListLaggingRequest) ProtoMessage() {}
 
 func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[44]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2634,7 @@ func (x *ListLaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingRequest.ProtoReflect.Descriptor instead.
 func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 type ListLaggingResponse struct {
@@ -2523,7 +2648,7 @@ type ListLaggingResponse struct {
 
 func (x *ListLaggingResponse) Reset() {
 	*x = ListLaggingResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2660,7 @@ func (x *ListLaggingResponse) String() string {
 func (*ListLaggingResponse) ProtoMessage() {}
 
 func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[45]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2673,7 @@ func (x *ListLaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLaggingResponse.ProtoReflect.Descriptor instead.
 func (*ListLaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListLaggingResponse) GetEndpoints() int32 {
@@ -2576,7 +2701,7 @@ type Laggard struct {
 
 func (x *Laggard) Reset() {
 	*x = Laggard{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2713,7 @@ func (x *Laggard) String() string {
 func (*Laggard) ProtoMessage() {}
 
 func (x *Laggard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[46]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2726,7 @@ func (x *Laggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
 func (*Laggard) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Laggard) GetName() string {
@@ -2626,7 +2751,7 @@ type AuditRoutesRequest struct {
 
 func (x *AuditRoutesRequest) Reset() {
 	*x = AuditRoutesRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2763,7 @@ func (x *AuditRoutesRequest) String() string {
 func (*AuditRoutesRequest) ProtoMessage() {}
 
 func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[47]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2776,7 @@ func (x *AuditRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesRequest.ProtoReflect.Descriptor instead.
 func (*AuditRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 type AuditRoutesResponse struct {
@@ -2668,7 +2793,7 @@ type AuditRoutesResponse struct {
 
 func (x *AuditRoutesResponse) Reset() {
 	*x = AuditRoutesResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2805,7 @@ func (x *AuditRoutesResponse) String() string {
 func (*AuditRoutesResponse) ProtoMessage() {}
 
 func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[48]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2818,7 @@ func (x *AuditRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRoutesResponse.ProtoReflect.Descriptor instead.
 func (*AuditRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AuditRoutesResponse) GetEndpoints() int32 {
@@ -2739,7 +2864,7 @@ type WrongRecord struct {
 
 func (x *WrongRecord) Reset() {
 	*x = WrongRecord{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2876,7 @@ func (x *WrongRecord) String() string {
 func (*WrongRecord) ProtoMessage() {}
 
 func (x *WrongRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[49]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2889,7 @@ func (x *WrongRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRecord.ProtoReflect.Descriptor instead.
 func (*WrongRecord) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *WrongRecord) GetVm() string {
@@ -2815,7 +2940,7 @@ type WrongRoute struct {
 
 func (x *WrongRoute) Reset() {
 	*x = WrongRoute{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2952,7 @@ func (x *WrongRoute) String() string {
 func (*WrongRoute) ProtoMessage() {}
 
 func (x *WrongRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[50]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2965,7 @@ func (x *WrongRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WrongRoute.ProtoReflect.Descriptor instead.
 func (*WrongRoute) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *WrongRoute) GetSubject() string {
@@ -2904,7 +3029,7 @@ type SubmitJobRequest struct {
 
 func (x *SubmitJobRequest) Reset() {
 	*x = SubmitJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3041,7 @@ func (x *SubmitJobRequest) String() string {
 func (*SubmitJobRequest) ProtoMessage() {}
 
 func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[51]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3054,7 @@ func (x *SubmitJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobRequest.ProtoReflect.Descriptor instead.
 func (*SubmitJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SubmitJobRequest) GetOrder() *Order {
@@ -2957,7 +3082,7 @@ type SubmitJobResponse struct {
 
 func (x *SubmitJobResponse) Reset() {
 	*x = SubmitJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3094,7 @@ func (x *SubmitJobResponse) String() string {
 func (*SubmitJobResponse) ProtoMessage() {}
 
 func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[52]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3107,7 @@ func (x *SubmitJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitJobResponse.ProtoReflect.Descriptor instead.
 func (*SubmitJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SubmitJobResponse) GetJob() *Job {
@@ -3001,7 +3126,7 @@ type WatchJobRequest struct {
 
 func (x *WatchJobRequest) Reset() {
 	*x = WatchJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3138,7 @@ func (x *WatchJobRequest) String() string {
 func (*WatchJobRequest) ProtoMessage() {}
 
 func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[53]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3151,7 @@ func (x *WatchJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WatchJobRequest) GetId() string {
@@ -3045,7 +3170,7 @@ type WatchJobResponse struct {
 
 func (x *WatchJobResponse) Reset() {
 	*x = WatchJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3182,7 @@ func (x *WatchJobResponse) String() string {
 func (*WatchJobResponse) ProtoMessage() {}
 
 func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[54]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3195,7 @@ func (x *WatchJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *WatchJobResponse) GetJob() *Job {
@@ -3097,7 +3222,7 @@ type SteerJobRequest struct {
 
 func (x *SteerJobRequest) Reset() {
 	*x = SteerJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3234,7 @@ func (x *SteerJobRequest) String() string {
 func (*SteerJobRequest) ProtoMessage() {}
 
 func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[55]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3247,7 @@ func (x *SteerJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobRequest.ProtoReflect.Descriptor instead.
 func (*SteerJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SteerJobRequest) GetId() string {
@@ -3163,7 +3288,7 @@ type SteerJobResponse struct {
 
 func (x *SteerJobResponse) Reset() {
 	*x = SteerJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3300,7 @@ func (x *SteerJobResponse) String() string {
 func (*SteerJobResponse) ProtoMessage() {}
 
 func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[56]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3313,7 @@ func (x *SteerJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerJobResponse.ProtoReflect.Descriptor instead.
 func (*SteerJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SteerJobResponse) GetJob() *Job {
@@ -3207,7 +3332,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3219,7 +3344,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[57]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3232,7 +3357,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetJobRequest) GetId() string {
@@ -3251,7 +3376,7 @@ type GetJobResponse struct {
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3388,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[58]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3401,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -3298,7 +3423,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3435,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[59]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3448,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListJobsRequest) GetVm() string {
@@ -3349,7 +3474,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3486,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_ferry_v1_service_proto_msgTypes[60]
+	mi := &file_api_ferry_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3499,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_api_ferry_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -3442,12 +3567,14 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"V\n" +
 	"\x0fStopVMsResponse\x12\x1e\n" +
 	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\x12#\n" +
-	"\rstarted_again\x18\x02 \x01(\bR\fstartedAgain\"j\n" +
+	"\rstarted_again\x18\x02 \x01(\bR\fstartedAgain\"\x89\x01\n" +
 	"\x0fStartVMsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\tR\x02at\x12\x16\n" +
 	"\x06fenced\x18\x03 \x01(\bR\x06fenced\x12\x19\n" +
-	"\bnew_disk\x18\x04 \x01(\bR\anewDisk\"2\n" +
+	"\bnew_disk\x18\x04 \x01(\bR\anewDisk\x12\x1d\n" +
+	"\n" +
+	"lose_state\x18\x05 \x01(\bR\tloseState\"2\n" +
 	"\x10StartVMsResponse\x12\x1e\n" +
 	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\"n\n" +
 	"\x11UseConsoleRequest\x12\x12\n" +
@@ -3535,7 +3662,14 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"V\n" +
 	"\x12LabelHostsResponse\x12$\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x0e.ferry.v1.HostR\x05hosts\x12\x1a\n" +
-	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"&\n" +
+	"\bwarnings\x18\x02 \x03(\tR\bwarnings\"A\n" +
+	"\x13EvacuateHostRequest\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x16\n" +
+	"\x06fenced\x18\x02 \x01(\bR\x06fenced\"w\n" +
+	"\x14EvacuateHostResponse\x12\x1e\n" +
+	"\x03vms\x18\x01 \x03(\v2\f.ferry.v1.VMR\x03vms\x12%\n" +
+	"\x04left\x18\x02 \x03(\v2\x11.ferry.v1.BlockerR\x04left\x12\x18\n" +
+	"\astopped\x18\x03 \x03(\tR\astopped\"&\n" +
 	"\x0eUndrainRequest\x12\x14\n" +
 	"\x05place\x18\x01 \x01(\tR\x05place\"O\n" +
 	"\x0fUndrainResponse\x12$\n" +
@@ -3610,7 +3744,7 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\"5\n" +
 	"\x10ListJobsResponse\x12!\n" +
-	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\x85\x17\n" +
+	"\x04jobs\x18\x01 \x03(\v2\r.ferry.v1.JobR\x04jobs2\xd4\x17\n" +
 	"\fFerryService\x12I\n" +
 	"\tGetLeader\x12\x1a.ferry.v1.GetLeaderRequest\x1a\x1b.ferry.v1.GetLeaderResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\n" +
@@ -3637,7 +3771,8 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\rReaddressHost\x12\x1e.ferry.v1.ReaddressHostRequest\x1a\x1f.ferry.v1.ReaddressHostResponse\x12D\n" +
 	"\tMarkHosts\x12\x1a.ferry.v1.MarkHostsRequest\x1a\x1b.ferry.v1.MarkHostsResponse\x12G\n" +
 	"\n" +
-	"LabelHosts\x12\x1b.ferry.v1.LabelHostsRequest\x1a\x1c.ferry.v1.LabelHostsResponse\x12>\n" +
+	"LabelHosts\x12\x1b.ferry.v1.LabelHostsRequest\x1a\x1c.ferry.v1.LabelHostsResponse\x12M\n" +
+	"\fEvacuateHost\x12\x1d.ferry.v1.EvacuateHostRequest\x1a\x1e.ferry.v1.EvacuateHostResponse\x12>\n" +
 	"\aUndrain\x12\x18.ferry.v1.UndrainRequest\x1a\x19.ferry.v1.UndrainResponse\x12^\n" +
 	"\x10ListMaintenances\x12!.ferry.v1.ListMaintenancesRequest\x1a\".ferry.v1.ListMaintenancesResponse\"\x03\x90\x02\x01\x12U\n" +
 	"\rCheckPowerOff\x12\x1e.ferry.v1.CheckPowerOffRequest\x1a\x1f.ferry.v1.CheckPowerOffResponse\"\x03\x90\x02\x01\x12O\n" +
@@ -3669,7 +3804,7 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),         // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),        // 1: ferry.v1.GetLeaderResponse
@@ -3709,190 +3844,196 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*MarkHostsResponse)(nil),        // 35: ferry.v1.MarkHostsResponse
 	(*LabelHostsRequest)(nil),        // 36: ferry.v1.LabelHostsRequest
 	(*LabelHostsResponse)(nil),       // 37: ferry.v1.LabelHostsResponse
-	(*UndrainRequest)(nil),           // 38: ferry.v1.UndrainRequest
-	(*UndrainResponse)(nil),          // 39: ferry.v1.UndrainResponse
-	(*ListMaintenancesRequest)(nil),  // 40: ferry.v1.ListMaintenancesRequest
-	(*ListMaintenancesResponse)(nil), // 41: ferry.v1.ListMaintenancesResponse
-	(*CheckPowerOffRequest)(nil),     // 42: ferry.v1.CheckPowerOffRequest
-	(*CheckPowerOffResponse)(nil),    // 43: ferry.v1.CheckPowerOffResponse
-	(*ListLaggingRequest)(nil),       // 44: ferry.v1.ListLaggingRequest
-	(*ListLaggingResponse)(nil),      // 45: ferry.v1.ListLaggingResponse
-	(*Laggard)(nil),                  // 46: ferry.v1.Laggard
-	(*AuditRoutesRequest)(nil),       // 47: ferry.v1.AuditRoutesRequest
-	(*AuditRoutesResponse)(nil),      // 48: ferry.v1.AuditRoutesResponse
-	(*WrongRecord)(nil),              // 49: ferry.v1.WrongRecord
-	(*WrongRoute)(nil),               // 50: ferry.v1.WrongRoute
-	(*SubmitJobRequest)(nil),         // 51: ferry.v1.SubmitJobRequest
-	(*SubmitJobResponse)(nil),        // 52: ferry.v1.SubmitJobResponse
-	(*WatchJobRequest)(nil),          // 53: ferry.v1.WatchJobRequest
-	(*WatchJobResponse)(nil),         // 54: ferry.v1.WatchJobResponse
-	(*SteerJobRequest)(nil),          // 55: ferry.v1.SteerJobRequest
-	(*SteerJobResponse)(nil),         // 56: ferry.v1.SteerJobResponse
-	(*GetJobRequest)(nil),            // 57: ferry.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 58: ferry.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 59: ferry.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 60: ferry.v1.ListJobsResponse
-	nil,                              // 61: ferry.v1.AdoptDomainsRequest.JoinEntry
-	nil,                              // 62: ferry.v1.AdoptDomainsRequest.IpsEntry
-	nil,                              // 63: ferry.v1.AdoptDomainsResponse.FailuresEntry
-	nil,                              // 64: ferry.v1.StopVMsRequest.SequencesEntry
-	nil,                              // 65: ferry.v1.LabelHostsRequest.LabelsEntry
-	(*Policy)(nil),                   // 66: ferry.v1.Policy
-	(*VM)(nil),                       // 67: ferry.v1.VM
-	(*Spec)(nil),                     // 68: ferry.v1.Spec
-	(*durationpb.Duration)(nil),      // 69: google.protobuf.Duration
-	(*Host)(nil),                     // 70: ferry.v1.Host
-	(*Maintenance)(nil),              // 71: ferry.v1.Maintenance
-	(*Blocker)(nil),                  // 72: ferry.v1.Blocker
-	(*Order)(nil),                    // 73: ferry.v1.Order
-	(*Job)(nil),                      // 74: ferry.v1.Job
-	(*ListEventsRequest)(nil),        // 75: ferry.v1.ListEventsRequest
-	(*CreateNetworkRequest)(nil),     // 76: ferry.v1.CreateNetworkRequest
-	(*ListNetworksRequest)(nil),      // 77: ferry.v1.ListNetworksRequest
-	(*DeleteNetworkRequest)(nil),     // 78: ferry.v1.DeleteNetworkRequest
-	(*SubmitRolloutRequest)(nil),     // 79: ferry.v1.SubmitRolloutRequest
-	(*GetRolloutRequest)(nil),        // 80: ferry.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),      // 81: ferry.v1.ListRolloutsRequest
-	(*SteerRolloutRequest)(nil),      // 82: ferry.v1.SteerRolloutRequest
-	(*RestoreRolloutRequest)(nil),    // 83: ferry.v1.RestoreRolloutRequest
-	(*ClaimRackRequest)(nil),         // 84: ferry.v1.ClaimRackRequest
-	(*ReleaseRackRequest)(nil),       // 85: ferry.v1.ReleaseRackRequest
-	(*ListEventsResponse)(nil),       // 86: ferry.v1.ListEventsResponse
-	(*CreateNetworkResponse)(nil),    // 87: ferry.v1.CreateNetworkResponse
-	(*ListNetworksResponse)(nil),     // 88: ferry.v1.ListNetworksResponse
-	(*DeleteNetworkResponse)(nil),    // 89: ferry.v1.DeleteNetworkResponse
-	(*SubmitRolloutResponse)(nil),    // 90: ferry.v1.SubmitRolloutResponse
-	(*GetRolloutResponse)(nil),       // 91: ferry.v1.GetRolloutResponse
-	(*ListRolloutsResponse)(nil),     // 92: ferry.v1.ListRolloutsResponse
-	(*SteerRolloutResponse)(nil),     // 93: ferry.v1.SteerRolloutResponse
-	(*RestoreRolloutResponse)(nil),   // 94: ferry.v1.RestoreRolloutResponse
-	(*ClaimRackResponse)(nil),        // 95: ferry.v1.ClaimRackResponse
-	(*ReleaseRackResponse)(nil),      // 96: ferry.v1.ReleaseRackResponse
+	(*EvacuateHostRequest)(nil),      // 38: ferry.v1.EvacuateHostRequest
+	(*EvacuateHostResponse)(nil),     // 39: ferry.v1.EvacuateHostResponse
+	(*UndrainRequest)(nil),           // 40: ferry.v1.UndrainRequest
+	(*UndrainResponse)(nil),          // 41: ferry.v1.UndrainResponse
+	(*ListMaintenancesRequest)(nil),  // 42: ferry.v1.ListMaintenancesRequest
+	(*ListMaintenancesResponse)(nil), // 43: ferry.v1.ListMaintenancesResponse
+	(*CheckPowerOffRequest)(nil),     // 44: ferry.v1.CheckPowerOffRequest
+	(*CheckPowerOffResponse)(nil),    // 45: ferry.v1.CheckPowerOffResponse
+	(*ListLaggingRequest)(nil),       // 46: ferry.v1.ListLaggingRequest
+	(*ListLaggingResponse)(nil),      // 47: ferry.v1.ListLaggingResponse
+	(*Laggard)(nil),                  // 48: ferry.v1.Laggard
+	(*AuditRoutesRequest)(nil),       // 49: ferry.v1.AuditRoutesRequest
+	(*AuditRoutesResponse)(nil),      // 50: ferry.v1.AuditRoutesResponse
+	(*WrongRecord)(nil),              // 51: ferry.v1.WrongRecord
+	(*WrongRoute)(nil),               // 52: ferry.v1.WrongRoute
+	(*SubmitJobRequest)(nil),         // 53: ferry.v1.SubmitJobRequest
+	(*SubmitJobResponse)(nil),        // 54: ferry.v1.SubmitJobResponse
+	(*WatchJobRequest)(nil),          // 55: ferry.v1.WatchJobRequest
+	(*WatchJobResponse)(nil),         // 56: ferry.v1.WatchJobResponse
+	(*SteerJobRequest)(nil),          // 57: ferry.v1.SteerJobRequest
+	(*SteerJobResponse)(nil),         // 58: ferry.v1.SteerJobResponse
+	(*GetJobRequest)(nil),            // 59: ferry.v1.GetJobRequest
+	(*GetJobResponse)(nil),           // 60: ferry.v1.GetJobResponse
+	(*ListJobsRequest)(nil),          // 61: ferry.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),         // 62: ferry.v1.ListJobsResponse
+	nil,                              // 63: ferry.v1.AdoptDomainsRequest.JoinEntry
+	nil,                              // 64: ferry.v1.AdoptDomainsRequest.IpsEntry
+	nil,                              // 65: ferry.v1.AdoptDomainsResponse.FailuresEntry
+	nil,                              // 66: ferry.v1.StopVMsRequest.SequencesEntry
+	nil,                              // 67: ferry.v1.LabelHostsRequest.LabelsEntry
+	(*Policy)(nil),                   // 68: ferry.v1.Policy
+	(*VM)(nil),                       // 69: ferry.v1.VM
+	(*Spec)(nil),                     // 70: ferry.v1.Spec
+	(*durationpb.Duration)(nil),      // 71: google.protobuf.Duration
+	(*Host)(nil),                     // 72: ferry.v1.Host
+	(*Blocker)(nil),                  // 73: ferry.v1.Blocker
+	(*Maintenance)(nil),              // 74: ferry.v1.Maintenance
+	(*Order)(nil),                    // 75: ferry.v1.Order
+	(*Job)(nil),                      // 76: ferry.v1.Job
+	(*ListEventsRequest)(nil),        // 77: ferry.v1.ListEventsRequest
+	(*CreateNetworkRequest)(nil),     // 78: ferry.v1.CreateNetworkRequest
+	(*ListNetworksRequest)(nil),      // 79: ferry.v1.ListNetworksRequest
+	(*DeleteNetworkRequest)(nil),     // 80: ferry.v1.DeleteNetworkRequest
+	(*SubmitRolloutRequest)(nil),     // 81: ferry.v1.SubmitRolloutRequest
+	(*GetRolloutRequest)(nil),        // 82: ferry.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),      // 83: ferry.v1.ListRolloutsRequest
+	(*SteerRolloutRequest)(nil),      // 84: ferry.v1.SteerRolloutRequest
+	(*RestoreRolloutRequest)(nil),    // 85: ferry.v1.RestoreRolloutRequest
+	(*ClaimRackRequest)(nil),         // 86: ferry.v1.ClaimRackRequest
+	(*ReleaseRackRequest)(nil),       // 87: ferry.v1.ReleaseRackRequest
+	(*ListEventsResponse)(nil),       // 88: ferry.v1.ListEventsResponse
+	(*CreateNetworkResponse)(nil),    // 89: ferry.v1.CreateNetworkResponse
+	(*ListNetworksResponse)(nil),     // 90: ferry.v1.ListNetworksResponse
+	(*DeleteNetworkResponse)(nil),    // 91: ferry.v1.DeleteNetworkResponse
+	(*SubmitRolloutResponse)(nil),    // 92: ferry.v1.SubmitRolloutResponse
+	(*GetRolloutResponse)(nil),       // 93: ferry.v1.GetRolloutResponse
+	(*ListRolloutsResponse)(nil),     // 94: ferry.v1.ListRolloutsResponse
+	(*SteerRolloutResponse)(nil),     // 95: ferry.v1.SteerRolloutResponse
+	(*RestoreRolloutResponse)(nil),   // 96: ferry.v1.RestoreRolloutResponse
+	(*ClaimRackResponse)(nil),        // 97: ferry.v1.ClaimRackResponse
+	(*ReleaseRackResponse)(nil),      // 98: ferry.v1.ReleaseRackResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
-	61, // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
-	62, // 1: ferry.v1.AdoptDomainsRequest.ips:type_name -> ferry.v1.AdoptDomainsRequest.IpsEntry
-	66, // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
-	67, // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
-	63, // 4: ferry.v1.AdoptDomainsResponse.failures:type_name -> ferry.v1.AdoptDomainsResponse.FailuresEntry
+	63, // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
+	64, // 1: ferry.v1.AdoptDomainsRequest.ips:type_name -> ferry.v1.AdoptDomainsRequest.IpsEntry
+	68, // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
+	69, // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
+	65, // 4: ferry.v1.AdoptDomainsResponse.failures:type_name -> ferry.v1.AdoptDomainsResponse.FailuresEntry
 	5,  // 5: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	68, // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	67, // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	67, // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	69, // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
-	64, // 10: ferry.v1.StopVMsRequest.sequences:type_name -> ferry.v1.StopVMsRequest.SequencesEntry
-	67, // 11: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
-	67, // 12: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
+	70, // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	69, // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	69, // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	71, // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
+	66, // 10: ferry.v1.StopVMsRequest.sequences:type_name -> ferry.v1.StopVMsRequest.SequencesEntry
+	69, // 11: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
+	69, // 12: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
 	15, // 13: ferry.v1.UseConsoleRequest.after:type_name -> ferry.v1.ConsolePosition
 	15, // 14: ferry.v1.UseConsoleResponse.end:type_name -> ferry.v1.ConsolePosition
-	66, // 15: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	67, // 16: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	67, // 17: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
-	67, // 18: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	70, // 19: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	70, // 20: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
-	70, // 21: ferry.v1.ReaddressHostResponse.host:type_name -> ferry.v1.Host
-	70, // 22: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	65, // 23: ferry.v1.LabelHostsRequest.labels:type_name -> ferry.v1.LabelHostsRequest.LabelsEntry
-	70, // 24: ferry.v1.LabelHostsResponse.hosts:type_name -> ferry.v1.Host
-	70, // 25: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
-	71, // 26: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
-	69, // 27: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	72, // 28: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	46, // 29: ferry.v1.CheckPowerOffResponse.passed_over:type_name -> ferry.v1.Laggard
-	46, // 30: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	50, // 31: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	49, // 32: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
-	73, // 33: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	69, // 34: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	74, // 35: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	74, // 36: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	74, // 37: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	74, // 38: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	74, // 39: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 40: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	75, // 41: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
-	4,  // 42: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	2,  // 43: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
-	7,  // 44: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	9,  // 45: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
-	11, // 46: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
-	13, // 47: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
-	16, // 48: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	18, // 49: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
-	20, // 50: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	22, // 51: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
-	24, // 52: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	76, // 53: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
-	77, // 54: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
-	78, // 55: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
-	26, // 56: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	28, // 57: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	30, // 58: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	32, // 59: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
-	34, // 60: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	36, // 61: ferry.v1.FerryService.LabelHosts:input_type -> ferry.v1.LabelHostsRequest
-	38, // 62: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
-	40, // 63: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
-	42, // 64: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	44, // 65: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	47, // 66: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	51, // 67: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	53, // 68: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	55, // 69: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	57, // 70: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	59, // 71: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	79, // 72: ferry.v1.FerryService.SubmitRollout:input_type -> ferry.v1.SubmitRolloutRequest
-	80, // 73: ferry.v1.FerryService.GetRollout:input_type -> ferry.v1.GetRolloutRequest
-	81, // 74: ferry.v1.FerryService.ListRollouts:input_type -> ferry.v1.ListRolloutsRequest
-	82, // 75: ferry.v1.FerryService.SteerRollout:input_type -> ferry.v1.SteerRolloutRequest
-	83, // 76: ferry.v1.FerryService.RestoreRollout:input_type -> ferry.v1.RestoreRolloutRequest
-	84, // 77: ferry.v1.FerryService.ClaimRack:input_type -> ferry.v1.ClaimRackRequest
-	85, // 78: ferry.v1.FerryService.ReleaseRack:input_type -> ferry.v1.ReleaseRackRequest
-	1,  // 79: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	86, // 80: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	6,  // 81: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	3,  // 82: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
-	8,  // 83: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	10, // 84: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
-	12, // 85: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
-	14, // 86: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
-	17, // 87: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	19, // 88: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	21, // 89: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	23, // 90: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
-	25, // 91: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	87, // 92: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
-	88, // 93: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
-	89, // 94: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
-	27, // 95: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	29, // 96: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	31, // 97: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	33, // 98: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
-	35, // 99: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	37, // 100: ferry.v1.FerryService.LabelHosts:output_type -> ferry.v1.LabelHostsResponse
-	39, // 101: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
-	41, // 102: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
-	43, // 103: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	45, // 104: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	48, // 105: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	52, // 106: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	54, // 107: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	56, // 108: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	58, // 109: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	60, // 110: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	90, // 111: ferry.v1.FerryService.SubmitRollout:output_type -> ferry.v1.SubmitRolloutResponse
-	91, // 112: ferry.v1.FerryService.GetRollout:output_type -> ferry.v1.GetRolloutResponse
-	92, // 113: ferry.v1.FerryService.ListRollouts:output_type -> ferry.v1.ListRolloutsResponse
-	93, // 114: ferry.v1.FerryService.SteerRollout:output_type -> ferry.v1.SteerRolloutResponse
-	94, // 115: ferry.v1.FerryService.RestoreRollout:output_type -> ferry.v1.RestoreRolloutResponse
-	95, // 116: ferry.v1.FerryService.ClaimRack:output_type -> ferry.v1.ClaimRackResponse
-	96, // 117: ferry.v1.FerryService.ReleaseRack:output_type -> ferry.v1.ReleaseRackResponse
-	79, // [79:118] is the sub-list for method output_type
-	40, // [40:79] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	68, // 15: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	69, // 16: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	69, // 17: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
+	69, // 18: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	72, // 19: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	72, // 20: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	72, // 21: ferry.v1.ReaddressHostResponse.host:type_name -> ferry.v1.Host
+	72, // 22: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	67, // 23: ferry.v1.LabelHostsRequest.labels:type_name -> ferry.v1.LabelHostsRequest.LabelsEntry
+	72, // 24: ferry.v1.LabelHostsResponse.hosts:type_name -> ferry.v1.Host
+	69, // 25: ferry.v1.EvacuateHostResponse.vms:type_name -> ferry.v1.VM
+	73, // 26: ferry.v1.EvacuateHostResponse.left:type_name -> ferry.v1.Blocker
+	72, // 27: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
+	74, // 28: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
+	71, // 29: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	73, // 30: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	48, // 31: ferry.v1.CheckPowerOffResponse.passed_over:type_name -> ferry.v1.Laggard
+	48, // 32: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	52, // 33: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	51, // 34: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	75, // 35: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	71, // 36: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	76, // 37: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	76, // 38: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	76, // 39: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	76, // 40: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	76, // 41: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 42: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	77, // 43: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
+	4,  // 44: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	2,  // 45: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
+	7,  // 46: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	9,  // 47: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
+	11, // 48: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
+	13, // 49: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
+	16, // 50: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	18, // 51: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	20, // 52: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	22, // 53: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
+	24, // 54: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	78, // 55: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
+	79, // 56: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
+	80, // 57: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
+	26, // 58: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	28, // 59: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	30, // 60: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	32, // 61: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
+	34, // 62: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	36, // 63: ferry.v1.FerryService.LabelHosts:input_type -> ferry.v1.LabelHostsRequest
+	38, // 64: ferry.v1.FerryService.EvacuateHost:input_type -> ferry.v1.EvacuateHostRequest
+	40, // 65: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
+	42, // 66: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
+	44, // 67: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	46, // 68: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	49, // 69: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	53, // 70: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	55, // 71: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	57, // 72: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	59, // 73: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	61, // 74: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	81, // 75: ferry.v1.FerryService.SubmitRollout:input_type -> ferry.v1.SubmitRolloutRequest
+	82, // 76: ferry.v1.FerryService.GetRollout:input_type -> ferry.v1.GetRolloutRequest
+	83, // 77: ferry.v1.FerryService.ListRollouts:input_type -> ferry.v1.ListRolloutsRequest
+	84, // 78: ferry.v1.FerryService.SteerRollout:input_type -> ferry.v1.SteerRolloutRequest
+	85, // 79: ferry.v1.FerryService.RestoreRollout:input_type -> ferry.v1.RestoreRolloutRequest
+	86, // 80: ferry.v1.FerryService.ClaimRack:input_type -> ferry.v1.ClaimRackRequest
+	87, // 81: ferry.v1.FerryService.ReleaseRack:input_type -> ferry.v1.ReleaseRackRequest
+	1,  // 82: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	88, // 83: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	6,  // 84: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	3,  // 85: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
+	8,  // 86: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	10, // 87: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
+	12, // 88: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
+	14, // 89: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
+	17, // 90: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	19, // 91: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	21, // 92: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	23, // 93: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
+	25, // 94: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	89, // 95: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
+	90, // 96: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
+	91, // 97: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
+	27, // 98: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	29, // 99: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	31, // 100: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	33, // 101: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
+	35, // 102: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	37, // 103: ferry.v1.FerryService.LabelHosts:output_type -> ferry.v1.LabelHostsResponse
+	39, // 104: ferry.v1.FerryService.EvacuateHost:output_type -> ferry.v1.EvacuateHostResponse
+	41, // 105: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	43, // 106: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	45, // 107: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	47, // 108: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	50, // 109: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	54, // 110: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	56, // 111: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	58, // 112: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	60, // 113: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	62, // 114: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	92, // 115: ferry.v1.FerryService.SubmitRollout:output_type -> ferry.v1.SubmitRolloutResponse
+	93, // 116: ferry.v1.FerryService.GetRollout:output_type -> ferry.v1.GetRolloutResponse
+	94, // 117: ferry.v1.FerryService.ListRollouts:output_type -> ferry.v1.ListRolloutsResponse
+	95, // 118: ferry.v1.FerryService.SteerRollout:output_type -> ferry.v1.SteerRolloutResponse
+	96, // 119: ferry.v1.FerryService.RestoreRollout:output_type -> ferry.v1.RestoreRolloutResponse
+	97, // 120: ferry.v1.FerryService.ClaimRack:output_type -> ferry.v1.ClaimRackResponse
+	98, // 121: ferry.v1.FerryService.ReleaseRack:output_type -> ferry.v1.ReleaseRackResponse
+	82, // [82:122] is the sub-list for method output_type
+	42, // [42:82] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -3906,14 +4047,14 @@ func file_api_ferry_v1_service_proto_init() {
 	file_api_ferry_v1_network_proto_init()
 	file_api_ferry_v1_rollout_proto_init()
 	file_api_ferry_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
-	file_api_ferry_v1_service_proto_msgTypes[55].OneofWrappers = []any{}
+	file_api_ferry_v1_service_proto_msgTypes[57].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   66,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

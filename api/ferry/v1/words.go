@@ -2,6 +2,7 @@ package ferryv1
 
 import (
 	"cmp"
+	"fmt"
 	"strings"
 	"time"
 
@@ -42,6 +43,26 @@ const (
 	Reassigned = "the VM is stopped, and belongs to another host now"
 	HomeAgain  = "the VM is stopped, and belongs to its home again"
 )
+
+// The values of Policy.IfStuck and Order.IfStuck.
+const (
+	IfStuckBlock   = "block"
+	IfStuckRestart = "restart"
+)
+
+// The reasons of a Task whose VM cannot move live. The first is of one that is Queued, and the second of one that is Skipped.
+const (
+	BeingRestarted = "the VM is being shut down, and will be booted on another host"
+	Restarted      = "the VM has been shut down, and booted on another host"
+)
+
+// CheckIfStuck says what is wrong with such a value.
+func CheckIfStuck(word string) error {
+	if word != IfStuckBlock && word != IfStuckRestart {
+		return fmt.Errorf("if_stuck is %q; give block or restart", word)
+	}
+	return nil
+}
 
 // The states of a Task that has not ended, besides Prepared.
 const (

@@ -72,6 +72,15 @@ const (
 	// AgentServiceDescribeDomainsProcedure is the fully-qualified name of the AgentService's
 	// DescribeDomains RPC.
 	AgentServiceDescribeDomainsProcedure = "/ferry.agent.v1.AgentService/DescribeDomains"
+	// AgentServiceShowDefinitionProcedure is the fully-qualified name of the AgentService's
+	// ShowDefinition RPC.
+	AgentServiceShowDefinitionProcedure = "/ferry.agent.v1.AgentService/ShowDefinition"
+	// AgentServiceNoteDefinitionSavedProcedure is the fully-qualified name of the AgentService's
+	// NoteDefinitionSaved RPC.
+	AgentServiceNoteDefinitionSavedProcedure = "/ferry.agent.v1.AgentService/NoteDefinitionSaved"
+	// AgentServiceConfirmDomainProcedure is the fully-qualified name of the AgentService's
+	// ConfirmDomain RPC.
+	AgentServiceConfirmDomainProcedure = "/ferry.agent.v1.AgentService/ConfirmDomain"
 	// AgentServiceStatusProcedure is the fully-qualified name of the AgentService's Status RPC.
 	AgentServiceStatusProcedure = "/ferry.agent.v1.AgentService/Status"
 	// AgentServicePulseProcedure is the fully-qualified name of the AgentService's Pulse RPC.
@@ -147,6 +156,12 @@ type AgentServiceClient interface {
 	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
 	// DescribeDomains says what libvirt runs on this host, whether or not Ferry manages it.
 	DescribeDomains(context.Context, *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error)
+	// ShowDefinition returns what another host needs in order to boot an adopted domain.
+	ShowDefinition(context.Context, *connect.Request[ShowDefinitionRequest]) (*connect.Response[ShowDefinitionResponse], error)
+	// NoteDefinitionSaved says that the ledger has that. The host offers it again when it has changed.
+	NoteDefinitionSaved(context.Context, *connect.Request[NoteDefinitionSavedRequest]) (*connect.Response[NoteDefinitionSavedResponse], error)
+	// ConfirmDomain lets libvirt start a held domain, since no other host runs it.
+	ConfirmDomain(context.Context, *connect.Request[ConfirmDomainRequest]) (*connect.Response[ConfirmDomainResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
 	// Pulse answers again and again, and so shows that the host is alive and when its status changes.
@@ -284,6 +299,24 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("DescribeDomains")),
 			connect.WithClientOptions(opts...),
 		),
+		showDefinition: connect.NewClient[ShowDefinitionRequest, ShowDefinitionResponse](
+			httpClient,
+			baseURL+AgentServiceShowDefinitionProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ShowDefinition")),
+			connect.WithClientOptions(opts...),
+		),
+		noteDefinitionSaved: connect.NewClient[NoteDefinitionSavedRequest, NoteDefinitionSavedResponse](
+			httpClient,
+			baseURL+AgentServiceNoteDefinitionSavedProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("NoteDefinitionSaved")),
+			connect.WithClientOptions(opts...),
+		),
+		confirmDomain: connect.NewClient[ConfirmDomainRequest, ConfirmDomainResponse](
+			httpClient,
+			baseURL+AgentServiceConfirmDomainProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("ConfirmDomain")),
+			connect.WithClientOptions(opts...),
+		),
 		status: connect.NewClient[StatusRequest, StatusResponse](
 			httpClient,
 			baseURL+AgentServiceStatusProcedure,
@@ -403,39 +436,42 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // agentServiceClient implements AgentServiceClient.
 type agentServiceClient struct {
-	start           *connect.Client[StartRequest, StartResponse]
-	stop            *connect.Client[StopRequest, StopResponse]
-	shutDown        *connect.Client[ShutDownRequest, ShutDownResponse]
-	confirmAbsent   *connect.Client[ConfirmAbsentRequest, ConfirmAbsentResponse]
-	identifyDisk    *connect.Client[IdentifyDiskRequest, IdentifyDiskResponse]
-	inspectDisk     *connect.Client[InspectDiskRequest, InspectDiskResponse]
-	showDisks       *connect.Client[ShowDisksRequest, ShowDisksResponse]
-	listDisks       *connect.Client[ListDisksRequest, ListDisksResponse]
-	offerDisks      *connect.Client[OfferDisksRequest, OfferDisksResponse]
-	acceptDisks     *connect.Client[AcceptDisksRequest, AcceptDisksResponse]
-	sendDisks       *connect.Client[SendDisksRequest, SendDisksResponse]
-	settleDisks     *connect.Client[SettleDisksRequest, SettleDisksResponse]
-	console         *connect.Client[ConsoleRequest, ConsoleResponse]
-	describeDomains *connect.Client[DescribeDomainsRequest, DescribeDomainsResponse]
-	status          *connect.Client[StatusRequest, StatusResponse]
-	pulse           *connect.Client[PulseRequest, PulseResponse]
-	keepHostList    *connect.Client[KeepHostListRequest, KeepHostListResponse]
-	showHostList    *connect.Client[ShowHostListRequest, ShowHostListResponse]
-	nextHops        *connect.Client[NextHopsRequest, NextHopsResponse]
-	learn           *connect.Client[LearnRequest, LearnResponse]
-	probe           *connect.Client[ProbeRequest, ProbeResponse]
-	sequences       *connect.Client[SequencesRequest, SequencesResponse]
-	profile         *connect.Client[ProfileRequest, ProfileResponse]
-	needs           *connect.Client[NeedsRequest, NeedsResponse]
-	admit           *connect.Client[AdmitRequest, AdmitResponse]
-	measurePath     *connect.Client[MeasurePathRequest, MeasurePathResponse]
-	moves           *connect.Client[MovesRequest, MovesResponse]
-	send            *connect.Client[SendRequest, Progress]
-	grant           *connect.Client[GrantRequest, GrantResponse]
-	cancel          *connect.Client[CancelRequest, CancelResponse]
-	recover         *connect.Client[RecoverRequest, RecoverResponse]
-	reassert        *connect.Client[ReassertRequest, ReassertResponse]
-	markDamaged     *connect.Client[MarkDamagedRequest, MarkDamagedResponse]
+	start               *connect.Client[StartRequest, StartResponse]
+	stop                *connect.Client[StopRequest, StopResponse]
+	shutDown            *connect.Client[ShutDownRequest, ShutDownResponse]
+	confirmAbsent       *connect.Client[ConfirmAbsentRequest, ConfirmAbsentResponse]
+	identifyDisk        *connect.Client[IdentifyDiskRequest, IdentifyDiskResponse]
+	inspectDisk         *connect.Client[InspectDiskRequest, InspectDiskResponse]
+	showDisks           *connect.Client[ShowDisksRequest, ShowDisksResponse]
+	listDisks           *connect.Client[ListDisksRequest, ListDisksResponse]
+	offerDisks          *connect.Client[OfferDisksRequest, OfferDisksResponse]
+	acceptDisks         *connect.Client[AcceptDisksRequest, AcceptDisksResponse]
+	sendDisks           *connect.Client[SendDisksRequest, SendDisksResponse]
+	settleDisks         *connect.Client[SettleDisksRequest, SettleDisksResponse]
+	console             *connect.Client[ConsoleRequest, ConsoleResponse]
+	describeDomains     *connect.Client[DescribeDomainsRequest, DescribeDomainsResponse]
+	showDefinition      *connect.Client[ShowDefinitionRequest, ShowDefinitionResponse]
+	noteDefinitionSaved *connect.Client[NoteDefinitionSavedRequest, NoteDefinitionSavedResponse]
+	confirmDomain       *connect.Client[ConfirmDomainRequest, ConfirmDomainResponse]
+	status              *connect.Client[StatusRequest, StatusResponse]
+	pulse               *connect.Client[PulseRequest, PulseResponse]
+	keepHostList        *connect.Client[KeepHostListRequest, KeepHostListResponse]
+	showHostList        *connect.Client[ShowHostListRequest, ShowHostListResponse]
+	nextHops            *connect.Client[NextHopsRequest, NextHopsResponse]
+	learn               *connect.Client[LearnRequest, LearnResponse]
+	probe               *connect.Client[ProbeRequest, ProbeResponse]
+	sequences           *connect.Client[SequencesRequest, SequencesResponse]
+	profile             *connect.Client[ProfileRequest, ProfileResponse]
+	needs               *connect.Client[NeedsRequest, NeedsResponse]
+	admit               *connect.Client[AdmitRequest, AdmitResponse]
+	measurePath         *connect.Client[MeasurePathRequest, MeasurePathResponse]
+	moves               *connect.Client[MovesRequest, MovesResponse]
+	send                *connect.Client[SendRequest, Progress]
+	grant               *connect.Client[GrantRequest, GrantResponse]
+	cancel              *connect.Client[CancelRequest, CancelResponse]
+	recover             *connect.Client[RecoverRequest, RecoverResponse]
+	reassert            *connect.Client[ReassertRequest, ReassertResponse]
+	markDamaged         *connect.Client[MarkDamagedRequest, MarkDamagedResponse]
 }
 
 // Start calls ferry.agent.v1.AgentService.Start.
@@ -506,6 +542,21 @@ func (c *agentServiceClient) Console(ctx context.Context, req *connect.Request[C
 // DescribeDomains calls ferry.agent.v1.AgentService.DescribeDomains.
 func (c *agentServiceClient) DescribeDomains(ctx context.Context, req *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error) {
 	return c.describeDomains.CallUnary(ctx, req)
+}
+
+// ShowDefinition calls ferry.agent.v1.AgentService.ShowDefinition.
+func (c *agentServiceClient) ShowDefinition(ctx context.Context, req *connect.Request[ShowDefinitionRequest]) (*connect.Response[ShowDefinitionResponse], error) {
+	return c.showDefinition.CallUnary(ctx, req)
+}
+
+// NoteDefinitionSaved calls ferry.agent.v1.AgentService.NoteDefinitionSaved.
+func (c *agentServiceClient) NoteDefinitionSaved(ctx context.Context, req *connect.Request[NoteDefinitionSavedRequest]) (*connect.Response[NoteDefinitionSavedResponse], error) {
+	return c.noteDefinitionSaved.CallUnary(ctx, req)
+}
+
+// ConfirmDomain calls ferry.agent.v1.AgentService.ConfirmDomain.
+func (c *agentServiceClient) ConfirmDomain(ctx context.Context, req *connect.Request[ConfirmDomainRequest]) (*connect.Response[ConfirmDomainResponse], error) {
+	return c.confirmDomain.CallUnary(ctx, req)
 }
 
 // Status calls ferry.agent.v1.AgentService.Status.
@@ -634,6 +685,12 @@ type AgentServiceHandler interface {
 	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
 	// DescribeDomains says what libvirt runs on this host, whether or not Ferry manages it.
 	DescribeDomains(context.Context, *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error)
+	// ShowDefinition returns what another host needs in order to boot an adopted domain.
+	ShowDefinition(context.Context, *connect.Request[ShowDefinitionRequest]) (*connect.Response[ShowDefinitionResponse], error)
+	// NoteDefinitionSaved says that the ledger has that. The host offers it again when it has changed.
+	NoteDefinitionSaved(context.Context, *connect.Request[NoteDefinitionSavedRequest]) (*connect.Response[NoteDefinitionSavedResponse], error)
+	// ConfirmDomain lets libvirt start a held domain, since no other host runs it.
+	ConfirmDomain(context.Context, *connect.Request[ConfirmDomainRequest]) (*connect.Response[ConfirmDomainResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
 	// Pulse answers again and again, and so shows that the host is alive and when its status changes.
@@ -765,6 +822,24 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		AgentServiceDescribeDomainsProcedure,
 		svc.DescribeDomains,
 		connect.WithSchema(agentServiceMethods.ByName("DescribeDomains")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceShowDefinitionHandler := connect.NewUnaryHandler(
+		AgentServiceShowDefinitionProcedure,
+		svc.ShowDefinition,
+		connect.WithSchema(agentServiceMethods.ByName("ShowDefinition")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceNoteDefinitionSavedHandler := connect.NewUnaryHandler(
+		AgentServiceNoteDefinitionSavedProcedure,
+		svc.NoteDefinitionSaved,
+		connect.WithSchema(agentServiceMethods.ByName("NoteDefinitionSaved")),
+		connect.WithHandlerOptions(opts...),
+	)
+	agentServiceConfirmDomainHandler := connect.NewUnaryHandler(
+		AgentServiceConfirmDomainProcedure,
+		svc.ConfirmDomain,
+		connect.WithSchema(agentServiceMethods.ByName("ConfirmDomain")),
 		connect.WithHandlerOptions(opts...),
 	)
 	agentServiceStatusHandler := connect.NewUnaryHandler(
@@ -911,6 +986,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceConsoleHandler.ServeHTTP(w, r)
 		case AgentServiceDescribeDomainsProcedure:
 			agentServiceDescribeDomainsHandler.ServeHTTP(w, r)
+		case AgentServiceShowDefinitionProcedure:
+			agentServiceShowDefinitionHandler.ServeHTTP(w, r)
+		case AgentServiceNoteDefinitionSavedProcedure:
+			agentServiceNoteDefinitionSavedHandler.ServeHTTP(w, r)
+		case AgentServiceConfirmDomainProcedure:
+			agentServiceConfirmDomainHandler.ServeHTTP(w, r)
 		case AgentServiceStatusProcedure:
 			agentServiceStatusHandler.ServeHTTP(w, r)
 		case AgentServicePulseProcedure:
@@ -1012,6 +1093,18 @@ func (UnimplementedAgentServiceHandler) Console(context.Context, *connect.Reques
 
 func (UnimplementedAgentServiceHandler) DescribeDomains(context.Context, *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.DescribeDomains is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ShowDefinition(context.Context, *connect.Request[ShowDefinitionRequest]) (*connect.Response[ShowDefinitionResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.ShowDefinition is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) NoteDefinitionSaved(context.Context, *connect.Request[NoteDefinitionSavedRequest]) (*connect.Response[NoteDefinitionSavedResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.NoteDefinitionSaved is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) ConfirmDomain(context.Context, *connect.Request[ConfirmDomainRequest]) (*connect.Response[ConfirmDomainResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.ConfirmDomain is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error) {

@@ -166,7 +166,9 @@ type StartRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	// The host refuses the request once it has heard from a later leader, or the store has begun again. Left out: not known.
-	Term          *Term `protobuf:"bytes,2,opt,name=term,proto3" json:"term,omitempty"`
+	Term *Term `protobuf:"bytes,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The VM is a domain, and libvirt is to start it. Left out: libvirt runs it already.
+	Definition    *Definition `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *StartRequest) GetVm() string {
 func (x *StartRequest) GetTerm() *Term {
 	if x != nil {
 		return x.Term
+	}
+	return nil
+}
+
+func (x *StartRequest) GetDefinition() *Definition {
+	if x != nil {
+		return x.Definition
 	}
 	return nil
 }
@@ -995,6 +1004,8 @@ type ShowDisksResponse struct {
 	Local bool `protobuf:"varint,3,opt,name=local,proto3" json:"local,omitempty"`
 	// Another host has used that very file all the same, as agents on one machine can.
 	UsedByOthers bool `protobuf:"varint,5,opt,name=used_by_others,json=usedByOthers,proto3" json:"used_by_others,omitempty"`
+	// What the local disks take, without their holes.
+	LocalBytes int64 `protobuf:"varint,20,opt,name=local_bytes,json=localBytes,proto3" json:"local_bytes,omitempty"`
 	// Why they cannot move, or were not found.
 	Obstacle      string `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1057,6 +1068,13 @@ func (x *ShowDisksResponse) GetUsedByOthers() bool {
 		return x.UsedByOthers
 	}
 	return false
+}
+
+func (x *ShowDisksResponse) GetLocalBytes() int64 {
+	if x != nil {
+		return x.LocalBytes
+	}
+	return 0
 }
 
 func (x *ShowDisksResponse) GetObstacle() string {
@@ -2426,8 +2444,12 @@ type StatusResponse struct {
 	Software *Software `protobuf:"bytes,110,opt,name=software,proto3" json:"software,omitempty"`
 	// The host has no libvirt, so only Ferry starts VMs there.
 	WithoutLibvirt bool `protobuf:"varint,111,opt,name=without_libvirt,json=withoutLibvirt,proto3" json:"without_libvirt,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The domains whose definitions have changed since NoteDefinitionSaved.
+	UnsavedDefinitions []string `protobuf:"bytes,140,rep,name=unsaved_definitions,json=unsavedDefinitions,proto3" json:"unsaved_definitions,omitempty"`
+	// The adopted domains that libvirt may not start until ConfirmDomain.
+	HeldDomains   []*UnmanagedDomain `protobuf:"bytes,141,rep,name=held_domains,json=heldDomains,proto3" json:"held_domains,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -2640,6 +2662,20 @@ func (x *StatusResponse) GetWithoutLibvirt() bool {
 		return x.WithoutLibvirt
 	}
 	return false
+}
+
+func (x *StatusResponse) GetUnsavedDefinitions() []string {
+	if x != nil {
+		return x.UnsavedDefinitions
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetHeldDomains() []*UnmanagedDomain {
+	if x != nil {
+		return x.HeldDomains
+	}
+	return nil
 }
 
 // Software is what a host runs. What the agent cannot find out is empty.
@@ -4214,6 +4250,409 @@ func (x *Written) GetBytes() int64 {
 	return 0
 }
 
+type ShowDefinitionRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	// The domain may be about to boot elsewhere. The host holds it, and fails if libvirt runs it.
+	HoldBack      bool  `protobuf:"varint,2,opt,name=hold_back,json=holdBack,proto3" json:"hold_back,omitempty"`
+	Term          *Term `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShowDefinitionRequest) Reset() {
+	*x = ShowDefinitionRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShowDefinitionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShowDefinitionRequest) ProtoMessage() {}
+
+func (x *ShowDefinitionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShowDefinitionRequest.ProtoReflect.Descriptor instead.
+func (*ShowDefinitionRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *ShowDefinitionRequest) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *ShowDefinitionRequest) GetHoldBack() bool {
+	if x != nil {
+		return x.HoldBack
+	}
+	return false
+}
+
+func (x *ShowDefinitionRequest) GetTerm() *Term {
+	if x != nil {
+		return x.Term
+	}
+	return nil
+}
+
+type ShowDefinitionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Left out: the host has none.
+	Definition    *Definition `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	Version       uint64      `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShowDefinitionResponse) Reset() {
+	*x = ShowDefinitionResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShowDefinitionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShowDefinitionResponse) ProtoMessage() {}
+
+func (x *ShowDefinitionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShowDefinitionResponse.ProtoReflect.Descriptor instead.
+func (*ShowDefinitionResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *ShowDefinitionResponse) GetDefinition() *Definition {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *ShowDefinitionResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+// A Definition is a domain as it would next boot. The ledger keeps one for each.
+type Definition struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Domain *Domain                `protobuf:"bytes,1,opt,name=domain,proto3" json:"domain,omitempty"`
+	// A libvirt.Portable.
+	Packed []byte `protobuf:"bytes,2,opt,name=packed,proto3" json:"packed,omitempty"`
+	// Why no other host can boot the domain.
+	Obstacle string `protobuf:"bytes,3,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// What the domain would leave behind on its host, apart from a TPM.
+	Loss        string `protobuf:"bytes,4,opt,name=loss,proto3" json:"loss,omitempty"`
+	LocalDisks  bool   `protobuf:"varint,5,opt,name=local_disks,json=localDisks,proto3" json:"local_disks,omitempty"`
+	LocalTpm    bool   `protobuf:"varint,6,opt,name=local_tpm,json=localTpm,proto3" json:"local_tpm,omitempty"`
+	TpmIsPacked bool   `protobuf:"varint,7,opt,name=tpm_is_packed,json=tpmIsPacked,proto3" json:"tpm_is_packed,omitempty"`
+	// The host that has shown it. The controller fills this in.
+	Host          string `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Definition) Reset() {
+	*x = Definition{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Definition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Definition) ProtoMessage() {}
+
+func (x *Definition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Definition.ProtoReflect.Descriptor instead.
+func (*Definition) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *Definition) GetDomain() *Domain {
+	if x != nil {
+		return x.Domain
+	}
+	return nil
+}
+
+func (x *Definition) GetPacked() []byte {
+	if x != nil {
+		return x.Packed
+	}
+	return nil
+}
+
+func (x *Definition) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+func (x *Definition) GetLoss() string {
+	if x != nil {
+		return x.Loss
+	}
+	return ""
+}
+
+func (x *Definition) GetLocalDisks() bool {
+	if x != nil {
+		return x.LocalDisks
+	}
+	return false
+}
+
+func (x *Definition) GetLocalTpm() bool {
+	if x != nil {
+		return x.LocalTpm
+	}
+	return false
+}
+
+func (x *Definition) GetTpmIsPacked() bool {
+	if x != nil {
+		return x.TpmIsPacked
+	}
+	return false
+}
+
+func (x *Definition) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+type NoteDefinitionSavedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Incarnation   string                 `protobuf:"bytes,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteDefinitionSavedRequest) Reset() {
+	*x = NoteDefinitionSavedRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteDefinitionSavedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteDefinitionSavedRequest) ProtoMessage() {}
+
+func (x *NoteDefinitionSavedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteDefinitionSavedRequest.ProtoReflect.Descriptor instead.
+func (*NoteDefinitionSavedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *NoteDefinitionSavedRequest) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *NoteDefinitionSavedRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *NoteDefinitionSavedRequest) GetIncarnation() string {
+	if x != nil {
+		return x.Incarnation
+	}
+	return ""
+}
+
+type NoteDefinitionSavedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteDefinitionSavedResponse) Reset() {
+	*x = NoteDefinitionSavedResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteDefinitionSavedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteDefinitionSavedResponse) ProtoMessage() {}
+
+func (x *NoteDefinitionSavedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteDefinitionSavedResponse.ProtoReflect.Descriptor instead.
+func (*NoteDefinitionSavedResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
+}
+
+type ConfirmDomainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	Term          *Term                  `protobuf:"bytes,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmDomainRequest) Reset() {
+	*x = ConfirmDomainRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmDomainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmDomainRequest) ProtoMessage() {}
+
+func (x *ConfirmDomainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmDomainRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmDomainRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *ConfirmDomainRequest) GetVm() string {
+	if x != nil {
+		return x.Vm
+	}
+	return ""
+}
+
+func (x *ConfirmDomainRequest) GetTerm() *Term {
+	if x != nil {
+		return x.Term
+	}
+	return nil
+}
+
+type ConfirmDomainResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmDomainResponse) Reset() {
+	*x = ConfirmDomainResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmDomainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmDomainResponse) ProtoMessage() {}
+
+func (x *ConfirmDomainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmDomainResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmDomainResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
+}
+
 type NeedsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vms           []string               `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
@@ -4223,7 +4662,7 @@ type NeedsRequest struct {
 
 func (x *NeedsRequest) Reset() {
 	*x = NeedsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4674,7 @@ func (x *NeedsRequest) String() string {
 func (*NeedsRequest) ProtoMessage() {}
 
 func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4687,7 @@ func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsRequest.ProtoReflect.Descriptor instead.
 func (*NeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *NeedsRequest) GetVms() []string {
@@ -4270,7 +4709,7 @@ type NeedsResponse struct {
 
 func (x *NeedsResponse) Reset() {
 	*x = NeedsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4282,7 +4721,7 @@ func (x *NeedsResponse) String() string {
 func (*NeedsResponse) ProtoMessage() {}
 
 func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4295,7 +4734,7 @@ func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsResponse.ProtoReflect.Descriptor instead.
 func (*NeedsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *NeedsResponse) GetNeeds() map[string][]byte {
@@ -4325,7 +4764,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4776,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4350,7 +4789,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -4379,14 +4818,16 @@ type AdmitResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Obstacles map[string]string      `protobuf:"bytes,1,rep,name=obstacles,proto3" json:"obstacles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The host can take a domain whose pages Ferry carries itself.
-	Relays        bool `protobuf:"varint,10,opt,name=relays,proto3" json:"relays,omitempty"`
+	Relays bool `protobuf:"varint,10,opt,name=relays,proto3" json:"relays,omitempty"`
+	// The host can boot a domain. With to_boot, its needs are those of Definition.packed.
+	BootsDomains  bool `protobuf:"varint,20,opt,name=boots_domains,json=bootsDomains,proto3" json:"boots_domains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4398,7 +4839,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4411,7 +4852,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *AdmitResponse) GetObstacles() map[string]string {
@@ -4428,6 +4869,13 @@ func (x *AdmitResponse) GetRelays() bool {
 	return false
 }
 
+func (x *AdmitResponse) GetBootsDomains() bool {
+	if x != nil {
+		return x.BootsDomains
+	}
+	return false
+}
+
 type MeasurePathRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	To    string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -4440,7 +4888,7 @@ type MeasurePathRequest struct {
 
 func (x *MeasurePathRequest) Reset() {
 	*x = MeasurePathRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4452,7 +4900,7 @@ func (x *MeasurePathRequest) String() string {
 func (*MeasurePathRequest) ProtoMessage() {}
 
 func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4465,7 +4913,7 @@ func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathRequest.ProtoReflect.Descriptor instead.
 func (*MeasurePathRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *MeasurePathRequest) GetTo() string {
@@ -4499,7 +4947,7 @@ type MeasurePathResponse struct {
 
 func (x *MeasurePathResponse) Reset() {
 	*x = MeasurePathResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4511,7 +4959,7 @@ func (x *MeasurePathResponse) String() string {
 func (*MeasurePathResponse) ProtoMessage() {}
 
 func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4524,7 +4972,7 @@ func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathResponse.ProtoReflect.Descriptor instead.
 func (*MeasurePathResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *MeasurePathResponse) GetRate() float64 {
@@ -4545,7 +4993,7 @@ type MovesRequest struct {
 
 func (x *MovesRequest) Reset() {
 	*x = MovesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4557,7 +5005,7 @@ func (x *MovesRequest) String() string {
 func (*MovesRequest) ProtoMessage() {}
 
 func (x *MovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4570,7 +5018,7 @@ func (x *MovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesRequest.ProtoReflect.Descriptor instead.
 func (*MovesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *MovesRequest) GetSentAfterNs() int64 {
@@ -4603,7 +5051,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4615,7 +5063,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4628,7 +5076,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Instruction) GetCall() uint64 {
@@ -4677,7 +5125,7 @@ type MovesResponse struct {
 
 func (x *MovesResponse) Reset() {
 	*x = MovesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4689,7 +5137,7 @@ func (x *MovesResponse) String() string {
 func (*MovesResponse) ProtoMessage() {}
 
 func (x *MovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4702,7 +5150,7 @@ func (x *MovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesResponse.ProtoReflect.Descriptor instead.
 func (*MovesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *MovesResponse) GetClockNs() int64 {
@@ -4732,7 +5180,7 @@ type MoveReport struct {
 
 func (x *MoveReport) Reset() {
 	*x = MoveReport{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4744,7 +5192,7 @@ func (x *MoveReport) String() string {
 func (*MoveReport) ProtoMessage() {}
 
 func (x *MoveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4757,7 +5205,7 @@ func (x *MoveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReport.ProtoReflect.Descriptor instead.
 func (*MoveReport) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *MoveReport) GetCall() uint64 {
@@ -4804,7 +5252,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4816,7 +5264,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4829,7 +5277,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -4885,7 +5333,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4897,7 +5345,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4910,7 +5358,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -5001,7 +5449,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5013,7 +5461,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5026,7 +5474,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -5095,7 +5543,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5107,7 +5555,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5120,7 +5568,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -5148,7 +5596,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5160,7 +5608,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5173,7 +5621,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -5214,7 +5662,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5226,7 +5674,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5239,7 +5687,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -5316,7 +5764,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5328,7 +5776,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5341,7 +5789,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -5373,7 +5821,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5385,7 +5833,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5398,7 +5846,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{90}
 }
 
 type CancelRequest struct {
@@ -5414,7 +5862,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5426,7 +5874,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5439,7 +5887,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -5478,7 +5926,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5490,7 +5938,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5503,7 +5951,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{92}
 }
 
 type RecoverRequest struct {
@@ -5517,7 +5965,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5529,7 +5977,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5542,7 +5990,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -5568,7 +6016,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5580,7 +6028,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5593,7 +6041,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{87}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -5612,7 +6060,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5624,7 +6072,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5637,7 +6085,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{88}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -5656,7 +6104,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5668,7 +6116,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5681,7 +6129,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{89}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -5702,7 +6150,7 @@ type MarkDamagedRequest struct {
 
 func (x *MarkDamagedRequest) Reset() {
 	*x = MarkDamagedRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5714,7 +6162,7 @@ func (x *MarkDamagedRequest) String() string {
 func (*MarkDamagedRequest) ProtoMessage() {}
 
 func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5727,7 +6175,7 @@ func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedRequest.ProtoReflect.Descriptor instead.
 func (*MarkDamagedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{90}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *MarkDamagedRequest) GetVm() string {
@@ -5752,7 +6200,7 @@ type MarkDamagedResponse struct {
 
 func (x *MarkDamagedResponse) Reset() {
 	*x = MarkDamagedResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5764,7 +6212,7 @@ func (x *MarkDamagedResponse) String() string {
 func (*MarkDamagedResponse) ProtoMessage() {}
 
 func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5777,17 +6225,20 @@ func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedResponse.ProtoReflect.Descriptor instead.
 func (*MarkDamagedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{91}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{98}
 }
 
 var File_internal_agent_agentv1_agent_proto protoreflect.FileDescriptor
 
 const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/agent/agentv1/agent.proto\x12\x0eferry.agent.v1\x1a\x1bbuf/validate/validate.proto\"H\n" +
+	"\"internal/agent/agentv1/agent.proto\x12\x0eferry.agent.v1\x1a\x1bbuf/validate/validate.proto\"\x84\x01\n" +
 	"\fStartRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12(\n" +
-	"\x04term\x18\x02 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\"Z\n" +
+	"\x04term\x18\x02 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\x12:\n" +
+	"\n" +
+	"definition\x18\x03 \x01(\v2\x1a.ferry.agent.v1.DefinitionR\n" +
+	"definition\"Z\n" +
 	"\x04Term\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\tR\vincarnation\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x18\n" +
@@ -5832,12 +6283,14 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x10ShowDisksRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
-	"\ainspect\x18\x03 \x01(\bR\ainspect\"\xc1\x01\n" +
+	"\ainspect\x18\x03 \x01(\bR\ainspect\"\xf4\x01\n" +
 	"\x11ShowDisksResponse\x12/\n" +
 	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12\x18\n" +
 	"\avisible\x18\x02 \x01(\bR\avisible\x12\x14\n" +
 	"\x05local\x18\x03 \x01(\bR\x05local\x12$\n" +
-	"\x0eused_by_others\x18\x05 \x01(\bR\fusedByOthers\x12%\n" +
+	"\x0eused_by_others\x18\x05 \x01(\bR\fusedByOthers\x121\n" +
+	"\vlocal_bytes\x18\x14 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\n" +
+	"localBytes\x12%\n" +
 	"\bobstacle\x18\x04 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\bobstacle\"\x12\n" +
 	"\x10ListDisksRequest\"T\n" +
 	"\x11ListDisksResponse\x12?\n" +
@@ -5929,7 +6382,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbf\f\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd2\r\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -5962,7 +6415,9 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bstarting\x18G \x03(\tB0\xbaH-\x92\x01*\x10\x80 \"%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\bstarting\x12&\n" +
 	"\blink_mtu\x18P \x01(\rB\v\xbaH\b*\x06\x18\xff\xff\xff\xff\aR\alinkMtu\x124\n" +
 	"\bsoftware\x18n \x01(\v2\x18.ferry.agent.v1.SoftwareR\bsoftware\x12'\n" +
-	"\x0fwithout_libvirt\x18o \x01(\bR\x0ewithoutLibvirt\x1a:\n" +
+	"\x0fwithout_libvirt\x18o \x01(\bR\x0ewithoutLibvirt\x12A\n" +
+	"\x13unsaved_definitions\x18\x8c\x01 \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80 \"\x04r\x02(?R\x12unsavedDefinitions\x12N\n" +
+	"\fheld_domains\x18\x8d\x01 \x03(\v2\x1f.ferry.agent.v1.UnmanagedDomainB\t\xbaH\x06\x92\x01\x03\x10\x80 R\vheldDomains\x1a:\n" +
 	"\fPacketsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aX\n" +
@@ -6107,7 +6562,36 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\twithin_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13 \x00R\bwithinNs\x12%\n" +
 	"\x05bytes\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\" \n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"n\n" +
+	"\x15ShowDefinitionRequest\x12\x0e\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x1b\n" +
+	"\thold_back\x18\x02 \x01(\bR\bholdBack\x12(\n" +
+	"\x04term\x18\x03 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\"w\n" +
+	"\x16ShowDefinitionResponse\x12:\n" +
+	"\n" +
+	"definition\x18\x01 \x01(\v2\x1a.ferry.agent.v1.DefinitionR\n" +
+	"definition\x12!\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xbaH\x042\x02(\x00R\aversion\"\xab\x02\n" +
+	"\n" +
+	"Definition\x126\n" +
+	"\x06domain\x18\x01 \x01(\v2\x16.ferry.agent.v1.DomainB\x06\xbaH\x03\xc8\x01\x01R\x06domain\x12!\n" +
+	"\x06packed\x18\x02 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80 R\x06packed\x12%\n" +
+	"\bobstacle\x18\x03 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\bobstacle\x12\x1c\n" +
+	"\x04loss\x18\x04 \x01(\tB\b\xbaH\x05r\x03\x18\x80\bR\x04loss\x12\x1f\n" +
+	"\vlocal_disks\x18\x05 \x01(\bR\n" +
+	"localDisks\x12\x1b\n" +
+	"\tlocal_tpm\x18\x06 \x01(\bR\blocalTpm\x12\"\n" +
+	"\rtpm_is_packed\x18\a \x01(\bR\vtpmIsPacked\x12\x1b\n" +
+	"\x04host\x18\b \x01(\tB\a\xbaH\x04r\x02(@R\x04host\"h\n" +
+	"\x1aNoteDefinitionSavedRequest\x12\x0e\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\tR\vincarnation\"\x1d\n" +
+	"\x1bNoteDefinitionSavedResponse\"P\n" +
+	"\x14ConfirmDomainRequest\x12\x0e\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12(\n" +
+	"\x04term\x18\x02 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\"\x17\n" +
+	"\x15ConfirmDomainResponse\" \n" +
 	"\fNeedsRequest\x12\x10\n" +
 	"\x03vms\x18\x01 \x03(\tR\x03vms\"\xc4\x02\n" +
 	"\rNeedsResponse\x12W\n" +
@@ -6127,11 +6611,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\n" +
 	"NeedsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc9\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xee\x01\n" +
 	"\rAdmitResponse\x12b\n" +
 	"\tobstacles\x18\x01 \x03(\v2,.ferry.agent.v1.AdmitResponse.ObstaclesEntryB\x16\xbaH\x13\x9a\x01\x10\x10\x80 \"\x04r\x02(@*\x05r\x03\x18\x80 R\tobstacles\x12\x16\n" +
 	"\x06relays\x18\n" +
-	" \x01(\bR\x06relays\x1a<\n" +
+	" \x01(\bR\x06relays\x12#\n" +
+	"\rboots_domains\x18\x14 \x01(\bR\fbootsDomains\x1a<\n" +
 	"\x0eObstaclesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"Y\n" +
@@ -6247,7 +6732,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fSTAGE_PAUSED\x10\n" +
 	"\x12\x11\n" +
 	"\rSTAGE_RESUMED\x10\v\x12\x0f\n" +
-	"\vSTAGE_ENDED\x10\f2\xd3\x14\n" +
+	"\vSTAGE_ENDED\x10\f2\x82\x17\n" +
 	"\fAgentService\x12D\n" +
 	"\x05Start\x12\x1c.ferry.agent.v1.StartRequest\x1a\x1d.ferry.agent.v1.StartResponse\x12A\n" +
 	"\x04Stop\x12\x1b.ferry.agent.v1.StopRequest\x1a\x1c.ferry.agent.v1.StopResponse\x12M\n" +
@@ -6263,7 +6748,10 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\tSendDisks\x12 .ferry.agent.v1.SendDisksRequest\x1a!.ferry.agent.v1.SendDisksResponse\x12V\n" +
 	"\vSettleDisks\x12\".ferry.agent.v1.SettleDisksRequest\x1a#.ferry.agent.v1.SettleDisksResponse\x12J\n" +
 	"\aConsole\x12\x1e.ferry.agent.v1.ConsoleRequest\x1a\x1f.ferry.agent.v1.ConsoleResponse\x12b\n" +
-	"\x0fDescribeDomains\x12&.ferry.agent.v1.DescribeDomainsRequest\x1a'.ferry.agent.v1.DescribeDomainsResponse\x12G\n" +
+	"\x0fDescribeDomains\x12&.ferry.agent.v1.DescribeDomainsRequest\x1a'.ferry.agent.v1.DescribeDomainsResponse\x12_\n" +
+	"\x0eShowDefinition\x12%.ferry.agent.v1.ShowDefinitionRequest\x1a&.ferry.agent.v1.ShowDefinitionResponse\x12n\n" +
+	"\x13NoteDefinitionSaved\x12*.ferry.agent.v1.NoteDefinitionSavedRequest\x1a+.ferry.agent.v1.NoteDefinitionSavedResponse\x12\\\n" +
+	"\rConfirmDomain\x12$.ferry.agent.v1.ConfirmDomainRequest\x1a%.ferry.agent.v1.ConfirmDomainResponse\x12G\n" +
 	"\x06Status\x12\x1d.ferry.agent.v1.StatusRequest\x1a\x1e.ferry.agent.v1.StatusResponse\x12F\n" +
 	"\x05Pulse\x12\x1c.ferry.agent.v1.PulseRequest\x1a\x1d.ferry.agent.v1.PulseResponse0\x01\x12Y\n" +
 	"\fKeepHostList\x12#.ferry.agent.v1.KeepHostListRequest\x1a$.ferry.agent.v1.KeepHostListResponse\x12Y\n" +
@@ -6297,239 +6785,258 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 107)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
-	(Mode)(0),                       // 0: ferry.agent.v1.Mode
-	(Stage)(0),                      // 1: ferry.agent.v1.Stage
-	(*StartRequest)(nil),            // 2: ferry.agent.v1.StartRequest
-	(*Term)(nil),                    // 3: ferry.agent.v1.Term
-	(*StartResponse)(nil),           // 4: ferry.agent.v1.StartResponse
-	(*StopRequest)(nil),             // 5: ferry.agent.v1.StopRequest
-	(*StopResponse)(nil),            // 6: ferry.agent.v1.StopResponse
-	(*ShutDownRequest)(nil),         // 7: ferry.agent.v1.ShutDownRequest
-	(*ShutDownResponse)(nil),        // 8: ferry.agent.v1.ShutDownResponse
-	(*ConfirmAbsentRequest)(nil),    // 9: ferry.agent.v1.ConfirmAbsentRequest
-	(*ConfirmAbsentResponse)(nil),   // 10: ferry.agent.v1.ConfirmAbsentResponse
-	(*IdentifyDiskRequest)(nil),     // 11: ferry.agent.v1.IdentifyDiskRequest
-	(*IdentifyDiskResponse)(nil),    // 12: ferry.agent.v1.IdentifyDiskResponse
-	(*InspectDiskRequest)(nil),      // 13: ferry.agent.v1.InspectDiskRequest
-	(*InspectDiskResponse)(nil),     // 14: ferry.agent.v1.InspectDiskResponse
-	(*DiskLayer)(nil),               // 15: ferry.agent.v1.DiskLayer
-	(*DiskLabel)(nil),               // 16: ferry.agent.v1.DiskLabel
-	(*ShowDisksRequest)(nil),        // 17: ferry.agent.v1.ShowDisksRequest
-	(*ShowDisksResponse)(nil),       // 18: ferry.agent.v1.ShowDisksResponse
-	(*ListDisksRequest)(nil),        // 19: ferry.agent.v1.ListDisksRequest
-	(*ListDisksResponse)(nil),       // 20: ferry.agent.v1.ListDisksResponse
-	(*OfferDisksRequest)(nil),       // 21: ferry.agent.v1.OfferDisksRequest
-	(*OfferDisksResponse)(nil),      // 22: ferry.agent.v1.OfferDisksResponse
-	(*AcceptDisksRequest)(nil),      // 23: ferry.agent.v1.AcceptDisksRequest
-	(*AcceptDisksResponse)(nil),     // 24: ferry.agent.v1.AcceptDisksResponse
-	(*SendDisksRequest)(nil),        // 25: ferry.agent.v1.SendDisksRequest
-	(*SendDisksResponse)(nil),       // 26: ferry.agent.v1.SendDisksResponse
-	(*SettleDisksRequest)(nil),      // 27: ferry.agent.v1.SettleDisksRequest
-	(*SettleDisksResponse)(nil),     // 28: ferry.agent.v1.SettleDisksResponse
-	(*UnsettledDisks)(nil),          // 29: ferry.agent.v1.UnsettledDisks
-	(*ConsoleRequest)(nil),          // 30: ferry.agent.v1.ConsoleRequest
-	(*ConsoleResponse)(nil),         // 31: ferry.agent.v1.ConsoleResponse
-	(*DescribeDomainsRequest)(nil),  // 32: ferry.agent.v1.DescribeDomainsRequest
-	(*DescribeDomainsResponse)(nil), // 33: ferry.agent.v1.DescribeDomainsResponse
-	(*Domain)(nil),                  // 34: ferry.agent.v1.Domain
-	(*DomainInterface)(nil),         // 35: ferry.agent.v1.DomainInterface
-	(*UnmanagedDomain)(nil),         // 36: ferry.agent.v1.UnmanagedDomain
-	(*Leftover)(nil),                // 37: ferry.agent.v1.Leftover
-	(*PulseRequest)(nil),            // 38: ferry.agent.v1.PulseRequest
-	(*PulseResponse)(nil),           // 39: ferry.agent.v1.PulseResponse
-	(*StatusRequest)(nil),           // 40: ferry.agent.v1.StatusRequest
-	(*StoppedVMs)(nil),              // 41: ferry.agent.v1.StoppedVMs
-	(*StatusResponse)(nil),          // 42: ferry.agent.v1.StatusResponse
-	(*Software)(nil),                // 43: ferry.agent.v1.Software
-	(*Allowance)(nil),               // 44: ferry.agent.v1.Allowance
-	(*Copy)(nil),                    // 45: ferry.agent.v1.Copy
-	(*Edition)(nil),                 // 46: ferry.agent.v1.Edition
-	(*HostList)(nil),                // 47: ferry.agent.v1.HostList
-	(*KeepHostListRequest)(nil),     // 48: ferry.agent.v1.KeepHostListRequest
-	(*KeepHostListResponse)(nil),    // 49: ferry.agent.v1.KeepHostListResponse
-	(*ShowHostListRequest)(nil),     // 50: ferry.agent.v1.ShowHostListRequest
-	(*ShowHostListResponse)(nil),    // 51: ferry.agent.v1.ShowHostListResponse
-	(*NextHopsRequest)(nil),         // 52: ferry.agent.v1.NextHopsRequest
-	(*NextHopsResponse)(nil),        // 53: ferry.agent.v1.NextHopsResponse
-	(*Route)(nil),                   // 54: ferry.agent.v1.Route
-	(*LearnRequest)(nil),            // 55: ferry.agent.v1.LearnRequest
-	(*KnownRight)(nil),              // 56: ferry.agent.v1.KnownRight
-	(*LearnResponse)(nil),           // 57: ferry.agent.v1.LearnResponse
-	(*KnownRoute)(nil),              // 58: ferry.agent.v1.KnownRoute
-	(*ProbeRequest)(nil),            // 59: ferry.agent.v1.ProbeRequest
-	(*ProbeResponse)(nil),           // 60: ferry.agent.v1.ProbeResponse
-	(*SequencesRequest)(nil),        // 61: ferry.agent.v1.SequencesRequest
-	(*SequencesResponse)(nil),       // 62: ferry.agent.v1.SequencesResponse
-	(*ProfileRequest)(nil),          // 63: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),         // 64: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),                 // 65: ferry.agent.v1.Profile
-	(*Bursts)(nil),                  // 66: ferry.agent.v1.Bursts
-	(*Written)(nil),                 // 67: ferry.agent.v1.Written
-	(*NeedsRequest)(nil),            // 68: ferry.agent.v1.NeedsRequest
-	(*NeedsResponse)(nil),           // 69: ferry.agent.v1.NeedsResponse
-	(*AdmitRequest)(nil),            // 70: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),           // 71: ferry.agent.v1.AdmitResponse
-	(*MeasurePathRequest)(nil),      // 72: ferry.agent.v1.MeasurePathRequest
-	(*MeasurePathResponse)(nil),     // 73: ferry.agent.v1.MeasurePathResponse
-	(*MovesRequest)(nil),            // 74: ferry.agent.v1.MovesRequest
-	(*Instruction)(nil),             // 75: ferry.agent.v1.Instruction
-	(*MovesResponse)(nil),           // 76: ferry.agent.v1.MovesResponse
-	(*MoveReport)(nil),              // 77: ferry.agent.v1.MoveReport
-	(*SendRequest)(nil),             // 78: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                  // 79: ferry.agent.v1.Permit
-	(*Grant)(nil),                   // 80: ferry.agent.v1.Grant
-	(*Window)(nil),                  // 81: ferry.agent.v1.Window
-	(*Policy)(nil),                  // 82: ferry.agent.v1.Policy
-	(*Progress)(nil),                // 83: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),            // 84: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),           // 85: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),           // 86: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),          // 87: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),          // 88: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),         // 89: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),         // 90: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),        // 91: ferry.agent.v1.ReassertResponse
-	(*MarkDamagedRequest)(nil),      // 92: ferry.agent.v1.MarkDamagedRequest
-	(*MarkDamagedResponse)(nil),     // 93: ferry.agent.v1.MarkDamagedResponse
-	nil,                             // 94: ferry.agent.v1.StoppedVMs.DigestsEntry
-	nil,                             // 95: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                             // 96: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                             // 97: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                             // 98: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                             // 99: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                             // 100: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                             // 101: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(Mode)(0),                           // 0: ferry.agent.v1.Mode
+	(Stage)(0),                          // 1: ferry.agent.v1.Stage
+	(*StartRequest)(nil),                // 2: ferry.agent.v1.StartRequest
+	(*Term)(nil),                        // 3: ferry.agent.v1.Term
+	(*StartResponse)(nil),               // 4: ferry.agent.v1.StartResponse
+	(*StopRequest)(nil),                 // 5: ferry.agent.v1.StopRequest
+	(*StopResponse)(nil),                // 6: ferry.agent.v1.StopResponse
+	(*ShutDownRequest)(nil),             // 7: ferry.agent.v1.ShutDownRequest
+	(*ShutDownResponse)(nil),            // 8: ferry.agent.v1.ShutDownResponse
+	(*ConfirmAbsentRequest)(nil),        // 9: ferry.agent.v1.ConfirmAbsentRequest
+	(*ConfirmAbsentResponse)(nil),       // 10: ferry.agent.v1.ConfirmAbsentResponse
+	(*IdentifyDiskRequest)(nil),         // 11: ferry.agent.v1.IdentifyDiskRequest
+	(*IdentifyDiskResponse)(nil),        // 12: ferry.agent.v1.IdentifyDiskResponse
+	(*InspectDiskRequest)(nil),          // 13: ferry.agent.v1.InspectDiskRequest
+	(*InspectDiskResponse)(nil),         // 14: ferry.agent.v1.InspectDiskResponse
+	(*DiskLayer)(nil),                   // 15: ferry.agent.v1.DiskLayer
+	(*DiskLabel)(nil),                   // 16: ferry.agent.v1.DiskLabel
+	(*ShowDisksRequest)(nil),            // 17: ferry.agent.v1.ShowDisksRequest
+	(*ShowDisksResponse)(nil),           // 18: ferry.agent.v1.ShowDisksResponse
+	(*ListDisksRequest)(nil),            // 19: ferry.agent.v1.ListDisksRequest
+	(*ListDisksResponse)(nil),           // 20: ferry.agent.v1.ListDisksResponse
+	(*OfferDisksRequest)(nil),           // 21: ferry.agent.v1.OfferDisksRequest
+	(*OfferDisksResponse)(nil),          // 22: ferry.agent.v1.OfferDisksResponse
+	(*AcceptDisksRequest)(nil),          // 23: ferry.agent.v1.AcceptDisksRequest
+	(*AcceptDisksResponse)(nil),         // 24: ferry.agent.v1.AcceptDisksResponse
+	(*SendDisksRequest)(nil),            // 25: ferry.agent.v1.SendDisksRequest
+	(*SendDisksResponse)(nil),           // 26: ferry.agent.v1.SendDisksResponse
+	(*SettleDisksRequest)(nil),          // 27: ferry.agent.v1.SettleDisksRequest
+	(*SettleDisksResponse)(nil),         // 28: ferry.agent.v1.SettleDisksResponse
+	(*UnsettledDisks)(nil),              // 29: ferry.agent.v1.UnsettledDisks
+	(*ConsoleRequest)(nil),              // 30: ferry.agent.v1.ConsoleRequest
+	(*ConsoleResponse)(nil),             // 31: ferry.agent.v1.ConsoleResponse
+	(*DescribeDomainsRequest)(nil),      // 32: ferry.agent.v1.DescribeDomainsRequest
+	(*DescribeDomainsResponse)(nil),     // 33: ferry.agent.v1.DescribeDomainsResponse
+	(*Domain)(nil),                      // 34: ferry.agent.v1.Domain
+	(*DomainInterface)(nil),             // 35: ferry.agent.v1.DomainInterface
+	(*UnmanagedDomain)(nil),             // 36: ferry.agent.v1.UnmanagedDomain
+	(*Leftover)(nil),                    // 37: ferry.agent.v1.Leftover
+	(*PulseRequest)(nil),                // 38: ferry.agent.v1.PulseRequest
+	(*PulseResponse)(nil),               // 39: ferry.agent.v1.PulseResponse
+	(*StatusRequest)(nil),               // 40: ferry.agent.v1.StatusRequest
+	(*StoppedVMs)(nil),                  // 41: ferry.agent.v1.StoppedVMs
+	(*StatusResponse)(nil),              // 42: ferry.agent.v1.StatusResponse
+	(*Software)(nil),                    // 43: ferry.agent.v1.Software
+	(*Allowance)(nil),                   // 44: ferry.agent.v1.Allowance
+	(*Copy)(nil),                        // 45: ferry.agent.v1.Copy
+	(*Edition)(nil),                     // 46: ferry.agent.v1.Edition
+	(*HostList)(nil),                    // 47: ferry.agent.v1.HostList
+	(*KeepHostListRequest)(nil),         // 48: ferry.agent.v1.KeepHostListRequest
+	(*KeepHostListResponse)(nil),        // 49: ferry.agent.v1.KeepHostListResponse
+	(*ShowHostListRequest)(nil),         // 50: ferry.agent.v1.ShowHostListRequest
+	(*ShowHostListResponse)(nil),        // 51: ferry.agent.v1.ShowHostListResponse
+	(*NextHopsRequest)(nil),             // 52: ferry.agent.v1.NextHopsRequest
+	(*NextHopsResponse)(nil),            // 53: ferry.agent.v1.NextHopsResponse
+	(*Route)(nil),                       // 54: ferry.agent.v1.Route
+	(*LearnRequest)(nil),                // 55: ferry.agent.v1.LearnRequest
+	(*KnownRight)(nil),                  // 56: ferry.agent.v1.KnownRight
+	(*LearnResponse)(nil),               // 57: ferry.agent.v1.LearnResponse
+	(*KnownRoute)(nil),                  // 58: ferry.agent.v1.KnownRoute
+	(*ProbeRequest)(nil),                // 59: ferry.agent.v1.ProbeRequest
+	(*ProbeResponse)(nil),               // 60: ferry.agent.v1.ProbeResponse
+	(*SequencesRequest)(nil),            // 61: ferry.agent.v1.SequencesRequest
+	(*SequencesResponse)(nil),           // 62: ferry.agent.v1.SequencesResponse
+	(*ProfileRequest)(nil),              // 63: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),             // 64: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),                     // 65: ferry.agent.v1.Profile
+	(*Bursts)(nil),                      // 66: ferry.agent.v1.Bursts
+	(*Written)(nil),                     // 67: ferry.agent.v1.Written
+	(*ShowDefinitionRequest)(nil),       // 68: ferry.agent.v1.ShowDefinitionRequest
+	(*ShowDefinitionResponse)(nil),      // 69: ferry.agent.v1.ShowDefinitionResponse
+	(*Definition)(nil),                  // 70: ferry.agent.v1.Definition
+	(*NoteDefinitionSavedRequest)(nil),  // 71: ferry.agent.v1.NoteDefinitionSavedRequest
+	(*NoteDefinitionSavedResponse)(nil), // 72: ferry.agent.v1.NoteDefinitionSavedResponse
+	(*ConfirmDomainRequest)(nil),        // 73: ferry.agent.v1.ConfirmDomainRequest
+	(*ConfirmDomainResponse)(nil),       // 74: ferry.agent.v1.ConfirmDomainResponse
+	(*NeedsRequest)(nil),                // 75: ferry.agent.v1.NeedsRequest
+	(*NeedsResponse)(nil),               // 76: ferry.agent.v1.NeedsResponse
+	(*AdmitRequest)(nil),                // 77: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),               // 78: ferry.agent.v1.AdmitResponse
+	(*MeasurePathRequest)(nil),          // 79: ferry.agent.v1.MeasurePathRequest
+	(*MeasurePathResponse)(nil),         // 80: ferry.agent.v1.MeasurePathResponse
+	(*MovesRequest)(nil),                // 81: ferry.agent.v1.MovesRequest
+	(*Instruction)(nil),                 // 82: ferry.agent.v1.Instruction
+	(*MovesResponse)(nil),               // 83: ferry.agent.v1.MovesResponse
+	(*MoveReport)(nil),                  // 84: ferry.agent.v1.MoveReport
+	(*SendRequest)(nil),                 // 85: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                      // 86: ferry.agent.v1.Permit
+	(*Grant)(nil),                       // 87: ferry.agent.v1.Grant
+	(*Window)(nil),                      // 88: ferry.agent.v1.Window
+	(*Policy)(nil),                      // 89: ferry.agent.v1.Policy
+	(*Progress)(nil),                    // 90: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),                // 91: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),               // 92: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),               // 93: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),              // 94: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),              // 95: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),             // 96: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),             // 97: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),            // 98: ferry.agent.v1.ReassertResponse
+	(*MarkDamagedRequest)(nil),          // 99: ferry.agent.v1.MarkDamagedRequest
+	(*MarkDamagedResponse)(nil),         // 100: ferry.agent.v1.MarkDamagedResponse
+	nil,                                 // 101: ferry.agent.v1.StoppedVMs.DigestsEntry
+	nil,                                 // 102: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                                 // 103: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                                 // 104: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                                 // 105: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                                 // 106: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                                 // 107: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                                 // 108: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	3,   // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
-	3,   // 1: ferry.agent.v1.StopRequest.term:type_name -> ferry.agent.v1.Term
-	3,   // 2: ferry.agent.v1.ShutDownRequest.term:type_name -> ferry.agent.v1.Term
-	15,  // 3: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
-	16,  // 4: ferry.agent.v1.ShowDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
-	29,  // 5: ferry.agent.v1.ListDisksResponse.disks:type_name -> ferry.agent.v1.UnsettledDisks
-	16,  // 6: ferry.agent.v1.OfferDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
-	16,  // 7: ferry.agent.v1.AcceptDisksRequest.label:type_name -> ferry.agent.v1.DiskLabel
-	16,  // 8: ferry.agent.v1.SendDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
-	16,  // 9: ferry.agent.v1.SettleDisksRequest.label:type_name -> ferry.agent.v1.DiskLabel
-	16,  // 10: ferry.agent.v1.SettleDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
-	16,  // 11: ferry.agent.v1.UnsettledDisks.label:type_name -> ferry.agent.v1.DiskLabel
-	34,  // 12: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
-	35,  // 13: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
-	41,  // 14: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
-	3,   // 15: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
-	94,  // 16: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
-	45,  // 17: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	95,  // 18: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	96,  // 19: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
-	36,  // 20: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
-	37,  // 21: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
-	29,  // 22: ferry.agent.v1.StatusResponse.unsettled_disks:type_name -> ferry.agent.v1.UnsettledDisks
-	46,  // 23: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
-	43,  // 24: ferry.agent.v1.StatusResponse.software:type_name -> ferry.agent.v1.Software
-	46,  // 25: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
-	47,  // 26: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
-	47,  // 27: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
-	54,  // 28: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
-	58,  // 29: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
-	56,  // 30: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
-	54,  // 31: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
-	97,  // 32: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	67,  // 33: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	66,  // 34: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	67,  // 35: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	98,  // 36: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	99,  // 37: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	100, // 38: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	101, // 39: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	75,  // 40: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
-	78,  // 41: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
-	84,  // 42: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
-	86,  // 43: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
-	77,  // 44: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
-	83,  // 45: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
-	79,  // 46: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	80,  // 47: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
-	0,   // 48: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	81,  // 49: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	82,  // 50: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	65,  // 51: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
-	1,   // 52: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	80,  // 53: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
-	44,  // 54: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
-	65,  // 55: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	2,   // 56: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	5,   // 57: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	7,   // 58: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
-	9,   // 59: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
-	11,  // 60: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
-	13,  // 61: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
-	17,  // 62: ferry.agent.v1.AgentService.ShowDisks:input_type -> ferry.agent.v1.ShowDisksRequest
-	19,  // 63: ferry.agent.v1.AgentService.ListDisks:input_type -> ferry.agent.v1.ListDisksRequest
-	21,  // 64: ferry.agent.v1.AgentService.OfferDisks:input_type -> ferry.agent.v1.OfferDisksRequest
-	23,  // 65: ferry.agent.v1.AgentService.AcceptDisks:input_type -> ferry.agent.v1.AcceptDisksRequest
-	25,  // 66: ferry.agent.v1.AgentService.SendDisks:input_type -> ferry.agent.v1.SendDisksRequest
-	27,  // 67: ferry.agent.v1.AgentService.SettleDisks:input_type -> ferry.agent.v1.SettleDisksRequest
-	30,  // 68: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
-	32,  // 69: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
-	40,  // 70: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	38,  // 71: ferry.agent.v1.AgentService.Pulse:input_type -> ferry.agent.v1.PulseRequest
-	48,  // 72: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
-	50,  // 73: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
-	52,  // 74: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	55,  // 75: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
-	59,  // 76: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
-	61,  // 77: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
-	63,  // 78: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	68,  // 79: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
-	70,  // 80: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	72,  // 81: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
-	74,  // 82: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
-	78,  // 83: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	84,  // 84: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	86,  // 85: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	88,  // 86: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	90,  // 87: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	92,  // 88: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
-	4,   // 89: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	6,   // 90: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	8,   // 91: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	10,  // 92: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	12,  // 93: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	14,  // 94: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	18,  // 95: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
-	20,  // 96: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
-	22,  // 97: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
-	24,  // 98: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
-	26,  // 99: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
-	28,  // 100: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
-	31,  // 101: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	33,  // 102: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	42,  // 103: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	39,  // 104: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
-	49,  // 105: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
-	51,  // 106: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
-	53,  // 107: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	57,  // 108: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	60,  // 109: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
-	62,  // 110: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
-	64,  // 111: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	69,  // 112: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	71,  // 113: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	73,  // 114: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
-	76,  // 115: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
-	83,  // 116: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	85,  // 117: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	87,  // 118: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	89,  // 119: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	91,  // 120: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	93,  // 121: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
-	89,  // [89:122] is the sub-list for method output_type
-	56,  // [56:89] is the sub-list for method input_type
-	56,  // [56:56] is the sub-list for extension type_name
-	56,  // [56:56] is the sub-list for extension extendee
-	0,   // [0:56] is the sub-list for field type_name
+	70,  // 1: ferry.agent.v1.StartRequest.definition:type_name -> ferry.agent.v1.Definition
+	3,   // 2: ferry.agent.v1.StopRequest.term:type_name -> ferry.agent.v1.Term
+	3,   // 3: ferry.agent.v1.ShutDownRequest.term:type_name -> ferry.agent.v1.Term
+	15,  // 4: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
+	16,  // 5: ferry.agent.v1.ShowDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
+	29,  // 6: ferry.agent.v1.ListDisksResponse.disks:type_name -> ferry.agent.v1.UnsettledDisks
+	16,  // 7: ferry.agent.v1.OfferDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
+	16,  // 8: ferry.agent.v1.AcceptDisksRequest.label:type_name -> ferry.agent.v1.DiskLabel
+	16,  // 9: ferry.agent.v1.SendDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
+	16,  // 10: ferry.agent.v1.SettleDisksRequest.label:type_name -> ferry.agent.v1.DiskLabel
+	16,  // 11: ferry.agent.v1.SettleDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
+	16,  // 12: ferry.agent.v1.UnsettledDisks.label:type_name -> ferry.agent.v1.DiskLabel
+	34,  // 13: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
+	35,  // 14: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
+	41,  // 15: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
+	3,   // 16: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
+	101, // 17: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	45,  // 18: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
+	102, // 19: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	103, // 20: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	36,  // 21: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
+	37,  // 22: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
+	29,  // 23: ferry.agent.v1.StatusResponse.unsettled_disks:type_name -> ferry.agent.v1.UnsettledDisks
+	46,  // 24: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
+	43,  // 25: ferry.agent.v1.StatusResponse.software:type_name -> ferry.agent.v1.Software
+	36,  // 26: ferry.agent.v1.StatusResponse.held_domains:type_name -> ferry.agent.v1.UnmanagedDomain
+	46,  // 27: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
+	47,  // 28: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
+	47,  // 29: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
+	54,  // 30: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
+	58,  // 31: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
+	56,  // 32: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
+	54,  // 33: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
+	104, // 34: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	67,  // 35: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	66,  // 36: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	67,  // 37: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	3,   // 38: ferry.agent.v1.ShowDefinitionRequest.term:type_name -> ferry.agent.v1.Term
+	70,  // 39: ferry.agent.v1.ShowDefinitionResponse.definition:type_name -> ferry.agent.v1.Definition
+	34,  // 40: ferry.agent.v1.Definition.domain:type_name -> ferry.agent.v1.Domain
+	3,   // 41: ferry.agent.v1.ConfirmDomainRequest.term:type_name -> ferry.agent.v1.Term
+	105, // 42: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	106, // 43: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	107, // 44: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	108, // 45: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	82,  // 46: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
+	85,  // 47: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
+	91,  // 48: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
+	93,  // 49: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
+	84,  // 50: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
+	90,  // 51: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
+	86,  // 52: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	87,  // 53: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,   // 54: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	88,  // 55: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	89,  // 56: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	65,  // 57: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,   // 58: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	87,  // 59: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	44,  // 60: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
+	65,  // 61: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	2,   // 62: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	5,   // 63: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	7,   // 64: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
+	9,   // 65: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
+	11,  // 66: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
+	13,  // 67: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
+	17,  // 68: ferry.agent.v1.AgentService.ShowDisks:input_type -> ferry.agent.v1.ShowDisksRequest
+	19,  // 69: ferry.agent.v1.AgentService.ListDisks:input_type -> ferry.agent.v1.ListDisksRequest
+	21,  // 70: ferry.agent.v1.AgentService.OfferDisks:input_type -> ferry.agent.v1.OfferDisksRequest
+	23,  // 71: ferry.agent.v1.AgentService.AcceptDisks:input_type -> ferry.agent.v1.AcceptDisksRequest
+	25,  // 72: ferry.agent.v1.AgentService.SendDisks:input_type -> ferry.agent.v1.SendDisksRequest
+	27,  // 73: ferry.agent.v1.AgentService.SettleDisks:input_type -> ferry.agent.v1.SettleDisksRequest
+	30,  // 74: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
+	32,  // 75: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
+	68,  // 76: ferry.agent.v1.AgentService.ShowDefinition:input_type -> ferry.agent.v1.ShowDefinitionRequest
+	71,  // 77: ferry.agent.v1.AgentService.NoteDefinitionSaved:input_type -> ferry.agent.v1.NoteDefinitionSavedRequest
+	73,  // 78: ferry.agent.v1.AgentService.ConfirmDomain:input_type -> ferry.agent.v1.ConfirmDomainRequest
+	40,  // 79: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	38,  // 80: ferry.agent.v1.AgentService.Pulse:input_type -> ferry.agent.v1.PulseRequest
+	48,  // 81: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
+	50,  // 82: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
+	52,  // 83: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	55,  // 84: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
+	59,  // 85: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
+	61,  // 86: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
+	63,  // 87: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	75,  // 88: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
+	77,  // 89: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	79,  // 90: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
+	81,  // 91: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
+	85,  // 92: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	91,  // 93: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	93,  // 94: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	95,  // 95: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	97,  // 96: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	99,  // 97: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
+	4,   // 98: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	6,   // 99: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	8,   // 100: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	10,  // 101: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	12,  // 102: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	14,  // 103: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	18,  // 104: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
+	20,  // 105: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
+	22,  // 106: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
+	24,  // 107: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
+	26,  // 108: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
+	28,  // 109: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
+	31,  // 110: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	33,  // 111: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	69,  // 112: ferry.agent.v1.AgentService.ShowDefinition:output_type -> ferry.agent.v1.ShowDefinitionResponse
+	72,  // 113: ferry.agent.v1.AgentService.NoteDefinitionSaved:output_type -> ferry.agent.v1.NoteDefinitionSavedResponse
+	74,  // 114: ferry.agent.v1.AgentService.ConfirmDomain:output_type -> ferry.agent.v1.ConfirmDomainResponse
+	42,  // 115: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	39,  // 116: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
+	49,  // 117: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
+	51,  // 118: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
+	53,  // 119: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	57,  // 120: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	60,  // 121: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
+	62,  // 122: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
+	64,  // 123: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	76,  // 124: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	78,  // 125: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	80,  // 126: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
+	83,  // 127: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
+	90,  // 128: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	92,  // 129: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	94,  // 130: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	96,  // 131: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	98,  // 132: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	100, // 133: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
+	98,  // [98:134] is the sub-list for method output_type
+	62,  // [62:98] is the sub-list for method input_type
+	62,  // [62:62] is the sub-list for extension type_name
+	62,  // [62:62] is the sub-list for extension extendee
+	0,   // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -6543,7 +7050,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   100,
+			NumMessages:   107,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -62,6 +62,7 @@ func (h *Host) Adopt(finisher Finisher) error {
 	h.adoptStrays(orphans, finisher)
 	go h.keepRecordingStops()
 	go h.keepResolvingLeftovers()
+	go h.keepWatchingDefinitions()
 	return h.ctx.Err()
 }
 

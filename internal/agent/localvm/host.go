@@ -10,6 +10,7 @@ package localvm
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -100,6 +101,8 @@ type Routes interface {
 // A Host is the copies on this host, one at most for each VM. It is safe for
 // concurrent use.
 type Host struct {
+	definitions definitionLog
+
 	// ctx ends when the agent stops. Copies live by it, and not by the calls that
 	// made them.
 	ctx    context.Context
@@ -151,7 +154,24 @@ func (h *Host) CheckKeeperVersions() (err error) {
 }
 
 // Boot starts a VM that the ledger gives to this host, unless it runs already.
-func (h *Host) Boot(ctx context.Context, name string) error {
+func (h *Host) Boot(ctx context.Context, name string) error { return h.boot(ctx, name, nil) }
+
+// BootDomain is Boot for a domain that libvirt has yet to start. See domain.Config.Boot.
+func (h *Host) BootDomain(ctx context.Context, name string, packed []byte, from string) error {
+	started := false
+	err := h.boot(ctx, name, func(spec fleet.Spec) error {
+		err := h.config.Domains.Boot(h.ctx, spec, packed, fleet.Move{ID: rand.Text(), From: from, To: h.config.Self.Name})
+		started = err == nil
+		return err
+	})
+	if err != nil && started {
+		return fmt.Errorf("%w: %w", domain.ErrMayRun, err)
+	}
+	return err
+}
+
+// boot calls start, unless that is nil, once the ledger has allowed the boot.
+func (h *Host) boot(ctx context.Context, name string, start func(fleet.Spec) error) error {
 	done, err := h.awaitOtherBoots(ctx, name)
 	if err != nil {
 		return err
@@ -193,6 +213,9 @@ func (h *Host) Boot(ctx context.Context, name string) error {
 	}
 	if err == nil {
 		err = disk.CheckGeneration(h.config.Keepers.GuestDirs, spec.Guest.Disk, spec.Guest.DiskID, record.VM.DiskGeneration)
+	}
+	if err == nil && start != nil {
+		err, ctx = start(spec), h.ctx // a domain that has started is taken, even if the caller has gone
 	}
 	if err != nil {
 		h.room.vacate(spec)()

@@ -27,6 +27,7 @@ func (h *Host) keepResolvingLeftovers() {
 				h.config.Log.Debug("cannot yet tell whether a domain is to stay off its bridges", "vm", joined.Name, "error", err)
 			}
 		}
+		h.checkAdoptions(round)
 		for _, leftover := range h.config.Domains.Unkept() {
 			if err := h.whileAbsent(h.ctx, leftover.Name, func() error { return h.resolve(leftover) }); err != nil {
 				h.config.Log.Debug("cannot yet clear up after a domain's move", "vm", leftover.Name, "error", err)

@@ -20,12 +20,15 @@ import (
 // has ended and closed its disk. It refuses a copy that is newer than the given sequence, so
 // that a request which is late cannot stop a VM that has been started again.
 func (c *Copy) ShutDown(ctx context.Context, sequence uint32, grace time.Duration) error {
-	if c.Keeper() == nil {
+	if c.Keeper() == nil && c.Domain() == nil {
 		return fmt.Errorf("%s is not run by Ferry, which therefore cannot shut it down", c.spec.Name)
 	}
 	err := c.Do(ctx, func() error {
 		if c.State().Label.Sequence > sequence {
 			return fmt.Errorf("%s has been started or moved since it was asked to stop", c.spec.Name)
+		}
+		if c.Domain() != nil {
+			return c.shutDownDomain(ctx, grace)
 		}
 		return c.Keeper().ShutDown(grace)
 	})

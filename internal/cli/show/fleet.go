@@ -83,10 +83,10 @@ func Networks(w io.Writer, networks []*ferryv1.Network) {
 
 // Policies lists VMs' policies in a table.
 func Policies(w io.Writer, vms []*ferryv1.VM) {
-	t := newTable(w, "NAME", "GROUP", "MAX_SILENCE", "MAX_SLOWDOWN", "SPREAD", "SPREAD_RACKS", "REQUIRE")
+	t := newTable(w, "NAME", "GROUP", "MAX_SILENCE", "MAX_SLOWDOWN", "SPREAD", "SPREAD_RACKS", "IF_STUCK", "REQUIRE")
 	for _, vm := range vms {
 		p := vm.Spec.Policy
-		t.row(vm.Spec.Name, cmp.Or(vm.Spec.Group, "-"), span(p.GetMaxSilence()), p.GetMaxSlowdown(), p.GetSpread(), p.GetSpreadRacks(), labels(p.GetRequire()))
+		t.row(vm.Spec.Name, cmp.Or(vm.Spec.Group, "-"), span(p.GetMaxSilence()), p.GetMaxSlowdown(), p.GetSpread(), p.GetSpreadRacks(), cmp.Or(p.GetIfStuck(), ferryv1.IfStuckBlock), labels(p.GetRequire()))
 	}
 	t.Flush()
 }

@@ -25,6 +25,7 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 	default:
 		if job.Preparation != nil {
 			preparationOutcome(w, job)
+			plannedRestarts(w, job)
 			return
 		}
 		fmt.Fprintf(w, "%s: %s\n", job.Outcome, headline(job))
@@ -125,6 +126,8 @@ func headline(job *ferryv1.Job) string {
 		return fmt.Sprintf("%s moved in %s, and %s may not be empty", all, Time(took(job)), drain)
 	case len(job.Plan.GetUnmanaged()) > 0:
 		return fmt.Sprintf("%s moved in %s, and %s %s cordoned", all, Time(took(job)), drain, is)
+	case slices.ContainsFunc(job.Moves, func(m *ferryv1.Task) bool { return m.Reason == ferryv1.Restarted }):
+		return fmt.Sprintf("%s %s empty and cordoned after %s; %s moved live", drain, is, Time(took(job)), all)
 	case drain != "" && len(moved) == 0 && len(job.Moves) > 0:
 		return fmt.Sprintf("%s had no running VMs to move, and %s cordoned", drain, is)
 	case drain != "" && len(moved) == 0:
@@ -260,6 +263,10 @@ func skipped(w io.Writer, job *ferryv1.Job) {
 			fmt.Fprintf(w, "  stopped, and still to be given to another host: %s\n", names)
 		case ferryv1.Reassigned:
 			fmt.Fprintf(w, "  given to another host, and still stopped: %s\n", names)
+		case ferryv1.Restarted:
+			for _, m := range same.items {
+				fmt.Fprintf(w, "  RESTARTED %s on %s: %s\n", m.Vm, m.To, cmp.Or(m.Restart, "it could not move live"))
+			}
 		case ferryv1.HomeAgain:
 			fmt.Fprintf(w, "  back home, and still stopped: %s\n", names)
 		default:
@@ -347,12 +354,15 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 	if len(job.Moves) > len(inState(job, ferryv1.Skipped)) {
 		t := newTable(w, "  VM", "MEMORY", "WRITES", "FROM", "TO", "SENDS", "SILENCE", "SLOWDOWN")
 		for _, m := range job.Moves {
-			if f := m.Forecast; m.State != ferryv1.Refused && f != nil {
+			if f := m.Forecast; m.State != ferryv1.Refused && m.Restart != "" {
+				t.row("  "+m.Vm, size(m.Memory), "-", m.From, m.To, "-", "restart", "-")
+			} else if m.State != ferryv1.Refused && f != nil {
 				t.row("  "+m.Vm, size(m.Memory), speed(f.WriteRate), m.From, m.To, size(f.Bytes), span(f.Pause), share(f.Slowdown))
 			}
 		}
 		t.Flush()
 	}
+	plannedRestarts(w, job)
 	replaced(w, job)
 	plannedDrain(w, job)
 	alreadyBehind(w, job)
@@ -365,6 +375,14 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 	reasons(w, job.Plan.GetBlockers())
 	fmt.Fprintln(w, "  this was a dry run; nothing was changed")
 	cures(w, job.Plan.GetBlockers())
+}
+
+func plannedRestarts(w io.Writer, job *ferryv1.Job) {
+	for _, m := range inState(job, ferryv1.Queued) {
+		if m.Restart != "" {
+			fmt.Fprintf(w, "  %s will be shut down and RESTARTED on %s: %s\n", m.Vm, cmp.Or(m.To, "another host"), m.Restart)
+		}
+	}
 }
 
 func planLine(job *ferryv1.Job) string {

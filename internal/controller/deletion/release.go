@@ -61,7 +61,7 @@ func (r *Deleter) checkReleaseAfterRestart(ctx context.Context, vm fleet.VM) err
 // bridges until it has read that, and so would vouch for the record if a restore brought it back.
 func (r *Deleter) announceRelease(ctx context.Context, vm fleet.VM) error {
 	host, _ := r.Fleet.Host(vm.Host)
-	if vm.Hypervisor != fleet.Libvirt || !vm.Attached() || !host.HasAgent() || host.Down && host.Report.Silent() {
+	if vm.Hypervisor != fleet.Libvirt || !host.HasAgent() || host.Down && host.Report.Silent() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, announceReleaseTimeout)

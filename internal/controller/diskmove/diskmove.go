@@ -122,6 +122,16 @@ func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, copying fu
 	return m.move(ctx, vm, to, copying)
 }
 
+// MustCopy reports whether the VM has local disks that another host lacks.
+func (m *Mover) MustCopy(ctx context.Context, vm fleet.VM, to string) bool {
+	if vm.DisksID() == "" {
+		return false
+	}
+	here, _ := m.inspect(ctx, vm, vm.Host) // a host that cannot say makes its own check at the boot
+	there, _ := m.inspect(ctx, vm, to)
+	return here.GetLocal() && !sharesDisk(here, there)
+}
+
 // sharesDisk is false of a host that has only an old copy at the disk's path, as after its drive was rewound.
 func sharesDisk(owner, other *agentv1.ShowDisksResponse) bool {
 	return other.GetVisible() && (!other.Local || other.Obstacle == "" && (owner.GetVisible() || other.UsedByOthers) && other.Label.Handover() == owner.GetLabel().Handover())

@@ -29,6 +29,7 @@ var kinds = map[string]string{
 	"CreateNetwork":  "network.create",
 	"DeleteNetwork":  "network.delete",
 	"AddHost":        "host.add",
+	"EvacuateHost":   "host.evacuate",
 	"LabelHosts":     "host.label",
 	"RemoveHost":     "host.remove",
 	"ReaddressHost":  "host.readdress",

@@ -159,6 +159,12 @@ func (l *Log) Add(event *ferryv1.Event) {
 	l.add(event)
 }
 
+// AddNow appends an event, and returns once the ledger has it.
+func (l *Log) AddNow(ctx context.Context, event *ferryv1.Event) error {
+	l.Add(event)
+	return l.flush(ctx)
+}
+
 // add queues an event. A call of setDraft that follows it under the same hold of the
 // lock goes into the same write.
 func (l *Log) add(event *ferryv1.Event) {

@@ -28,6 +28,8 @@ type Report struct {
 	Copies              []*agentv1.Copy
 	Starting            []string // the VMs that it may be launching
 	Unmanaged           []*agentv1.UnmanagedDomain
+	HeldDomains         []*agentv1.UnmanagedDomain // adopted ones that libvirt may not start there for now
+	UnsavedDefinitions  []string
 	Leftovers           []*agentv1.Leftover
 	UnsettledDisks      []*agentv1.UnsettledDisks
 	Spares              []string // the VMs whose memory it has kept from an aborted move
@@ -270,6 +272,7 @@ func (inv *Inventory) ask(ctx context.Context, name string, timeout time.Duratio
 		if status.LacksRoutes {
 			h.report.LacksRoutes = cmp.Or(before.LacksRoutes, asked)
 		}
+		h.report.HeldDomains, h.report.UnsavedDefinitions = status.HeldDomains, status.UnsavedDefinitions
 		h.report.Leftovers = status.Leftovers
 		h.report.UnsettledDisks = status.UnsettledDisks
 		h.report.Software = status.Software

@@ -46,6 +46,7 @@ type Inventory struct {
 	handingOver   map[*fleet.VM]bool
 	arrived       map[string]time.Time // by VM: when its host may last have gained a copy
 	hosts         map[string]*host
+	restarts      map[string]string                   // by VM: see ReserveForRestart
 	labels        map[string]fleet.Labels             // by host
 	spread        map[string]spreadCount              // by group
 	tenants       map[uint32]*tenant                  // by VNI
@@ -126,6 +127,7 @@ func New(store *ledger.Client, dial Dial) *Inventory {
 		edited: map[string]uint32{}, spread: map[string]spreadCount{}, tenants: map[uint32]*tenant{}, handingOver: map[*fleet.VM]bool{}, arrived: map[string]time.Time{},
 	}
 	inv.vmOrder.added, inv.moved = map[string]bool{}, map[string]bool{}
+	inv.restarts = map[string]string{}
 	inv.mirror = store.Mirror(inv.apply)
 	return inv
 }

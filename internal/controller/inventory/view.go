@@ -132,6 +132,7 @@ func (inv *Inventory) showHost(v *job.View, name string, watches func(host, rack
 }
 
 func (inv *Inventory) showVMs(v *job.View, names []string, destinations map[string]string) {
+	inv.showRestarts(v)
 	unheard := sync.OnceValue(inv.firstUnvouched)
 	for _, name := range names {
 		if _, shown := v.VMs[name]; shown {

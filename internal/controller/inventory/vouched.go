@@ -77,6 +77,13 @@ func (inv *Inventory) isFenced(name string) bool {
 	return fenced && h != nil && h.Down && !h.report.Answered()
 }
 
+// IsFenced reports whether an operator has said that the host is powered off, and it has not answered since.
+func (inv *Inventory) IsFenced(name string) bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	return inv.isFenced(name)
+}
+
 // inheritedUnder drops what holds only for another incarnation.
 func (inv *Inventory) inheritedUnder(incarnation string) *Vouched {
 	if inv.inherited.Incarnation != incarnation {

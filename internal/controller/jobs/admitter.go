@@ -322,6 +322,7 @@ func (r *Runner) profile(pending *job.Admission, tasks []*job.Task, useCache boo
 
 // checkHosts asks hosts whether they can run the VMs that the step offers them.
 func (r *Runner) checkHosts(pending *job.Admission, step job.Step) {
+	step = r.checkRestarts(pending, step)
 	timeout := agentCallTimeout
 	if slices.ContainsFunc(step.Tasks, needsAnswer) {
 		timeout = dryRunCallTimeout

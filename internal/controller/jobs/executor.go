@@ -84,6 +84,8 @@ func (r *Runner) execute(action job.Action, now time.Time) {
 		r.startOnce("edit hosts", func() { r.editHosts(a.Edits) })
 	case job.Reassign:
 		r.startOnce("reassign "+a.VM.Name, func() { r.reassignStopped(a) })
+	case job.Restart:
+		r.restart(a)
 	case job.SaveTask:
 		r.records.saveTask(a.Task)
 	case job.SaveJob:

@@ -45,6 +45,8 @@ var errDeposed = connect.NewError(connect.CodeUnavailable, errors.New("this cont
 
 // A Runner runs the jobs of one term of leadership. It is safe for concurrent use.
 type Runner struct {
+	Restart Restarter // set it before Run
+
 	term        context.Context
 	ledger      *ledger.Client
 	fleet       *inventory.Inventory

@@ -50,7 +50,7 @@ func (t *Term) CurrentVMs(ctx context.Context, names ...string) map[string]inven
 func (t *Term) DescribeVM(vm fleet.VM) *ferryv1.VM { return ferryv1.VMOf(vm, t.Fleet.State(vm)) }
 
 func (t *Term) OwnerSilent(vm fleet.VM) error {
-	if host, _ := t.Fleet.Host(vm.Host); host.Down && vm.Hypervisor.Abilities().Boots {
+	if host, _ := t.Fleet.Host(vm.Host); host.Down && vm.Hypervisor != fleet.External {
 		return outcome.Failf("%s belongs to %s, which is declared down and whose agent does not answer\n  try: confirm that %[2]s is powered off; then ferry vm start %[1]s --fenced boots it on another host", vm.Name, vm.Host)
 	}
 	return outcome.Failf(`%s belongs to %s, whose agent does not answer, so Ferry cannot tell whether it runs

@@ -28,9 +28,17 @@ type Goal struct {
 	Running bool          `json:"running,omitzero"` // a copy is to run afterwards
 	At      string        `json:"at,omitzero"`      // a host or rack; if empty, any host, and its own first
 
-	New     bool `json:"new,omitzero"`      // the record was made for this goal, and goes if no host boots the VM
-	NewDisk bool `json:"new_disk,omitzero"` // the VM takes whatever disk is now at its path
-	InPlace bool `json:"in_place,omitzero"` // a VM that is lost boots on its own host, or not at all
+	New       bool `json:"new,omitzero"`        // the record was made for this goal, and goes if no host boots the VM
+	NewDisk   bool `json:"new_disk,omitzero"`   // the VM takes whatever disk is now at its path
+	InPlace   bool `json:"in_place,omitzero"`   // a VM that is lost boots on its own host, or not at all
+	LoseState bool `json:"lose_state,omitzero"` // a domain may leave state behind on its host
+	Evacuates bool `json:"evacuates,omitzero"`  // a host that is still fenced counts as powered off
+
+	// These are for a drain's restart of a VM that cannot move live.
+	Reserved string `json:"reserved,omitzero"` // the host that keeps room for the VM until the goal ends
+	Job      string `json:"job,omitzero"`
+	From     string `json:"from,omitzero"`  // the host that is being drained
+	Avoid    string `json:"avoid,omitzero"` // if At fails, any host will do but these, which have spaces between them
 
 	// The operator's word is about one moment, so these are not stored. Fenced means that the hosts
 	// which are declared down are powered off. Discards means that a copy in doubt may be destroyed.
@@ -49,7 +57,7 @@ type Goal struct {
 // For binds the goal to a VM as it is now.
 func (g Goal) For(vm fleet.VM, state, incarnation string) Goal {
 	g.MAC, g.Sequence, g.Incarnation = vm.MAC, vm.Sequence, incarnation
-	g.MayStay = g.IsReboot() && g.At == "" && ferryv1.Runs(state)
+	g.MayStay = g.IsReboot() && (g.At == "" || g.Job != "") && ferryv1.Runs(state)
 	return g
 }
 

@@ -86,7 +86,7 @@ func (m *Transfer) idle() bool { return m.prepared && m.Job.Ahead }
 
 // OnlyHoldsRoom reports whether the move is to be copied ahead, and its VM cannot be. The drain will send all of it.
 func (m *Transfer) OnlyHoldsRoom() bool {
-	return m.Job.Ahead && m.Piped()
+	return m.Job.Ahead && (m.Piped() || m.Cold)
 }
 
 // Piped reports whether QEMU may have to copy the VM. It can then be neither copied ahead nor

@@ -15,6 +15,10 @@ type Boot struct {
 	Home   string   // the host that had it last, which is preferred
 	AtHome bool     // it still takes room there
 	Only   []string // if there are any, the only hosts that it may go to
+	Avoid  []string // hosts that it may not go to
+
+	ReservedOn string     // a host that keeps room for it already
+	Reserved   fleet.Spec // as much as this takes
 }
 
 // A Site finds hosts for boots, and books each one's room.
@@ -56,6 +60,14 @@ func (s Site) hosts(b Boot) ([]*node, *Blocker) {
 		home.book(&b.VM, -1)
 		defer home.book(&b.VM, 1)
 	}
+	if kept := s.p.nodes[b.ReservedOn]; kept != nil {
+		reserved := roomFor(&b.Reserved)
+		if !b.AtHome { // a VM that has been shut down comes before the moves that only wait for room
+			reserved.memory, reserved.vcpus = reserved.memory-min(kept.free, 0), reserved.vcpus-min(kept.freeVCPUs, 0)
+		}
+		kept.take(reserved, -1)
+		defer kept.take(reserved, 1)
+	}
 	m := &Transfer{Job: &Job{}, VM: b.VM, Within: b.Within, Barred: map[string]string{}}
 	if named := s.p.nodes[b.Within]; named != nil && (named.Cordoned || named.Down) {
 		return nil, new(noneOpen(m, []*node{named}))
@@ -63,6 +75,9 @@ func (s Site) hosts(b Boot) ([]*node, *Blocker) {
 		m.VM.Policy.Spread, m.VM.Policy.SpreadRacks = false, false
 	} else if !slices.ContainsFunc(s.p.candidates(m), (*node).Open) {
 		return nil, new(noneOpen(m, s.p.candidates(m)))
+	}
+	for _, name := range b.Avoid {
+		m.Barred[name] = Excluded
 	}
 	for _, n := range s.p.candidates(m) {
 		if len(b.Only) > 0 && !slices.Contains(b.Only, n.Name) {

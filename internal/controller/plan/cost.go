@@ -37,6 +37,9 @@ func (m *Transfer) SetProfile(p precopy.Profile) {
 	if measured := len(p.Curve) > 0; measured {
 		m.Relayed = p.Relayed
 	}
+	if m.Cold {
+		p = precopy.Profile{Memory: fleet.PageSize, NonZero: fleet.PageSize}
+	}
 	m.SetVM(m.VM)
 	m.profile = p
 	m.costs = costs{}
@@ -48,7 +51,7 @@ func (m *Transfer) Cost() Cost { return m.costs.last }
 // fitsAt reports whether the move can keep its VM's policy at that rate.
 func (m *Transfer) fitsAt(rate fleet.Rate) bool {
 	switch c := &m.costs; {
-	case c.fits > 0 && rate >= c.fits:
+	case m.Cold, c.fits > 0 && rate >= c.fits:
 		return true
 	case rate <= c.fails:
 		return false
@@ -71,7 +74,9 @@ func (m *Transfer) costAt(rate fleet.Rate) Cost {
 		return m.costs.last
 	}
 	c := Cost{Forecast: precopy.Estimate(m.unsent(), m.VM.Policy, rate), Path: rate, need: rate}
-	if c.Fits && c.Slowdown == 0 {
+	if m.Cold {
+		c.Forecast, c.need = precopy.Forecast{Fits: true, Cold: fleet.PageSize}, needFractions[0]*rate
+	} else if c.Fits && c.Slowdown == 0 {
 		least := sort.Search(len(needFractions), func(i int) bool { return m.doesAsWellAt(needFractions[i]*rate, c) })
 		if least < len(needFractions) {
 			c.need = needFractions[least] * rate

@@ -141,6 +141,9 @@ type Transfer struct {
 	// it was offered to could take a domain only from QEMU. See Piped.
 	Relayed, ToOldAgent bool
 
+	// Cold means that the VM is to be shut down, and booted on its destination. It books room, and sends nothing.
+	Cold bool
+
 	// WholePath gives the move all of its path, whatever its profile says.
 	WholePath bool
 	// Setbacks is how many attempts have failed to converge.

@@ -16,7 +16,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/leader"
 	"github.com/tallowmere/ferry/internal/controller/lifecycle"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
-	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/controller/routefeed"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -31,7 +30,7 @@ func (d *Driver) clearToBoot(ctx context.Context, p *pursuit) error {
 	if err := d.checkMayBoot(ctx, p.vm, p.goal); err != nil {
 		return err
 	}
-	if !p.begun && p.vm.Hypervisor.Abilities().Boots {
+	if !p.begun && p.vm.Hypervisor != fleet.External {
 		if err := d.storeGoal(ctx, p); err != nil {
 			return err
 		}
@@ -59,19 +58,26 @@ func (d *Driver) assign(ctx context.Context, p *pursuit) error {
 	if err := d.confirmAbsent(ctx, vm); err != nil {
 		return err
 	}
-	err := d.Place(ctx, func(find leader.HostFinder) error {
+	spec, err := d.takeDefinition(ctx, p)
+	if err != nil {
+		return err
+	}
+	defer p.turn.await(ctx)()
+	err = d.Place(ctx, func(find leader.HostFinder) error {
 		// Under the lock, so that of two rivals which are started at once only one passes.
 		if err := d.checkNoRivalRuns(vm, p.goal.NewDisk); err != nil {
 			return err
 		}
-		host, err := find(plan.Boot{VM: vm.Spec, Within: p.goal.At, Home: vm.Host, Only: p.fitHosts})
+		boot := bootOf(vm, p.goal)
+		boot.VM, boot.Only = spec, p.fitHosts
+		host, err := find(boot)
 		if err == nil && host != vm.Host {
 			err = d.mender.CheckNoStrayWaits(ctx, fleet.VM{Spec: vm.Spec, Host: host})
 		}
-		if home, _ := d.Fleet.Host(vm.Host); err != nil && p.goal.MayStay && home.Labels.Has(vm.Policy.Require) {
-			p.vm.VM, err = d.stay(ctx, vm)
+		if home, _ := d.Fleet.Host(vm.Host); err != nil && p.goal.MayStay && p.goal.At == "" && home.Labels.Has(vm.Policy.Require) {
+			p.vm.VM, err = d.stay(ctx, vm, spec)
 		} else if err == nil {
-			p.vm.VM, err = d.renew(ctx, vm, func(next *fleet.VM) { next.Host = host })
+			p.vm.VM, err = d.renew(ctx, vm, func(next *fleet.VM) { next.Spec, next.Host = spec, host })
 		}
 		return err
 	})
@@ -83,14 +89,14 @@ func (d *Driver) assign(ctx context.Context, p *pursuit) error {
 // has given its room away since. The store lets no stopped VM onto a closed host, but does let
 // one stay that may be booting there. That is safe because the host has not been called safe to
 // power off since the VM last ran: see Inventory.Rebooting.
-func (d *Driver) stay(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
+func (d *Driver) stay(ctx context.Context, vm fleet.VM, spec fleet.Spec) (fleet.VM, error) {
 	booting := vm
 	booting.MayBeBooting = true
 	booting, err := d.Replace(ctx, vm, booting)
 	if err != nil {
 		return vm, err
 	}
-	return d.renew(ctx, booting, func(*fleet.VM) {})
+	return d.renew(ctx, booting, func(next *fleet.VM) { next.Spec = spec })
 }
 
 // renewInPlace lets a VM that is lost or in doubt boot again on its own host. That one agent sees
@@ -116,8 +122,11 @@ func (d *Driver) boot(ctx context.Context, p *pursuit) (err error) {
 	if p.goal.NewDisk && p.vm.Guest.Disk != "" && p.assigned && p.refusal == nil {
 		p.vm.VM, err = d.images.RecordDisk(ctx, p.vm.VM)
 	}
+	if p.vm.Hypervisor == fleet.Libvirt && !p.goal.New {
+		p.definition = cmp.Or(p.definition, &agentv1.Definition{}) // its host may have one that it has never shown
+	}
 	if err == nil {
-		p.vm.VM, err = d.start(ctx, p.vm.VM)
+		p.vm.VM, err = d.start(ctx, p.vm.VM, p.definition)
 	}
 	p.vm.State, p.permitted = ferryv1.Running, false
 	if err == nil {
@@ -131,10 +140,11 @@ func (d *Driver) boot(ctx context.Context, p *pursuit) (err error) {
 	}
 
 	// If its own host refuses a VM's disk, another host may see only an old copy of that.
-	keepsHost := p.goal.At == p.vm.Host || p.vm.Host == p.before.Host && (p.vm.Guest.Disk != "" && !p.goal.New || !p.assigned)
+	keepsHost := p.goal.At == p.vm.Host || p.vm.Host == p.before.Host && (p.vm.MayHaveDisk() && !p.goal.New || !p.assigned)
 	isFirst := p.refusal == nil
-	if p.refusal = failure; isFirst && !keepsHost && connect.IsWireError(err) && p.vm.Hypervisor.Abilities().Boots {
-		if p.fitHosts = d.findFitHosts(ctx, p.vm.VM, p.goal.At); len(p.fitHosts) > 0 {
+	p.refusedBy = p.vm.Host
+	if p.refusal = failure; isFirst && !keepsHost && connect.IsWireError(err) && p.vm.Hypervisor != fleet.External {
+		if p.fitHosts = d.findFitHosts(ctx, p); len(p.fitHosts) > 0 {
 			return nil
 		}
 	}
@@ -142,7 +152,7 @@ func (d *Driver) boot(ctx context.Context, p *pursuit) (err error) {
 }
 
 // start is the only call that has an agent boot a VM. It returns the VM's record, which it may have completed, and the agent's own error.
-func (d *Driver) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
+func (d *Driver) start(ctx context.Context, vm fleet.VM, definition *agentv1.Definition) (fleet.VM, error) {
 	if host, known := d.Fleet.Host(vm.Host); known && !host.HasAgent() {
 		return vm, nil // the reflectors announce it from its record
 	}
@@ -158,9 +168,14 @@ func (d *Driver) start(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 		err = (&routefeed.Arrival{To: vm.Host}).Feed(ctx, d.Fleet, vm.Spec)
 	}
 	if err == nil {
-		_, err = d.Fleet.AgentOf(vm.Host).Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name, Term: d.Fleet.Term()}))
+		_, err = d.Fleet.AgentOf(vm.Host).Start(ctx, connect.NewRequest(&agentv1.StartRequest{Vm: vm.Name, Term: d.Fleet.Term(), Definition: definition}))
 		outcome.NoteAction(ctx, vm.Name, err)
 		d.Fleet.SetBooted(vm.Name, err == nil)
+	}
+	if err == nil && vm.Hypervisor == fleet.Libvirt {
+		ctx, cancel := context.WithTimeout(ctx, leader.ReassertTimeout)
+		defer cancel()
+		_, _ = d.saveDefinition(ctx, vm, false) // or else KeepDefinitions does
 	}
 	return vm, err
 }
@@ -173,6 +188,11 @@ func (d *Driver) afterBoot(ctx context.Context, p *pursuit, err error) error {
 	}
 	if err == nil && p.endBoot != nil && (p.before.Stale || p.before.Reclaimed) {
 		d.mender.OutbidOldRoutes()
+	}
+	if left, _ := d.Fleet.Host(p.definition.GetHost()); err == nil && left.Name != p.vm.Host && left.Report.Answered() {
+		ctx, cancel := context.WithTimeout(ctx, leader.ReassertTimeout)
+		defer cancel()
+		_ = d.HaveRecordRead(ctx, fleet.VM{Spec: p.vm.Spec, Host: left.Name}) // or else it gives the definition up a minute later
 	}
 	if err == nil || p.refusal == nil {
 		return err
@@ -260,7 +280,7 @@ func (d *Driver) TakeBack(ctx context.Context, vm inventory.VM, spec fleet.Spec,
 		d.Jobs.ForgetHomes([]string{vm.Name})
 	}
 	p.assigned, p.before.Host = true, host // where the domain is, whatever its agent says
-	if p.vm.VM, err = d.start(ctx, p.vm.VM); images.BootWasRefused(err) {
+	if p.vm.VM, err = d.start(ctx, p.vm.VM, nil); images.BootWasRefused(err) {
 		p.refusal = outcome.FromAgent("adopt "+vm.Name, host, err)
 	}
 	return d.afterBoot(ctx, p, outcome.FromAgent("adopt "+vm.Name, host, err))
@@ -276,7 +296,7 @@ func (d *Driver) Reconnect(ctx context.Context, vm fleet.VM) {
 		err = cmp.Or(d.checkNoRivalRuns(vm, false), d.Fleet.Quarantine().Check(vm))
 	}
 	if err == nil {
-		_, err = d.start(ctx, vm)
+		_, err = d.start(ctx, vm, nil)
 	}
 	if err != nil {
 		slog.Debug("cannot reconnect an external VM yet", "vm", vm.Name, "error", err)

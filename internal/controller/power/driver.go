@@ -6,6 +6,7 @@
 package power
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -15,8 +16,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/singleflight"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/diskmove"
 	"github.com/tallowmere/ferry/internal/controller/images"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
@@ -28,6 +31,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/repair"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -39,6 +43,12 @@ type Driver struct {
 	images *images.Guard
 	goals  *goalBook
 
+	evacuations singleflight.Group // by host
+	shown       struct {
+		sync.Mutex
+		latest map[string]int64 // by domain: the last request whose answer was to be stored
+	}
+
 	Disks *diskmove.Mover // takes a stopped VM's local disks along
 }
 
@@ -46,6 +56,7 @@ type Driver struct {
 func New(t *leader.Term, prover *proof.Prover, mender *repair.Mender) *Driver {
 	d := &Driver{Term: t, proof: prover, mender: mender, images: images.New(t, prover), goals: newGoalBook(t.Ctx, t.Ledger)}
 	d.Disks = &diskmove.Mover{Fleet: t.Fleet, Ledger: t.Ledger, Give: d.reassign}
+	d.shown.latest = map[string]int64{}
 	return d
 }
 
@@ -74,9 +85,15 @@ type pursuit struct {
 	detach          func() bool  // lets it go on without its caller
 	endBoot         func()       // nil until this try's guards have passed
 
+	definition *agentv1.Definition // of a domain that is to boot
+	pressBy    time.Time           // after which a restart might not end within its window
+	why        string              // a drain restarts the VM
+	turn       turn
+
 	besideDisk []string // if there are any, the only hosts that may have its true disk
 	fitHosts   []string // if there are any, the only hosts that may be chosen
-	refusal    error    // of the first host that would not boot the VM
+	refusedBy  string
+	refusal    error // of the first host that would not boot the VM
 
 	errShutDown         error
 	graceEnds, giveUpAt time.Time // see mayPass
@@ -91,7 +108,11 @@ func newPursuit(goal lifecycle.Goal) *pursuit {
 //
 // A reboot's Sequence may be the VM's from before the command. A repeated call then reboots no VM twice.
 func (d *Driver) Reach(ctx context.Context, goal lifecycle.Goal) (inventory.VM, error) {
-	p := newPursuit(goal)
+	return d.reach(ctx, newPursuit(goal))
+}
+
+func (d *Driver) reach(ctx context.Context, p *pursuit) (inventory.VM, error) {
+	goal := p.order
 	earlier := awaitEnds(ctx, d.goals.add(p))
 	if goal.IsReboot() {
 		defer d.Fleet.Rebooting(goal.VM)()
@@ -178,8 +199,11 @@ func (d *Driver) reassign(ctx context.Context, vm fleet.VM, to string) error {
 
 // Forget is for a VM that has been deleted.
 func (d *Driver) Forget(ctx context.Context, name string) error {
+	d.shown.Lock()
+	delete(d.shown.latest, name)
+	d.shown.Unlock()
 	_, calledOff := d.goals.callOff(name, nil)
-	return awaitAll(ctx, calledOff, d.goals.writes.Add(ledger.Document{Key: rebootedPrefix + name}))
+	return awaitAll(ctx, calledOff, d.goals.writes.Add(ledger.Document{Key: rebootedPrefix + name}), d.goals.writes.Add(ledger.Document{Key: ledgerv1.DefinitionPrefix + name}))
 }
 
 // Resume finishes in the background what earlier leaders have begun. It must return before the term
@@ -198,20 +222,31 @@ func (d *Driver) Resume(background *sync.WaitGroup) error {
 		d.goals.add(p)
 		d.goals.store(p)
 		rebooted := d.Fleet.Rebooting(goal.VM)
+		if p.told = goal.Job != ""; p.told { // its window may have closed, so only its job may press the power button again
+			d.Fleet.ReserveForRestart(goal.VM, goal.Reserved)
+		}
 		background.Go(func() {
-			defer rebooted()
-			if err := d.pursue(d.Ctx, p); err != nil && d.Ctx.Err() == nil {
+			err := d.pursue(d.Ctx, p)
+			if rebooted(); goal.Job != "" {
+				err = d.reportRestart(p, err)
+				d.Fleet.EndRestart(goal.VM)
+			}
+			if err != nil && d.Ctx.Err() == nil {
 				slog.Warn("cannot finish a command that an earlier leader began", "vm", goal.VM, "goal", string(document.Value), "error", outcome.MessageOf(err))
 			}
 		})
 	}
-	return err
+	return cmp.Or(err, d.resumeEvacuations(background))
 }
 
 // pursue tries until the goal is reached, or cannot be. A create or a reboot that has begun goes on
 // without its caller, who would otherwise leave a VM that should run and does not.
 func (d *Driver) pursue(call context.Context, p *pursuit) error {
-	ctx, cancel := context.WithTimeout(d.Detach(call), p.goal.Grace+pursuitTimeout)
+	timeout := p.goal.Grace + pursuitTimeout
+	if p.goal.Job != "" {
+		timeout += diskCopyTimeout
+	}
+	ctx, cancel := context.WithTimeout(d.Detach(call), timeout)
 	defer cancel()
 	p.detach = context.AfterFunc(call, cancel)
 	defer p.detach()
@@ -266,7 +301,12 @@ func (p *pursuit) mayPass(err error) bool {
 	return time.Now().Before(p.giveUpAt)
 }
 
-func (d *Driver) try(ctx context.Context, p *pursuit) error {
+func (d *Driver) try(ctx context.Context, p *pursuit) (err error) {
+	defer func() {
+		if err != nil {
+			d.giveUpDestination(p, err)
+		}
+	}()
 	if !p.permitted {
 		if err := d.locate(ctx, p); err != nil {
 			return err
@@ -279,7 +319,7 @@ func (d *Driver) try(ctx context.Context, p *pursuit) error {
 		p.goal = p.order.For(p.vm.VM, p.vm.State, d.Fleet.Incarnation())
 	}
 	p.assigned, p.endBoot, p.fitHosts, p.refusal = false, nil, p.besideDisk, nil
-	err := d.afterBoot(ctx, p, d.advance(ctx, p))
+	err = d.afterBoot(ctx, p, d.advance(ctx, p))
 	if p.permitted = false; p.endBoot != nil {
 		p.endBoot()
 	}
@@ -289,15 +329,22 @@ func (d *Driver) try(ctx context.Context, p *pursuit) error {
 // locate is observe. A VM that is to boot is first given to the host that has its true local disks.
 func (d *Driver) locate(ctx context.Context, p *pursuit) error {
 	err := d.observe(ctx, p)
+	if err == nil && p.goal.Job != "" && !p.begun && (p.vm.Host != p.goal.From || !ferryv1.Runs(p.vm.State)) {
+		return outcome.Refusef("%s was not restarted, because it is %s on %s", p.vm.Name, p.vm.State, p.vm.Host)
+	} else if err == nil {
+		err = d.carryDisks(ctx, p)
+	}
 	source, _ := d.Fleet.Host(p.vm.Host)
 	mayRun := ferryv1.Runs(p.vm.State) || p.vm.State == ferryv1.Moving && !source.Report.Silent() || p.vm.State == ferryv1.InDoubt && !p.goal.Discards
-	if err != nil || !p.goal.Running || p.goal.NewDisk || p.vm.DisksID() == "" || mayRun {
+	if err != nil || !p.goal.Running || p.goal.NewDisk && p.vm.Guest.Disk != "" || p.vm.DisksID() == "" || mayRun || p.goal.Job != "" && !p.goal.Ended {
 		return err
 	}
 	if err := d.Disks.Locate(ctx, p.vm.VM); err != nil {
 		return err
 	}
-	if err := d.observe(ctx, p); err != nil || p.vm.Guest.Disk == "" || p.goal.InPlace {
+	if err := d.observe(ctx, p); err == nil && p.vm.Hypervisor == fleet.Libvirt {
+		return d.locateDomain(ctx, p)
+	} else if err != nil || p.vm.Guest.Disk == "" || p.goal.InPlace {
 		return err
 	}
 	if pinned, known := d.Disks.IsPinned(ctx, p.vm.VM); !known {
@@ -346,7 +393,10 @@ func (d *Driver) advance(ctx context.Context, p *pursuit) (err error) {
 		case lifecycle.ShutDown:
 			err = d.shutDown(ctx, p)
 		case lifecycle.NoteEnd:
-			err = d.noteEnd(ctx, p)
+			if err = d.noteEnd(ctx, p); err == nil && p.goal.Job != "" {
+				err = d.locate(ctx, p)
+				p.fitHosts = p.besideDisk
+			}
 		case lifecycle.MarkStopped:
 			err = d.stopRecord(ctx, p)
 		case lifecycle.Assign:

@@ -55,6 +55,12 @@ func (b *goalBook) add(p *pursuit) (first []*pursuit) {
 	return first
 }
 
+func (b *goalBook) pursuitsOf(vm string) []*pursuit {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.pursuits[vm])
+}
+
 // awaitEnds returns once the pursuits or ctx have ended, with the error of the last that has.
 func awaitEnds(ctx context.Context, pursuits []*pursuit) (last error) {
 	for _, p := range pursuits {

@@ -3,9 +3,12 @@ package power
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/adoption"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/leader"
 	"github.com/tallowmere/ferry/internal/controller/lifecycle"
@@ -20,7 +23,7 @@ func (d *Driver) checkMayBoot(ctx context.Context, vm inventory.VM, goal lifecyc
 	if err := d.checkNoCopyRuns(ctx, vm, goal); err != nil {
 		return err
 	}
-	if err := d.checkHostIsOpen(vm, goal); err != nil {
+	if err := cmp.Or(d.checkLibvirtRunsNoCopy(vm.VM, ""), d.checkHostIsOpen(vm, goal)); err != nil {
 		return err
 	}
 	if err := d.checkUncontested(ctx, vm.VM, goal.NewDisk); err != nil {
@@ -34,21 +37,25 @@ func (d *Driver) checkMayBoot(ctx context.Context, vm inventory.VM, goal lifecyc
 	if vm.Stopped || goal.MayStay || goal.InPlace {
 		return nil
 	}
-	_, err := d.forecastHost(ctx, vm.VM, goal.At)
+	_, err := d.forecastHost(ctx, vm.VM, goal)
 	return err
 }
 
 // forecastHost names the host that would get a VM which still takes room on its own.
-func (d *Driver) forecastHost(ctx context.Context, vm fleet.VM, at string) (host string, err error) {
+func (d *Driver) forecastHost(ctx context.Context, vm fleet.VM, goal lifecycle.Goal) (host string, err error) {
 	err = d.Place(ctx, func(find leader.HostFinder) error {
-		host, err = find(bootOf(vm, at))
+		host, err = find(bootOf(vm, goal))
 		return err
 	})
 	return host, err
 }
 
-func bootOf(vm fleet.VM, at string) plan.Boot {
-	return plan.Boot{VM: vm.Spec, Within: at, Home: vm.Host, AtHome: !vm.Stopped}
+func bootOf(vm fleet.VM, goal lifecycle.Goal) plan.Boot {
+	boot := plan.Boot{VM: vm.Spec, Within: goal.At, Home: vm.Host, AtHome: !vm.Stopped, Avoid: strings.Fields(goal.Avoid)}
+	if vm.Host != goal.Reserved || vm.Stopped {
+		boot.ReservedOn, boot.Reserved = goal.Reserved, vm.Spec
+	}
+	return boot
 }
 
 // checkNoCopyRuns fails unless the VM is known not to run. A host that does not answer may only
@@ -66,7 +73,7 @@ func (d *Driver) checkNoCopyRuns(ctx context.Context, vm inventory.VM, goal life
 			return outcome.Refusef("%s still holds a copy of %s\n  try: wait a few seconds, and check `ferry vm list %[2]s`", name, vm.Name)
 		case registered && !host.Down:
 			return outcome.Refusef("%s belongs to %s, whose agent does not answer\n  try: %s; then repeat this command", vm.Name, name, inventory.Revive(name))
-		case vm.IsShutDown() || goal.Fenced:
+		case vm.IsShutDown() || goal.Fenced || goal.Evacuates && d.Fleet.IsFenced(name):
 		case goal.InPlace:
 			return outcome.Refusef("%s may be running on %s, which is declared down and does not answer\n  try: confirm that %[2]s is powered off, and then run ferry recover %[1]s --boot --fenced", vm.Name, name)
 		default:
@@ -126,7 +133,8 @@ func (d *Driver) checkNoRivalRuns(vm fleet.VM, newDisk bool) error {
 }
 
 // checkMayStartAgain foresees what would refuse the boot of a VM that is about to be shut down.
-func (d *Driver) checkMayStartAgain(ctx context.Context, vm inventory.VM, at string) error {
+func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
+	vm, at := p.vm, p.goal.At
 	if err := d.proof.CheckRunsNowhereElse(ctx, vm.VM, false); err != nil {
 		return err
 	}
@@ -140,8 +148,16 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, vm inventory.VM, at str
 	}
 	host, _ := d.Fleet.Host(vm.Host)
 	hasCopy := host.Report.CopyOf(vm.Name) != nil
-	if hasCopy { // even on a closed host, since the copy may hold a disk that no path leads to
-		if err := d.checkHostWouldBoot(ctx, vm.Host, vm.Name); err != nil {
+	if vm.Hypervisor == fleet.Libvirt {
+		definition, why, err := d.definitionOf(ctx, p, false)
+		if p.definition = definition; err != nil || why != "" {
+			return cmp.Or(err, errors.New(why))
+		}
+		if _, err := adoption.Refresh(vm.Spec, definition.Domain); err != nil {
+			return err
+		}
+	} else if hasCopy { // even on a closed host, since the copy may hold a disk that no path leads to
+		if err := d.checkHostWouldBoot(ctx, vm.Host, p); err != nil {
 			return err
 		}
 	}
@@ -149,14 +165,14 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, vm inventory.VM, at str
 	if !host.Cordoned && !host.Down && plan.In(host.Host, at) && label == "" {
 		return nil
 	}
-	next, err := d.forecastHost(ctx, vm.VM, at)
+	next, err := d.forecastHost(ctx, vm.VM, p.goal)
 	if err != nil && at == "" && label == "" {
 		return fmt.Errorf("%s is cordoned, and %s", vm.Host, outcome.MessageOf(err))
 	}
-	if other, _ := d.Fleet.Host(next); err != nil || !hasCopy || !other.HasAgent() {
+	if other, _ := d.Fleet.Host(next); err != nil || !hasCopy || !other.HasAgent() || p.goal.Job != "" && p.definition == nil && d.Disks.MustCopy(ctx, vm.VM, next) {
 		return err
 	}
-	return d.checkHostWouldBoot(ctx, next, vm.Name)
+	return d.checkHostWouldBoot(ctx, next, p)
 }
 
 // checkSourceHasLetGo fails if the copy that the VM's last move left behind may still lock the

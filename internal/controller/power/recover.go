@@ -192,8 +192,8 @@ func (d *Driver) onlyLibvirtBoots(vm inventory.VM) error {
 	if vm.State == ferryv1.InDoubt {
 		return outcome.Refusef("only libvirt can boot the domain %s\n  try: once %s is powered off, ferry vm delete %[1]s discards the paused copy; then define and start the domain with virsh, and adopt it again", vm.Name, vm.Move.To)
 	}
-	if host, _ := d.Fleet.Host(vm.Host); host.Report.Silent() || vm.State == ferryv1.Unknown {
-		return outcome.Refusef("only libvirt can boot the domain %s, and %s does not answer\n  try: once that host is powered off and declared down, define and start the domain on another with virsh, and run ferry vm adopt %[1]s there", vm.Name, vm.Host)
+	if host, _ := d.Fleet.Host(vm.Host); host.Report.Silent() {
+		return outcome.Refusef("the domain %s belongs to %s, which does not answer\n  try: confirm that %[2]s is powered off, and run ferry host evacuate %[2]s --fenced", vm.Name, vm.Host)
 	}
-	return outcome.Refusef("only libvirt can boot the domain %s\n  try: virsh start %[1]s on %s, and Ferry takes it back by itself", vm.Name, vm.Host)
+	return outcome.Refusef("the domain %s has no memory to recover\n  try: ferry vm start %[1]s; or virsh start %[1]s on %s, and Ferry takes it back by itself", vm.Name, vm.Host)
 }

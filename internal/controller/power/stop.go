@@ -31,12 +31,18 @@ func (d *Driver) shutDown(ctx context.Context, p *pursuit) error {
 		}
 	}
 	if p.goal.Running {
-		if err := d.checkMayStartAgain(ctx, vm, p.goal.At); err != nil {
+		if err := d.checkMayStartAgain(ctx, p); err != nil {
 			return outcome.Refusef("%s was left running, because it could not be started again: %s", vm.Name, outcome.MessageOf(err))
 		}
 	}
+	if err := d.announceRestart(ctx, p); err != nil {
+		return err
+	}
 	if err := d.storeGoal(ctx, p); err != nil {
 		return err
+	}
+	if p.goal.Job != "" && time.Now().After(p.pressBy) {
+		return outcome.Refusef("%s was left running, because the checks for its restart took too long", vm.Name)
 	}
 	p.errShutDown = d.pressPowerButton(ctx, vm, p.goal.Grace)
 	if p.errShutDown != nil && !p.goal.Running {

@@ -18,8 +18,16 @@ const (
 	persistFor    = 30 * time.Second
 	retryInterval = 500 * time.Millisecond
 
+	// Hosts' reports are searched for changed and held domains every definitionsInterval, and no host is
+	// visited again within revisitInterval, by when it has reported anew. Both are guesses.
+	definitionsInterval = 250 * time.Millisecond
+	revisitInterval     = 2 * time.Second
+
 	// maxGrace bounds how long a guest may be given to shut down, since it cannot be moved meanwhile.
 	maxGrace = time.Hour
+
+	// diskCopyTimeout is what a restart may take besides, for its local disks. It is a guess.
+	diskCopyTimeout = 12 * time.Hour
 
 	// pursuitTimeout bounds the work on one goal, beyond its guest's grace. It is a guess that outlasts any boot.
 	pursuitTimeout = 15 * time.Minute

@@ -1,6 +1,7 @@
 package power
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -10,9 +11,11 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/lifecycle"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // This file finds another host for a VM whose chosen host cannot run it. Only a host knows its
@@ -20,29 +23,39 @@ import (
 
 // findFitHosts names other hosts of a place that have room for the VM, and say that they could boot it.
 // It names none if the VM's own host could, whose refusal then had another cause.
-func (d *Driver) findFitHosts(ctx context.Context, vm fleet.VM, at string) []string {
-	if obstacle, _ := d.obstacleToBoot(ctx, vm.Host, vm.Name); obstacle == "" {
+func (d *Driver) findFitHosts(ctx context.Context, p *pursuit) []string {
+	if obstacle, _ := d.obstacleToBoot(ctx, p.vm.Host, p); obstacle == "" {
 		return nil
 	}
-	hosts := d.hostsToAsk(vm, at)
+	hosts, _ := d.askHosts(ctx, p)
+	return hosts
+}
+
+// askHosts also returns the reason of one host that could not boot the VM.
+func (d *Driver) askHosts(ctx context.Context, p *pursuit) (fit []string, why string) {
+	hosts := d.hostsToAsk(p.vm.VM, p.goal)
 	ctx, cancel := context.WithTimeout(ctx, fitHostsTimeout)
 	defer cancel()
-	var asks sync.WaitGroup
-	for i, host := range hosts {
-		asks.Go(func() {
-			if obstacle, err := d.obstacleToBoot(ctx, host, vm.Name); obstacle != "" || err != nil {
-				hosts[i] = ""
-			}
-		})
-	}
-	asks.Wait()
-	return slices.DeleteFunc(hosts, func(host string) bool { return host == "" })
+	var mu sync.Mutex
+	wait.Do(hosts, func(host string) {
+		obstacle, err := d.obstacleToBoot(ctx, host, p)
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			why = cmp.Or(why, outcome.MessageOf(err))
+		} else if obstacle != "" {
+			why = "on " + host + ", " + obstacle
+		} else {
+			fit = append(fit, host)
+		}
+	})
+	return fit, why
 }
 
 // hostsToAsk draws some other hosts of a place that have room for the VM.
-func (d *Driver) hostsToAsk(vm fleet.VM, at string) (hosts []string) {
+func (d *Driver) hostsToAsk(vm fleet.VM, goal lifecycle.Goal) (hosts []string) {
 	_ = d.Jobs.WithRoom(func(room plan.Fleet) error { // if this fails, no host is asked
-		hosts = slices.DeleteFunc(room.Site().Hosts(bootOf(vm, at)), func(host string) bool { return host == vm.Host })
+		hosts = slices.DeleteFunc(room.Site().Hosts(bootOf(vm, goal)), func(host string) bool { return host == vm.Host })
 		return nil
 	})
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
@@ -53,7 +66,7 @@ func (d *Driver) hostsToAsk(vm fleet.VM, at string) (hosts []string) {
 func (d *Driver) keepToSharers(ctx context.Context, p *pursuit) error {
 	ctx, cancel := context.WithTimeout(ctx, fitHostsTimeout)
 	defer cancel()
-	vm, asked := p.vm.VM, d.hostsToAsk(p.vm.VM, p.goal.At)
+	vm, asked := p.vm.VM, d.hostsToAsk(p.vm.VM, p.goal)
 	sharers := d.Disks.Sharers(ctx, vm, asked)
 	owner, registered := d.Fleet.Host(vm.Host)
 	if mustLeave := owner.Down || !registered || owner.Report.Answered() && !plan.In(owner.Host, p.goal.At); mustLeave && len(sharers) == 0 && len(asked) > 0 {
@@ -66,19 +79,23 @@ func (d *Driver) keepToSharers(ctx context.Context, p *pursuit) error {
 
 // obstacleToBoot has a host look at the VM's disk, kernel and machine, as it does for a boot.
 // It returns "" if the host could boot the VM.
-func (d *Driver) obstacleToBoot(ctx context.Context, host, vm string) (string, error) {
-	answer, err := d.Fleet.AgentOf(host).Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{Vms: []string{vm}, ToBoot: true}))
+func (d *Driver) obstacleToBoot(ctx context.Context, host string, p *pursuit) (string, error) {
+	vm := p.vm.Name
+	answer, err := d.Fleet.AgentOf(host).Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{Vms: []string{vm}, ToBoot: true, Needs: map[string][]byte{vm: p.definition.GetPacked()}}))
 	if err != nil {
 		return "", outcome.FromAgent("check that "+vm+" could boot", host, err)
+	}
+	if p.vm.Hypervisor == fleet.Libvirt && !answer.Msg.BootsDomains {
+		return "the agent is too old to boot a domain", nil
 	}
 	return answer.Msg.Obstacles[vm], nil
 }
 
 // checkHostWouldBoot fails unless a host says that it could boot the VM.
-func (d *Driver) checkHostWouldBoot(ctx context.Context, host, vm string) error {
-	obstacle, err := d.obstacleToBoot(ctx, host, vm)
+func (d *Driver) checkHostWouldBoot(ctx context.Context, host string, p *pursuit) error {
+	obstacle, err := d.obstacleToBoot(ctx, host, p)
 	if obstacle != "" {
-		return fmt.Errorf("on %s, %s\n  try: mend that; or, to shut it down all the same, ferry vm stop %s", host, obstacle, vm)
+		return fmt.Errorf("on %s, %s\n  try: mend that; or, to shut it down all the same, ferry vm stop %s", host, obstacle, p.vm.Name)
 	}
 	return err
 }

@@ -168,6 +168,9 @@ func (p *Prover) CheckRunsNowhereElse(ctx context.Context, vm fleet.VM, fenced b
 	case err != nil && ctx.Err() == nil:
 		return outcome.Refusef("the store has restarted or been restored, and Ferry cannot tell whether it has forgotten a host on which %s runs: %v\n  try: check in `ferry host list` that every host is ready or declared down, and repeat this command", vm.Name, err)
 	case addr != "":
+		if known := p.Fleet.HostsWhere(func(h *inventory.Host) bool { return h.Addr.String() == addr }); len(known) > 0 {
+			return outcome.Refusef("the store has been restored, and routes lead to VMs at %s, where %s has not answered since, so %s may run there\n  try: start that agent; or confirm that the host is powered off, and run ferry host down %[2]s --fenced; then repeat this command", addr, known[0].Name, vm.Name)
+		}
 		return outcome.Refusef("the store has forgotten the host at %s, on which %s may run\n  try: start that host's agent; or if it is powered off, ferry host add NAME --addr %[1]s, and ferry host down NAME; then repeat this command", addr, vm.Name)
 	}
 	return ctx.Err() // a search that was cut short proves nothing

@@ -31,6 +31,10 @@ const WasDeleted = "was deleted"
 // MaxChanges is the most that one Write may change, or one Read may ask for.
 const MaxChanges = 512
 
+// DefinitionPrefix begins the name of a document that has a domain's definition. That may hold passwords
+// and a TPM's keys, so the store shows it to no viewer, reflector or host.
+const DefinitionPrefix = "definition/"
+
 // MaxWriteBytes bounds one Write: a full batch of large VM records.
 const MaxWriteBytes = 4 << 20
 

@@ -146,7 +146,7 @@ func launch(ctx context.Context, n note) (*Copy, error) {
 	if err := errors.Join(os.MkdirAll(n.Config.Dir, 0o700), n.Config.StopNotes.Remove(n.Spec.Name)); err != nil {
 		return nil, err
 	}
-	if err := n.Config.noteJoined(n.Spec); err != nil {
+	if err := errors.Join(n.Config.noteJoined(n.Spec), n.Config.NoteAdopted(n.Spec, n.Gate == fleet.Staged)); err != nil {
 		return nil, err
 	}
 	f := n.Config.filesOf(n.Spec.Name)

@@ -129,7 +129,7 @@ func atItsPath(path string) string { return path }
 func (c Config) define(ctx context.Context, a Arrival) error {
 	return c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
 		text, err := c.admitShutOff(daemon, domain, a, atItsPath)
-		if err := cmp.Or(err, c.noteJoined(a.VM)); err != nil {
+		if err := cmp.Or(err, c.noteJoined(a.VM), c.NoteAdopted(a.VM, false)); err != nil {
 			return err
 		}
 		if _, err := daemon.DomainDefineXML(text); err != nil {

@@ -38,6 +38,7 @@ type claims struct {
 
 	ports     []netip.AddrPort
 	taps      []string
+	devices   []string                    // by their PCI addresses
 	cids      []string                    // of vsock
 	hugePages map[fleet.Bytes]fleet.Bytes // by the size of a page
 }
@@ -111,6 +112,8 @@ func (c *claims) noteDevice(p vet.Part) {
 		if name := p.Get("dev"); name != "" && p.Get("managed") != "no" && !vet.IsNamedByLibvirt(name) {
 			c.taps = append(c.taps, name)
 		}
+	case passedThroughAddress:
+		c.devices = append(c.devices, pciAddress(p))
 	case "devices/vsock/cid":
 		if p.Get("auto") != "yes" {
 			c.cids = append(c.cids, p.Get("address"))

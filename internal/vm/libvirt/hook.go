@@ -48,6 +48,9 @@ type Marker struct {
 	Name string `json:"name"`
 	UUID string `json:"uuid"`
 
+	// Arriving is for Adoptions. It means that a move to this host has begun, and that the domain has yet to run here.
+	Arriving bool `json:"arriving,omitzero"`
+
 	// Replaced is a definition of the same UUID that this host had before the move. It comes back if the domain does not stay.
 	Replaced              string `json:"replaced,omitzero"`
 	ReplacedAutostart     bool   `json:"replaced_autostart,omitzero"`
@@ -133,13 +136,20 @@ const hookIsWhole = "This hook is also the daemon's."
 
 // CheckHook fails unless the daemon obeys these markers, and will call the hook when it starts. It asks the daemon to start a domain that has one.
 func (c *Conn) CheckHook(m Markers) error {
-	_, err := hookWorks.get(c.daemon, string(m), func() (struct{}, error) { return struct{}{}, c.probeHook(m) })
+	_, err := hookWorks.get(c.daemon, string(m), func() (struct{}, error) { return struct{}{}, c.probeHook(m, hookIsWhole) })
 	return err
 }
 
-var hookWorks memo[struct{}]
+// CheckHookHolds also fails unless the hook obeys Adoptions. That of an earlier release does not.
+func (c *Conn) CheckHookHolds(m Markers) error {
+	const hookHolds = hookIsWhole + " It holds adopted domains."
+	_, err := hookIsCurrent.get(c.daemon, string(m), func() (struct{}, error) { return struct{}{}, c.probeHook(m, hookHolds) })
+	return err
+}
 
-func (c *Conn) probeHook(m Markers) error {
+var hookWorks, hookIsCurrent memo[struct{}]
+
+func (c *Conn) probeHook(m Markers, words string) error {
 	id := uuid.NewString()
 	if err := m.create(); err != nil {
 		return err
@@ -151,10 +161,10 @@ func (c *Conn) probeHook(m Markers) error {
 	_, err := c.DomainCreateXML(fmt.Sprintf(unbootable, "ferry-probe-"+id, id), virt.DomainStartPaused|virt.DomainStartAutodestroy)
 	switch {
 	case err != nil && strings.Contains(err.Error(), m.path(id)):
-		if strings.Contains(err.Error(), hookIsWhole) {
+		if strings.Contains(err.Error(), words) {
 			return nil
 		}
-		return fmt.Errorf("libvirt has only a part of Ferry's hook, so a restart of libvirtd in a move could lose a guest; "+
+		return fmt.Errorf("libvirt has only a part of Ferry's hook, so a restart of libvirtd in a move could lose a guest, or a reboot run one twice; "+
 			"check that %s is that of this release, and run `ln -sf ../qemu.d/ferry %s`", HookPath, DaemonHookPath)
 	case err != nil && !errors.As(err, new(virt.Error)):
 		return fmt.Errorf("%w: %w", ErrNoAnswer, err)

@@ -12,18 +12,35 @@ uuid() { sed -n '0,/^  <uuid>/s|^  <uuid>\([0-9a-f-]*\)</uuid>$|\1|p'; }
 
 # A domain that was in a move when this host last knew of it may be running on another host.
 refuse_if_moving() {
-	marker=$markers/$(uuid)
-	[ -f "$marker" ] || exit 0
+	marker=$markers/$id
+	[ -f "$marker" ] || return 0
 
 	# Ferry locks the marker while it starts the domain's QEMU for a move to this host.
 	flock --shared --nonblock --conflict-exit-code 75 3 3<"$marker"
 	[ $? = 75 ] && exit 0
 
 	# Ferry's test of the hook has an empty marker, and looks for these words.
-	[ ! -s "$marker" ] && cmp -s "$0" "${0%/*}/../daemon.d/ferry" && echo "This hook is also the daemon's." >&2
+	[ ! -s "$marker" ] && cmp -s "$0" "${0%/*}/../daemon.d/ferry" && echo "This hook is also the daemon's. It holds adopted domains." >&2
 
 	echo "Ferry was moving $1, which may be running on another host. Ferry's agent ends this refusal once it knows; see \`ferry vm list $1\`." \
 		"If you know that it runs nowhere, remove $marker" >&2
+	exit 1
+}
+
+# While this host was away, Ferry may have booted one of its domains on another. The agent confirms a
+# domain within seconds of its own start, so only the first refusal after a boot waits for that.
+refuse_unless_confirmed() {
+	adopted=${markers%/*}/adopted/$id confirmed=/run/libvirt/ferry-confirmed/$id deferred=/run/libvirt/ferry-deferred
+	for _ in $(seq 50); do
+		[ -f "$adopted" ] && [ ! -f "$confirmed" ] || return 0
+		[ -d "$deferred" ] && break
+		sleep 0.1
+	done
+	mkdir -p "$deferred" && : >"$deferred/$id"
+	[ -f "$confirmed" ] && rm -f "$deferred/$id" && return 0
+
+	echo "Ferry has yet to confirm that $1 is still this host's, and may have booted it on another. If not, Ferry's agent will start it; see \`ferry vm list $1\`." \
+		"If you know that it runs nowhere, remove $adopted" >&2
 	exit 1
 }
 
@@ -81,7 +98,9 @@ leave_bridges() {
 }
 
 if [ "$2/$3" = prepare/begin ]; then
+	id=$(uuid)
 	refuse_if_moving "$1"
+	refuse_unless_confirmed "$1"
 elif [ "$2/$3" = start/begin ]; then
 	leave_bridges
 elif [ "$1/$2" = -/start ]; then

@@ -87,6 +87,10 @@ func (a *Admission) Next(t *Trial, now time.Time) Step {
 	if t.blockedBySilentHost && !outOfTime && !a.draft.isRedraft { // a schedule is soon planned again anyway
 		return Step{Kind: WaitForHosts}
 	}
+	if stuck := a.planRestarts(t); len(stuck) > 0 {
+		a.offerRounds = 0
+		return Step{Kind: CheckHosts, Tasks: stuck}
+	}
 	return Step{Kind: Decide}
 }
 

@@ -50,7 +50,7 @@ func (s *State) needsRoom(t *Task, v *View) bool {
 	if !exists {
 		vm, exists = s.view.VMs[t.VM.Name]
 	}
-	if !exists || vm.State == ferryv1.Lost || vm.Stopped || t.Attempt != nil && t.Attempt.Orphaned() {
+	if _, restarting := v.Restarting[t.VM.Name]; restarting || !exists || vm.State == ferryv1.Lost || vm.Stopped || t.Attempt != nil && t.Attempt.Orphaned() {
 		return false
 	}
 	// Once its move has settled, a VM counts at its destination by itself.
@@ -120,7 +120,11 @@ func (s *State) shareLinks(t turn) {
 // another move of its group may have started in this very turn.
 func (s *State) startIfStillGood(task *Task, grant plan.Grant, t turn) {
 	s.reviewWaiting(task, t)
-	if !task.Held && !task.Over() && !s.placer.holdsStarts(t.now) && !s.awaitsProbe(task, grant.Path, t) {
+	switch {
+	case task.Held || task.Over() || s.placer.holdsStarts(t.now):
+	case task.Cold:
+		s.beginRestart(task, t)
+	case !s.awaitsProbe(task, grant.Path, t):
 		s.startAttempt(task, grant, t.now)
 		task.toHealth = t.view.Fleet[task.To].Health
 	}

@@ -63,7 +63,7 @@ func (j *Job) Describe(now time.Time) *ferryv1.Job {
 func (t *Task) Describe() *ferryv1.Task {
 	m := &ferryv1.Task{
 		Vm: t.VM.Name, From: t.Origin, To: t.To, Memory: int64(t.VM.Memory), Within: t.Within, Policy: ferryv1.PolicyOf(t.VM.Policy),
-		State: string(t.State), Reason: t.Reason, Forecast: t.forecast, Attempts: slices.Clip(t.attempts), MemoryCheck: t.memoryCheck(),
+		State: string(t.State), Reason: t.Reason, Restart: t.Stuck, Forecast: t.forecast, Attempts: slices.Clip(t.attempts), MemoryCheck: t.memoryCheck(),
 	}
 	if t.VM.Hypervisor == fleet.Libvirt {
 		m.Domain = &ferryv1.Libvirt{Bridged: int32(t.VM.Domain.Bridged), Relayed: !t.Piped()}
@@ -178,6 +178,9 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 		}
 		if m.Policy != nil {
 			t.VM.Policy, _ = m.Policy.Apply(fleet.Policy{}) // only for the report; a move obeys the policy in the ledger
+		}
+		if m.Restart != "" {
+			t.planRestart(m.Restart)
 		}
 		if m.Over() {
 			t.SetState(TaskState(m.State), m.Reason)

@@ -64,10 +64,7 @@ func (s *State) skipVMsThatHaveLeft(j *Job, v *View) {
 }
 
 func (vm VM) poweredOffReason() string {
-	if !vm.Hypervisor.Abilities().Boots {
-		return vm.Host + " is fenced; start each domain with virsh, there or on another host"
-	}
-	return vm.Host + " is fenced; `ferry vm start VM --fenced` boots each VM on another host"
+	return fmt.Sprintf("%s is fenced; `ferry host evacuate %[1]s --fenced` boots its VMs on other hosts", vm.Host)
 }
 
 // placesToSurvey are those that a drain should search now. Each of their hosts has to read its

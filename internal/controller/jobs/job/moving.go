@@ -343,7 +343,10 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 	if a.CancelReason() != "" {
 		return
 	}
-	if report.AbortedAsUntrackable() {
+	if report.AbortedAsUntrackable() && t.mayRestart() {
+		t.planRestart(report.Reason)
+		return
+	} else if report.AbortedAsUntrackable() {
 		t.SetState(TaskAborted, report.Reason)
 		return
 	}

@@ -64,6 +64,12 @@ func CheckOrder(order *ferryv1.Order) error {
 		return errors.New("only a move can go beyond its VMs' policies, and not beyond `spread`")
 	case order.Policy != nil && order.Reason == "":
 		return errors.New("a move beyond a VM's policy is kept on record, and needs a reason; add --reason")
+	case order.IfStuck != "" && ferryv1.CheckIfStuck(order.IfStuck) != nil:
+		return ferryv1.CheckIfStuck(order.IfStuck)
+	case order.IfStuck != "" && order.Drain == "" || order.Policy.GetIfStuck() == ferryv1.IfStuckRestart:
+		return errors.New("only a drain restarts VMs, by its own `if_stuck` or by their policies")
+	case order.IfStuck != "" && order.Reason == "":
+		return errors.New("a drain that overrides its VMs' policies is kept on record, and needs a reason; add --reason")
 	case len(order.Policy.GetRequire()) > 0:
 		return errors.New("no order can change the labels that a VM requires; use `ferry vm policy --require`")
 	case order.At != nil && (!order.At.IsValid() || order.At.AsTime().Year() > lastYear):

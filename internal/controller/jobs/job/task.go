@@ -18,6 +18,7 @@ import (
 // A Task is one VM's part in a job. It takes as many attempts as it needs.
 type Task struct {
 	plan.Transfer
+	restartPlan
 	Parent *Job
 	Origin string // where the job found the VM; empty until a host has confirmed that
 
@@ -97,7 +98,7 @@ func (j *Job) exclusions() map[string]string {
 func (t *Task) mayCarryOn(move fleet.Move, v *View) bool {
 	from := v.Fleet[move.From]
 	needless := from != nil && t.SatisfiedBy(from.Host)
-	return !needless && t.mayEndOn(v.Fleet[move.To])
+	return !needless && !t.Cold && t.mayEndOn(v.Fleet[move.To])
 }
 
 // mayEndOn reports whether a move to that host, which another job began, will do for the task.

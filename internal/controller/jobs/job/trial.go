@@ -143,7 +143,7 @@ func findUnmovable(t *Task, vm VM) (b plan.Blocker, found bool) {
 		if t.VM.Hypervisor.Abilities().Boots {
 			b.Cure = "ferry vm reboot " + name + "; or add --partial to move the other VMs"
 		}
-	case vm.MissedWrite:
+	case vm.MissedWrite && !t.Cold:
 		b.Kind = plan.Hypervisor
 		b.Reason = name + " " + trace.Untrackable
 		b.Cure = fmt.Sprintf("ferry vm stop %s, and ferry vm start %[1]s --at HOST; or add --partial to move the other VMs", name)
@@ -197,7 +197,7 @@ func (t *Trial) Plan() {
 		}
 	}
 	t.checkPausesFitWindow()
-	t.Blockers = append(t.unmovable, t.Blockers...)
+	t.Blockers = slices.Concat(t.unmovable, t.Blockers, t.restartsOutsideWindow())
 
 	// The job also lasts as long as the other jobs that are moving its VMs for it.
 	ours := func(m *plan.Transfer) bool { return t.draft.ByVM[m.VM.Name] != nil }
@@ -224,7 +224,7 @@ func (t *Trial) checkPausesFitWindow() {
 		if !j.Scheduled() {
 			copying = max(min(m.Cost().EarliestPause, t.Estimate-m.Cost().Pause), 0)
 		}
-		if copying+m.VM.Policy.MaxSilence < window || m.To == "" {
+		if copying+m.VM.Policy.MaxSilence < window || m.To == "" || m.Cold {
 			continue
 		}
 		b := plan.Blocker{
@@ -385,7 +385,7 @@ func (t *Trial) StillRefuses() bool {
 		return false
 	}
 	for m, rate := range t.tooSlow { // any order
-		if precopy.Estimate(m.Profile(), m.VM.Policy, rate).Fits {
+		if m.Cold || precopy.Estimate(m.Profile(), m.VM.Policy, rate).Fits {
 			return false // the refusal must not name this VM
 		}
 	}

@@ -38,6 +38,10 @@ type View struct {
 	Destinations map[string]attempt.Destination // by VM
 	SilentSince  map[string]time.Time           // the hosts whose agents do not answer
 
+	// Restarting has the group of every VM that is being restarted on another host, even in a partial view.
+	// Fleet counts the room that is reserved for each.
+	Restarting map[string]string
+
 	// Unsure has a blocker for each host that may run VMs which the ledger does not show.
 	Unsure map[string]*ferryv1.Blocker
 
@@ -61,7 +65,7 @@ func NewView() *View {
 	return &View{
 		Fleet: plan.Fleet{}, VMs: map[string]VM{}, Destinations: map[string]attempt.Destination{}, SilentSince: map[string]time.Time{},
 		Unsure: map[string]*ferryv1.Blocker{}, Unmanaged: map[string][]*ferryv1.Blocker{}, Forgotten: map[string]bool{}, LostHolds: map[string][]fleet.Hold{},
-		sealed: map[string]fleet.Hold{}, edits: map[string]HostEdit{},
+		Restarting: map[string]string{}, sealed: map[string]fleet.Hold{}, edits: map[string]HostEdit{},
 	}
 }
 

@@ -44,6 +44,10 @@ func (s *State) compareWithLedger(task *Task, t turn) {
 	vm, exists := t.view.VMs[task.VM.Name]
 	here := t.view.Fleet[vm.Host]
 	deleted := !exists && len(t.view.Unsure) == 0
+	if s.followRestart(task, vm, t) {
+		return
+	}
+	s.restartIfStuck(task, vm, t)
 	switch {
 	case deleted && task.Parent.byHand():
 		s.out.finish(task, TaskLost, "the VM has been deleted")
@@ -137,7 +141,7 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 		return
 	}
 	task.Held = misplaced || task.To == "" || !task.Profiled || task.Parent.windowInDoubt || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) ||
-		s.mightPauseWithItsGroup(task) || task.To != task.Within && s.health.IsInQuestion(task.To, t.now)
+		s.mightPauseWithItsGroup(task) || s.restartIsInTheWay(task) || task.To != task.Within && s.health.IsInQuestion(task.To, t.now)
 	switch {
 	case !task.Blocked():
 	case task.To != "":
@@ -218,7 +222,7 @@ func (s *State) stopIfCancelled(task *Task) {
 	reason := ferryv1.Cancelled + " by " + cancellation.User
 	if task.Attempt != nil {
 		s.out.cancel(task.Attempt, reason)
-	} else if !task.Over() {
+	} else if _, restarting := s.view.Restarting[task.VM.Name]; !task.Over() && !restarting {
 		task.SetState(TaskAborted, reason)
 	}
 }

@@ -1,0 +1,61 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file answers a controller that keeps domains' definitions, and boots domains from them.
+
+func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.ShowDefinitionRequest]) (*connect.Response[agentv1.ShowDefinitionResponse], error) {
+	record, err := a.records.Read(ctx, req.Msg.Vm)
+	if err == nil && req.Msg.HoldBack {
+		if err = a.starts.checkMayStop(a.registration, req.Msg.Vm, req.Msg.Term); err == nil {
+			err = a.vms.HoldBack(ctx, record.VM.Spec)
+		}
+	}
+	if err != nil {
+		return reply[agentv1.ShowDefinitionResponse](nil, err)
+	}
+	p, about, version, err := a.vms.DescribeDomain(ctx, record.VM.Spec)
+	answer := &agentv1.ShowDefinitionResponse{Version: version}
+	if errors.Is(err, domain.ErrNoDefinition) {
+		return reply(answer, nil)
+	} else if err != nil {
+		return reply(answer, err)
+	}
+	d := &agentv1.Definition{
+		Domain: describeDomain(libvirt.Description{Definition: about.Definition, Status: libvirt.Running}), Packed: p.Pack(),
+		Obstacle: about.Obstacle, Loss: about.Loss, LocalDisks: len(p.LocalFiles) > 0, LocalTpm: about.LocalTPM, TpmIsPacked: p.TPM != nil,
+	}
+	if len(d.Packed) > libvirt.MaxPortableBytes {
+		d.Packed, d.Obstacle = nil, fmt.Sprintf("the domain's definition and firmware state take over %d bytes", libvirt.MaxPortableBytes)
+	}
+	answer.Definition = d
+	return reply(answer, nil)
+}
+
+func (a *api) NoteDefinitionSaved(_ context.Context, req *connect.Request[agentv1.NoteDefinitionSavedRequest]) (*connect.Response[agentv1.NoteDefinitionSavedResponse], error) {
+	a.vms.NoteSaved(req.Msg.Vm, req.Msg.Version, req.Msg.Incarnation)
+	return reply(&agentv1.NoteDefinitionSavedResponse{}, nil)
+}
+
+func (a *api) ConfirmDomain(ctx context.Context, req *connect.Request[agentv1.ConfirmDomainRequest]) (*connect.Response[agentv1.ConfirmDomainResponse], error) {
+	err := a.vms.ConfirmDomain(ctx, req.Msg.Vm, func() error { return a.starts.checkMayStop(a.registration, req.Msg.Vm, req.Msg.Term) })
+	return reply(&agentv1.ConfirmDomainResponse{}, err)
+}
+
+func (a *api) addAdoptedDomains(status *agentv1.StatusResponse) {
+	unsaved, held := a.vms.AdoptedDomains(a.registration.incarnation())
+	status.UnsavedDefinitions = unsaved
+	for _, m := range held {
+		status.HeldDomains = append(status.HeldDomains, &agentv1.UnmanagedDomain{Name: m.Name, Uuid: m.UUID})
+	}
+}

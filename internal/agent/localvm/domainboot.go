@@ -1,0 +1,237 @@
+package localvm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file looks after the adopted domains for the day on which another host has to boot them.
+
+// All three are guesses.
+const (
+	// resaveInterval is how often a definition is offered although no file of the domain's has changed. Its surroundings may have.
+	resaveInterval = time.Hour
+
+	// A domain that has been held back for another host keeps its definition for leavingTime, in case it has to come back.
+	leavingTime = time.Minute
+
+	// recentRounds is for how many rounds the ledger is asked about a domain whose copy has just ended.
+	recentRounds = 10
+)
+
+// A definitionLog knows which domains' definitions the ledger lacks.
+type definitionLog struct {
+	mu   sync.Mutex
+	byVM map[string]*definitionState
+}
+
+type definitionState struct {
+	libvirt.Marker
+	nvramPath      string
+	version, saved uint64
+	savedUnder     string // an incarnation of the store
+	savedAt        time.Time
+
+	held       bool
+	heldBackAt time.Time
+	idleRounds int // since it had a copy
+}
+
+func (l *definitionLog) edit(name string, edit func(*definitionState)) definitionState {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.byVM == nil {
+		l.byVM = map[string]*definitionState{}
+	}
+	if l.byVM[name] == nil {
+		l.byVM[name] = new(definitionState)
+	}
+	edit(l.byVM[name])
+	return *l.byVM[name]
+}
+
+func (l *definitionLog) get(name string) definitionState {
+	return l.edit(name, func(*definitionState) {})
+}
+
+// AdoptedDomains lists the domains whose definitions the ledger may lack under that incarnation, and
+// those that the hook holds back.
+func (h *Host) AdoptedDomains(incarnation string) (unsaved []string, held []libvirt.Marker) {
+	h.definitions.mu.Lock()
+	defer h.definitions.mu.Unlock()
+	for name, d := range fleet.InOrder(h.definitions.byVM) {
+		if d.held {
+			held = append(held, d.Marker)
+		} else if d.UUID != "" && !d.Arriving && (d.saved != d.version || d.savedUnder != incarnation || time.Since(d.savedAt) > resaveInterval) {
+			unsaved = append(unsaved, name)
+		}
+	}
+	return unsaved, held
+}
+
+// NoteSaved is for a version that DescribeDomain has given.
+func (h *Host) NoteSaved(name string, version uint64, incarnation string) {
+	h.definitions.edit(name, func(d *definitionState) { d.saved, d.savedUnder, d.savedAt = version, incarnation, time.Now() })
+}
+
+// DescribeDomain returns what another host needs in order to boot a domain. The version is good even after an error.
+func (h *Host) DescribeDomain(ctx context.Context, vm fleet.Spec) (p libvirt.Portable, about libvirt.Portability, version uint64, err error) {
+	version = h.config.Domains.Daemon.Version(vm.Name, h.definitions.get(vm.Name).nvramPath)
+	if c, _ := h.Find(vm.Name); c != nil {
+		h.noteIfRunning(c)
+	}
+	if p, about, err = h.config.Domains.Describe(ctx, vm); err == nil {
+		h.definitions.edit(vm.Name, func(d *definitionState) { d.nvramPath = about.NVRAMPath })
+	}
+	return p, about, version, err
+}
+
+// HoldBack is for a domain that may be about to boot on another host.
+func (h *Host) HoldBack(ctx context.Context, vm fleet.Spec) error {
+	return h.whileAbsent(ctx, vm.Name, func() error {
+		h.definitions.edit(vm.Name, func(d *definitionState) { d.heldBackAt = time.Now() })
+		return h.config.Domains.HoldBack(ctx, vm)
+	})
+}
+
+// ConfirmDomain is for a held domain of which the leader knows that no other host runs it. mayConfirm
+// fails if a later request has overtaken that word.
+func (h *Host) ConfirmDomain(ctx context.Context, name string, mayConfirm func() error) error {
+	return h.whileAbsent(ctx, name, func() error {
+		held := h.definitions.get(name)
+		record, err := h.config.Records.Read(ctx, name)
+		switch vm, err := record.VM, cmp.Or(err, mayConfirm()); {
+		case err != nil || !held.held:
+			return err
+		case vm.Domain.UUID != held.UUID:
+			h.config.Log.Warn("a domain is no longer Ferry's, and may run on another host, so its autostart is turned off", "vm", name)
+			return h.config.Domains.Disown(ctx, specOf(held.Marker))
+		case vm.Host == h.config.Self.Name && !vm.Move.UnderWay():
+			return h.config.Domains.Confirm(h.ctx, vm.Spec)
+		}
+		return nil
+	})
+}
+
+func specOf(m libvirt.Marker) fleet.Spec {
+	return fleet.Spec{Name: m.Name, Domain: fleet.Domain{UUID: m.UUID}}
+}
+
+// noteIfRunning covers a domain that has just arrived, or that an earlier release has adopted.
+func (h *Host) noteIfRunning(c *Copy) {
+	if c.Domain() == nil || c.State().Gate != fleet.Running {
+		return
+	}
+	if err := h.config.Domains.NoteAdopted(c.spec, false); err != nil {
+		c.log.Warn("cannot note that the domain is adopted, so no other host may boot it", "error", err)
+	}
+}
+
+// keepWatchingDefinitions returns when the agent stops. It never waits for the ledger or for libvirt.
+func (h *Host) keepWatchingDefinitions() {
+	domains := h.config.Domains
+	for ok := h.config.Modelled == nil; ok; ok = wait.For(h.ctx, leftoverInterval) {
+		for _, c := range h.All() {
+			h.noteIfRunning(c)
+		}
+		adopted := map[string]bool{}
+		for _, m := range domains.Adoptions().All() {
+			adopted[m.Name] = true
+			_, moving := domains.Markers.Read(m.UUID)
+			if moving {
+				_ = domains.Adoptions().Confirm(m) // the move's marker holds the domain back instead
+			}
+			kept, held := moving || domains.Holds(m.Name), !domains.Adoptions().IsConfirmed(m.UUID)
+			version := domains.Daemon.Version(m.Name, h.definitions.get(m.Name).nvramPath)
+			h.definitions.edit(m.Name, func(d *definitionState) {
+				if d.Marker, d.version, d.held, d.idleRounds = m, version, held, d.idleRounds+1; kept {
+					d.idleRounds = 0
+				}
+			})
+		}
+		h.definitions.mu.Lock()
+		maps.DeleteFunc(h.definitions.byVM, func(name string, _ *definitionState) bool { return !adopted[name] })
+		h.definitions.mu.Unlock()
+	}
+}
+
+// checkAdoptions asks the ledger about the adopted domains that have no copy.
+func (h *Host) checkAdoptions(round int) {
+	for _, m := range h.config.Domains.Adoptions().All() {
+		if d := h.definitions.get(m.Name); time.Since(d.heldBackAt) > leavingTime && (d.held || d.idleRounds < recentRounds || round%stoppedDomainRounds == 0) {
+			if err := h.checkAdoption(m, d.held); err != nil {
+				h.config.Log.Debug("cannot yet tell whether a domain is still this host's", "vm", m.Name, "error", err)
+			}
+		}
+	}
+}
+
+// CheckAdoption is for a domain that a controller has released, or has booted on another host.
+func (h *Host) CheckAdoption(vm string) error {
+	all := h.config.Domains.Adoptions().All()
+	if i := slices.IndexFunc(all, func(m libvirt.Marker) bool { return m.Name == vm }); i >= 0 {
+		return h.checkAdoption(all[i], !all[i].Arriving)
+	}
+	return nil
+}
+
+// checkAdoption forgets a domain that is no longer Ferry's on this host. Without undefine, it leaves
+// alone the definition of one that an operator has taken elsewhere with virsh, until the host reboots.
+func (h *Host) checkAdoption(m libvirt.Marker, undefine bool) error {
+	domains := h.config.Domains
+	move := fleet.Move{From: h.config.Self.Name}
+	look := func() (released, elsewhere bool, err error) {
+		if _, moving := domains.Markers.Read(m.UUID); moving || domains.Holds(m.Name) {
+			return false, false, nil
+		}
+		record, err := h.config.Records.Read(h.ctx, m.Name)
+		move.To = record.VM.Host
+		released = record.VM.Domain.UUID != m.UUID && domains.Adoptions().IsConfirmed(m.UUID)
+		return released, ownerOf(record, m.UUID, h.config.Self.Name) == domain.AnotherHost, err
+	}
+	// A first look comes without the VM's room, so as not to hold up its boot.
+	if released, elsewhere, err := look(); err != nil || !released && !elsewhere {
+		return err
+	}
+	return h.whileAbsent(h.ctx, m.Name, func() error {
+		released, elsewhere, err := look()
+		if err == nil && elsewhere && undefine && !h.RunsUnmanaged(m.Name) {
+			err = domains.Undefine(h.ctx, specOf(m), move)
+		} else if err == nil && elsewhere {
+			if _, _, err = domains.Describe(h.ctx, specOf(m)); !errors.Is(err, domain.ErrNoDefinition) {
+				return err
+			}
+			err = nil
+		}
+		if err != nil || !released && !elsewhere {
+			return err
+		}
+		return domains.Adoptions().Remove(m.UUID)
+	})
+}
+
+// shutDownDomain presses the power button, and cuts the power after grace unless the agent stops first.
+func (c *Copy) shutDownDomain(ctx context.Context, grace time.Duration) error {
+	if err := c.Domain().PressPowerButton(ctx); err != nil {
+		return err
+	}
+	c.log.Info("the guest has been told to shut down", "grace", grace)
+	go func() {
+		select {
+		case <-c.holder.Gone():
+		case <-time.After(grace):
+			c.log.Warn("the guest has not shut down in time, so its power is cut", "grace", grace, "error", c.Domain().CutPower(context.WithoutCancel(ctx)))
+		}
+	}()
+	return nil
+}

@@ -1,0 +1,214 @@
+package job
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// This file has a drain restart a VM that cannot move live, if the VM's policy or the order allows that.
+//
+// Such a task is planned and scheduled as a move that sends nothing. When its turn comes, package power
+// takes over its booking, stores a goal, and sees the restart through even if the job or its leader ends.
+
+// All of these are guesses.
+const (
+	// A guest has ferryv1.DefaultGrace to shut down, or what the window leaves, but at least minGrace.
+	// The window must then have bootTime left. A stand-in needs standInTime for each.
+	minGrace    = 20 * time.Second
+	bootTime    = 5 * time.Second
+	standInTime = 500 * time.Millisecond
+
+	// A VM that was planned to move live is stuck once maxSetbacks of its moves have failed to converge,
+	// or once it has written too fast for every path for tooHotFor.
+	maxSetbacks = 3
+	tooHotFor   = 10 * time.Second
+)
+
+// Restart shuts a VM down, and boots it on another host. Call State.NoteRestart when that has ended. From the
+// next turn until then, the view must have the VM as Restarting.
+type Restart struct {
+	Task     *Task
+	VM       fleet.VM
+	To       string
+	Avoid    []string // if To fails, any host will do but these
+	Grace    time.Duration
+	Within   time.Duration // the shutdown must begin so soon, or not at all
+	Job, Why string
+}
+
+func (Restart) action() {}
+
+// A restartPlan is the part of a Task that is Cold.
+type restartPlan struct {
+	Stuck    string        // why the VM cannot move live
+	DiskCopy time.Duration // that its local disks need
+
+	wasRestarting bool // by this leader or the last
+	wasRebooted   bool // this leader has had it shut down
+	tooHot        bool // the latest placement has found every path too slow for the VM
+}
+
+func (t *Task) mayRestart() bool {
+	wish := t.Parent.Order.GetIfStuck()
+	allowed := wish == ferryv1.IfStuckRestart || wish == "" && t.VM.Policy.RestartIfStuck
+	return allowed && !t.Cold && t.Parent.HasPlace() && t.Parent.Has(t.From) && t.VM.Hypervisor.Abilities().Moves()
+}
+
+func (t *Task) planRestart(why string) {
+	t.Cold, t.Stuck, t.Profiled = true, why, true
+	t.Pinned, t.Needs, t.Incompatible, t.lastObstacle = "", nil, nil, ""
+	t.Failures, t.Setbacks, t.NeedsWholePath, t.NotBefore = 0, 0, false, time.Time{}
+	t.SetProfile(t.Profile())
+	t.MarkChanged()
+}
+
+// planRestarts is for a trial whose blockers no calmer profile will lift. It returns the tasks that it has changed.
+func (a *Admission) planRestarts(t *Trial) (stuck []*Task) {
+	for _, b := range t.Blockers {
+		if b.Transfer == nil || !slices.Contains([]plan.Kind{plan.Policy, plan.Hypervisor}, b.Kind) {
+			continue
+		}
+		if task := a.draft.ByVM[b.Transfer.VM.Name]; task != nil && task.mayRestart() && canShutDown(t.view.VMs[task.VM.Name]) {
+			task.planRestart(cmp.Or(task.Pinned, b.Reason))
+			stuck = append(stuck, task)
+		}
+	}
+	return stuck
+}
+
+// canShutDown is false of a guest that is paused, and would lose what it has yet to write.
+func canShutDown(vm VM) bool { return vm.State != ferryv1.Suspended && vm.State != ferryv1.DiskError }
+
+// graceWithin returns how long the task's guest may take to shut down, and the least time that its restart needs.
+func (t *Task) graceWithin(left time.Duration) (grace, needs time.Duration) {
+	least, after := minGrace, bootTime+t.DiskCopy
+	if !t.VM.Hypervisor.Abilities().Machine {
+		least, after = standInTime, standInTime
+	}
+	return min(ferryv1.DefaultGrace, left-after), least + after
+}
+
+// restartsOutsideWindow has a blocker for each restart that the window is too short for.
+func (t *Trial) restartsOutsideWindow() (blockers []plan.Blocker) {
+	j := t.draft
+	left := j.AnswerBy().Sub(latest(j.Opens, t.at))
+	for _, task := range j.Tasks {
+		if _, needs := task.graceWithin(left); task.Cold && task.To != "" && needs > left && (!j.Ahead || j.Scheduled()) {
+			blockers = append(blockers, plan.Blocker{
+				Kind: shortWindow, Transfer: &task.Transfer, Detail: task.Stuck, Cure: "raise --deadline",
+				Reason: fmt.Sprintf("%s cannot move live, and its restart needs %v, while the window has only %v", task.VM.Name, needs.Round(time.Second), left.Round(100*time.Millisecond)),
+			})
+		}
+	}
+	return blockers
+}
+
+// restartIfStuck is for a task whose VM has turned out not to move live after all.
+func (s *State) restartIfStuck(task *Task, vm VM, t turn) {
+	var why string
+	switch {
+	case !task.mayRestart():
+	case vm.MissedWrite:
+		why = vm.Name + " " + trace.Untrackable
+	case task.Parent.Ahead:
+	case task.Setbacks >= maxSetbacks:
+		why = cmp.Or(task.LastFailure, "its moves do not converge")
+	case task.tooHot && task.Blocked() && t.now.Sub(task.BlockedSince) > tooHotFor:
+		why = task.Reason
+	default:
+		why = task.whyNoHostIsLeft(t.view)
+	}
+	if why != "" {
+		task.planRestart(why)
+		s.mustRebook = true
+		s.PlaceAgain()
+	}
+}
+
+// restartIsInTheWay keeps two VMs of a spread group from being silent at once, if either is restarted.
+func (s *State) restartIsInTheWay(task *Task) bool {
+	if !task.VM.MustSpread() || task.Parent.Ahead {
+		return false
+	}
+	for _, group := range s.view.Restarting { // any order
+		if group == task.VM.Group {
+			return true
+		}
+	}
+	for name := range s.spreading[task.VM.Group] { // any order
+		if other := s.moving[name]; task.Cold && !other.Parent.Ahead && !other.Attempt.Orphaned() {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *State) beginRestart(task *Task, t turn) {
+	j, vm := task.Parent, t.view.VMs[task.VM.Name]
+	left := j.AnswerBy().Sub(t.now)
+	switch grace, needs := task.graceWithin(left); {
+	case needs > left:
+		s.out.finish(task, TaskAborted, "too little of the window is left to restart the VM: "+task.Stuck)
+	case !canShutDown(vm):
+		s.out.finish(task, TaskAborted, fmt.Sprintf("the VM cannot shut down while it is %s: %s", vm.State, task.Stuck))
+	default:
+		t.view.Restarting[vm.Name] = vm.Group
+		s.followRestart(task, vm, t)
+		s.out.add(Restart{task, vm.VM, task.To, j.excluded, grace, left - grace - task.DiskCopy, j.ID(), task.Stuck})
+		s.out.add(SaveJob{j})
+	}
+	task.Held = true
+}
+
+// followRestart reports whether it has dealt with the task.
+func (s *State) followRestart(task *Task, vm VM, t turn) bool {
+	_, restarting := t.view.Restarting[vm.Name]
+	hasLeft := task.Cold && vm.Name != "" && !vm.Stale && !task.Parent.Has(vm.Host) && vm.Move.ID == ""
+	switch {
+	case task.Parent.Ahead || !task.Parent.HasPlace():
+		return restarting
+	case restarting:
+		task.Cold, task.wasRestarting = true, true
+		task.ClearBlocked()
+		task.SetState(TaskQueued, ferryv1.BeingRestarted)
+	case task.wasRestarting && vm.State == ferryv1.Stopped:
+		s.out.finish(task, TaskLost, cmp.Or(task.LastFailure, "the VM was shut down for its restart, and has not been started again; see `ferry events`, and run `ferry vm start`"))
+	case task.wasRebooted && !hasLeft && ferryv1.Runs(vm.State): // no drain shuts a VM down twice
+		s.out.finish(task, TaskAborted, task.LastFailure)
+	case hasLeft && ferryv1.Runs(vm.State):
+		task.To = vm.Host
+		s.out.finish(task, TaskSkipped, ferryv1.Restarted)
+	case hasLeft && vm.State == ferryv1.Unknown:
+		s.failIfStuck(task, TaskUnknown, vm.Host+" has not said that it has booted the VM", t)
+	default:
+		return false
+	}
+	if !task.Over() && t.now.After(task.Parent.Cutoff()) {
+		s.out.finish(task, TaskUnknown, task.Reason)
+	}
+	return true
+}
+
+// NoteRestart takes in the end of a Restart. The failure is empty if the VM was booted, on whatever host.
+func (s *State) NoteRestart(r Restart, failure string, wasShutDown bool, now time.Time) {
+	task := r.Task
+	s.Touch(r.VM.Name)
+	if task.LastFailure, task.wasRestarting, task.wasRebooted = failure, wasShutDown, wasShutDown; task.Over() || wasShutDown {
+		return
+	}
+	task.SetState(TaskQueued, failure)
+	task.To = ""
+	s.PlaceAgain()
+	if task.Failures++; task.Failures >= maxFailures {
+		task.Failures = 0
+		task.ruleOut(r.To, trace.Report{Reason: failure})
+	}
+	task.NotBefore = now.Add(retryDelay(task))
+}

@@ -1,0 +1,107 @@
+package jobs
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// A Restarter reserves the room for a restart, and does not wait. The function that it returns carries the
+// restart out, and calls ended before it gives that room up.
+type Restarter func(job.Restart) (run func(ended func(wasShutDown bool, err error)))
+
+// diskCopyShare is the part of a host's link at which a restart expects its local disks to be copied. It is a guess.
+const diskCopyShare = 0.5
+
+func (r *Runner) restart(a job.Restart) {
+	run := r.Restart(a)
+	r.work.Go(func() {
+		run(func(wasShutDown bool, err error) {
+			var failure string
+			if err != nil {
+				failure, _, _ = strings.Cut(outcome.MessageOf(err), "\n")
+			}
+			r.update(func(s *job.State, now time.Time) { s.NoteRestart(a, failure, wasShutDown, now) })
+		})
+	})
+}
+
+// checkRestarts is checkHosts for the tasks that are to be restarted. It returns the rest of the step.
+// A host runs one of Ferry's own guests after a boot if it would after a move, so those offers are left too.
+func (r *Runner) checkRestarts(pending *job.Admission, step job.Step) job.Step {
+	ctx, cancel := context.WithTimeout(r.term, dryRunCallTimeout)
+	defer cancel()
+	wait.Do(slices.DeleteFunc(slices.Clone(step.Tasks), func(t *job.Task) bool { return !t.Cold }), func(t *job.Task) { r.askSource(ctx, t) })
+
+	isOurs := func(t *job.Task) bool { return t.Cold && t.VM.Hypervisor == fleet.Libvirt }
+	byHost := map[string][]job.Offer{}
+	step.Tasks = slices.DeleteFunc(slices.Clone(step.Tasks), func(t *job.Task) bool { return t.Cold })
+	step.Offers = slices.DeleteFunc(step.Offers, func(o job.Offer) bool {
+		if isOurs(o.Task) {
+			byHost[o.Host] = append(byHost[o.Host], o)
+		}
+		return isOurs(o.Task)
+	})
+	var mu sync.Mutex
+	wait.Do(slices.Sorted(maps.Keys(byHost)), func(host string) {
+		request := &agentv1.AdmitRequest{ToBoot: true, Needs: map[string][]byte{}}
+		for _, o := range byHost[host] {
+			request.Vms, request.Needs[o.Task.VM.Name] = append(request.Vms, o.Task.VM.Name), o.Task.Needs
+		}
+		answer, err := r.fleet.AgentOf(host).Admit(ctx, connect.NewRequest(request))
+		mu.Lock()
+		defer mu.Unlock()
+		for _, o := range byHost[host] {
+			switch {
+			case err != nil:
+				pending.SetCompatibility(o, "its agent has not said whether it could boot the domain")
+			case !answer.Msg.BootsDomains:
+				pending.SetCompatibility(o, "its agent is too old to boot a domain")
+			default:
+				pending.SetCompatibility(o, answer.Msg.Obstacles[o.Task.VM.Name])
+			}
+		}
+	})
+	return step
+}
+
+// askSource finds out what a restart has to take along.
+func (r *Runner) askSource(ctx context.Context, t *job.Task) {
+	agent, name := r.fleet.AgentOf(t.From), t.VM.Name
+	if t.VM.DisksID() == "" || t.Needs != nil || t.Pinned != "" {
+		return
+	}
+	if disks, err := agent.ShowDisks(ctx, connect.NewRequest(&agentv1.ShowDisksRequest{Vm: name, Id: t.VM.DisksID(), Inspect: true})); err == nil && !disks.Msg.UsedByOthers {
+		host, _ := r.fleet.Host(t.From)
+		t.DiskCopy = (diskCopyShare * max(host.Link, fleet.Mbit)).Time(fleet.Bytes(disks.Msg.LocalBytes))
+	}
+	if t.VM.Hypervisor != fleet.Libvirt {
+		if needs, err := agent.Needs(ctx, connect.NewRequest(&agentv1.NeedsRequest{Vms: []string{name}})); err == nil {
+			t.Needs = needs.Msg.Needs[name]
+		}
+		return
+	}
+	var obstacle string
+	switch shown, err := agent.ShowDefinition(ctx, connect.NewRequest(&agentv1.ShowDefinitionRequest{Vm: name})); {
+	case err != nil || shown.Msg.Definition == nil:
+		obstacle = t.From + " has not shown its definition"
+	case shown.Msg.Definition.Loss != "":
+		obstacle = "it would lose " + shown.Msg.Definition.Loss
+	default:
+		t.Needs, obstacle = shown.Msg.Definition.Packed, shown.Msg.Definition.Obstacle
+	}
+	if obstacle != "" {
+		t.Pinned = t.Stuck + "; nor can it be restarted on another host: " + obstacle
+	}
+}

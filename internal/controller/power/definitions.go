@@ -1,0 +1,235 @@
+package power
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/adoption"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/leader"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// This file boots libvirt's domains. The ledger keeps each one's definition, as its host last showed it.
+//
+// libvirt could start a domain on any host that has its definition. So a host holds its domains back
+// after it has booted, and before one goes elsewhere, until the leader has confirmed them.
+
+// KeepDefinitions saves the definitions that have changed, and confirms the held domains that are
+// still their hosts'. It returns when the term ends.
+func (d *Driver) KeepDefinitions() {
+	var visits sync.WaitGroup
+	defer visits.Wait()
+	var busy sync.Map
+	slots := make(chan struct{}, leader.HostsAskedAtOnce)
+	hasNews := func(h *inventory.Host) bool {
+		return len(h.Report.UnsavedDefinitions)+len(h.Report.HeldDomains) > 0 && h.Report.Answered()
+	}
+	for wait.For(d.Ctx, definitionsInterval) {
+		for _, h := range d.Fleet.HostsWhere(hasNews) {
+			if _, taken := busy.LoadOrStore(h.Name, true); taken {
+				continue
+			}
+			visits.Go(func() {
+				defer busy.Delete(h.Name)
+				slots <- struct{}{}
+				err := d.visit(h)
+				<-slots
+				if wait.For(d.Ctx, revisitInterval) && err != nil {
+					slog.Debug("cannot yet save or confirm all of a host's domains", "host", h.Name, "error", err)
+				}
+			})
+		}
+	}
+}
+
+func (d *Driver) visit(h inventory.Host) (err error) {
+	each := func(do func(context.Context) error) {
+		ctx, cancel := context.WithTimeout(d.Ctx, leader.FollowRestartTimeout)
+		defer cancel()
+		if now, _ := d.Fleet.Host(h.Name); now.Report.Answered() {
+			err = errors.Join(err, do(ctx))
+		}
+	}
+	for _, held := range h.Report.HeldDomains {
+		each(func(ctx context.Context) error { return d.confirmDomain(ctx, h.Name, held) })
+	}
+	for _, name := range h.Report.UnsavedDefinitions {
+		if vm, _ := d.Fleet.VM(name); vm.Host == h.Name && vm.Hypervisor == fleet.Libvirt {
+			each(func(ctx context.Context) error { _, err := d.saveDefinition(ctx, vm, false); return err })
+		}
+	}
+	return err
+}
+
+// confirmDomain lets a host start a held domain, if the guards of a boot there pass.
+func (d *Driver) confirmDomain(ctx context.Context, host string, held *agentv1.UnmanagedDomain) (err error) {
+	term := d.Fleet.Term() // first, so that the requests of any later goal overtake this one
+	vm, _ := d.Fleet.VM(held.Name)
+	switch {
+	case len(d.goals.pursuitsOf(held.Name)) > 0:
+		return nil
+	case vm.Domain.UUID != held.Uuid:
+		_, err = d.proof.FindGapInLedger(ctx, "the name "+held.Name)
+	case vm.Host != host || vm.Move.UnderWay():
+		return nil
+	default:
+		err = cmp.Or(d.proof.CheckRunsNowhereElse(ctx, vm, false), d.checkLibvirtRunsNoCopy(vm, host))
+	}
+	if err == nil {
+		_, err = d.Fleet.AgentOf(host).ConfirmDomain(ctx, connect.NewRequest(&agentv1.ConfirmDomainRequest{Vm: held.Name, Term: term}))
+	}
+	return err
+}
+
+// checkLibvirtRunsNoCopy fails if a domain has been started without Ferry, on any host but one.
+func (d *Driver) checkLibvirtRunsNoCopy(vm fleet.VM, except string) error {
+	isIt := func(domain *agentv1.UnmanagedDomain) bool { return domain.Uuid == vm.Domain.UUID }
+	runs := func(h *inventory.Host) bool {
+		return h.Name != except && !(h.Down && h.Report.Silent()) && slices.ContainsFunc(h.Report.Unmanaged, isIt)
+	}
+	if vm.Hypervisor != fleet.Libvirt {
+		return nil
+	}
+	if hosts := d.Fleet.HostsWhere(runs); len(hosts) > 0 {
+		return outcome.Refusef("libvirt runs %s on %s\n  try: ferry vm adopt %[1]s --at %[2]s", vm.Name, hosts[0].Name)
+	}
+	return nil
+}
+
+// saveDefinition gets a domain's definition from its host, and stores it. It returns nil if the host has none.
+func (d *Driver) saveDefinition(ctx context.Context, vm fleet.VM, holdBack bool) (*agentv1.Definition, error) {
+	incarnation, agent, term := d.Fleet.Incarnation(), d.Fleet.AgentOf(vm.Host), d.Fleet.Term()
+	shown, err := agent.ShowDefinition(ctx, connect.NewRequest(&agentv1.ShowDefinitionRequest{Vm: vm.Name, HoldBack: holdBack, Term: term}))
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return nil, outcome.Refusef("the agent of %s is too old to have its domains booted by Ferry\n  try: upgrade that agent, or use virsh", vm.Host)
+	} else if err != nil {
+		return nil, outcome.FromAgent("read the definition of "+vm.Name, vm.Host, err)
+	}
+	definition := shown.Msg.Definition
+	if definition != nil {
+		definition.Host = vm.Host
+		err = d.storeDefinition(ctx, vm, definition, term.GetRequest())
+	}
+	if err == nil { // if this fails, the host offers the definition again
+		_, _ = agent.NoteDefinitionSaved(ctx, connect.NewRequest(&agentv1.NoteDefinitionSavedRequest{Vm: vm.Name, Version: shown.Msg.Version, Incarnation: incarnation}))
+	}
+	return definition, err
+}
+
+// storeDefinition never replaces the answer to a later request, nor the definition of a later owner.
+func (d *Driver) storeDefinition(ctx context.Context, vm fleet.VM, definition *agentv1.Definition, request int64) error {
+	d.shown.Lock()
+	d.shown.latest[vm.Name] = max(d.shown.latest[vm.Name], request)
+	d.shown.Unlock()
+	return d.Ledger.UpdateDocument(ctx, ledgerv1.DefinitionPrefix+vm.Name, func(old []byte) ([]byte, error) {
+		d.shown.Lock()
+		defer d.shown.Unlock()
+		if now, _ := d.Fleet.VM(vm.Name); now.Host != vm.Host || d.shown.latest[vm.Name] != request {
+			return old, nil
+		}
+		return proto.Marshal(definition)
+	})
+}
+
+// definitionOf returns a domain's definition, from its host if that answers, or nil. If no other host may boot
+// the domain from that, it says why.
+func (d *Driver) definitionOf(ctx context.Context, p *pursuit, holdBack bool) (definition *agentv1.Definition, mustStay string, err error) {
+	vm := p.vm.VM
+	owner, _ := d.Fleet.Host(vm.Host)
+	isGone := owner.Name == "" || owner.Down && owner.Report.Silent()
+	if !isGone {
+		definition, err = d.saveDefinition(ctx, vm, holdBack)
+	}
+	loss := definition.GetLoss()
+	if err == nil && definition == nil {
+		definition, err = d.storedDefinition(ctx, vm)
+		switch loss = definition.GetLoss(); {
+		case definition.GetLocalTpm() && (!definition.TpmIsPacked || isGone && !vm.IsShutDown()):
+			loss = "the state of its TPM"
+		case isGone && d.Fleet.Recovery().Forgot && p.vm.Stale:
+			loss = "any change to its definition since the store's backup"
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, "", err
+	case definition == nil:
+		return nil, "Ferry has no copy of its definition", nil
+	case definition.Obstacle != "":
+		return definition, definition.Obstacle, nil
+	case loss != "" && !p.goal.LoseState:
+		return definition, fmt.Sprintf("it would lose %s, which only %s has; `ferry vm start %s --lose-state` accepts that", loss, vm.Host, vm.Name), nil
+	}
+	return definition, "", nil
+}
+
+func (d *Driver) storedDefinition(ctx context.Context, vm fleet.VM) (*agentv1.Definition, error) {
+	document, err := d.Ledger.Document(ctx, ledgerv1.DefinitionPrefix+vm.Name)
+	definition := new(agentv1.Definition)
+	if err != nil || proto.Unmarshal(document, definition) != nil || definition.GetDomain().GetUuid() != vm.Domain.UUID {
+		return nil, err
+	}
+	return definition, nil
+}
+
+// locateDomain finds the hosts that could boot a domain which does not run.
+func (d *Driver) locateDomain(ctx context.Context, p *pursuit) (err error) {
+	vm := p.vm.VM
+	if err := d.checkNoCopyRuns(ctx, p.vm, p.goal); err != nil { // which is the first thing to mend
+		return err
+	}
+	var why string
+	if p.definition, why, err = d.definitionOf(ctx, p, false); err != nil {
+		return err
+	}
+	if why == "" && p.definition.LocalDisks {
+		why = "its disks are on the drives of " + vm.Host
+	}
+	next, _ := d.forecastHost(ctx, vm, p.goal)
+	if p.besideDisk = []string{vm.Host}; next == vm.Host {
+		return nil
+	}
+	if why == "" {
+		var fit []string
+		fit, why = d.askHosts(ctx, p)
+		p.besideDisk = append(fit, vm.Host)
+	}
+	if len(p.besideDisk) == 1 && why != "" && !p.goal.MayStay {
+		return outcome.Refusef("no other host can boot the domain %s: %s", vm.Name, why)
+	}
+	return nil
+}
+
+// takeDefinition is the end of step 2 for a domain. It returns the VM as it will boot.
+func (d *Driver) takeDefinition(ctx context.Context, p *pursuit) (spec fleet.Spec, err error) {
+	var why string
+	if p.vm.Hypervisor != fleet.Libvirt {
+		return p.vm.Spec, nil
+	}
+	if p.definition, why, err = d.definitionOf(ctx, p, true); err != nil {
+		return spec, err
+	}
+	if why != "" || p.definition.LocalDisks {
+		p.fitHosts = []string{p.vm.Host}
+	}
+	if p.definition == nil {
+		return p.vm.Spec, nil
+	}
+	if spec, err = adoption.Refresh(p.vm.Spec, p.definition.Domain); err != nil {
+		return spec, outcome.Refusef("%s cannot boot: %w", spec.Name, err)
+	}
+	return spec, nil
+}

@@ -1,0 +1,80 @@
+package power
+
+import (
+	"context"
+	"log/slog"
+	"strings"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/lifecycle"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file is what a drain's restart of a VM adds to a reboot: its reserved room, its events, its local
+// disks, and what it does if its destination fails.
+
+// Restart is a jobs.Restarter.
+func (d *Driver) Restart(r job.Restart) func(ended func(wasShutDown bool, err error)) {
+	p := newPursuit(lifecycle.Goal{VM: r.VM.Name, Ends: true, Running: true, Grace: r.Grace, At: r.To, Reserved: r.To, Avoid: strings.Join(r.Avoid, " "), Job: r.Job, From: r.VM.Host})
+	p.why, p.pressBy = r.Why, time.Now().Add(r.Within)
+	d.Fleet.ReserveForRestart(r.VM.Name, r.To)
+	return func(ended func(bool, error)) {
+		defer d.Fleet.EndRestart(r.VM.Name)
+		_, err := d.reach(d.Ctx, p)
+		ended(p.told, d.reportRestart(p, err))
+	}
+}
+
+// announceRestart returns once the ledger has the notice.
+func (d *Driver) announceRestart(ctx context.Context, p *pursuit) error {
+	if p.goal.Job == "" {
+		return nil
+	}
+	return d.Events.AddNow(ctx, &ferryv1.Event{
+		Author: events.Ferry, Kind: "restart.notice", Subjects: []string{p.vm.Name}, Reason: p.why,
+		Details: map[string]string{"tenant": p.vm.Tenant, "from": p.goal.From, "to": p.goal.At, "job": p.goal.Job, "grace": p.goal.Grace.Round(time.Millisecond).String()},
+	})
+}
+
+func (d *Driver) reportRestart(p *pursuit, err error) error {
+	if err == nil && p.vm.Host == p.goal.From {
+		err = outcome.Failf("%s was booted again on %s, because no other host would have it", p.vm.Name, p.vm.Host)
+	}
+	if p.begun && d.Ctx.Err() == nil { // or else the next leader does
+		event := bootEvent("restart.outcome", fleet.VM{Spec: fleet.Spec{Name: p.goal.VM, Tenant: p.vm.Tenant}}, p.goal.From, p.vm.Host, err)
+		event.Details["job"] = p.goal.Job
+		d.Events.Add(event)
+	}
+	return err
+}
+
+// carryDisks takes the local disks of a VM that a restart has shut down to its destination.
+func (d *Driver) carryDisks(ctx context.Context, p *pursuit) error {
+	if p.goal.Job == "" || p.goal.At == "" || p.vm.Host != p.goal.From || !p.vm.IsShutDown() || !d.Disks.MustCopy(ctx, p.vm.VM, p.goal.At) {
+		return nil
+	}
+	defer p.allowForGrace()
+	if err := d.Disks.Reassign(ctx, p.vm.VM, p.goal.At, func(fleet.Bytes) {}); err != nil {
+		return err
+	}
+	return d.observe(ctx, p)
+}
+
+// giveUpDestination is for a try that has failed. A VM that has been shut down must run again, so it
+// may then go to any host that its drain allows, or else stay.
+func (d *Driver) giveUpDestination(p *pursuit, failure error) {
+	if p.goal.Job == "" || !p.goal.Ended {
+		return
+	}
+	if p.refusal != nil && p.refusedBy != p.goal.From {
+		p.goal.Avoid += " " + p.refusedBy
+	}
+	if p.goal.At != "" {
+		slog.Warn("a restarted VM cannot boot on its destination, and may now go to any host", "vm", p.goal.VM, "host", p.goal.At, "error", outcome.MessageOf(failure))
+		p.goal.At, p.giveUpAt = "", time.Now().Add(persistFor)
+	}
+}

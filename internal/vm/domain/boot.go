@@ -1,0 +1,248 @@
+package domain
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/vm/domain/movehook"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file shuts a domain down on one host, and boots it on another.
+
+// Adoptions returns the host's.
+func (c Config) Adoptions() libvirt.Adoptions { return libvirt.AdoptionsOf(c.Daemon, c.Markers) }
+
+// NoteAdopted has the hook hold a domain back after the host's next boot. An arriving domain is not yet this host's.
+func (c Config) NoteAdopted(vm fleet.Spec, arriving bool) error {
+	return c.Adoptions().Add(libvirt.Marker{Name: vm.Name, UUID: vm.Domain.UUID, Arriving: arriving})
+}
+
+var (
+	// ErrNoDefinition means that this host has no definition of the domain that is Ferry's.
+	ErrNoDefinition = errors.New("this host has no definition of the domain")
+
+	// ErrMayRun marks the failure of a boot after which libvirt may be running the domain.
+	ErrMayRun = errors.New("libvirt may have started the domain")
+)
+
+// Describe returns what another host needs in order to boot the domain.
+func (c Config) Describe(ctx context.Context, vm fleet.Spec) (p libvirt.Portable, about libvirt.Portability, err error) {
+	if adopted, found := c.Adoptions().Find(vm.Domain.UUID); !found || adopted.Arriving {
+		return p, about, ErrNoDefinition
+	}
+	err = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
+		if p, about, err = daemon.DescribePortable(domain, c.Addr); err != nil {
+			return err
+		}
+		if err = daemon.CheckHookHolds(c.Markers); err != nil && !errors.Is(err, libvirt.ErrNoAnswer) {
+			about.Obstacle, err = err.Error(), nil
+		}
+		return err
+	})
+	if virt.IsNotFound(err) || err == nil && libvirt.IsPlaceholder(p.Definition) {
+		err = ErrNoDefinition
+	}
+	return p, about, err
+}
+
+// HoldBack keeps libvirt from starting a domain on this host, and fails if it has done so already.
+func (c Config) HoldBack(ctx context.Context, vm fleet.Spec) error {
+	if err := c.Adoptions().Hold(vm.Domain.UUID); err != nil {
+		return err
+	}
+	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error {
+		status, err := daemon.Status(domain)
+		if err == nil && status != libvirt.Absent {
+			return fmt.Errorf("libvirt has started %s", vm.Name)
+		}
+		return err
+	})
+}
+
+// AdmitBoot says why this host could not boot a domain, beside those that the reception has admitted.
+// If the domain has local disks, it supposes that they have been copied.
+func (c Config) AdmitBoot(ctx context.Context, reception *libvirt.Reception, vm fleet.Spec, packed []byte, move fleet.Move) error {
+	p, err := libvirt.Unpack(packed)
+	if err != nil {
+		return err
+	}
+	if c.Hook.IsSet() {
+		offered, err := c.forHook(ctx, Arrival{VM: vm, ShutOff: p.ShutOff, Paths: p.LocalFiles}, yetToCome)
+		if err != nil {
+			return err
+		}
+		edited, provided, err := c.Hook.Check(ctx, hookMove(vm, move), offered)
+		if err != nil {
+			return err
+		}
+		p = p.Edited(edited.Persistent, provided)
+	}
+	reception.Coming, reception.Rules.GuestDirs = p.LocalFiles, slices.Concat(c.Arrivals.GuestDirs, p.LocalFiles)
+	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, _ virt.Domain) error {
+		_, err := c.admitBoot(daemon, reception, vm, p)
+		return err
+	})
+}
+
+func yetToCome(string) string { return "" }
+
+func (c Config) admitBoot(daemon *libvirt.Conn, reception *libvirt.Reception, vm fleet.Spec, p libvirt.Portable) (string, error) {
+	if err := cmp.Or(daemon.CheckName(libvirt.Handle(vm.Name, vm.Domain.UUID)), daemon.CheckHookHolds(c.Markers)); err != nil {
+		return "", err
+	}
+	text, err := reception.AdmitPortable(daemon, p)
+	return text, cmp.Or(err, checkDefines(vm, text))
+}
+
+// installing keeps two domains that arrive at once from choosing the same device.
+var installing sync.Mutex
+
+// Boot has libvirt start a domain that the ledger gives to this host. It first defines the domain from packed,
+// unless that comes from this very host, which still has the definition.
+func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fleet.Move) error {
+	if err := c.awaitVacancy(ctx, vm.Name); err != nil {
+		return err
+	}
+	if _, err := c.Resolve(ctx, Leftover{Name: vm.Name, UUID: vm.Domain.UUID}, ThisHost); err != nil {
+		return err
+	}
+	ctx, hangUp := context.WithTimeout(ctx, bootTimeout)
+	defer hangUp()
+	daemon, err := c.Daemon.Dial(ctx)
+	if err != nil {
+		return err
+	}
+	domain := libvirt.Handle(vm.Name, vm.Domain.UUID)
+	switch active, err := daemon.DomainIsActive(domain); {
+	case active != 0:
+		return nil
+	case err != nil && !virt.IsNotFound(err):
+		return err
+	case err == nil && (move.From == move.To || len(packed) == 0):
+		if err := errors.Join(c.noteJoined(vm), c.NoteAdopted(vm, false)); err != nil {
+			return err
+		}
+		return startError(daemon.DomainCreate(domain))
+	case len(packed) == 0:
+		return ErrNoDefinition
+	}
+	p, err := libvirt.Unpack(packed)
+	if err != nil {
+		return err
+	}
+	if len(p.Devices) > 0 {
+		installing.Lock()
+		defer installing.Unlock()
+	}
+	var text string
+	define := func(p libvirt.Portable) (err error) {
+		if text, err = c.admitBoot(daemon, c.NewReception(), vm, p); err != nil {
+			return err
+		}
+		pinned, release, err := c.Pins.Reserve(daemon, c.Arrivals, libvirt.Offer{Persistent: text})
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, release)
+		text = pinned.Persistent
+		return c.install(daemon, vm, text, p)
+	}
+	if !c.Hook.IsSet() {
+		err = define(p)
+	} else if offered, errVet := c.forHook(ctx, Arrival{VM: vm, ShutOff: p.ShutOff}, yetToCome); errVet != nil {
+		return errVet
+	} else {
+		err = c.Hook.Prepare(ctx, hookMove(vm, move), offered, func(edited movehook.Definitions) error { return define(p.Edited(edited.Persistent, nil)) })
+	}
+	if err == nil && p.Transient {
+		_, err = daemon.DomainCreateXML(text, 0)
+		err = startError(err)
+	} else if err == nil {
+		err = startError(daemon.DomainCreate(domain))
+	}
+	if err != nil && text != "" && !errors.Is(err, ErrMayRun) {
+		err = errors.Join(err, c.Undefine(ctx, vm, fleet.Move{ID: move.ID, From: move.To, To: move.From})) // the domain goes on to another host
+	}
+	return err
+}
+
+// install gives libvirt a domain whose definition has been admitted. A transient domain gets only its state.
+func (c Config) install(daemon *libvirt.Conn, vm fleet.Spec, text string, p libvirt.Portable) error {
+	domain := libvirt.Handle(vm.Name, vm.Domain.UUID)
+	definition, _ := libvirt.Parse(text) // as its admission has
+	// In this order, a definition that Describe finds is whole, and none can autostart unchecked.
+	for _, step := range []func() error{
+		func() error { return definition.Is(vm) },
+		func() error { return c.keepDeparted(daemon, vm) },
+		func() error { return daemon.Undefine(domain) },
+		func() error { return daemon.InstallState(definition, p) },
+		func() error { return errors.Join(c.noteJoined(vm), c.NoteAdopted(vm, false)) },
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	if p.Transient {
+		return nil
+	}
+	if _, err := daemon.DomainDefineXML(text); err != nil {
+		return fmt.Errorf("libvirt cannot define %s: %w", vm.Name, err)
+	}
+	return daemon.SetAutostart(domain, p.Autostart)
+}
+
+// startError tells the daemon's own refusal from an answer that was lost, or a start that another has made.
+func startError(err error) error {
+	if refusal, isAnswer := errors.AsType[virt.Error](err); isAnswer && virt.ErrorNumber(refusal.Code) != virt.ErrOperationInvalid {
+		return fmt.Errorf("libvirt cannot start the domain: %w", err)
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", ErrMayRun, err)
+	}
+	return nil
+}
+
+// Confirm lets libvirt start a domain again, and starts it if the hook has put a start off.
+func (c Config) Confirm(ctx context.Context, vm fleet.Spec) error {
+	if err := c.NoteAdopted(vm, false); err != nil || !c.Adoptions().TakeDeferred(vm.Domain.UUID) {
+		return err
+	}
+	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error { return daemon.DomainCreate(domain) })
+}
+
+// Disown is for a domain whose record went while this host was away. It may have been booted elsewhere
+// before that, so only an operator may start it here.
+func (c Config) Disown(ctx context.Context, vm fleet.Spec) error {
+	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error {
+		if err := daemon.SetAutostart(domain, libvirt.Autostart{}); err != nil {
+			return err
+		}
+		return c.Adoptions().Remove(vm.Domain.UUID)
+	})
+}
+
+// PressPowerButton asks the guest to shut down.
+func (c *Copy) PressPowerButton(ctx context.Context) error {
+	return c.config.withDaemon(ctx, c.spec, func(daemon *libvirt.Conn, domain virt.Domain) error {
+		if state, _, err := daemon.DomainGetState(domain, 0); err != nil || virt.DomainState(state) != virt.DomainRunning {
+			return cmp.Or(err, fmt.Errorf("the guest of %s is suspended or asleep, and so cannot shut down", c.spec.Name))
+		}
+		return daemon.DomainShutdown(domain)
+	})
+}
+
+// CutPower destroys the domain.
+func (c *Copy) CutPower(ctx context.Context) error {
+	return c.config.withDaemon(ctx, c.spec, func(daemon *libvirt.Conn, domain virt.Domain) error { return daemon.DomainDestroy(domain) })
+}
+
+// bootTimeout bounds a domain's start. It is a guess, with room for a large guest whose memory is pinned for a device.
+const bootTimeout = 10 * time.Minute

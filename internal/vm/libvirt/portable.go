@@ -1,0 +1,288 @@
+package libvirt
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"io"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/system/durable"
+)
+
+// This file takes a domain whose disks are shared to another host, without its memory.
+
+const (
+	// MaxPortableBytes bounds a packed Portable. One of a domain with UEFI and a TPM takes under 20 kB.
+	MaxPortableBytes = 512 << 10
+	maxUnpackedBytes = 128 << 20 // the UEFI variables of an Arm guest are padded to 64 MiB
+)
+
+// A Portable is all that another host needs in order to boot a domain.
+type Portable struct {
+	ShutOff
+	Transient  bool         `json:"transient,omitzero"`
+	Files      []File       `json:"files,omitzero"`       // the other host must have these very ones
+	LocalFiles []string     `json:"local_files,omitzero"` // those of Files that are on the host's own drives, if the domain writes any of them
+	Devices    []HostDevice `json:"devices,omitzero"`
+
+	NVRAM     []byte            `json:"nvram,omitzero"`      // unless it is on shared storage
+	TPM       map[string][]byte `json:"tpm,omitzero"`        // by path within TPMState; only while the domain is shut off
+	SharedTPM bool              `json:"shared_tpm,omitzero"` // its state is on shared storage
+}
+
+// A Portability says what stands in the way of booting a domain on another host.
+type Portability struct {
+	*Definition
+	Obstacle  string // why no other host can
+	Loss      string // what would stay behind
+	LocalTPM  bool
+	NVRAMPath string // if that is local
+}
+
+// DescribePortable takes the address of this host's agent.
+func (c *Conn) DescribePortable(domain virt.Domain, agent netip.Addr) (p Portable, about Portability, err error) {
+	if p.Definition, err = c.DomainGetXMLDesc(domain, virt.DomainXMLInactive|virt.DomainXMLSecure|virt.DomainXMLMigratable); err != nil {
+		return p, about, err
+	}
+	about.Definition, err = Parse(p.Definition)
+	active, errActive := c.DomainIsActive(domain)
+	persistent, errPersistent := c.DomainIsPersistent(domain)
+	saved, errSaved := c.DomainHasManagedSaveImage(domain, 0)
+	snapshots, errSnapshots := c.DomainSnapshotNum(domain, 0)
+	checkpoints, _, errCheckpoints := c.DomainListAllCheckpoints(domain, 1, 0)
+	if err := cmp.Or(err, errActive, errPersistent, errSaved, errSnapshots, errCheckpoints); err != nil {
+		return p, about, err
+	}
+	if saved != 0 || snapshots > 0 || len(checkpoints) > 0 {
+		about.Loss = "its saved memory, or libvirt's records of its snapshots or checkpoints"
+	}
+	p.Transient = persistent == 0
+	if p.Autostart, err = c.Autostart(domain); err != nil {
+		return p, about, err
+	}
+	if p.Origin, err = c.originOf(domain, agent, "", p.Definition); err != nil {
+		return p, about, err
+	}
+	user, err := c.QEMUUser()
+	if err != nil {
+		return p, about, err
+	}
+	var errDevices error
+	p.Devices, errDevices = hostDevices.of(about.Definition)
+	obstacle := cmp.Or(errDevices, c.addFiles(user, &p, &about), addNVRAM(user, &p, &about), addTPM(user, &p, &about, active != 0))
+	if obstacle != nil {
+		about.Obstacle = obstacle.Error()
+		_, err = c.DomainIsActive(domain) // a daemon that has gone is no obstacle of the domain's
+	}
+	return p, about, err
+}
+
+func (c *Conn) addFiles(user User, p *Portable, about *Portability) error {
+	devices := about.xml.Devices
+	for _, shared := range devices.Filesystems {
+		if shared.Source == nil || shared.Source.Mount == nil || !(thisHost{c, user}).IsShared(shared.Source.Mount.Dir) {
+			return errors.New("the domain has a file system of its host passed through")
+		}
+	}
+	for _, module := range devices.Memorydevs {
+		if module.Model == "nvdimm" || module.Model == "virtio-pmem" {
+			return errors.New("the domain has persistent memory, which Ferry does not copy")
+		}
+	}
+	images, err := c.imagesOf(about.Definition)
+	var readOnly []string
+	for _, image := range images {
+		file, errFile := user.identify(image.Path, image.ReadOnly)
+		shared, errShared := user.isShared(image.Path)
+		if isLocal := errFile == nil && file.Inode != 0 && !shared; isLocal && file.ReadOnly {
+			file.Digest, errFile = user.digest(file.Path, c.daemon.digests())
+			readOnly = append(readOnly, file.Path)
+		} else if isLocal {
+			p.LocalFiles = append(p.LocalFiles, file.Path)
+		}
+		file.Locked = false // by then its QEMU will have ended
+		p.Files, err = append(p.Files, file), cmp.Or(err, errFile, errShared)
+	}
+	if len(p.LocalFiles) == 0 {
+		return err
+	}
+	p.LocalFiles = append(p.LocalFiles, readOnly...)
+	if p.Transient || len(p.Devices)+len(devices.TPMs) > 0 || about.nvramPath() != "" {
+		return errors.New("its disks are local, and Ferry copies none of a domain that is transient, or has UEFI, a TPM or a passed-through device")
+	}
+	return err
+}
+
+// nvramPath is empty unless the domain has UEFI variables in a file.
+func (d *Definition) nvramPath() string {
+	if d.xml.OS == nil || d.xml.OS.NVRam == nil {
+		return ""
+	}
+	if source := d.xml.OS.NVRam.Source; source != nil && source.File != nil {
+		return source.File.File
+	}
+	return strings.TrimSpace(d.xml.OS.NVRam.NVRam)
+}
+
+func addNVRAM(user User, p *Portable, about *Portability) error {
+	path := about.nvramPath()
+	if path == "" {
+		return nil
+	}
+	shared, err := user.isShared(path)
+	if err == nil && !shared {
+		about.NVRAMPath = path
+		p.NVRAM, err = os.ReadFile(path)
+		return err
+	}
+	file, errFile := user.identify(path, false)
+	p.Files = append(p.Files, File{Path: path, Inode: file.Inode})
+	return cmp.Or(err, errFile)
+}
+
+var tpmFile = regexp.MustCompile(`^tpm(1\.2|2)/tpm2?-00\.permall$`)
+
+func addTPM(user User, p *Portable, about *Portability, active bool) (err error) {
+	if len(about.xml.Devices.TPMs) == 0 {
+		return nil
+	}
+	dir := TPMState(about.UUID())
+	states, _ := filepath.Glob(filepath.Join(dir, "*", "*.permall")) // the pattern is well formed
+	if len(states) == 0 || p.Transient {
+		return fmt.Errorf("the domain has a TPM whose state libvirt does not keep in %s", dir)
+	}
+	p.SharedTPM, err = user.isShared(dir)
+	if about.LocalTPM = !p.SharedTPM; err != nil || p.SharedTPM || active {
+		return err
+	}
+	p.TPM = map[string][]byte{}
+	for _, path := range states {
+		if p.TPM[strings.TrimPrefix(path, dir+"/")], err = os.ReadFile(path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Version changes whenever a domain's Portable is likely to. It asks no daemon, and no shared storage.
+func (d Daemon) Version(name, nvramPath string) uint64 {
+	const state = "/var/lib/libvirt/qemu/"
+	definition := definitionFile(name)
+	if _, err := os.Lstat(definition); err != nil {
+		definition = filepath.Join(d.pidFiles(), name+".xml")
+	}
+	sum := fnv.New64a()
+	for _, path := range []string{
+		definition, nvramPath, always.link(name), once.link(name), filepath.Join(d.pidFiles(), name+".pid"), HookPath,
+		state + "snapshot/" + name, state + "checkpoint/" + name, savedMemories + name + ".save",
+	} {
+		if file, err := os.Lstat(path); err == nil {
+			fmt.Fprintln(sum, path, file.Size(), file.ModTime().UnixNano())
+		}
+	}
+	return sum.Sum64()
+}
+
+// Pack gives equal bytes for equal values.
+func (p Portable) Pack() []byte {
+	var packed bytes.Buffer
+	packer := gzip.NewWriter(&packed)
+	_ = json.NewEncoder(packer).Encode(p) // of plain fields, and a buffer takes everything
+	_ = packer.Close()
+	return packed.Bytes()
+}
+
+// Unpack reads what Pack has written on another host.
+func Unpack(packed []byte) (p Portable, err error) {
+	text, err := gzip.NewReader(bytes.NewReader(packed))
+	if err == nil {
+		err = json.NewDecoder(io.LimitReader(text, maxUnpackedBytes)).Decode(&p)
+	}
+	if err != nil {
+		return p, fmt.Errorf("read the domain's saved definition: %w", err)
+	}
+	return p, nil
+}
+
+// AdmitPortable returns the definition with which this host would boot a domain, beside those that it has
+// admitted. It takes the files in Coming for granted.
+func (r *Reception) AdmitPortable(c *Conn, p Portable) (string, error) {
+	host, err := c.thisHost()
+	if err != nil {
+		return "", err
+	}
+	p.Files = slices.DeleteFunc(slices.Clone(p.Files), func(f File) bool { return slices.Contains(r.Coming, f.Path) })
+	p.Origin.Surroundings.forget(r.Coming)
+	text, err := r.AdmitShutOff(c, p.ShutOff, func(path string) string {
+		if slices.Contains(r.Coming, path) {
+			return ""
+		}
+		return path
+	})
+	if err := cmp.Or(err, host.vetFiles(r.Rules, p.Files)); err != nil {
+		return "", err
+	}
+	if _, err := c.CheckFiles(p.Files); err != nil {
+		return "", err
+	}
+	definition, _ := Parse(text) // as AdmitShutOff has
+	if dir := TPMState(definition.UUID()); p.SharedTPM && !host.IsShared(dir) {
+		return "", fmt.Errorf("it lacks the shared storage with the state of the domain's TPM, %s", dir)
+	}
+	if text, err = r.replaceDevices(c, text, p.Devices); err != nil {
+		return "", err
+	}
+	pinned, err := r.Pins.try(c, r.Rules, Offer{Persistent: text, Origin: p.Origin}, r.planned)
+	if text = pinned.Persistent; err != nil {
+		return "", err
+	}
+	claimed := claimsOf(text)
+	if err := cmp.Or(c.checkAutostartOnce(p.Origin), c.checkClaims(r.Rules, claimed, r.planned)); err != nil {
+		return "", err
+	}
+	r.planned = append(r.planned, claimed)
+	return text, nil
+}
+
+// Edited is ShutOff.Edited.
+func (p Portable) Edited(definition string, provided []string) Portable {
+	files := Offer{Running: p.Definition, Files: p.Files}.Edited(definition, "").Files
+	p.Files = slices.DeleteFunc(files, func(f File) bool { return slices.Contains(provided, f.Path) })
+	p.ShutOff = p.ShutOff.Edited(definition, provided)
+	return p
+}
+
+// InstallState writes the UEFI variables and the TPM's state of a domain whose definition this host has admitted.
+func (c *Conn) InstallState(d *Definition, p Portable) error {
+	if path := d.nvramPath(); path != "" && p.NVRAM != nil {
+		user, err := c.QEMUUser()
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(durable.WriteFile(path, p.NVRAM), os.Lchown(path, user.UID, user.GID)); err != nil {
+			return err
+		}
+	}
+	for name, state := range p.TPM {
+		if !tpmFile.MatchString(name) {
+			return fmt.Errorf("%.100q is no file of a TPM", name)
+		}
+		path := filepath.Join(TPMState(d.UUID()), name) // libvirt gives it to swtpm's user
+		if err := cmp.Or(durable.MkdirAll(filepath.Dir(path), 0o711), durable.WriteFile(path, state)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

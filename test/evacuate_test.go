@@ -1,0 +1,103 @@
+package test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+const (
+	uefiXML = `<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader><nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'/></os>`
+	tpmXML  = `<tpm model='tpm-tis'><backend type='emulator' version='2.0'/></tpm>`
+)
+
+// adoptOther starts and adopts a domain besides db, with a disk of its own. It does not wait for the guest.
+func (h *libvirtHost) adoptOther(name, devices string, edits ...string) {
+	h.t.Helper()
+	if !strings.Contains(devices, "<disk") {
+		devices += diskXML(h.image(name+".raw", 'A'), "raw", "vda", "")
+	}
+	text := strings.NewReplacer(append(edits, "<mac address='"+domainMAC+"'/>", "")...).Replace(domainXML(name, devices))
+	h.sh("virsh define /dev/stdin <<'END'\n%s\nEND\nvirsh start %s; virsh autostart %[2]s", text, name)
+	h.ferry("vm", "adopt", name, "--at", h.name, "--max-silence", "10s")
+}
+
+func TestADeadHostsDomainsBootElsewhereAndNeverAgainThere(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>"), onATenantsNetwork...) // so that no lock stops a second copy
+	here.sh("virsh autostart db; virsh desc db --config --title edited")
+	here.adoptOther("uefi", "", "</os>", uefiXML, "'pc'", "'q35'")
+	const variables = "/var/lib/libvirt/qemu/nvram/uefi_VARS.fd"
+	here.sh("virsh suspend uefi; printf own-variable | dd of=%s bs=1 seek=200000 conv=notrunc", variables)
+	here.adoptOther("sealed", tpmXML)
+	here.sh("cp %s /var/cache/local.raw", l.image("local.raw", 'A'))
+	here.adoptOther("local", diskXML("/var/cache/local.raw", "raw", "vda", ""))
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Autostart.Always && strings.Contains(p.Definition, "edited") })
+	l.awaitDefinition("uefi", func(p libvirt.Portable) bool { return bytes.Contains(p.NVRAM, []byte("own-variable")) })
+
+	here.cutPower()
+	l.expect(1, "host evacuate r0h0 --fenced", "partial: 2 VMs", "would lose the state of its TPM", "its disks are on the drives of r0h0")
+	there.awaitTicks("db")
+	there.sh("virsh desc db --title | grep edited; virsh list --autostart --name | grep db; grep -q own-variable %s", variables)
+	l.expect(0, "vm list db uefi --at r1h0", domainIP, "uefi")
+
+	before := here.console("db")
+	here.boot()
+	l.eventually("the old host has given the domains up", func() bool { return here.state("db")+here.state("uefi") == "" })
+	l.eventually("its other domains have autostarted", func() bool { return l.vm("sealed").State == "running" && l.vm("local").State == "running" })
+	if here.console("db") != before {
+		t.Error("the old host has run a second copy")
+	}
+
+	// From a host that answers, a domain takes its TPM along.
+	const digest = "cat /var/lib/libvirt/swtpm/*/tpm2/*.permall | sha256sum"
+	here.sh("virsh destroy sealed")
+	l.eventuallySays("vm list sealed", "stopped")
+	state := here.sh(digest)
+	there.sh("printf '#!/bin/sh\\n[ $1/$2 != sealed/prepare ] || %s >/run/found\\n' | install /dev/stdin /etc/libvirt/hooks/qemu.d/spy", digest)
+	l.expect(0, "vm start sealed --at r1h0")
+	if found := there.sh("cat /run/found"); found != state || here.state("sealed") != "" {
+		t.Errorf("the TPM had the state %s, and has begun with %s; its old host has the domain as %q", state, found, here.state("sealed"))
+	}
+	l.expect(0, "move db --to r0h0")
+}
+
+// awaitDefinition returns once the ledger has such a definition of a domain.
+func (l *libvirtLab) awaitDefinition(name string, wanted func(libvirt.Portable) bool) {
+	l.t.Helper()
+	store, _ := l.openLedger()
+	l.eventually("the ledger has the definition of "+name, func() bool {
+		var saved agentv1.Definition
+		must.Do(l.t, proto.Unmarshal(must.Get(store.Document(l.t.Context(), ledgerv1.DefinitionPrefix+name)), &saved))
+		p, err := libvirt.Unpack(saved.Packed)
+		return err == nil && wanted(p)
+	})
+}
+
+func TestAnEvacuatedDomainGoesThroughTheMoveHookAndOutlastsAFailedBoot(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
+	there.sh("install /dev/stdin /run/hook <<'END'\n#!/bin/sh\n[ $1 = check ] || echo $1 >>/run/calls; sed -i 's,</name>,&<title>hooked</title>,' persistent.xml\nEND")
+	there.sh("printf '#!/bin/sh\\n[ $1/$2 != db/start ]' | install /dev/stdin /etc/libvirt/hooks/qemu.d/refuse")
+	there.agent = append(there.agent, "--move-hook", "/run/hook")
+	there.kill(there.pids(l.bin)...)
+	there.startAgent()
+
+	here.cutPower()
+	l.expect(1, "host evacuate r0h0 --fenced", "libvirt cannot start the domain")
+	if state := there.state("db"); state != "" {
+		t.Errorf("the host that could not start the domain has it as %q", state)
+	}
+	there.sh("rm /etc/libvirt/hooks/qemu.d/refuse")
+	l.expect(0, "host evacuate r0h0 --fenced", "with 1 VM")
+	there.awaitTicks("db")
+	there.sh("virsh desc db --title | grep hooked")
+	l.eventually("the hook has been told of both boots", func() bool { return there.sh("xargs </run/calls") == "prepare commit leave prepare commit" })
+}
