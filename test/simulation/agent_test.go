@@ -15,7 +15,6 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/handover"
-	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -150,7 +149,7 @@ func (a *agent) Stop(_ context.Context, req *connect.Request[agentv1.StopRequest
 	return connect.NewResponse(&agentv1.StopResponse{}), nil
 }
 
-func (a *agent) ShutDown(_ context.Context, req *connect.Request[agentv1.ShutDownRequest]) (*connect.Response[agentv1.ShutDownResponse], error) {
+func (a *agent) ShutDown(ctx context.Context, req *connect.Request[agentv1.ShutDownRequest]) (*connect.Response[agentv1.ShutDownResponse], error) {
 	h := a.h
 	switch c := h.copies[req.Msg.Vm]; {
 	case c == nil || c.label.Sequence > req.Msg.Sequence:
@@ -158,6 +157,8 @@ func (a *agent) ShutDown(_ context.Context, req *connect.Request[agentv1.ShutDow
 		return nil, errNoStore
 	case c.gate != fleet.Running || c.move != nil && c.move.grant.Mode != control.Prepare:
 		return nil, refuse("%s is moving", req.Msg.Vm)
+	case !h.w.windowEnds.IsZero():
+		return connect.NewResponse(&agentv1.ShutDownResponse{}), h.shutDownSlowly(ctx, c)
 	default:
 		h.shutDown(c)
 	}
@@ -171,13 +172,12 @@ func (a *agent) ConfirmAbsent(_ context.Context, req *connect.Request[agentv1.Co
 	return connect.NewResponse(&agentv1.ConfirmAbsentResponse{}), nil
 }
 
-// Profile says that every VM is idle.
 func (a *agent) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileRequest]) (*connect.Response[agentv1.ProfileResponse], error) {
 	wait.For(ctx, 250*time.Millisecond)
 	profiles := map[string]*agentv1.Profile{}
 	for _, name := range req.Msg.Vms {
 		if c := a.h.copies[name]; c != nil && c.gate == fleet.Running {
-			profiles[name] = agentv1.ProfileOf(precopy.Profile{Memory: c.spec.Memory, NonZero: c.spec.Memory})
+			profiles[name] = agentv1.ProfileOf(profileOf(c.spec))
 		}
 	}
 	return connect.NewResponse(&agentv1.ProfileResponse{Profiles: profiles}), nil

@@ -41,6 +41,8 @@ func (w *world) noteDocument(key string, value []byte) {
 	case events.MoveOutcome:
 		delete(w.unanswered, move)
 		w.checkMoveEvent(event)
+	case "restart.notice":
+		w.restartNotices = append(w.restartNotices, event)
 	case events.MaintenanceStage:
 		w.note("the maintenance %s is %s %s", event.Subjects[0], event.Outcome, event.Reason)
 	default:

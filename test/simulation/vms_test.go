@@ -43,13 +43,16 @@ func (w *world) checkWrite(record *ledgerv1.Record, apply func()) {
 	case ledgerv1.VMPrefix:
 		switch {
 		case next.Stopped || next.Name == "":
+		case oldVM.Stopped && w.lostItsDestination(name).GetDetails()["from"] == next.Host && oldVM.Host == next.Host:
 		case (!existed || oldVM.Stopped) && !next.Reclaimed:
 			w.checkOpenForVM(next.Host, next)
 			w.checkRoom(next.Host, name)
+			w.checkLabels(next)
 		case next.Move.UnderWay() && next.Move.ID != oldVM.Move.ID:
 			w.checkOpenForVM(next.Move.To, next)
 		case next.Host != oldVM.Host && !next.Reclaimed:
 			w.checkRoom(next.Host, name)
+			w.checkLabels(next)
 		}
 	}
 }

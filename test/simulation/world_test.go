@@ -57,6 +57,7 @@ type world struct {
 	homeBook
 	eventBook
 	vmBook
+	bootBook
 	answerBook
 	rolloutBook
 
