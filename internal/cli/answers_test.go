@@ -98,6 +98,7 @@ func TestARefusedReturnAdvisesOnlyWhatAReturnCanDo(t *testing.T) {
 	r.expect(0, "undrain r0")
 	r.expect(0, "vm start db")
 	r.expect(0, "vm create big --at r0h0 --memory 1GiB")
+	r.expect(0, "cordon r0h1 r1") // or the return would move big away
 	r.expectNot(3, "undrain r0 --return", "another rack", "no room", "--partial")
 	r.expectNot(3, "move db --to r0h0", "another rack", "choose another host")
 }

@@ -17,9 +17,13 @@ func drainCommand() *cobra.Command {
 off it, and then says whether it is safe to power off. The hosts stay closed until
 "ferry undrain". Several racks or hosts are emptied together, in one job.
 
-Ferry plans the whole drain first. If the drain cannot meet its deadline, if the
-other hosts have no room, or if a move would break a VM's policy, Ferry refuses the
-drain and changes nothing. Pass --partial to move the other VMs anyway.
+Ferry plans the whole drain first. If no host has room for a VM, the plan moves as few
+other VMs as it can to make some. If the drain cannot meet its deadline, if no room can
+be made, or if a move would break a VM's policy, Ferry refuses the drain and changes
+nothing. Pass --partial to move the other VMs anyway.
+
+In an emergency, --max-silence, --max-slowdown and --ignore-spread override the policies
+of the VMs that could not leave otherwise. Every other VM keeps its policy.
 
 VMs are paused only inside the drain's window, which opens now or at --at, and lasts
 for --deadline. Nothing shifts the window: not "ferry pause", nor a failure.
@@ -44,13 +48,18 @@ that the memory check of a VM that has moved is pending.`,
 		Example: `  ferry drain r0 --dry-run
   ferry drain r0 --deadline 15m
   ferry drain r0 --prepare --bandwidth 20Gbit
-  ferry drain r0 --at 02:00 --detach --reason "new firmware" --exclude r1`,
+  ferry drain r0 --at 02:00 --detach --reason "new firmware" --exclude r1
+  ferry drain r0h3 --max-silence 2s --ignore-spread --reason "its memory is failing"`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	order := orderFlags(cmd)
 	order.windowFlags(cmd)
 	order.excludeFlag(cmd)
 	cmd.Flags().StringVar(&order.IfStuck, "if-stuck", "", "`block`, or restart on another host each VM that cannot move live, whatever its policy says; needs --reason")
+	// The overrides let a VM leave that would refuse the drain. They are off because they break what its tenant was
+	// promised. Turn them on for a host that is about to fail. See journal/making-room.md.
+	order.limitFlags("a VM may have if it could not leave otherwise; needs --reason", "a VM may lose if it could not leave otherwise; needs --reason")
+	cmd.Flags().BoolVar(&order.IgnoreSpread, "ignore-spread", false, "let a VM join others of its spread group if it could not leave otherwise; needs --reason")
 	return asOperator(cmd, placeNames, func(ctx context.Context, c *console, args []string) error {
 		order.Drain = args[0]
 		for i, place := range args {

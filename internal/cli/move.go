@@ -4,9 +4,6 @@ import (
 	"context"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/types/known/durationpb"
-
-	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 )
 
 func init() { verbs = append(verbs, moveCommand) }
@@ -31,19 +28,9 @@ alone. They need a --reason, which "ferry explain" and "ferry events" keep on re
 	order := orderFlags(cmd)
 	placeFlag(cmd, &order.To, "to", "the `host` or rack to move the VMs to (default: Ferry chooses)")
 	order.excludeFlag(cmd)
-	silence := cmd.Flags().Duration("max-silence", 0, "the longest silence that this move may cause, whatever the VM's policy says")
-	slowdown := cmd.Flags().Float64("max-slowdown", 0, "the share of its write speed that the VM may lose during this move, whatever its policy says")
+	order.limitFlags("this move may cause, whatever the VM's policy says", "the VM may lose during this move, whatever its policy says")
 	return asOperator(cmd, vmNames, func(ctx context.Context, c *console, args []string) error {
 		order.Move = args
-		policy := &ferryv1.Policy{}
-		if cmd.Flags().Changed("max-silence") {
-			policy.MaxSilence = durationpb.New(*silence)
-			order.Policy = policy
-		}
-		if cmd.Flags().Changed("max-slowdown") {
-			policy.MaxSlowdown = slowdown
-			order.Policy = policy
-		}
 		return c.run(ctx, order)
 	})
 }

@@ -30,6 +30,8 @@ type orderForm struct {
 	deadline, keep time.Duration
 	at             string
 	detach         bool
+	silence        time.Duration
+	slowdown       float64
 }
 
 // orderFlags adds the flags of every verb that starts a job.
@@ -83,6 +85,12 @@ func (o *orderForm) excludeFlag(cmd *cobra.Command) {
 	cmd.RegisterFlagCompletionFunc("exclude", placeNames.complete)
 }
 
+// limitFlags adds the flags that go beyond the VMs' own limits, given the ends of their descriptions.
+func (o *orderForm) limitFlags(silence, slowdown string) {
+	o.flags.DurationVar(&o.silence, "max-silence", 0, "the longest silence that "+silence)
+	o.flags.Float64Var(&o.slowdown, "max-slowdown", 0, "the share of its write speed that "+slowdown)
+}
+
 // finish puts into the order the flags that need more than parsing.
 func (o *orderForm) finish(now time.Time) error {
 	if o.deadline <= 0 {
@@ -98,6 +106,13 @@ func (o *orderForm) finish(now time.Time) error {
 	}
 	if !o.Prepare || o.flags.Changed("deadline") {
 		o.Deadline = durationpb.New(o.deadline)
+	}
+	policy := &ferryv1.Policy{}
+	if o.flags.Changed("max-silence") {
+		policy.MaxSilence, o.Policy = durationpb.New(o.silence), policy
+	}
+	if o.flags.Changed("max-slowdown") {
+		policy.MaxSlowdown, o.Policy = &o.slowdown, policy
 	}
 	if o.flags.Changed("keep") {
 		if !o.Prepare || o.keep <= 0 {

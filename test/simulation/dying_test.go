@@ -42,11 +42,13 @@ type bootBook struct {
 
 func isHot(vm string) bool { return strings.HasPrefix(vm, "hot") }
 
-// profileOf says that a hot VM rewrites its memory a hundred times a second, and that any other is idle.
+// profileOf says that a hot VM rewrites its memory a hundred times a second, and that any other is idle, but for hotGroup.
 func profileOf(vm fleet.Spec) precopy.Profile {
 	p := precopy.Profile{Memory: vm.Memory, NonZero: vm.Memory}
 	if isHot(vm.Name) {
 		p.Curve = []precopy.Point{{Within: 10 * time.Millisecond, Written: vm.Memory}}
+	} else if vm.Group == hotGroup {
+		p.Curve = busyCurve()
 	}
 	return p
 }

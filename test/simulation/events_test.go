@@ -15,12 +15,12 @@ const ruleEvents rule = "events"
 // An eventBook is what the ledger's events have said.
 type eventBook struct {
 	commandEvents int
-	noticed       map[string]bool   // by move
-	unanswered    map[string]string // the VM of each move that has had a notice, and no outcome yet
+	notices       map[string]map[string]string // by move: the details of its latest notice of a pause
+	unanswered    map[string]string            // the VM of each move that has had a notice, and no outcome yet
 }
 
 func newEventBook() eventBook {
-	return eventBook{noticed: map[string]bool{}, unanswered: map[string]string{}}
+	return eventBook{notices: map[string]map[string]string{}, unanswered: map[string]string{}}
 }
 
 // restoreEvents excuses the outcomes that a restored store may have lost.
@@ -35,7 +35,9 @@ func (w *world) noteDocument(key string, value []byte) {
 	move := event.Details["move"]
 	switch event.Kind {
 	case events.MovePrepare, events.MoveNotice:
-		w.noticed[move] = w.noticed[move] || event.Kind == events.MoveNotice
+		if event.Kind == events.MoveNotice {
+			w.notices[move] = event.Details
+		}
 		w.unanswered[move] = event.Subjects[0]
 		w.checkMoveEvent(event)
 	case events.MoveOutcome:
@@ -53,7 +55,7 @@ func (w *world) noteDocument(key string, value []byte) {
 }
 
 func (w *world) checkNoticeCameFirst(m *move) {
-	if !w.noticed[m.ID] {
+	if w.notices[m.ID] == nil {
 		w.fail(ruleEvents, "%s is paused, and the ledger has no notice of its move", m.spec.Name)
 	}
 }

@@ -47,6 +47,11 @@ func (w *world) noteMoved(m *move) {
 	h := w.homeOf(m.spec.Name)
 
 	switch {
+	case w.notices[m.ID]["makes_room"] != "" && len(m.grantedBy) == 1 && !w.beingDrained(m.From):
+		w.count("moves that make room") // which changes no home
+		h.certain = h.certain && !slices.Contains(h.hosts, m.To)
+	case w.notices[m.ID]["makes_room"] != "":
+		h.hosts, h.certain = append(h.hosts, m.From), false
 	case all(func(o *order) bool { return o.ReturnTo != "" }):
 		w.count("moves home")
 		if !w.homeBook.unknown && !slices.Contains(h.hosts, m.To) {

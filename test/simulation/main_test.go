@@ -56,7 +56,11 @@ func TestSimulation(t *testing.T) {
 	}
 	var failures []string
 	runs := *steps / stepsPerRun
-	results := playAll(t, binary, slices.Concat(seedsFrom(*firstSeed, runs), seedsFrom(sickSeeds+*firstSeed, runs), seedsFrom(dyingSeeds+*firstSeed, runs/2), seedsFrom(rolloutSeeds+*firstSeed, runs)), func(r result) bool { return r.Failure != "" && !*keepGoing })
+	seeds := seedsFrom(dyingSeeds+*firstSeed, runs/2)
+	for _, family := range []int{0, sickSeeds, rolloutSeeds, tightSeeds} {
+		seeds = append(seeds, seedsFrom(family+*firstSeed, runs)...)
+	}
+	results := playAll(t, binary, seeds, func(r result) bool { return r.Failure != "" && !*keepGoing })
 	total := tally{}
 	for _, r := range results {
 		total.add(r.Tally)

@@ -142,6 +142,9 @@ func (w *world) newDrain(d dice) *ferryv1.Order {
 	if d.oneIn(8) {
 		o.Bandwidth = float64(linkRate / 8)
 	}
+	if w.isTight() && d.oneIn(2) {
+		declareEmergency(d, o)
+	}
 	return o
 }
 

@@ -264,6 +264,8 @@ func (w *world) concerns(o *order, m *move) bool {
 	switch {
 	case o.onlyPrepares():
 		return false
+	case w.makesRoomFor(o, m):
+		return true
 	case o.Drain != "":
 		return slices.ContainsFunc(o.Places(), func(place string) bool { return w.everIn(place, m.From) })
 	case o.ReturnTo != "":

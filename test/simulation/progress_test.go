@@ -166,8 +166,12 @@ func (w *world) couldGoOn(o *order) bool {
 		}
 	}
 	// With room for every VM to be a large one, no way of packing them can fail.
+	large := largeVM
 	for _, vm := range vms {
-		if vm.Group != "" || !takeRoom(free, largeVM) {
+		large = max(large, vm.Memory)
+	}
+	for _, vm := range vms {
+		if vm.Group != "" || !takeRoom(free, large) {
 			return false
 		}
 	}

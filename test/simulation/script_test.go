@@ -42,6 +42,9 @@ func draw(seed int) script {
 	if seed >= rolloutSeeds {
 		return drawRollouts(seed)
 	}
+	if seed >= tightSeeds {
+		return drawTightFleet(seed)
+	}
 	if seed >= sickSeeds {
 		return drawSickFleet(seed)
 	}

@@ -70,14 +70,8 @@ func (w *world) drainSickFleet(d dice) {
 		return
 	}
 	w.count("drains of a sick fleet")
-	var job *ferryv1.Job
-	w.eventually("the drain ends", func() error {
-		response, _ := peek(w, ferryv1.FerryServiceClient.GetJob, &ferryv1.GetJobRequest{Id: o.Id})
-		job = response.GetJob()
-		return failUnless(job.Over())
-	})
-	if job.GetOutcome() != ferryv1.Drained {
-		w.fail(ruleProgress, "the drain has ended %s, although the sound hosts had room", job.GetOutcome())
+	if outcome := w.awaitOutcome(o.Id); outcome != ferryv1.Drained {
+		w.fail(ruleProgress, "the drain has ended %s, although the sound hosts had room", outcome)
 	}
 	for _, h := range sick {
 		for _, vm := range vms {

@@ -124,7 +124,7 @@ func (w *world) checkArrival(on *host, c *vmCopy) {
 			case other == c || other.gate != fleet.Running:
 			case name == vm.Name:
 				w.fail(ruleOneCopy, "%s runs on both %s and %s", name, h.Name, on.Name)
-			case c.move != nil && near && other.spec.Group == vm.Group && w.restored.IsZero() && (other.since.Before(c.move.started) || time.Since(other.since) > spreadSlack):
+			case c.move != nil && near && other.spec.Group == vm.Group && w.restored.IsZero() && (other.since.Before(c.move.started) || time.Since(other.since) > spreadSlack) && !w.mayJoinGroup(c.move):
 				w.fail(ruleSpread, "a move puts %s on %s, while %s of its group runs on %s", vm.Name, on.Name, name, h.Name)
 			}
 		}
@@ -134,6 +134,7 @@ func (w *world) checkArrival(on *host, c *vmCopy) {
 // checkPause is told of each VM as it is paused.
 func (w *world) checkPause(m *move) {
 	w.checkNoticeCameFirst(m)
+	w.checkOverrides(m)
 	for _, other := range w.moves {
 		sameGroup := other != m && m.spec.Group != "" && other.spec.Group == m.spec.Group && (m.spec.MustSpread() || other.spec.MustSpread())
 		if sameGroup && other.stage == control.Paused {

@@ -67,8 +67,8 @@ type Order struct {
 	Reason string `protobuf:"bytes,15,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Go ahead although the place has a schedule. The place's next schedule is then dropped.
 	Now bool `protobuf:"varint,16,opt,name=now,proto3" json:"now,omitempty"`
-	// For a move: what it may do to its VMs, this once, in place of their own policies. It
-	// needs a reason, and cannot lift `spread`.
+	// For a move: the silence and slowdown that it may cause, this once, in place of its VMs' own limits.
+	// For a drain: looser limits, for only those VMs that could not leave otherwise. It needs a reason.
 	Policy *Policy `protobuf:"bytes,17,opt,name=policy,proto3" json:"policy,omitempty"`
 	// For an order with `at`: a lower cap that holds only until the window opens. Zero: none.
 	AheadBandwidth float64 `protobuf:"fixed64,24,opt,name=ahead_bandwidth,json=aheadBandwidth,proto3" json:"ahead_bandwidth,omitempty"`
@@ -78,7 +78,9 @@ type Order struct {
 	// in `prefer`, counts before that of its rack.
 	Avoid []string `protobuf:"bytes,26,rep,name=avoid,proto3" json:"avoid,omitempty"`
 	// For a drain: `block` or `restart`, in place of each VM's Policy.if_stuck. It needs a reason.
-	IfStuck       string `protobuf:"bytes,40,opt,name=if_stuck,json=ifStuck,proto3" json:"if_stuck,omitempty"`
+	IfStuck string `protobuf:"bytes,40,opt,name=if_stuck,json=ifStuck,proto3" json:"if_stuck,omitempty"`
+	// For a drain: a VM that could not leave otherwise may join others of its spread group. It needs a reason.
+	IgnoreSpread  bool `protobuf:"varint,27,opt,name=ignore_spread,json=ignoreSpread,proto3" json:"ignore_spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,6 +260,13 @@ func (x *Order) GetIfStuck() string {
 		return x.IfStuck
 	}
 	return ""
+}
+
+func (x *Order) GetIgnoreSpread() bool {
+	if x != nil {
+		return x.IgnoreSpread
+	}
+	return false
 }
 
 // A Job is an order, and what has come of it.
@@ -1408,7 +1417,15 @@ type Task struct {
 	// reported; a later report replaces this). A domain is `unverified` if QEMU has copied it.
 	MemoryCheck string `protobuf:"bytes,31,opt,name=memory_check,json=memoryCheck,proto3" json:"memory_check,omitempty"`
 	// Why the VM cannot move live, if the job restarts it on another host instead. The task then ends as `skipped`.
-	Restart       string `protobuf:"bytes,50,opt,name=restart,proto3" json:"restart,omitempty"`
+	Restart string `protobuf:"bytes,50,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The VM is not one of those that the order names. It is moved to make room for them.
+	MakesRoom bool `protobuf:"varint,40,opt,name=makes_room,json=makesRoom,proto3" json:"makes_room,omitempty"`
+	// Zero if `to` has room for the VM. Otherwise moves of lower waves have to leave that host first,
+	// and the VM cannot be copied ahead.
+	Wave int32 `protobuf:"varint,41,opt,name=wave,proto3" json:"wave,omitempty"`
+	// The parts of the VM's own policy that a drain has overridden: `max_silence`, `max_slowdown`,
+	// `spread_racks` (it may share a rack with its group) or `spread` (a host).
+	Overridden    []string `protobuf:"bytes,42,rep,name=overridden,proto3" json:"overridden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1574,6 +1591,27 @@ func (x *Task) GetRestart() string {
 		return x.Restart
 	}
 	return ""
+}
+
+func (x *Task) GetMakesRoom() bool {
+	if x != nil {
+		return x.MakesRoom
+	}
+	return false
+}
+
+func (x *Task) GetWave() int32 {
+	if x != nil {
+		return x.Wave
+	}
+	return 0
+}
+
+func (x *Task) GetOverridden() []string {
+	if x != nil {
+		return x.Overridden
+	}
+	return nil
 }
 
 // A Forecast is what a move was expected to cost, and why.
@@ -2095,7 +2133,7 @@ var File_api_ferry_v1_job_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdf\x04\n" +
+	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x84\x05\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x12\n" +
@@ -2118,7 +2156,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x0fahead_bandwidth\x18\x18 \x01(\x01R\x0eaheadBandwidth\x12\x16\n" +
 	"\x06prefer\x18\x19 \x03(\tR\x06prefer\x12\x14\n" +
 	"\x05avoid\x18\x1a \x03(\tR\x05avoid\x12\x19\n" +
-	"\bif_stuck\x18( \x01(\tR\aifStuck\"\x8a\b\n" +
+	"\bif_stuck\x18( \x01(\tR\aifStuck\x12#\n" +
+	"\rignore_spread\x18\x1b \x01(\bR\fignoreSpread\"\x8a\b\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -2226,7 +2265,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x12\n" +
 	"\x04done\x18\x06 \x01(\x01R\x04done\x12-\n" +
-	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\xac\x04\n" +
+	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\xff\x04\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2247,7 +2286,13 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\bin_doubt\x18\x10 \x01(\bR\ainDoubt\x12)\n" +
 	"\x06domain\x18\x1e \x01(\v2\x11.ferry.v1.LibvirtR\x06domain\x12!\n" +
 	"\fmemory_check\x18\x1f \x01(\tR\vmemoryCheck\x12\x18\n" +
-	"\arestart\x182 \x01(\tR\arestart\"\x82\x02\n" +
+	"\arestart\x182 \x01(\tR\arestart\x12\x1d\n" +
+	"\n" +
+	"makes_room\x18( \x01(\bR\tmakesRoom\x12\x12\n" +
+	"\x04wave\x18) \x01(\x05R\x04wave\x12\x1e\n" +
+	"\n" +
+	"overridden\x18* \x03(\tR\n" +
+	"overridden\"\x82\x02\n" +
 	"\bForecast\x12\x1d\n" +
 	"\n" +
 	"write_rate\x18\x01 \x01(\x01R\twriteRate\x12\x1b\n" +

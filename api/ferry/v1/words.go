@@ -64,6 +64,14 @@ func CheckIfStuck(word string) error {
 	return nil
 }
 
+// The parts of a policy that a drain can override: see Task.Overridden.
+const (
+	MaxSilence  = "max_silence"
+	MaxSlowdown = "max_slowdown"
+	Spread      = "spread"
+	SpreadRacks = "spread_racks"
+)
+
 // The states of a Task that has not ended, besides Prepared.
 const (
 	Queued  = "queued"

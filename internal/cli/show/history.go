@@ -68,6 +68,10 @@ func origin(job *ferryv1.Job) string {
 // beyondPolicy puts on record that a job was allowed more than its VMs' policies.
 func beyondPolicy(w io.Writer, job *ferryv1.Job) {
 	p := job.Order.GetPolicy()
+	if job.Order.GetDrain() != "" && (p != nil || job.Order.IgnoreSpread) {
+		overrides(w, job)
+		return
+	}
 	if p == nil {
 		return
 	}

@@ -38,6 +38,7 @@ func Outcome(w io.Writer, job *ferryv1.Job) {
 			}
 		}
 		replaced(w, job)
+		extraMoves(w, job)
 		beyondPolicy(w, job)
 		costs(w, job)
 		frameCosts(w, job)
@@ -109,8 +110,8 @@ func inState(job *ferryv1.Job, state string) []*ferryv1.Task {
 }
 
 func headline(job *ferryv1.Job) string {
-	moved := inState(job, ferryv1.Committed)
-	wanted := len(job.Moves) - len(inState(job, ferryv1.Skipped))
+	moved := ownMoves(inState(job, ferryv1.Committed))
+	wanted := len(ownMoves(job.Moves)) - len(ownMoves(inState(job, ferryv1.Skipped)))
 	all := Count(wanted, "VM")
 	drain, is := "", "is"
 	if job.Order.GetDrain() != "" {
@@ -364,6 +365,8 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 	}
 	plannedRestarts(w, job)
 	replaced(w, job)
+	extraMoves(w, job)
+	beyondPolicy(w, job)
 	plannedDrain(w, job)
 	alreadyBehind(w, job)
 	lateRoutes(w, job.Plan)
@@ -387,7 +390,11 @@ func plannedRestarts(w io.Writer, job *ferryv1.Job) {
 
 func planLine(job *ferryv1.Job) string {
 	p := job.Plan
-	line := Subject(job.Order) + ": " + Count(len(job.Moves)-len(inState(job, ferryv1.Refused))-len(inState(job, ferryv1.Skipped)), "VM")
+	moves := slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Task) bool { return m.State == ferryv1.Refused || m.State == ferryv1.Skipped })
+	line := Subject(job.Order) + ": " + Count(len(ownMoves(moves)), "VM")
+	if extra := len(moves) - len(ownMoves(moves)); extra > 0 {
+		line += fmt.Sprintf(" and %d more to make room", extra)
+	}
 	if job.Order.GetAt() != nil && job.Preparation != nil {
 		return line // plannedDrain has the rest
 	}

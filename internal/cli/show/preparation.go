@@ -86,6 +86,7 @@ func preparationOutcome(w io.Writer, job *ferryv1.Job) {
 		return
 	}
 	fmt.Fprintf(w, "%s: %s on %s; nothing has moved\n", job.Outcome, Tally(job), place)
+	extraMoves(w, job)
 	if p.Ready != nil {
 		fmt.Fprintf(w, "  copying took %s, against an estimate of %s; %s has been sent so far\n", Time(p.Ready.AsTime().Sub(p.Begins.AsTime())), span(job.Plan.GetEstimate()), sent)
 	}

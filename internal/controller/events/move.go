@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"strconv"
+	"strings"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -34,6 +35,9 @@ type Announcement struct {
 
 	// PermitSerial is kept for the next leader, which may have to revoke the permit. No event has it.
 	PermitSerial int64
+
+	MakesRoom  bool     // the VM moves only to make room for others
+	Overridden []string // see ferryv1.Task
 
 	// Ahead means that the move only copies ahead, and will not pause its VM without another notice.
 	Ahead bool
@@ -84,6 +88,12 @@ func (l *Log) Announce(ctx context.Context, m Announcement) error {
 			"move": m.ID, "job": m.Job, "from": m.From, "to": m.To,
 			"tenant": m.VM.Tenant, "max_silence": m.VM.Policy.MaxSilence.String(),
 		},
+	}
+	if m.MakesRoom {
+		notice.Details["makes_room"] = "true"
+	}
+	if len(m.Overridden) > 0 {
+		notice.Details["overridden"] = strings.Join(m.Overridden, ",")
 	}
 	written, err := l.announce(ctx, notice, m)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/health"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -84,6 +85,7 @@ type host struct {
 	vms       map[string]time.Time // those that count here, and when their record last changed
 	used      fleet.Bytes
 	usedVCPUs int
+	residents plan.Residents
 	groups    map[string]int // replaced, never changed: snapshots share it
 
 	stopped, externals int // how many of vms are, so that a poll need not look for them
@@ -240,7 +242,7 @@ func (inv *Inventory) reset(incarnation string) {
 		h.vms = map[string]time.Time{}
 		h.used, h.stopped, h.externals = 0, 0, 0
 		h.usedVCPUs = 0
-		h.groups = nil
+		h.groups, h.residents = nil, nil
 		h.tally.Store(nil)
 		if !h.HasAgent() || !restored && !h.forgotten {
 			delete(inv.hosts, name)
@@ -335,6 +337,11 @@ func (h *host) count(vm fleet.VM, n int) {
 	}
 	h.usedVCPUs += n * vm.Guest.CPUs
 	h.used += fleet.Bytes(n) * vm.Memory
+	if n < 0 {
+		h.residents = h.residents.Without(vm.Name)
+	} else if vm.Hypervisor != fleet.External {
+		h.residents = h.residents.With(vm.Spec)
+	}
 	if vm.Group == "" || vm.Hypervisor == fleet.External {
 		return
 	}

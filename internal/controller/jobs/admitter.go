@@ -223,7 +223,10 @@ func (r *Runner) admit(draft *job.Job, decide func(*job.Trial) error) error {
 		return err
 	}
 	pending := job.NewAdmission(draft)
-	r.with(func(*job.State, time.Time) { pending.Experience = job.ExperienceOf(r.known.newestFirst()) })
+	r.with(func(s *job.State, _ time.Time) {
+		s.AddPreparedExtras(draft)
+		pending.Experience = job.ExperienceOf(r.known.newestFirst())
+	})
 	var measuring sync.WaitGroup
 	measuring.Go(func() { r.pacer.measure(r.term, len(draft.Tasks)) })
 	r.profile(pending, draft.Tasks, true)
@@ -250,6 +253,8 @@ func (r *Runner) admit(draft *job.Job, decide func(*job.Trial) error) error {
 			next := time.Now().Add(tick) // a host may answer at once, or fail at once
 			r.profile(pending, step.Tasks, false)
 			wait.For(r.term, time.Until(next))
+		case job.Profile:
+			r.profile(pending, step.Tasks, true)
 		case job.CheckHosts:
 			r.checkHosts(pending, step)
 		case job.WaitForHosts:

@@ -126,7 +126,10 @@ func (f *follower) leavePaused(ctx context.Context) {
 func (f *follower) notice() events.Announcement {
 	j := f.task.Parent
 	record, _ := f.runner.fleet.VM(f.move.VM)
-	return events.Announcement{Move: f.attempt.Move, VM: f.task.VM, Record: record, Author: j.User, Job: j.ID(), Ahead: j.Ahead, PermitSerial: f.attempt.PermitSerial}
+	return events.Announcement{
+		Move: f.attempt.Move, VM: f.task.VM, Record: record, Author: j.User, Job: j.ID(), Ahead: j.Ahead, PermitSerial: f.attempt.PermitSerial,
+		MakesRoom: f.task.MakesRoom, Overridden: f.task.Overridden(),
+	}
 }
 
 func (f *follower) postProgress(message *agentv1.Progress, isFirst bool) {

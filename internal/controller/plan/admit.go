@@ -21,6 +21,8 @@ type Verdict struct {
 
 	// Blockers refuse the job. If it is Partial they only leave their moves out.
 	Blockers []Blocker
+
+	Extra []*Transfer // the moves that the job needs besides those that were given, to make room
 }
 
 // Admit plans the moves of one new job beside those already booked. It sets the
@@ -39,24 +41,31 @@ func Admit(f Fleet, booked, wanted []*Transfer) Verdict {
 	for _, m := range booked {
 		promised[m] = m.To != "" && (mustFinish(m) || job.Ahead)
 	}
-	for _, b := range Place(f, slices.Concat(booked, wanted)) {
+	all := slices.Concat(booked, wanted)
+	extra, unplaced := Unblock(f, all, Place(f, all))
+	for _, b := range unplaced {
 		if b.Transfer.Job == job {
 			blockers = append(blockers, b)
 		} else if promised[b.Transfer] {
 			blockers = append(blockers, blocksEarlierJob(b))
 		}
 	}
-	wanted = placed(wanted)
+	all = append(all, extra...)
+	isOwn := func(m *Transfer) bool { return m.Job == job }
+	dropNeedless(f, all, isOwn) // even those that have been copied ahead
+	booked, wanted = slices.DeleteFunc(slices.Clone(all), isOwn), placed(filter(all, isOwn))
 	v := forecast(f, booked, wanted)
 	if v.Estimate > job.Deadline {
 		if job.Partial && len(wanted) > 0 {
 			blockers = append(blockers, trimToDeadline(f, booked, wanted, v)...)
+			dropNeedless(f, all, isOwn)
 			v = forecast(f, booked, placed(wanted))
 		} else {
 			blockers = append(blockers, lateBlocker(job, v, len(booked) > 0))
 		}
 	}
-	v.Blockers = blockers
+	v.Blockers = filter(blockers, func(b Blocker) bool { return b.Transfer == nil || !b.Transfer.MakesRoom })
+	v.Extra = placed(filter(extra, isOwn))
 	return v
 }
 
@@ -71,7 +80,8 @@ func placeDisplaced(f Fleet, booked []*Transfer) (blockers []Blocker) {
 	if len(displaced) == 0 {
 		return nil
 	}
-	for _, b := range Place(f, booked) {
+	_, unplaced := Unblock(f, booked, Place(f, booked))
+	for _, b := range unplaced {
 		if displaced[b.Transfer] {
 			blockers = append(blockers, blocksEarlierJob(b))
 		}
@@ -258,8 +268,7 @@ func trimToDeadline(f Fleet, booked, wanted []*Transfer, whole Verdict) (blocker
 		b := lateBlocker(job, whole, len(booked) > 0)
 		b.Transfer = m
 		b.Reason = m.VM.Name + " was left out to meet the deadline: with all its VMs, " + b.Reason
-		m.Requeue() // it may have taken over a prepared copy
-		m.To = ""
+		m.Unplace()
 		b.Cure = fmt.Sprintf("drain again, or raise --deadline to %v", job.suggestDeadline(whole.Estimate))
 		blockers = append(blockers, b)
 	}

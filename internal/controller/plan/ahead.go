@@ -51,7 +51,7 @@ func (m *Transfer) Requeue() {
 func (m *Transfer) TakeOver(other *Transfer) {
 	m.From = other.From
 	m.To = other.To
-	m.wave = 0
+	m.Wave = 0
 	m.Held = false
 	m.Stage = other.Stage
 	m.Share = Share{}
@@ -86,8 +86,11 @@ func (m *Transfer) idle() bool { return m.prepared && m.Job.Ahead }
 
 // OnlyHoldsRoom reports whether the move is to be copied ahead, and its VM cannot be. The drain will send all of it.
 func (m *Transfer) OnlyHoldsRoom() bool {
-	return m.Job.Ahead && (m.Piped() || m.Cold)
+	return m.Job.Ahead && (m.Piped() || m.Cold) || m.awaitsExtraMoves()
 }
+
+// awaitsExtraMoves reports whether the move cannot be copied ahead, because its drain has to make room for it.
+func (m *Transfer) awaitsExtraMoves() bool { return m.Job.Ahead && m.Job.HasExtraMoves && m.Wave > 0 }
 
 // Piped reports whether QEMU may have to copy the VM. It can then be neither copied ahead nor
 // throttled, and may be paused before its turn.
@@ -113,8 +116,7 @@ func mustFinish(m *Transfer) bool  { return !m.Job.Ahead }
 // It changes nothing, and returns the blockers that it was given, if that helps no move.
 func evictCopies(f Fleet, moves []*Transfer, blockers []Blocker) []Blocker {
 	stuck := filter(blockers, func(b Blocker) bool { return mustFinish(b.Transfer) })
-	lacksRoom := func(b Blocker) bool { return b.Kind == Room || b.Kind == Spread }
-	if !slices.ContainsFunc(stuck, lacksRoom) || !slices.ContainsFunc(moves, copiesAhead) {
+	if !slices.ContainsFunc(stuck, Blocker.lacksRoom) || !slices.ContainsFunc(moves, copiesAhead) {
 		return blockers
 	}
 	urgent := filter(moves, mustFinish)
@@ -145,7 +147,7 @@ func evictCopies(f Fleet, moves []*Transfer, blockers []Blocker) []Blocker {
 		case to.canBook(m):
 			to.book(&m.VM, 1)
 		case m.Stage == Queued:
-			m.To = ""
+			m.Unplace()
 		default:
 			m.Evicted = true
 		}

@@ -112,9 +112,21 @@ func (m *Transfer) doesAsWellAt(rate fleet.Rate, best Cost) bool {
 	return float64(f.Cold+f.Hot)/gain <= maxExtraBytes*float64(best.Bytes())/bestGain && f.Pause <= scale(best.Pause, maxLongerPause)
 }
 
-// SetVM gives the move its VM. One that cannot be throttled is planned as if its policy forbade that.
+// SetVM gives the move its VM, under the move's overrides. A VM that cannot be throttled is planned
+// as if its policy forbade that.
 func (m *Transfer) SetVM(vm fleet.Spec) {
-	if m.VM = vm; m.Piped() {
-		m.VM.Policy.MaxSlowdown = 0
+	before, policy := m.VM.Policy, &m.VM.Policy
+	m.VM = vm
+	if m.Overrides.Silence {
+		policy.MaxSilence = max(policy.MaxSilence, m.Job.Emergency.MaxSilence)
+	}
+	if m.Overrides.Slowdown {
+		policy.MaxSlowdown = max(policy.MaxSlowdown, m.Job.Emergency.MaxSlowdown)
+	}
+	if m.Piped() {
+		policy.MaxSlowdown = 0
+	}
+	if policy.MaxSilence != before.MaxSilence || policy.MaxSlowdown != before.MaxSlowdown {
+		m.costs = costs{}
 	}
 }

@@ -42,7 +42,7 @@ func simulate(hosts Fleet, moves []*Transfer, matters *Job) (o outlook) {
 	inParallel(parts, 1, func(p *part) {
 		job := p.flows[0].Job
 		if first < 0 || job == moves[first].Job || slices.ContainsFunc(p.flows, func(f *flow) bool { return f.Job != job }) {
-			p.play(b.fork(), ends)
+			p.play(b.forkWithRoomFor(p), ends)
 		} else {
 			p.guess(ends)
 		}
@@ -51,6 +51,7 @@ func simulate(hosts Fleet, moves []*Transfer, matters *Job) (o outlook) {
 		b.queueForLinks(ends)
 	}
 	if len(parts) > 1 {
+		b.queueForRoom(ends)
 		b.queueForTurns(ends)
 	}
 	for _, p := range parts {
@@ -66,12 +67,11 @@ func simulate(hosts Fleet, moves []*Transfer, matters *Job) (o outlook) {
 	return o
 }
 
-// parts returns each lane as one part, or as one for each rack if the lane is large. Moves that wait
-// for each other's room always stay together.
+// parts returns each lane as one part, or as one for each rack if the lane is large.
 func (b *Book) parts() (parts []*part) {
 	for _, l := range b.lanes {
 		groups := [][]*flow{l.flows}
-		if len(l.flows) > maxSimulatedTogether && !slices.ContainsFunc(l.flows, func(f *flow) bool { return f.wave > 0 }) {
+		if len(l.flows) > maxSimulatedTogether {
 			groups = groupBy(l.flows, sourceRack)
 		}
 		for _, flows := range groups {
@@ -79,6 +79,37 @@ func (b *Book) parts() (parts []*part) {
 		}
 	}
 	return parts
+}
+
+// forkWithRoomFor returns a network on which the moves of other parts have left the hosts that the part waits for.
+func (b *Book) forkWithRoomFor(p *part) *network {
+	n, awaited, own := b.fork(), map[*rack]bool{}, map[*rack]bool{}
+	for _, f := range p.flows {
+		own[f.from.rack] = true
+		awaited[f.to.rack] = awaited[f.to.rack] || f.Wave > 0
+	}
+	for _, f := range b.flows {
+		if awaited[f.from.rack] && !own[f.from.rack] && !f.Job.Ahead {
+			n.node(f.From).book(&f.VM, -1)
+		}
+	}
+	return n
+}
+
+// queueForRoom delays each move that waits for room until it can have been copied after the moves that make that room.
+func (b *Book) queueForRoom(ends []time.Duration) {
+	vacated := map[*node]time.Duration{}
+	byWave := slices.SortedStableFunc(slices.Values(b.flows), func(x, y *flow) int { return cmp.Compare(x.Wave, y.Wave) })
+	for _, wave := range groupBy(byWave, func(f *flow) int { return f.Wave }) {
+		for _, f := range wave {
+			if at, waits := vacated[f.to]; waits && !f.OnlyHoldsRoom() {
+				ends[f.order] = max(ends[f.order], min(at+f.rate.Time(f.compressed(f.backlog)), fleet.Forever))
+			}
+		}
+		for _, f := range filter(wave, func(f *flow) bool { return !f.Job.Ahead }) {
+			vacated[f.from] = max(vacated[f.from], ends[f.order])
+		}
+	}
 }
 
 // play simulates the part on a network of its own.

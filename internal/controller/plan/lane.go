@@ -52,7 +52,7 @@ func (b *Book) divideIntoLanes() (lanes []*lane) {
 }
 
 // joinCompetingRacks finds the source racks that have to be decided together: those that share a
-// contended link, and those whose moves wait for each other's room.
+// contended link, and those whose moves wait for each other's room, if they can be simulated together.
 func (b *Book) joinCompetingRacks() rackSets {
 	for _, flows := range groupBy(b.flows, sourceRack) {
 		addLoad(flows)
@@ -60,7 +60,7 @@ func (b *Book) joinCompetingRacks() rackSets {
 	sets := rackSets{}
 	users := map[*link]*rack{}
 	for _, f := range b.flows {
-		if f.wave > 0 {
+		if f.Wave > 0 && len(b.flows) <= maxSimulatedTogether {
 			sets.join(f.from.rack, f.to.rack)
 		}
 		for _, l := range b.capped(f) {

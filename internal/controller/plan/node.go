@@ -19,6 +19,9 @@ type node struct {
 	arrivals []*flow // in a Book: the flows that are bound for the host
 
 	// For a placer.
+	index     int     // in its hosts
+	vacated   room    // the part of what is free that VMs have yet to leave
+	wave      int     // the first by which they have left
 	offLimits bool    // see restrict
 	sender    *node   // the source that sends to the host, or the host itself if several do
 	targets   []*node // the hosts to which it sends
@@ -34,9 +37,9 @@ func (n *node) holds(group string) bool { return n.Groups[group]+n.joined[group]
 // this host, as its policy asks.
 func (n *node) keepsApart(m *Transfer) bool {
 	switch {
-	case !m.VM.MustSpread():
+	case !m.VM.MustSpread() || m.Overrides.SharesHost:
 		return true
-	case !m.VM.Policy.SpreadRacks:
+	case !m.VM.Policy.SpreadRacks || m.Overrides.SharesRack:
 		return !n.holds(m.VM.Group)
 	}
 	others := n.rack.count(m.VM.Group)
@@ -48,8 +51,10 @@ func (n *node) keepsApart(m *Transfer) bool {
 
 // canBook reports whether the move can be booked on the host now.
 func (n *node) canBook(m *Transfer) bool {
-	return n.free >= m.VM.Memory && n.hasVCPUsFor(m) && n.keepsApart(m)
+	return n.hasRoomFor(m) && n.keepsApart(m)
 }
+
+func (n *node) hasRoomFor(m *Transfer) bool { return n.free >= m.VM.Memory && n.hasVCPUsFor(m) }
 
 func (n *node) hasVCPUsFor(m *Transfer) bool { return max(n.freeVCPUs, 0) >= m.VM.Guest.CPUs }
 

@@ -35,7 +35,7 @@ func place(f Fleet, moves []*Transfer) []Blocker {
 	}
 
 	// The moves that are left may fit if the queued moves of all jobs are packed again, together.
-	unplaceable := filter(blockers, func(b Blocker) bool { return b.Kind != Room && b.Kind != Spread })
+	unplaceable := filter(blockers, func(b Blocker) bool { return !b.lacksRoom() })
 	if len(unplaceable) == len(blockers) {
 		return blockers
 	}
@@ -77,7 +77,11 @@ func (m *Transfer) TakePlanOf(clone *Transfer) {
 		m.costs.last = Cost{} // that cost was for another path
 	}
 	m.To = clone.To
-	m.wave = clone.wave
+	m.Wave = clone.Wave
+	if m.Overrides != clone.Overrides {
+		m.Overrides = clone.Overrides
+		m.SetVM(m.VM)
+	}
 }
 
 // byJob groups moves by their job, in order of first appearance.
@@ -91,18 +95,19 @@ type placer struct {
 	hosts   []*node            // by name
 	within  map[string][]*node // the hosts of a place
 	inPod   map[*pod][]*node
-	leaving []*Transfer // booked, and still counted at their sources
-	wave    int
-	lastFit int // see fitsSomewhere
-	sampled int // how many hosts sample has drawn
+	leaving []*Transfer    // booked, and still counted at their sources
+	waves   map[string]int // by spread group: the first by which its VMs that are vacated have left
+	lastFit int            // see fitsSomewhere
+	sampled int            // how many hosts sample has drawn
 
 	someAreSick bool // of the hosts that take VMs
 }
 
 func (n *network) placer() *placer {
-	p := &placer{network: n, within: map[string][]*node{}, inPod: map[*pod][]*node{}}
+	p := &placer{network: n, within: map[string][]*node{}, inPod: map[*pod][]*node{}, waves: map[string]int{}}
 	for _, name := range n.names {
 		h := n.node(name)
+		h.index = len(p.hosts)
 		p.hosts = append(p.hosts, h)
 		p.inPod[h.rack.pod] = append(p.inPod[h.rack.pod], h)
 		p.someAreSick = p.someAreSick || h.Health != Sound && h.Open()
@@ -132,19 +137,24 @@ func (p *placer) keepPlaced(moves []*Transfer, alsoQueued bool) (open []*Transfe
 			p.book(m, p.node(m.To))
 		}
 	}
-	for _, m := range moves {
-		switch to := p.nodes[m.To]; {
-		case m.Stage != Queued:
-		case alsoQueued && p.mayUseSpare(m, p.nodes[m.SpareAt]) && p.stillGood(m, p.nodes[m.SpareAt]):
-			p.book(m, p.nodes[m.SpareAt])
-		case alsoQueued && to != nil && p.stillGood(m, to):
-			p.book(m, to)
-		default:
-			m.To = ""
-			open = append(open, m)
+	for i, wave := range inWaves(filter(moves, func(m *Transfer) bool { return m.Stage == Queued })) {
+		if alsoQueued && (i > 0 || wave[0].Wave > 0) {
+			p.vacate()
+		}
+		for _, m := range wave {
+			switch to := p.nodes[m.To]; {
+			case alsoQueued && p.mayUseSpare(m, p.nodes[m.SpareAt]) && p.stillGood(m, p.nodes[m.SpareAt]):
+				p.book(m, p.nodes[m.SpareAt])
+			case alsoQueued && to != nil && p.stillGood(m, to):
+				p.book(m, to)
+			case alsoQueued && to != nil && m.awaitsExtraMoves() && m.Job.Bystanders == nil && p.allows(m, to):
+				to.book(&m.VM, 1) // which keeps what room there is until the drain makes the rest
+			default:
+				m.Unplace()
+			}
 		}
 	}
-	return open
+	return unplaced(moves)
 }
 
 // stillGood reports whether the move could be booked on the host now.
@@ -189,7 +199,7 @@ func (p *placer) hostsIn(place string) []*node {
 
 func (p *placer) book(m *Transfer, to *node) {
 	m.To = to.Name
-	m.wave = p.wave
+	m.Wave = p.waveAt(m, to)
 	to.book(&m.VM, 1)
 	path := p.pathOf(m)
 	path.add(m.toSend(m.costAt(path.rate())))
@@ -221,8 +231,7 @@ func (m *Transfer) toSend(c Cost) fleet.Bytes {
 }
 
 // placeInWaves places what fits now, then what fits once those have left their
-// hosts, and so on. A move thus waits only for earlier waves, and no two can
-// wait for each other. It returns the moves that are left.
+// hosts, and so on. It returns the moves that are left.
 func (p *placer) placeInWaves(moves []*Transfer) []*Transfer {
 	moves = slices.Clone(moves)
 	slices.SortStableFunc(moves, hardestFirst)
@@ -231,11 +240,7 @@ func (p *placer) placeInWaves(moves []*Transfer) []*Transfer {
 		if len(moves) == 0 || len(p.leaving) == 0 {
 			return moves
 		}
-		for _, m := range filter(p.leaving, mustFinish) {
-			p.node(m.From).book(&m.VM, -1)
-		}
-		p.leaving = nil
-		p.wave++
+		p.vacate()
 	}
 }
 
@@ -244,6 +249,7 @@ func hardestFirst(a, b *Transfer) int {
 	return cmp.Or(
 		trueFirst(a.Within != "", b.Within != ""),
 		cmp.Compare(len(b.VM.Policy.Require), len(a.VM.Policy.Require)),
+		strictestFirst(a, b),
 		trueFirst(a.VM.Policy.SpreadRacks, b.VM.Policy.SpreadRacks),
 		trueFirst(a.VM.MustSpread(), b.VM.MustSpread()),
 		cmp.Compare(b.VM.Memory, a.VM.Memory),
@@ -357,7 +363,7 @@ func (p *placer) bestHost(m *Transfer, sources int, hasRoom func(*node, *Transfe
 		if best != nil && (reluctance > healthiest || reluctance == healthiest && busy+alone >= least) {
 			continue
 		}
-		score := busy + alone*(1+p.penalty(m.Job, from, to, busy, len(hosts) < scarceHostsPerSource*sources))
+		score := busy + alone*(1+p.penalty(m, from, to, busy, len(hosts) < scarceHostsPerSource*sources))
 		if (best == nil || reluctance < healthiest || score < least) && m.fitsAt(path.rate()) {
 			best = to
 			least = score
@@ -409,13 +415,16 @@ func (p *placer) sample(hosts []*node, from *node) iter.Seq[*node] {
 // penalty chooses among hosts with which the plan would take equally long. It prefers an
 // empty host in a quiet rack of the same pod, and above all one that no other source sends to:
 // sources that share no destination never wait for each other.
-func (p *placer) penalty(job *Job, from, to *node, busy float64, scarce bool) float64 {
+func (p *placer) penalty(m *Transfer, from, to *node, busy float64, scarce bool) float64 {
 	d := fullHostPenalty*to.fullness() + busyRackPenalty*to.rack.in.busyFor(0)/busy
 	if to.rack.pod != from.rack.pod {
 		d += otherPodPenalty
 	}
-	if job.Preferences != nil {
-		d += preferencePenalty * float64(job.Preferences.of(to.Host)-Preferred)
+	if ranks := m.Job.Preferences; ranks != nil {
+		d += preferencePenalty * float64(ranks.of(to.Host)-Preferred)
+	}
+	if p.waveAt(m, to) > 0 {
+		d += waitPenalty
 	}
 	switch {
 	case to.isLastResort():

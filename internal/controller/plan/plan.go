@@ -29,6 +29,7 @@ type Host struct {
 	Used      fleet.Bytes
 	UsedVCPUs int
 	Groups    map[string]int // how many VMs of each group
+	Residents Residents
 
 	In, Out fleet.Rate // tenants' traffic on its link, which moves cannot use
 	LinkMTU int        // by its last report; zero if that did not say
@@ -113,6 +114,13 @@ type Job struct {
 	Homeward bool          // each of its VMs may go only to its home, so advice must not name other hosts
 
 	Preferences Preferences // among its destinations
+	Emergency   Emergency
+
+	// A job that has Bystanders, even an empty map, may move other VMs to make room for its own.
+	// Exclusions is what such an extra move is Barred from.
+	Bystanders    Bystanders
+	Exclusions    map[string]string
+	HasExtraMoves bool
 
 	AheadLimit  fleet.Rate    // a cap that holds only while the job copies ahead; zero for none
 	UntilWindow time.Duration // for which it copies ahead; zero if it has no window
@@ -151,8 +159,15 @@ type Transfer struct {
 	// Held keeps the move queued, with memory booked at its destination.
 	Held bool
 
+	// MakesRoom means that the VM moves only to make room for others.
+	MakesRoom bool
+	// Overrides are set by Unblock.
+	Overrides Overrides
+
 	// To is set by Place. It is empty if no host will do.
 	To string
+	// Wave is zero if To has room now. Otherwise moves of earlier waves have to leave To first.
+	Wave int
 
 	// The next fields say how far the move has come.
 	Stage   Stage
@@ -184,10 +199,6 @@ type Transfer struct {
 
 	prepared bool        // see SetPrepared
 	stale    fleet.Bytes // of a prepared move: Left, as of its latest forecast
-
-	// wave is zero if To has room now. Otherwise moves of earlier waves have to
-	// leave To first.
-	wave int
 }
 
 // A Stage is how far a move has come, as far as that bears on its share of the

@@ -43,13 +43,16 @@ func (p *placer) reluctance(m *Transfer, to *node, path *path, bytes fleet.Bytes
 // leaveSickHosts books queued moves on healthier hosts than they have, where there are any.
 func (p *placer) leaveSickHosts(moves []*Transfer) {
 	booked := len(p.leaving)
+	hasRoomNow := func(to *node, m *Transfer) bool { return to.canBook(m) && p.waveAt(m, to) == 0 }
 	for _, m := range moves {
-		if to := p.nodes[m.To]; to != nil && to.Health != Sound && m.Stage == Queued && !p.mayUseSpare(m, to) {
+		if to := p.nodes[m.To]; to != nil && to.Health != Sound && m.Stage == Queued && !m.awaitsExtraMoves() && !p.mayUseSpare(m, to) {
+			wave := m.Wave
 			p.unbook(m)
-			if best := p.bestHost(m, 1, (*node).canBook); best != nil && best.Health != to.Health {
-				to = best
+			if best := p.bestHost(m, 1, hasRoomNow); best != nil && best.Health != to.Health {
+				to, wave = best, 0
 			}
 			p.book(m, to)
+			m.Wave = wave
 		}
 	}
 	p.leaving = p.leaving[:booked] // which had these moves already

@@ -115,7 +115,10 @@ func (f *flow) mayStart() bool {
 	if f.Held {
 		return false
 	}
-	comesFirst := func(other *flow) bool { return !other.started && other.wave < f.wave }
-	f.lacksRoom = f.to.Silent || !f.to.canBook(f.Transfer) || slices.ContainsFunc(f.to.arrivals, comesFirst)
+	comesFirst := func(other *flow) bool {
+		canWait := other.Job == f.Job && other.from.Cordoned && !other.VM.MustSpread() // no move waits for it in turn
+		return !other.started && other.Wave < f.Wave && !canWait
+	}
+	f.lacksRoom = f.to.Silent || !f.to.canBook(f.Transfer) || slices.ContainsFunc(f.to.arrivals, comesFirst) || f.awaitsItsGroup()
 	return !f.lacksRoom
 }

@@ -169,6 +169,7 @@ const (
 	sharedPenalty    = 0.6 // another source sends to the host too
 	unclaimedPenalty = 0.3 // no source sends to the host yet, and hosts are scarce
 
+	waitPenalty       = 10   // other VMs have to leave the host first
 	preferencePenalty = 100  // for each rank by which the order likes the host less
 	movesAgainPenalty = 1000 // a drain of the host is being prepared, or it is cut off, so the VM would soon move again
 
@@ -180,6 +181,19 @@ const (
 	// search also costs about as much as looking at searchStepEffort hosts.
 	searchEffort     = 30_000_000
 	searchStepEffort = 20
+)
+
+// Making room (journal/making-room.md).
+const (
+	// The search tries so many hosts for each VM, and so many extra moves that wait each for the next.
+	hostsTried   = 8
+	longestChain = 3
+
+	// It may look at every host once for each move, roomScans times for each that is blocked, and at
+	// roomEffort hosts more, which takes about 50 ms. Each step counts as roomStepEffort hosts.
+	roomScans      = 12
+	roomEffort     = 10_000_000
+	roomStepEffort = 40
 )
 
 // Estimates and advice.

@@ -18,7 +18,8 @@ type step struct {
 	answer record.Step
 
 	vms   []*vm   // that it asks to move, and are not there already
-	moves []*move // of those VMs, that it owns
+	extra []*vm   // that its job took on to make room
+	moves []*move // of all those VMs, that it owns
 }
 
 func (c *checker) checkSteps() {
@@ -69,10 +70,14 @@ func (c *checker) gatherStep(planned scenario.Step, answer record.Step) step {
 		case scenario.Undrain:
 			asked = s.hasResultFor(v) && !inside(v.hostAt(s.from), s.Places()...)
 		}
-		if !asked {
+		switch {
+		case asked:
+			s.vms = append(s.vms, v)
+		case slices.Contains(answer.Extra, v.Name):
+			s.extra = append(s.extra, v)
+		default:
 			continue
 		}
-		s.vms = append(s.vms, v)
 		for _, m := range v.moves {
 			if c.owns(s, m) {
 				s.moves = append(s.moves, m)
@@ -157,6 +162,9 @@ func (c *checker) anotherStepMayMove(v *vm, s step) bool {
 		if other.Index == s.answer.Index || !between(other.Start, other.End).overlaps(s.span) {
 			return false
 		}
+		if planned.Verb != scenario.Prepare && slices.Contains(other.Extra, v.Name) {
+			return true
+		}
 		switch planned.Verb {
 		case scenario.Drain, scenario.Rollout:
 			return slices.ContainsFunc(v.moves, func(m *move) bool { return inside(m.From, planned.Places()...) })
@@ -203,7 +211,7 @@ func (c *checker) checkWindow(s step) {
 		return
 	}
 	early := span{s.from, s.window.from - int64(c.ClockError)}
-	for _, v := range s.vms {
+	for _, v := range slices.Concat(s.vms, s.extra) {
 		for _, m := range v.moves {
 			if slices.ContainsFunc(m.paused, early.holds) && !c.anotherStepMayMove(v, s) {
 				c.fail(Deadline, "%s paused %s before its window opened at %s", s.Step, v.Name, c.formatTime(s.answer.Opens.UnixNano()))

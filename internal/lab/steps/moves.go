@@ -36,6 +36,13 @@ func (p Player) runJob(ctx context.Context, played *record.Step, step scenario.S
 	p.Bed.Progress.Printf("%s", describe(job))
 
 	played.Outcome, played.Estimate = scenario.Outcome(job.Outcome), job.Plan.GetEstimate().AsDuration()
+	for _, move := range job.Moves {
+		if move.MakesRoom {
+			played.Extra = append(played.Extra, move.Vm)
+		} else if move.Wave > 0 {
+			played.Waiting = append(played.Waiting, move.Vm)
+		}
+	}
 	if step.Verb == scenario.Move || step.Return {
 		played.Results = resultsOf(job, p.Recorder.LastEventOf, played.Start)
 		played.Outcome = overallOutcome(played.Results)
@@ -79,8 +86,8 @@ func describe(job *ferryv1.Job) string {
 func resultsOf(job *ferryv1.Job, lastEventOf func(vm string) trace.Event, asked time.Time) []record.Result {
 	var results []record.Result
 	for _, move := range job.Moves {
-		if move.State == ferryv1.Skipped {
-			continue // its home is still held
+		if move.State == ferryv1.Skipped || move.MakesRoom {
+			continue // its home is still held, or the order does not name it
 		}
 		outcome := outcomeOf(move.State)
 		switch {

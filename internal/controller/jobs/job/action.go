@@ -133,7 +133,7 @@ func (t *Task) Grant() control.Grant {
 	if t.Profiled {
 		g.Profile = t.Profile()
 	}
-	if t.Parent.Order.GetPolicy() != nil {
+	if t.Parent.Order.GetPolicy() != nil && t.Parent.byHand() || t.Overrides.Silence || t.Overrides.Slowdown {
 		g.Policy = new(t.VM.Policy)
 	}
 	return g

@@ -33,6 +33,7 @@ type Admission struct {
 	Experience Experience
 
 	profileRounds int // how often the hosts have given new profiles
+	roomRounds    int // how often a plan has added extra moves
 	offerRounds   int // how often they have been asked whether they can run the VMs
 }
 
@@ -63,6 +64,8 @@ const (
 	// ProfileAgain means that the tasks' VMs write too fast, perhaps only in a burst.
 	// Have their hosts profile them, and call AddProfiles.
 	ProfileAgain
+	// Profile means that the tasks are new, and would make room. Get their VMs' profiles, and call AddProfiles.
+	Profile
 	// CheckHosts means that the tasks' destinations have not said whether they can run
 	// the VMs. Make the offers, and call SetCompatibility for each.
 	CheckHosts
@@ -77,6 +80,10 @@ func (a *Admission) Next(t *Trial, now time.Time) Step {
 	outOfTime := elapsed > min(admissionTimeout, left)
 	watchedEnough := a.profileRounds >= minProfileRounds && elapsed > burstWatchTime
 
+	if len(t.unprofiled) > 0 && (a.roomRounds < minOfferRounds || !outOfTime) {
+		a.roomRounds++
+		return Step{Kind: Profile, Tasks: t.unprofiled}
+	}
 	if hot := a.blockedByWriting(t, left); len(hot) > 0 && !watchedEnough && !outOfTime {
 		return Step{Kind: ProfileAgain, Tasks: hot}
 	}
@@ -94,7 +101,7 @@ func (a *Admission) Next(t *Trial, now time.Time) Step {
 	return Step{Kind: Decide}
 }
 
-// blockedByWriting returns the tasks for which a calmer profile could lift a blocker.
+// blockedByWriting returns the tasks for which a calmer profile could lift a blocker or an override.
 func (a *Admission) blockedByWriting(t *Trial, left time.Duration) (tasks []*Task) {
 	lateFromWriting := t.WireBound < left && float64(t.Estimate) > writingOverhead*float64(t.WireBound)
 	for _, b := range t.Blockers {
@@ -103,6 +110,11 @@ func (a *Admission) blockedByWriting(t *Trial, left time.Duration) (tasks []*Tas
 			tasks = append(tasks, a.draft.ByVM[b.Transfer.VM.Name])
 		case b.Kind == plan.Deadline && !a.draft.IsWatched() && (a.profileRounds == 0 || lateFromWriting):
 			return a.draft.Tasks
+		}
+	}
+	for _, task := range a.draft.Tasks {
+		if task.Overrides.Silence || task.Overrides.Slowdown {
+			tasks = append(tasks, task)
 		}
 	}
 	return tasks
@@ -174,6 +186,7 @@ func (a *Admission) SetCompatibility(o Offer, obstacle string) {
 // run. Otherwise a job may Become it.
 func (a *Admission) Conclude(t *Trial, now time.Time) {
 	j := a.draft
+	j.Bystanders = nil
 	j.risk = cmp.Or(t.risk, t.riskOfLateness(a.Experience))
 	j.Expected = t.at.Add(t.Estimate)
 	j.Plan = &ferryv1.Plan{
@@ -204,11 +217,13 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 		}
 		j.Plan.Blockers = append(j.Plan.Blockers, describeBlocker(b))
 	}
+	j.forgetExtras((*Task).Over)
 
 	// A job that is worth doing in part only leaves out the VMs that are blocked.
 	refuses := func(b plan.Blocker) bool { return !j.Partial || b.Transfer == nil }
 	switch {
 	case slices.ContainsFunc(t.Blockers, refuses):
+		j.forgetExtras(func(*Task) bool { return true })
 		for _, task := range j.Tasks {
 			if task.State != TaskSkipped {
 				task.SetState(TaskRefused, cmp.Or(task.Reason, "the job was refused as a whole"))

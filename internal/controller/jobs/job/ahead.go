@@ -20,11 +20,11 @@ func (s *State) takeOverCopies(t turn) {
 		if task == nil || !task.CanTakeOver(earlier, t.view) {
 			continue
 		}
-		if vm, exists := t.view.VMs[name]; exists { // a task from an earlier leader's record has little of the VM's spec
-			task.VM = task.Parent.specOf(vm.Spec)
-		}
 		s.forgetSpreading(earlier)
 		task.TakeOver(earlier, t.now)
+		if vm, exists := t.view.VMs[name]; exists { // a task from an earlier leader's record has little of the VM's spec
+			task.SetVM(task.Parent.specOf(vm.Spec))
+		}
 		s.moving[name] = task
 		s.out.add(TakeOverMove{task, task.Attempt})
 		s.out.add(InstructSource{task.Attempt})

@@ -225,7 +225,7 @@ func (s *State) taskIndex() map[string][]*Task {
 // next is the one task that may move the VM next, or nil.
 func (s *State) next(vm string) (next *Task) {
 	for _, t := range s.taskIndex()[vm] {
-		if !t.Over() && (next == nil || t.Parent.Overtakes(next.Parent)) {
+		if !t.Over() && (next == nil || t.overtakes(next)) {
 			next = t
 		}
 	}

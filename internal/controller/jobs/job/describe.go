@@ -64,6 +64,7 @@ func (t *Task) Describe() *ferryv1.Task {
 	m := &ferryv1.Task{
 		Vm: t.VM.Name, From: t.Origin, To: t.To, Memory: int64(t.VM.Memory), Within: t.Within, Policy: ferryv1.PolicyOf(t.VM.Policy),
 		State: string(t.State), Reason: t.Reason, Restart: t.Stuck, Forecast: t.forecast, Attempts: slices.Clip(t.attempts), MemoryCheck: t.memoryCheck(),
+		MakesRoom: t.MakesRoom, Wave: int32(t.Wave), Overridden: t.Overridden(),
 	}
 	if t.VM.Hypervisor == fleet.Libvirt {
 		m.Domain = &ferryv1.Libvirt{Bridged: int32(t.VM.Domain.Bridged), Relayed: !t.Piped()}
@@ -167,7 +168,9 @@ func Restore(record *ferryv1.Job, book *maintenance.Book) *Job {
 			t.VM.Domain.Bridged = int(m.Domain.Bridged)
 			t.Relayed = m.Domain.Relayed
 		}
-		t.To = m.To
+		t.To, t.Wave, t.MakesRoom = m.To, int(m.Wave), m.MakesRoom
+		j.HasExtraMoves = j.HasExtraMoves || m.MakesRoom
+		t.restoreOverrides(m.Overridden)
 		t.Within = m.Within
 		t.forecast = m.Forecast
 		t.restoreAttempts(m)

@@ -28,7 +28,8 @@ func (j *Job) addToDrain(vm VM) (added bool) {
 		return false
 	}
 	if t := j.ByVM[vm.Name]; t != nil {
-		givenUp := t.State == TaskRefused || t.State == TaskAborted
+		givenUp := (t.State == TaskRefused || t.State == TaskAborted) && !t.MakesRoom
+		t.MakesRoom = false
 		if t.Over() && !givenUp && t.Attempt == nil && ferryv1.Runs(vm.State) {
 			t.SetState(TaskQueued, "") // the VM has been recovered there, or was moved back
 			t.To = ""
@@ -53,7 +54,7 @@ func (j *Job) addToDrain(vm VM) (added bool) {
 func (s *State) skipVMsThatHaveLeft(j *Job, v *View) {
 	for _, t := range j.Tasks {
 		vm, exists := v.VMs[t.VM.Name]
-		givenUp := t.State == TaskRefused || t.State == TaskAborted
+		givenUp := (t.State == TaskRefused || t.State == TaskAborted) && !t.MakesRoom
 		left := exists && !vm.Stale && (vm.Stopped || !j.Has(vm.Host)) || !exists && len(v.Unsure) == 0
 		if givenUp && left && t.Attempt == nil {
 			s.out.finish(t, TaskSkipped, "the VM no longer runs there")

@@ -9,6 +9,7 @@
 //	reconcile.go                      one turn of the loop, for the jobs that run
 //	changes.go                        which VMs a turn has to review
 //	bookings.go, place.go             their room and their links, and their destinations
+//	room.go, emergency.go             the extra moves and the overrides that let a VM leave
 //	schedule.go, rivals.go            the jobs that wait for their window
 //	holds.go, stage.go                what the jobs make of hosts and maintenances
 //	racks.go                          the hosts that join a rack which is held or excluded
@@ -106,6 +107,7 @@ func New(order *ferryv1.Order, user string, started time.Time) *Job {
 		j.Opens = order.At.AsTime()
 	}
 	j.Homeward = j.IsReturn()
+	j.Emergency = emergencyOf(order)
 	j.Preferences = plan.NewPreferences(order.GetPrefer(), order.GetAvoid())
 	j.Due = j.Opens.Add(order.WindowLength())
 	j.Ahead = order.GetPrepare() || order.GetAt() != nil
@@ -232,7 +234,11 @@ func (j *Job) RevivableFor(now time.Time) time.Duration {
 func (j *Job) Result() Outcome {
 	ended := map[TaskState]int{}
 	for _, t := range j.Tasks {
-		ended[t.State]++
+		if isUnharmed := t.State == TaskCommitted || t.State == TaskAborted; t.MakesRoom && isUnharmed {
+			ended[TaskSkipped]++
+		} else {
+			ended[t.State]++
+		}
 	}
 	moved := ended[TaskCommitted]
 	wanted := len(j.Tasks) - ended[TaskSkipped]

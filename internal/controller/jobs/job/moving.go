@@ -383,6 +383,7 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 		// the move cannot share its path.
 		t.Profiled = false
 		t.NeedsWholePath = true
+		t.OverrideLimits(!t.MakesRoom, !t.MakesRoom)
 		s.out.add(ForgetProfile{t.VM.Name})
 	}
 	t.NotBefore = now.Add(delay)

@@ -60,9 +60,11 @@ func CheckOrder(order *ferryv1.Order) error {
 		return errors.New("only a preparation can have `keep`; a schedule keeps its copies until its window ends")
 	case order.Now && (order.At != nil || order.Prepare):
 		return errors.New("an order for now can be neither scheduled nor prepared; to change a schedule's time, give its id with the new time")
-	case order.Policy != nil && (len(order.Move) == 0 || order.Policy.Spread != nil):
-		return errors.New("only a move can go beyond its VMs' policies, and not beyond `spread`")
-	case order.Policy != nil && order.Reason == "":
+	case order.Policy != nil && order.ReturnTo != "":
+		return errors.New("only a move or a drain can go beyond its VMs' policies")
+	case order.Policy != nil && (order.Policy.Spread != nil || order.Policy.SpreadRacks != nil && order.Drain != "") || order.IgnoreSpread && order.Drain == "":
+		return errors.New("only a drain can go beyond `spread`, with `ignore_spread`")
+	case (order.Policy != nil || order.IgnoreSpread) && order.Reason == "":
 		return errors.New("a move beyond a VM's policy is kept on record, and needs a reason; add --reason")
 	case order.IfStuck != "" && ferryv1.CheckIfStuck(order.IfStuck) != nil:
 		return ferryv1.CheckIfStuck(order.IfStuck)

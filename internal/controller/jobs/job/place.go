@@ -46,6 +46,7 @@ type Placement struct {
 
 	// Plan sets these.
 	blockers      map[*plan.Transfer]plan.Blocker
+	extra         []*plan.Transfer
 	usesUnhealthy bool
 }
 
@@ -91,6 +92,7 @@ func (s *State) placeIfDue(t turn) {
 		p.tasks = append(p.tasks, placedTask{task, task.whereabouts(), task.unsuitable()})
 		p.moves[i].Barred = task.barred(avoided[task.From])
 	}
+	allowExtraMoves(booked, p.moves, t.now)
 	s.placer.current = p
 	s.placer.inARow++
 	s.out.add(p)
@@ -128,7 +130,8 @@ func (s *State) hasBadDestination(task *Task, t turn) bool {
 // way that the last VMs never fit.
 func (p *Placement) Plan() {
 	fallback := plan.Clone(p.moves)
-	blockers := plan.Place(p.view.Fleet, p.moves)
+	hosts := p.view.Fleet
+	blockers := plan.Place(hosts, p.moves)
 	if endangered := countEndangered(p.view.Fleet, p.moves); len(blockers)+endangered > 0 {
 		recovered, anySilent := p.view.AssumeAnswering(func(host string) bool {
 			since, silent := p.view.SilentSince[host]
@@ -140,10 +143,11 @@ func (p *Placement) Plan() {
 			}
 			fewer := plan.Place(recovered, fallback)
 			if p.usesUnhealthy = cmp.Or(len(fewer)-len(blockers), countEndangered(recovered, fallback)-endangered) < 0; p.usesUnhealthy {
-				p.moves, blockers = fallback, fewer
+				hosts, p.moves, blockers = recovered, fallback, fewer
 			}
 		}
 	}
+	p.extra, blockers = plan.Unblock(hosts, p.moves, blockers)
 	p.blockers = map[*plan.Transfer]plan.Blocker{}
 	for _, b := range blockers {
 		p.blockers[b.Transfer] = b
@@ -175,6 +179,7 @@ func (s *State) ApplyPlacement(p *Placement, now time.Time) {
 		return
 	}
 	s.placer.usesUnhealthy, s.placer.isFresh = p.usesUnhealthy, true
+	jobs := map[*plan.Job]*Job{} // by its copy
 	for i, before := range p.tasks {
 		task := before.task
 		if task.Held || task.To != p.moves[i].To || p.moves[i].Evicted {
@@ -183,7 +188,9 @@ func (s *State) ApplyPlacement(p *Placement, now time.Time) {
 		if task.awaitsPlacement = false; task.whereabouts() == before.was && !task.Over() {
 			s.takePlan(task, p.moves[i], p, now)
 		}
+		jobs[p.moves[i].Job] = task.Parent
 	}
+	s.addExtras(p.extra, jobs)
 }
 
 // holds is false if the plan takes away room that a move has begun to use since. The plan's other
@@ -201,6 +208,15 @@ func (s *State) takePlan(task *Task, planned *plan.Transfer, p *Placement, now t
 	if task.Attempt != nil {
 		task.Evicted = planned.Evicted
 		return
+	}
+	if task.MakesRoom && planned.To == "" {
+		s.skipExtra(task)
+		s.PlaceAgain() // which may find another use for the VM
+		return
+	}
+	if task.Overrides != planned.Overrides {
+		task.MarkChanged()
+		s.out.add(SaveTask{task})
 	}
 	task.TakePlanOf(planned)
 	if to := p.view.Fleet[task.To]; to != nil {

@@ -120,10 +120,10 @@ func (s *State) endJobs(t turn) {
 	}
 }
 
-// hasWorkLeft reports whether any task is not over. It looks first at the one that it found last time.
+// hasWorkLeft reports whether any task but an extra one is not over. It looks first at the one that it found last time.
 func (j *Job) hasWorkLeft() bool {
 	for range j.Tasks {
-		if j.unfinished %= len(j.Tasks); !j.Tasks[j.unfinished].Over() {
+		if j.unfinished %= len(j.Tasks); !j.Tasks[j.unfinished].Over() && !j.Tasks[j.unfinished].MakesRoom {
 			return true
 		}
 		j.unfinished++
@@ -134,7 +134,7 @@ func (j *Job) hasWorkLeft() bool {
 // endIfDone ends the job if nothing is left to do for it, and reports whether it did.
 func (s *State) endIfDone(j *Job, t turn) bool {
 	j.Holdup = nil
-	if j.hasWorkLeft() {
+	if j.hasWorkLeft() || !s.endExtras(j) {
 		return false
 	}
 	if j.IsDrain() {

@@ -172,7 +172,7 @@ func (s *State) followRestart(task *Task, vm VM, t turn) bool {
 	_, restarting := t.view.Restarting[vm.Name]
 	hasLeft := task.Cold && vm.Name != "" && !vm.Stale && !task.Parent.Has(vm.Host) && vm.Move.ID == ""
 	switch {
-	case task.Parent.Ahead || !task.Parent.HasPlace():
+	case task.Parent.Ahead || !task.Parent.HasPlace() || task.MakesRoom:
 		return restarting
 	case restarting:
 		task.Cold, task.wasRestarting = true, true

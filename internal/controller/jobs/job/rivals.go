@@ -60,6 +60,7 @@ func (s *State) futureMoves(schedules []*Job, draft *Job, booked []*Task, v *Vie
 		future := schedule.Redraft(draft.Started)
 		future.Ahead = false
 		future.Deadline = fleet.Forever
+		future.Bystanders, future.Exclusions = plan.Bystanders{}, future.exclusions()
 		if future.IsReturn() {
 			s.AddVMsToReturn(future, find)
 		} else {

@@ -24,10 +24,10 @@ func (t *Task) adoptSpread(vm VM) {
 // joinsItsGroup reports whether the task's move would now end too near another VM of its group.
 func (v *View) joinsItsGroup(t *Task) bool {
 	to := v.Fleet[t.To]
-	if !t.VM.MustSpread() || to == nil || v.VMs[t.VM.Name].Host != t.From {
+	if !t.VM.MustSpread() || t.Overrides.SharesHost || to == nil || v.VMs[t.VM.Name].Host != t.From {
 		return false
 	}
-	if !t.VM.Policy.SpreadRacks {
+	if !t.VM.Policy.SpreadRacks || t.Overrides.SharesRack {
 		return to.Groups[t.VM.Group] > 0
 	}
 	if v.racks == nil {

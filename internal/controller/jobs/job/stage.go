@@ -94,7 +94,7 @@ func (j *Job) narrowToPlaces() {
 	j.Order.Drain = places[0]
 	j.Order.Also = places[1:]
 	for _, t := range j.Tasks {
-		if t.Attempt == nil && !t.Over() && !j.Has(t.From) {
+		if t.Attempt == nil && !t.Over() && !t.MakesRoom && !j.Has(t.From) {
 			t.SetState(TaskSkipped, "")
 		}
 	}
@@ -196,7 +196,7 @@ func (s *State) isReturningTo(host string) bool {
 // whyNotHome says why a return must leave the task's VM where it is. It is empty for any
 // other task.
 func (s *State) whyNotHome(t *Task, v *View) string {
-	if !t.Parent.IsReturn() {
+	if !t.Parent.IsReturn() || t.MakesRoom {
 		return ""
 	}
 	home := v.Fleet[t.Within]

@@ -135,6 +135,7 @@ func (j *Job) accountForStoppedVMs(v *View) {
 	for _, t := range j.Tasks {
 		vm := v.VMs[t.VM.Name]
 		switch {
+		case t.MakesRoom:
 		case t.State != TaskSkipped || t.Reason == "" || !j.takesStopped(vm) && (t.Reason != ferryv1.ToReassign || !isShutOffDomain(vm) || j.Has(vm.Host)):
 		case j.Has(vm.Host):
 			t.SetState(TaskSkipped, j.planForStopped(vm, v))

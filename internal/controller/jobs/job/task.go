@@ -64,9 +64,9 @@ func (j *Job) Add(vm fleet.Spec, from string) *Task {
 	return t
 }
 
-// specOf is the VM as the job may treat it: with the order's policy, if that has one.
+// specOf is the VM as the job may treat it: with the order's policy, if it is a move that has one.
 func (j *Job) specOf(vm fleet.Spec) fleet.Spec {
-	if policy, err := j.Order.GetPolicy().Apply(vm.Policy); err == nil {
+	if policy, err := j.Order.GetPolicy().Apply(vm.Policy); err == nil && j.byHand() {
 		vm.Policy = policy
 	}
 	return vm
@@ -106,13 +106,21 @@ func (t *Task) mayEndOn(h *plan.Host) bool {
 	return h != nil && t.SatisfiedBy(h.Host) && !slices.Contains(t.Parent.excluded, h.Name)
 }
 
+// overtakes is Job.Overtakes, but a move that only makes room gives way to any other.
+func (t *Task) overtakes(earlier *Task) bool {
+	if t.MakesRoom != earlier.MakesRoom && !t.Parent.Ahead && !earlier.Parent.Ahead {
+		return earlier.MakesRoom
+	}
+	return t.Parent.Overtakes(earlier.Parent)
+}
+
 // Over reports whether the task has its final state. Its last attempt may still be open.
 func (t *Task) Over() bool { return ferryv1.IsFinal(string(t.State)) }
 
 // SatisfiedBy reports whether the task is done once its VM is on that host.
 func (t *Task) SatisfiedBy(h fleet.Host) bool {
 	switch {
-	case t.Parent.HasPlace():
+	case t.Parent.HasPlace() && !t.MakesRoom:
 		return !t.Parent.Has(h.Name)
 	case t.Within != "":
 		return plan.In(h, t.Within)

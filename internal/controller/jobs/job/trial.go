@@ -37,6 +37,8 @@ type Trial struct {
 	clones []*plan.Transfer // of booked, as they would be beside the new job; and then its rivals' future moves
 	outage outage
 
+	unprofiled          []*Task // the extra tasks that the trial has added
+	restartsMoves       bool    // see trialPlan.restartUnsent
 	blockedBySilentHost bool
 	awaitsReports       bool                          // see checkProven
 	tooSlow             map[*plan.Transfer]fleet.Rate // the best path of each move that its policy blocks
@@ -66,13 +68,17 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 
 	takenOver := map[string]bool{}
 	for _, task := range a.draft.Tasks {
-		task.Requeue()
-		task.To = ""
-		task.Barred = task.unsuitable()
-		task.SetState(TaskQueued, "")
 		vm := v.VMs[task.VM.Name]
-		task.SpareAt = vm.SpareAt
-		task.adoptSpread(vm)
+		task.startOver(vm)
+		if task.MakesRoom && !s.canMakeRoom(task, vm) {
+			task.NotBefore = a.draft.Due
+			task.SetState(TaskSkipped, "")
+		}
+		if task.MakesRoom && task.Over() {
+			task.Unplace()
+			continue
+		}
+		task.SetState(TaskQueued, "")
 		if vm.Stale {
 			task.Origin = "" // the VM may have moved since its record was written
 		}
@@ -96,6 +102,9 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 				task.Transfer.TakeOver(&earlier.Transfer)
 			}
 		}
+		if !takenOver[task.VM.Name] {
+			task.Unplace()
+		}
 	}
 	t.booked = slices.DeleteFunc(s.booked(v), func(other *Task) bool {
 		freesRoomInTime := a.draft.Scheduled() && other.Parent.Cancellation() != nil
@@ -108,9 +117,28 @@ func (a *Admission) NewTrial(s *State, v *View, pace float64, now time.Time) *Tr
 			t.clones[i].Job.Ahead = false // by then, that job too will need its room
 		}
 	}
+	allowExtraMoves(t.booked, t.clones, now)
+	if !a.draft.byHand() {
+		a.draft.Bystanders, a.draft.Exclusions = a.draft.bystanders(now), a.draft.exclusions()
+	}
 	t.clones = append(t.clones, s.futureMoves(s.rivals(a.draft), a.draft, t.booked, v)...)
 	t.outage = s.outageBefore(a.draft, v)
 	return t
+}
+
+// startOver forgets what the last trial planned for a draft's task. A plan with extra moves is only
+// mended, or each trial might choose other VMs, whose hosts would have to be asked about them.
+func (t *Task) startOver(vm VM) {
+	t.Requeue()
+	if !t.Parent.HasExtraMoves {
+		t.Unplace()
+	}
+	if vm.Name != "" && (t.MakesRoom || t.Overrides != plan.Overrides{}) {
+		t.Overrides = plan.Overrides{}
+		t.SetVM(t.Parent.specOf(vm.Spec))
+	}
+	t.Barred, t.SpareAt = t.unsuitable(), vm.SpareAt
+	t.adoptSpread(vm)
 }
 
 // checkProven refuses a move by hand of a VM that may be running elsewhere. Any other job waits for
@@ -165,7 +193,7 @@ func findUnmovable(t *Task, vm VM) (b plan.Blocker, found bool) {
 func (s *State) waitsItsTurn(t *Task, v *View) bool {
 	ahead := s.next(t.VM.Name)
 	moving := s.moving[t.VM.Name]
-	queuedBehind := ahead != nil && !t.Parent.Overtakes(ahead.Parent)
+	queuedBehind := ahead != nil && !t.overtakes(ahead)
 	leftToFinish := moving != nil && !moving.Parent.Ahead && (moving.Stage == plan.Paused || t.Parent.IsDrain() && moving.Sent > 0)
 	if !queuedBehind && !leftToFinish {
 		return false
@@ -267,41 +295,6 @@ func requeueIfClosed(hosts plan.Fleet, moves []*plan.Transfer) {
 	}
 }
 
-func (t *Trial) admit() {
-	clones, wanted := plan.Clone(t.clones), plan.Clone(t.wanted)
-	t.Verdict = plan.Admit(t.view.Fleet, t.clones, t.wanted)
-	if len(t.Blockers) > 0 {
-		t.admitDespiteHealth(clones, wanted)
-	}
-	t.blockedBySilentHost = t.awaitsReports || t.silentHostsWouldHelp()
-}
-
-// admitDespiteHealth plans again as if every host were sound and had its configured rate, if that
-// lifts a blocker. It takes copies of the trial's moves from before they were planned.
-func (t *Trial) admitDespiteHealth(clones, wanted []*plan.Transfer) {
-	var none plan.Shortfall
-	sound, differs := t.view.assume(
-		func(h *plan.Host) bool {
-			return h.Health != plan.Sound && h.Open() || h.ShortIn != none || h.ShortOut != none
-		},
-		func(h *plan.Host) { h.Health, h.ShortIn, h.ShortOut = plan.Sound, none, none })
-	if !differs || len(plan.Admit(sound, plan.Clone(clones), plan.Clone(wanted)).Blockers) >= len(t.Blockers) {
-		return
-	}
-	if t.Estimate > t.draft.Deadline {
-		t.risk = &ferryv1.Blocker{
-			Kind: string(plan.Deadline), Cure: "raise --deadline, or see `ferry host list` for a host that is slow",
-			Reason: fmt.Sprintf("at the rates that their links have lately carried, the moves would take %v", t.Estimate.Round(100*time.Millisecond)),
-		}
-	}
-	unplanned := slices.Concat(clones, wanted)
-	for i, m := range slices.Concat(t.clones, t.wanted) {
-		unplanned[i].Job = m.Job
-		*m = *unplanned[i]
-	}
-	t.Verdict = plan.Admit(sound, t.clones, t.wanted)
-}
-
 func (t *Trial) forecastDrain() {
 	t.drainNow = plan.DrainNow(t.view.Fleet, t.wanted)
 	t.drainOncePrepared = plan.DrainOncePrepared(t.view.Fleet, t.wanted, t.draft.MeanCopyAge(t.Estimate))
@@ -381,7 +374,7 @@ func (t *Trial) silentSource() *ferryv1.Blocker {
 // StillRefuses reports whether the trial refuses its job because of a VM that is too hot, even
 // by its latest profile. The job then need not be planned again, which is slow for a full rack.
 func (t *Trial) StillRefuses() bool {
-	if t.draft.Partial || t.blockedBySilentHost || len(t.tooSlow) == 0 {
+	if t.draft.Partial || t.blockedBySilentHost || len(t.unprofiled) > 0 || len(t.tooSlow) == 0 {
 		return false
 	}
 	for m, rate := range t.tooSlow { // any order
@@ -410,6 +403,9 @@ func (t *Trial) ReplanRunningJobs() {
 	for i, task := range t.booked {
 		if task.To != t.clones[i].To {
 			t.state.Touch(task.VM.Name)
+		}
+		if t.restartsMoves && task.Attempt != nil && task.To != t.clones[i].To {
+			task.Evicted = true
 		}
 		task.TakePlanOf(t.clones[i])
 	}

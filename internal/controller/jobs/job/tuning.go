@@ -44,6 +44,10 @@ const (
 	// span six seconds or more.
 	maxFailures = 8
 
+	// A move that only makes room is given up after maxExtraFailures, and its VM is then left alone for extraRest.
+	maxExtraFailures = 3
+	extraRest        = 10 * time.Second
+
 	// After an abort a task waits, for twice as long each time, unless it has another
 	// destination to try.
 	firstRetryDelay    = 50 * time.Millisecond

@@ -16,6 +16,7 @@ func (s *State) reviewWaitingTasks(t turn) {
 		for _, task := range s.taskIndex()[name] {
 			s.reviewWaiting(task, t)
 			s.stopIfCancelled(task)
+			s.reviewExtra(task, t.now)
 		}
 	}
 }
@@ -114,7 +115,6 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 	task.SetVM(task.Parent.specOf(vm.Spec))
 	task.adoptSpread(vm)
 	if task.VM.Policy != before {
-		task.SetProfile(task.Profile()) // this drops the forecasts that were made under the old policy
 		s.PlaceAgain()
 	}
 	if to := t.view.Fleet[task.To]; to != nil && !to.Labels.Has(task.VM.Policy.Require) {
@@ -175,7 +175,7 @@ func (s *State) mightPauseWithItsGroup(task *Task) bool {
 // the operator has declared down.
 func (s *State) failIfStuck(task *Task, state TaskState, reason string, t turn) {
 	task.MarkBlocked(reason, t.now)
-	worthWaiting := state == TaskUnknown || state == TaskAborted && !task.Parent.byHand()
+	worthWaiting := state == TaskUnknown || state == TaskAborted && !task.Parent.byHand() && !task.MakesRoom
 	if from := t.view.Fleet[task.From]; worthWaiting && from != nil && !from.Down {
 		return
 	}

@@ -1,0 +1,202 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file makes room for a VM that no host can take, by moving other VMs out of its way. Those
+// extra moves belong to the same job, and are planned and scheduled like any other.
+
+// A Resident is a VM that runs on a host, and could be moved to make room there.
+type Resident struct {
+	Name, Group string
+	Memory      fleet.Bytes
+	VCPUs       int
+	Policy      fleet.Policy
+	Hypervisor  fleet.Hypervisor
+}
+
+// Residents are the VMs of one host, the largest first. The list is replaced, never changed.
+type Residents []*Resident
+
+// With returns a list that also has the VM.
+func (all Residents) With(vm fleet.Spec) Residents {
+	r := &Resident{vm.Name, vm.Group, vm.Memory, vm.Guest.CPUs, vm.Policy, vm.Hypervisor}
+	i, _ := slices.BinarySearchFunc(all, r, func(a, b *Resident) int {
+		return cmp.Or(cmp.Compare(b.Memory, a.Memory), cmp.Compare(a.Name, b.Name))
+	})
+	return slices.Insert(slices.Clip(all), i, r)
+}
+
+// Without returns a list that lacks the VM.
+func (all Residents) Without(vm string) Residents {
+	return filter(all, func(r *Resident) bool { return r.Name != vm })
+}
+
+// Bystanders is what a job knows of VMs that it is not moving, by name: the move that was once
+// planned for one, or nil if the VM must stay. Any other VM is taken to be idle and free to move.
+type Bystanders map[string]*Transfer
+
+// Unblock lifts what it can of the blockers that Place has returned, for the jobs that have
+// Bystanders or an Emergency. It returns the extra moves that it has added, and the blockers that
+// remain. An earlier extra move that has not begun loses its destination if it is no longer needed.
+func Unblock(f Fleet, moves []*Transfer, blockers []Blocker) (extra []*Transfer, remaining []Blocker) {
+	moves = filter(moves, func(m *Transfer) bool { return !m.Evicted })
+	given := len(moves)
+	if overrideLimits(blockers) {
+		blockers = Place(f, moves)
+	}
+	for {
+		moves = append(moves, makeRoom(f, moves, blockers)...)
+		blockers = filter(blockers, func(b Blocker) bool { return b.Transfer.To == "" && !b.Transfer.MakesRoom })
+		if !overrideSpread(blockers) {
+			break
+		}
+		blockers = Place(f, moves)
+	}
+	for _, b := range blockers {
+		b.Transfer.Overrides.SharesRack, b.Transfer.Overrides.SharesHost = false, false
+	}
+	dropNeedless(f, moves, func(m *Transfer) bool { return m.Stage == Queued })
+	return placed(moves[given:]), blockers
+}
+
+func (b Blocker) lacksRoom() bool { return b.Kind == Room || b.Kind == Spread }
+
+// makeRoom first makes room for each blocked move in turn, and leaves the other moves as they are.
+// It then tries to do with fewer extra moves, by placing all the queued moves anew.
+func makeRoom(f Fleet, moves []*Transfer, blockers []Blocker) (extra []*Transfer) {
+	var blocked []*Transfer
+	for _, b := range blockers {
+		if m := b.Transfer; b.lacksRoom() && m.Job.Bystanders != nil && !m.MakesRoom {
+			blocked = append(blocked, m)
+		}
+	}
+	if len(blocked) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(blocked, hardestFirst)
+	n := newNetwork(f)
+	mended := newRoomSearch(n, moves, blocked, func(m *Transfer) bool { return m.To == "" })
+	for _, m := range blocked {
+		mended.solve([]*Transfer{m}, 1, leftOutCost+1, roomEffort/len(blocked))
+	}
+	anew := newRoomSearch(n.fork(), moves, blocked, func(m *Transfer) bool { return m.Stage == Queued && (mustFinish(m) || m.Job.Bystanders != nil) })
+	all := slices.Concat(anew.loose, blocked)
+	slices.SortStableFunc(all, func(a, b *Transfer) int {
+		if a.Job.Homeward && b.Job.Homeward && a.MakesRoom == b.MakesRoom {
+			return 0 // those that have room go first, and leave room behind
+		}
+		return cmp.Or(trueFirst(a.MakesRoom, b.MakesRoom), trueFirst(a.Job.Homeward, b.Job.Homeward), hardestFirst(a, b))
+	})
+	// Each VM that is larger than every hole needs an extra move, so no plan has fewer than that.
+	hole := anew.largestHole()
+	fewest := len(filter(all, func(m *Transfer) bool { return m.VM.Memory > hole && anew.mayAdd[m.Job] }))
+	kept := len(filter(placed(moves), func(m *Transfer) bool { return anew.optional[m.VM.Name] == m }))
+	if !anew.solve(all, fewest, mended.cost+kept, roomEffort) {
+		return mended.carryOut(n.fork().placer())
+	}
+	before := map[*Transfer]string{}
+	for _, m := range all {
+		before[m] = m.To
+	}
+	p := n.fork().placer()
+	extra = anew.carryOut(p)
+	p.rebalance(placed(all), before)
+	return extra
+}
+
+// carryOut gives the moves the destinations and waves of the search's steps, and returns the moves that are new.
+func (s *roomSearch) carryOut(p *placer) (extra []*Transfer) {
+	for _, m := range s.optional { // any order
+		m.Unplace()
+	}
+	p.bookInWaves(s.fixed)
+	for _, step := range s.steps {
+		m := step.move
+		if m.MakesRoom && m.To == "" && s.optional[m.VM.Name] == nil {
+			extra, m.Job.HasExtraMoves = append(extra, m), true
+		}
+		p.book(m, p.node(step.to.Name))
+		p.vacate()
+	}
+	return extra
+}
+
+// bookInWaves books moves that have been placed, and vacates their sources.
+func (p *placer) bookInWaves(moves []*Transfer) {
+	for _, wave := range inWaves(moves) {
+		for _, m := range wave {
+			planned := m.Wave
+			p.book(m, p.node(m.To))
+			m.Wave = max(m.Wave, planned)
+		}
+		p.vacate()
+	}
+}
+
+// rebalance undoes what it can of a search's tight packing, which would leave most links idle. Moves
+// go where they went before, or else where they use the links evenly.
+func (p *placer) rebalance(moves []*Transfer, before map[*Transfer]string) {
+	moves = filter(moves, func(m *Transfer) bool { return m.Wave == 0 && !m.VM.MustSpread() && !p.fleet[m.From].Open() })
+	packed := map[*Transfer]string{}
+	for _, m := range moves {
+		packed[m] = m.To
+		p.unbook(m)
+	}
+	for _, m := range moves {
+		if to := p.nodes[before[m]]; to != nil && p.stillGood(m, to) {
+			p.book(m, to)
+		}
+	}
+	if rest := unplaced(moves); p.packByPreference(rest) || p.tryBalance(rest) {
+		return
+	}
+	p.unbookSince(0)
+	for _, m := range moves {
+		p.book(m, p.node(packed[m]))
+	}
+}
+
+// dropNeedless takes the destination from each extra move that may be dropped, and whose room no move waits for.
+func dropNeedless(f Fleet, moves []*Transfer, mayDrop func(*Transfer) bool) {
+	extra := filter(placed(moves), func(m *Transfer) bool { return m.MakesRoom && mayDrop(m) })
+	if len(extra) == 0 {
+		return
+	}
+	n := newNetwork(f)
+	waiting := map[*rack][]*Transfer{}
+	for _, m := range placed(moves) {
+		to := n.node(m.To)
+		to.book(&m.VM, 1)
+		if m.Wave > 0 {
+			waiting[to.rack] = append(waiting[to.rack], m)
+		}
+		if mustFinish(m) || m.MakesRoom {
+			n.node(m.From).book(&m.VM, -1)
+		}
+	}
+	departures := map[string]int{}
+	for _, m := range placed(moves) {
+		departures[m.From] = max(departures[m.From], m.Wave)
+	}
+	for _, m := range slices.Backward(slices.Concat(inWaves(extra)...)) {
+		from := n.node(m.From)
+		waitsForIt := func(other *Transfer) bool {
+			sameGroup := other.VM.MustSpread() && other.VM.Group == m.VM.Group
+			if other.To != m.From {
+				return other.To != "" && sameGroup && other.VM.Policy.SpreadRacks
+			}
+			// The host's room in the end says nothing of its room before the last VM has left.
+			return sameGroup || !from.hasRoomFor(m) || other.Wave <= departures[m.From]
+		}
+		if !slices.ContainsFunc(waiting[from.rack], waitsForIt) {
+			from.book(&m.VM, 1)
+			n.node(m.To).book(&m.VM, -1)
+			m.Unplace()
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package plan
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// house is run, for VMs that may be moved to make room.
+func (w *world) house(k kind, count int, hosts ...string) []*Transfer {
+	moves := w.run(k, count, hosts...)
+	for _, m := range moves {
+		w.Fleet[m.From].Residents = w.Fleet[m.From].Residents.With(m.VM)
+	}
+	w.job.Bystanders = Bystanders{}
+	return moves
+}
+
+// checkPlan makes the moves wave by wave, with every VM of a wave on both its hosts at once.
+func checkPlan(t *testing.T, f Fleet, moves []*Transfer) {
+	t.Helper()
+	n := newNetwork(f)
+	for _, wave := range inWaves(moves) {
+		for _, m := range wave {
+			if to := n.node(m.To); !to.canBook(m) || !to.Open() {
+				t.Fatalf("%s cannot go to %s in wave %d", m.VM.Name, m.To, m.Wave)
+			}
+			n.node(m.To).book(&m.VM, 1)
+		}
+		for _, m := range wave {
+			n.node(m.From).book(&m.VM, -1)
+		}
+	}
+	if slices.Contains(Simulate(f, moves), fleet.Forever) {
+		t.Fatal("the schedule never makes one of the moves")
+	}
+	again := Clone(moves)
+	if extra, blockers := Unblock(f, again, Place(f, again)); len(extra)+len(blockers) > 0 {
+		t.Fatalf("planning again adds %d moves and the blockers %v", len(extra), blockers)
+	}
+	for i, m := range again {
+		if m.To != moves[i].To {
+			t.Fatalf("planning again sends %s to %q, and not to %s", m.VM.Name, m.To, moves[i].To)
+		}
+	}
+}
+
+// drawTightFleet fills four or five small hosts, and drains the first. It returns a move for every VM.
+func drawTightFleet(seed uint64) (w *world, all []*Transfer) {
+	d := rand.New(rand.NewPCG(seed, 0))
+	w = newWorld(4+d.IntN(2), 1, 12*gib, 10*fleet.Gbit)
+	w.Fleet["r2h0"].Rack = "r1"
+	for name, h := range fleet.InOrder(w.Fleet) {
+		for full := fleet.Bytes(7+d.IntN(5)) * gib; h.Used < full && len(h.Residents) < 4; {
+			k := quiet(fmt.Sprint("g", len(all)), min(fleet.Bytes(1+d.IntN(7))*gib, full-h.Used))
+			if d.IntN(8) == 0 && h.Groups["apart"] == 0 {
+				k.group, k.policy.Spread = "apart", true
+			}
+			m := w.run(k, 1, name)[0]
+			m.VM.Name = fmt.Sprint("vm", len(all))
+			all, h.Residents = append(all, m), h.Residents.With(m.VM)
+		}
+	}
+	w.job.Bystanders = Bystanders{}
+	w.drain(filter(all, func(m *Transfer) bool { return m.From == "r0h0" }))
+	return w, all
+}
+
+// fewestExtraMoves tries every sequence of up to so many moves of other VMs, each moved once, and then
+// every way to place the drained ones. It returns -1 if none will do.
+func fewestExtraMoves(w *world, all []*Transfer, most int) int {
+	p, moved := newNetwork(w.Fleet).placer(), map[*Transfer]bool{}
+	tryHosts := func(m *Transfer, then func() bool) bool {
+		return slices.ContainsFunc(p.hosts, func(to *node) bool {
+			if moved[m] || !to.Open() || to.Name == m.From || !to.canBook(m) {
+				return false
+			}
+			shift := func(count int) {
+				to.book(&m.VM, count)
+				p.node(m.From).book(&m.VM, -count)
+				moved[m] = count > 0
+			}
+			shift(1)
+			defer shift(-1)
+			return then()
+		})
+	}
+	var fits func(extra, placed int) bool
+	fits = func(extra, placed int) bool {
+		if extra > 0 {
+			return slices.ContainsFunc(all[len(w.moves):], func(m *Transfer) bool { return tryHosts(m, func() bool { return fits(extra-1, 0) }) })
+		}
+		return placed == len(w.moves) || tryHosts(w.moves[placed], func() bool { return fits(0, placed+1) })
+	}
+	for extra := range most + 1 {
+		if fits(extra, 0) {
+			return extra
+		}
+	}
+	return -1
+}
+
+var tightFleets = flag.Uint64("fleets", 400, "how many small fleets to compare with the best plan")
+
+func TestRoomIsMadeWithTheFewestMoves(t *testing.T) {
+	const most = 4
+	needed := map[int]int{}
+	for seed := range *tightFleets {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w, all := drawTightFleet(seed)
+			want, got := fewestExtraMoves(w, all, most), -1
+			if v := Admit(w.Fleet, nil, w.moves); len(v.Blockers) == 0 {
+				got = len(v.Extra)
+				checkPlan(t, w.Fleet, slices.Concat(w.moves, v.Extra))
+			}
+			if needed[want]++; got != want && (want >= 0 || got <= most) {
+				t.Errorf("the plan has %d extra moves, and the best has %d (-1: there is no plan)", got, want)
+			}
+		})
+	}
+	t.Log("fleets by the extra moves that they need:", needed)
+	if needed[1] < 20 || needed[2] < 5 || needed[3] == 0 {
+		t.Error("the drawn fleets are too easy")
+	}
+}
+
+// fullFleet has 4,000 hosts that all carry the same 24 GiB, and drains the first so many racks.
+func fullFleet(racks, percentFull int) *world {
+	w := newWorld(100, 40, 24*gib*100/fleet.Bytes(percentFull), 100*fleet.Gbit)
+	for name, h := range fleet.InOrder(w.Fleet) {
+		var rack int
+		fmt.Sscanf(h.Rack, "r%d", &rack)
+		h.Link, h.Cordoned = 25*fleet.Gbit, rack < racks
+		for size, count := range []int{12, 10, 4, 2, 2} { // no two hosts' VMs write alike, so that they do not end together
+			writes := []fleet.Rate{1, 5, 20, 60, 200}[size] * fleet.MBps * (1 + fleet.Rate(len(w.moves)%97)/500)
+			if moves := w.house(kind{fmt.Sprint(name, "-", size), 256 * fleet.MiB << size, writes, 0.3, fleet.DefaultPolicy}, count, name); h.Cordoned {
+				w.move(moves, "")
+			}
+		}
+	}
+	return w
+}
+
+func TestAFullFleetNeedsOneExtraMoveForEachVMThatFitsNowhere(t *testing.T) {
+	w := fullFleet(2, 90)
+	v := Admit(w.Fleet, nil, w.moves)
+	if len(v.Blockers) > 0 || len(v.Extra) != 160 || v.Estimate > scale(v.WireBound, 1.25) {
+		t.Fatalf("%d blockers, %d extra moves, and an estimate of %v for a bound of %v", len(v.Blockers), len(v.Extra), v.Estimate, v.WireBound)
+	}
+	checkPlan(t, w.Fleet, slices.Concat(w.moves, v.Extra))
+}
+
+func BenchmarkMakingRoom(b *testing.B) {
+	for _, c := range [][2]int{{1, 80}, {1, 90}, {1, 97}, {10, 80}, {10, 85}, {10, 88}, {10, 89}, {10, 91}} {
+		b.Run(fmt.Sprintf("%d racks at %d%%", c[0], c[1]), func(b *testing.B) {
+			w := fullFleet(c[0], c[1])
+			for b.Loop() {
+				v := Admit(w.Fleet, nil, Clone(w.moves))
+				b.ReportMetric(v.Estimate.Seconds(), "estimate-s")
+				b.ReportMetric(float64(len(v.Extra)), "extra")
+				b.ReportMetric(float64(len(v.Blockers)), "blockers")
+			}
+		})
+	}
+}
