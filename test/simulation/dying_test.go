@@ -24,7 +24,7 @@ const (
 )
 
 // Seeds from dyingSeeds on stand for these runs.
-const dyingSeeds = 8_000_000_000
+const dyingSeeds = 12_000_000_000
 
 var dyingHosts = &kind{do: (*world).loseHosts}
 
