@@ -32,6 +32,7 @@ be deleted must hold them durably. That check never reads the ledger, so it cove
 | running | two moves and one fault, with restores | 371,504 |
 | running | one move and two faults, with deaths of copies | 352,790 |
 | running | one move, one retried pause and one fault (`-deep`) | 984,979 |
+| running | one move and three faults, with restores (`-deep`) | 4,283,387 |
 | stopped, on three hosts | three moves and one fault | 89,249 |
 | stopped | two moves and two faults | 26,292 |
 

@@ -33,8 +33,10 @@ vms: [{group: db, count: 1, at: [r0], memory: 192MiB, hypervisor: ` + hypervisor
 
 // onDrive is the path of a file among a host's local disks.
 func (l *lab) onDrive(host, name string) string {
-	return must.Get(sandbox.Find(l.dir)).Path(filepath.Join(l.dir, "nodes", host, "disk/guests", name))
+	return l.inSandbox(filepath.Join(l.dir, "nodes", host, "disk/guests", name))
 }
+
+func (l *lab) inSandbox(path string) string { return must.Get(sandbox.Find(l.dir)).Path(path) }
 
 // writeToDisk flushes a random block to the disk of db-0, and returns the digest of the whole disk.
 func (l *lab) writeToDisk(host string) [sha256.Size]byte {
@@ -192,9 +194,6 @@ func TestAShutOffDomainTakesItsDefinitionAndItsImagesAlong(t *testing.T) {
 	must.Do(t, os.WriteFile(l.onDrive("r0h0", "config.iso"), config, 0o644))
 	must.Get(l.virshOn("r0h0", "attach-disk", "db-0", filepath.Join(l.dir, "nodes/local/config.iso"), "vdb", "--mode", "readonly", "--sourcetype", "file", "--config"))
 	must.Get(l.virshOn("r0h0", "autostart", "db-0"))
-	if r := l.try("drain", "r0"); r.code == 0 || l.vm("db-0").Host != "r0h0" {
-		t.Fatalf("a running domain with a local disk was not refused: %v", r)
-	}
 	shutOff("r0h0")
 	flushed := l.writeToDisk("r0h0")
 

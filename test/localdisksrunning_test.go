@@ -34,6 +34,7 @@ type flushingGuest struct {
 	*lab
 	image   string
 	flushed [3]int // the last record of each worker
+	said func() string // what the guest has reported so far
 }
 
 func newFlushingGuest(t *testing.T, format string) *flushingGuest {
@@ -47,6 +48,7 @@ vms: [{group: idle, at: [r0], memory: 16MiB}]
 	spec := diskGuestSpec(image).Guest
 	g.ferry("vm", "create", "log", "--at", "r0h0", "--memory", "128MiB", "--max-silence", "2s",
 		"--kernel", spec.Kernel, "--initrd", spec.Initrd, "--cmdline", spec.Cmdline, "--disk", filepath.Join(g.dir, "nodes/local", g.image))
+	g.said = func() string { return g.try("vm", "console", "log", "--log").stdout }
 	g.awaitFlushes()
 	return g
 }
@@ -63,7 +65,7 @@ func (g *flushingGuest) awaitFlushes() {
 	g.t.Helper()
 	before := g.flushed
 	if !soon(func() bool {
-		for _, found := range regexp.MustCompile(`flushed (\d+)\.`).FindAllStringSubmatch(g.try("vm", "console", "log", "--log").stdout, -1) {
+		for _, found := range regexp.MustCompile(`flushed (\d+)\.`).FindAllStringSubmatch(g.said(), -1) {
 			n := must.Get(strconv.Atoi(found[1]))
 			g.flushed[n%3] = max(g.flushed[n%3], n)
 		}
@@ -110,25 +112,29 @@ func TestARunningGuestKeepsEveryFlushedWriteAsItsLocalDiskMoves(t *testing.T) {
 	}
 }
 
-// The store is frozen in the pause, so that the ledger seldom hears of the move before the destination's power is cut.
-func TestAGuestThatDiesAsItArrivesBootsOnlyBesideItsNewDisk(t *testing.T) {
-	g := newFlushingGuest(t, "raw")
+// cutDestinationAsTheDiskArrives freezes the store in the pause, so that the ledger seldom hears of the move before the power is cut.
+func (g *flushingGuest) cutDestinationAsTheDiskArrives(vm string) <-chan result {
 	stores := []int{g.pid("store0"), g.pid("store1"), g.pid("store2")}
 	signalStores := func(signal syscall.Signal) {
 		for _, pid := range stores {
-			must.Do(t, syscall.Kill(pid, signal))
+			must.Do(g.t, syscall.Kill(pid, signal))
 		}
 	}
 	moved := make(chan result)
-	go func() { moved <- g.try("move", "log", "--to", "r1h0", "--deadline", "1m") }()
+	go func() { moved <- g.try("move", vm, "--to", "r1h0", "--deadline", "1m") }()
 	g.awaitLabelOf(g.image, "r0h0", "leaving|spare")
 	signalStores(syscall.SIGSTOP)
 	thaw := time.AfterFunc(5*time.Second, func() { signalStores(syscall.SIGCONT) }) // a late pause needs the store
 	g.awaitLabelOf(g.image, "r1h0", "arrived|live")
 	g.ferry("lab", "power", "off", "r1h0")
 	thaw.Reset(0)
+	soon(func() bool { return strings.Contains(g.try("vm", "list", vm).stdout, "in-doubt") })
+	return moved
+}
 
-	soon(func() bool { return strings.Contains(g.try("vm", "list", "log").stdout, "in-doubt") })
+func TestAGuestThatDiesAsItArrivesBootsOnlyBesideItsNewDisk(t *testing.T) {
+	g := newFlushingGuest(t, "raw")
+	moved := g.cutDestinationAsTheDiskArrives("log")
 	for _, way := range []string{"--resume", "--boot"} {
 		r := g.try("recover", "log", way, "--fenced")
 		if t.Log(r); r.code == 0 {

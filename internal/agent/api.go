@@ -280,8 +280,8 @@ func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileR
 		frames := watch.EndNow()
 		if now := vm.State(); now.Gate == fleet.Running && now.Profile.Memory > 0 {
 			now.Profile.Frames = frames
-			if vm.Keeper() != nil { // the plan takes a local disk for more cold pages
-				now.Profile.NonZero += a.files().ofRunning(ctx, vm).Allocated()
+			if set, _ := a.files().ofRunning(ctx, vm); len(set.Files) > 0 && !set.Files[0].ReadOnly { // the plan takes a local disk for more cold pages
+				now.Profile.NonZero += set.Allocated()
 			}
 			profiles[vm.Spec().Name] = agentv1.ProfileOf(now.Profile)
 		}

@@ -3,11 +3,8 @@ package agent
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -64,9 +61,14 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 			if vm.State().Unplugged {
 				err = fmt.Errorf("an interface of %s that was on a tenant's network has been unplugged, or has lost Ferry's tc filter; run `ferry vm release %[1]s`, and adopt it again", name)
 			}
-			var answer any = needs
-			if vm.Domain() == nil {
-				answer = a.files().ofRunning(ctx, vm)
+			var answer any
+			if err == nil {
+				var files localdisk.Set
+				files, err = a.files().ofRunning(ctx, vm)
+				if answer, files.OnLive = files, nil; vm.Domain() != nil {
+					needs.Sends, _ = json.Marshal(files) // of plain fields, so it cannot fail
+					answer = needs
+				}
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -87,14 +89,7 @@ func (a *api) admitDomain(ctx context.Context, reception *libvirt.Reception, vm 
 	if json.Unmarshal(text, &needs) != nil {
 		return nil
 	}
-	var images localdisk.Set
-	for _, f := range needs.ReadOnlyFiles {
-		if _, err := os.Lstat(f.Path); errors.Is(err, os.ErrNotExist) && slices.Contains(needs.SendsImages, f.Path) {
-			images.Files = append(images.Files, localdisk.File{Path: filepath.Clean(f.Path), Allocated: fleet.Bytes(f.Size), ReadOnly: true})
-			reception.Coming = append(reception.Coming, f.Path)
-		}
-	}
-	if err := a.disks.CheckRoom(images); err != nil {
+	if err := a.admitFilesOfDomain(reception, vm, needs.Sends); err != nil {
 		return err
 	}
 	return a.domains.Admit(ctx, reception, vm, needs)

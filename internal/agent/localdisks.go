@@ -119,14 +119,9 @@ func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.Acce
 }
 
 func (a *api) expectDomain(ctx context.Context, vm fleet.VM, offered localdisk.Set) (onLive json.RawMessage, _ localdisk.Admit, err error) {
-	arrival := domain.Arrival{VM: vm.Spec, Move: fleet.Move{From: vm.Host, To: a.self}}
-	if err := json.Unmarshal(offered.OnLive, &arrival.ShutOff); err != nil {
+	arrival, err := arrivalOf(vm, a.self, offered)
+	if err != nil {
 		return nil, nil, err
-	}
-	for _, f := range offered.Files {
-		if arrival.Paths = append(arrival.Paths, f.Path); f.ReadOnly {
-			arrival.ReadOnly = append(arrival.ReadOnly, f.Path)
-		}
 	}
 	onLive, _ = json.Marshal(arrival) // of plain fields, so it cannot fail
 	err = a.domains.AdmitShutOff(ctx, arrival, func(string) string { return "" })

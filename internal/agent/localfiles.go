@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
@@ -37,44 +39,92 @@ func (l localFiles) ofGuest(vm fleet.Spec) (set localdisk.Set, visible bool, err
 			err = errors.Join(err, set.Add(path, layer > 0))
 		}
 	}
-	return set, true, cmp.Or(err, set.ReadEpoch())
+	set.Files[0].Qcow2 = disk.IsQcow2(g.Disk)
+	err = cmp.Or(err, set.ReadLabel())
+	return set, true, err
 }
 
-// ofRunning lists the files that a move could take along. It leaves out any that cannot move, since the
+// ofDomain is for one that runs. The set's OnLive is for its destination.
+func (l localFiles) ofDomain(ctx context.Context, vm fleet.Spec) (localdisk.Set, error) {
+	set := localdisk.Set{VM: vm.Name, ID: vm.DisksID(), Linked: true}
+	files, shutOff, err := l.domains.RunningFiles(ctx, vm)
+	for i, f := range files {
+		err = errors.Join(err, set.Add(f.Path, f.ReadOnly))
+		set.Files[i].Qcow2 = f.Qcow2
+	}
+	if shutOff != nil {
+		set.OnLive, _ = json.Marshal(shutOff) // of plain fields, so it cannot fail
+	}
+	return set, err
+}
+
+// ofRunning lists the files that a move could take along. It leaves out a guest's if they cannot move, since the
 // destination may have those after all. If it has not, the move's own checks say so.
-func (l localFiles) ofRunning(ctx context.Context, vm *localvm.Copy) localdisk.Set {
+func (l localFiles) ofRunning(ctx context.Context, vm *localvm.Copy) (localdisk.Set, error) {
 	spec := vm.Spec()
 	switch {
 	case vm.Domain() != nil:
-		set := localdisk.Set{VM: spec.Name}
-		for _, path := range l.domains.LocalImages(ctx, spec) {
-			if set.Add(path, true) != nil {
-				return localdisk.Set{}
-			}
-		}
-		return set
+		return l.ofDomain(ctx, spec)
 	case vm.Keeper() != nil && spec.Guest.DiskID != "":
 		if status, _ := vm.Keeper().DiskStatus(); status.MayBeCopied {
 			if set, _, err := l.ofGuest(spec); err == nil {
-				return set
+				return set, nil
 			}
 		}
 	}
-	return localdisk.Set{}
+	return localdisk.Set{}, nil
 }
 
 // expectRunning is the localdisk.Expect of a VM whose move is open.
-func (l localFiles) expectRunning(vm fleet.VM, offered localdisk.Set) (localdisk.Admit, error) {
+func (l localFiles) expectRunning(vm fleet.VM, offered *localdisk.Set) (localdisk.Admit, error) {
 	switch {
-	case vm.Hypervisor == fleet.Libvirt && !slices.ContainsFunc(offered.Files, isWritable):
-		return func(context.Context, func(string) string) error { return nil }, nil
-	case vm.Guest.DiskID == "" || offered.ID != vm.DisksID():
+	case offered.ID == "" || offered.ID != vm.DisksID():
 		return nil, fmt.Errorf("%s has offered other disks than those of %s", vm.Host, vm.Name)
+	case vm.Hypervisor == fleet.Libvirt:
+		return expectRunningDomain(vm, offered)
 	}
-	if here, visible, _ := l.ofGuest(vm.Spec); visible && (len(here.Files) == 0 || here.Epoch == offered.Epoch) {
+	offered.OnLive = nil
+	if here, visible, _ := l.ofGuest(vm.Spec); visible && (len(here.Files) == 0 || here.Beside == offered.Beside) {
 		return nil, nil
 	}
-	return l.expectGuest(vm, offered)
+	return l.expectGuest(vm, *offered)
+}
+
+// expectRunningDomain leaves the last word to the domain's keeper, which checks every file as it starts QEMU.
+func expectRunningDomain(vm fleet.VM, offered *localdisk.Set) (_ localdisk.Admit, err error) {
+	if first := offered.Files[0]; !first.ReadOnly && exists(first.Path) && !disk.IsLocal(first.Path) {
+		return nil, nil // the source exports its drive to this host
+	}
+	if offered.Linked = true; offered.OnLive != nil {
+		var arrival domain.Arrival
+		arrival, err = arrivalOf(vm, vm.Move.To, *offered)
+		arrival.Ran = true
+		offered.OnLive, _ = json.Marshal(arrival) // of plain fields, so it cannot fail
+	}
+	return func(context.Context, func(string) string) error { return nil }, err
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, os.ErrNotExist)
+}
+
+func arrivalOf(vm fleet.VM, to string, offered localdisk.Set) (domain.Arrival, error) {
+	arrival := domain.Arrival{VM: vm.Spec, Move: fleet.Move{From: vm.Host, To: to}}
+	for _, f := range offered.Files {
+		if arrival.Paths = append(arrival.Paths, f.Path); f.ReadOnly {
+			arrival.ReadOnly = append(arrival.ReadOnly, f.Path)
+		}
+	}
+	err := json.Unmarshal(offered.OnLive, &arrival.ShutOff)
+	return arrival, err
+}
+
+func forLibvirt(files []localdisk.File) (all []libvirt.LocalFile) {
+	for _, f := range files {
+		all = append(all, libvirt.LocalFile{Path: f.Path, ReadOnly: f.ReadOnly})
+	}
+	return all
 }
 
 func isWritable(f localdisk.File) bool { return !f.ReadOnly }
@@ -97,9 +147,27 @@ func (a *api) admitGuest(vm fleet.VM, needs []byte) error {
 	if len(offered.Files) == 0 {
 		return keeper.Admit(vm.Spec, a.guestDirs)
 	}
-	admit, err := a.files().expectRunning(vm, offered)
+	admit, err := a.files().expectRunning(vm, &offered)
 	if err != nil || admit == nil {
 		return cmp.Or(err, keeper.Admit(vm.Spec, a.guestDirs))
+	}
+	return a.disks.CheckRoom(offered)
+}
+
+// admitFilesOfDomain checks that there is room for those that its move would copy, and adds them to the reception's.
+func (a *api) admitFilesOfDomain(reception *libvirt.Reception, vm fleet.Spec, sends []byte) error {
+	var offered localdisk.Set
+	if json.Unmarshal(sends, &offered) != nil || len(offered.Files) == 0 {
+		return nil
+	}
+	if admit, err := expectRunningDomain(fleet.VM{Spec: vm}, &offered); admit == nil {
+		return err
+	}
+	for _, f := range offered.Files {
+		// The copy of a disk compares the images that are here already, wherever they are.
+		if !exists(f.Path) || !f.ReadOnly || isWritable(offered.Files[0]) && filepath.Dir(f.Path) == libvirt.ImagesDir {
+			reception.Coming = append(reception.Coming, f.Path)
+		}
 	}
 	return a.disks.CheckRoom(offered)
 }

@@ -35,6 +35,7 @@ func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFr
 	host.Agreed = m.ledgerAgreed
 	files := localFiles{host.Keepers.GuestDirs, host.Domains}
 	host.LabelDisks = func(id string, action handover.Action, move string) error { return m.disks.Before(id, action, move) }
+	host.CopiedFiles = func(id, move string) []libvirt.LocalFile { return forLibvirt(m.disks.Incoming(id, move)) }
 	m.vms = localvm.NewHost(ctx, host)
 	dialHost := func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
 		return stream.DialVia(ctx, dial, id, to, hello)
@@ -42,6 +43,9 @@ func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFr
 	m.disks = localdisk.Open(ctx, localdisk.Config{
 		GuestDirs: append(slices.Clone(host.Keepers.GuestDirs), libvirt.ImagesDir), NotesDir: host.DisksDir,
 		Dial: dialHost, Compression: host.Compression, Log: host.Log, Conclude: followDisks(ctx, host.Self.Name, host.Domains), GateOf: m.gateOf,
+		EndLog: func(set localdisk.Set) error {
+			return host.Domains.EndWriteLog(ctx, fleet.Spec{Name: set.VM, Domain: fleet.Domain{UUID: set.ID}})
+		},
 	})
 	m.sender = source.NewSender(ctx, source.Config{
 		Self: m.self, FindHost: host.Records.Host, HearRevocation: host.Records.HearRevocation,

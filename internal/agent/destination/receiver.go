@@ -38,7 +38,7 @@ type Config struct {
 	Identity    *pki.Identity
 	VMs         VMs
 	Disks       *localdisk.Host
-	ExpectFiles func(fleet.VM, localdisk.Set) (localdisk.Admit, error)
+	ExpectFiles func(fleet.VM, *localdisk.Set) (localdisk.Admit, error)
 	ReadRecord  func(ctx context.Context, vm string) (handover.Record, error)
 	Log         *slog.Logger
 
@@ -124,7 +124,7 @@ func (r *Receiver) serveConn(socket net.Conn) {
 		if opened, err := r.readOpenMove(caller, hello, from); err == nil {
 			giveSlotBack()
 			r.endEarlierMove(hello)
-			r.config.Disks.Take(conn, from, hello, func(set localdisk.Set) (localdisk.Admit, error) { return r.config.ExpectFiles(opened.VM, set) })
+			r.config.Disks.Take(conn, from, hello, func(set *localdisk.Set) (localdisk.Admit, error) { return r.config.ExpectFiles(opened.VM, set) })
 		}
 		return
 	}

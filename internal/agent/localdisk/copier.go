@@ -150,9 +150,16 @@ func (c *copier) complete() error { return c.askWithDigest(completeStep) }
 // askWithDigest has the destination take a step once it holds all that has been sent.
 func (c *copier) askWithDigest(step step) error {
 	sender := c.sender.Load()
-	status, err := c.files[0].Stat()
-	if err := cmp.Or(err, sender.WaitAcked(0)); err != nil {
+	var sizes []fleet.Bytes
+	for _, f := range c.files {
+		status, err := f.Stat()
+		if err != nil {
+			return err
+		}
+		sizes = append(sizes, fleet.Bytes(status.Size()))
+	}
+	if err := sender.WaitAcked(0); err != nil {
 		return err
 	}
-	return c.link.ask(message{Step: step, Digest: sender.Digest(), Passes: sender.Passes(), Size: fleet.Bytes(status.Size())})
+	return c.link.ask(message{Step: step, Digest: sender.Digest(), Passes: sender.Passes(), Sizes: sizes})
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
@@ -31,8 +32,11 @@ type Set struct {
 	Files   []File `json:"files"`
 	LabelAt string `json:"label_at,omitzero"`
 
-	// Epoch tells a host that shares a disk's directory from one that has an old copy of it.
-	Epoch uint64 `json:"epoch,omitzero"`
+	// Beside is the label as its source found it. That tells a host which shares the disk's directory from one with an old copy.
+	Beside handover.DiskLabel `json:"beside,omitzero"`
+
+	// Linked is true of a running domain's files, which need both their names while it moves. See disk.Reveal.
+	Linked bool `json:"linked,omitzero"`
 
 	// These are owed to Config.Conclude once the label is live, or a spare's.
 	OnLive  json.RawMessage `json:"on_live,omitempty"`
@@ -45,6 +49,7 @@ type File struct {
 	Size      fleet.Bytes `json:"size"`
 	Allocated fleet.Bytes `json:"allocated"`
 	Growth    fleet.Bytes `json:"growth,omitzero"` // how far beyond Size a running guest may write
+	Qcow2     bool        `json:"qcow2,omitzero"`  // which can grow
 
 	// ReadOnly is true of a base image or a CD. Other VMs may use it, so it is copied and never
 	// hidden, overwritten or deleted.
@@ -84,11 +89,11 @@ func describe(path string, readOnly bool) (File, error) {
 		return File{}, &os.PathError{Op: "stat", Path: path, Err: err}
 	case status.Mode&unix.S_IFMT != unix.S_IFREG:
 		return File{}, fmt.Errorf("%s is a link or a device, and only a plain file can be copied to another host", path)
-	case !readOnly && status.Nlink > 1:
+	case !readOnly && status.Nlink > 1 && (status.Nlink > 2 || !disk.HasBothNames(path)):
 		return File{}, fmt.Errorf("%s has another hard link, by which an old copy could be booted after a move", path)
 	}
 	size := fleet.Bytes(status.Size)
-	return File{filepath.Clean(path), size, min(size, fleet.Bytes(status.Blocks)*512), 0, readOnly, status.Mode & 0o666, status.Uid, status.Gid}, nil
+	return File{filepath.Clean(path), size, min(size, fleet.Bytes(status.Blocks)*512), 0, false, readOnly, status.Mode & 0o666, status.Uid, status.Gid}, nil
 }
 
 func beside(path, kind string) string {
@@ -117,6 +122,22 @@ func (s Set) find(path string) string {
 // hidden lists the files that have a hidden copy.
 func (s Set) hidden() []File {
 	return slices.DeleteFunc(s.writable(), func(f File) bool { return !mayExist(f.hiddenPath()) })
+}
+
+// conceal leaves the files that have both names only their hidden ones.
+func (s Set) conceal() (err error) {
+	for _, f := range s.writable() {
+		err = errors.Join(err, disk.Conceal(f.Path))
+	}
+	return err
+}
+
+// unhide is for a hidden copy whose label is live.
+func (f File) unhide() error {
+	if err := disk.KeepRealName(f.Path); err != nil || !mayExist(f.hiddenPath()) {
+		return err
+	}
+	return rename(f.hiddenPath(), f.Path)
 }
 
 func mayExist(path string) bool {

@@ -2,7 +2,7 @@
 //
 // It carries out the rule of handover.DiskLabel, and adds one of its own: a disk has its real name
 // only while its label is live. Any other copy has a hidden name, so no program can boot it, even one
-// that knows nothing of labels. Only a spare is ever deleted or overwritten.
+// that knows nothing of labels. While a domain moves, libvirt's hook sees to that instead. Only a spare is ever deleted or overwritten.
 //
 // A controller takes both hosts through a move, and carries each one's label to the other:
 // [Host.Offer], [Host.Accept], [Host.Send], and then [Host.Settle] on each in turn. The source of a
@@ -46,6 +46,9 @@ type Config struct {
 
 	// Conclude does what a set owes under that label. It is called again until it succeeds, and may be once more.
 	Conclude func(label handover.DiskLabel, owed json.RawMessage) error
+
+	// EndLog removes the log of writes from a domain whose Linked set has stayed here.
+	EndLog func(Set) error
 }
 
 // A Host is the labelled disks of one host. It is safe for concurrent use.
@@ -182,10 +185,9 @@ func readLabel(set Set) (handover.DiskLabel, error) {
 	return found.DiskLabel, nil
 }
 
-// ReadEpoch sets the Epoch from the label beside the set's first file.
-func (s *Set) ReadEpoch() error {
-	label, err := readLabel(*s)
-	s.Epoch = label.Epoch
+// ReadLabel sets Beside.
+func (s *Set) ReadLabel() (err error) {
+	s.Beside, err = readLabel(*s)
 	return err
 }
 
@@ -226,6 +228,11 @@ func (h *Host) relabel(set Set, next func(*diskCopy, handover.DiskLabel) (handov
 		}
 		return label, refusal
 	}
+	if inUse := label.AwaitsPeer() || label.State == handover.DiskIncoming; !label.MayBoot() && (!inUse || h.config.GateOf(set.VM) == "") {
+		if err := set.conceal(); err != nil {
+			return old, err
+		}
+	}
 	if err := writeSector(set.labelPath(), sector{set.ID, label}); err != nil {
 		return old, err
 	}
@@ -235,7 +242,7 @@ func (h *Host) relabel(set Set, next func(*diskCopy, handover.DiskLabel) (handov
 	c.known.Store(&Labelled{set, label})
 	if label.MayBoot() {
 		for _, f := range set.hidden() {
-			refusal = errors.Join(refusal, rename(f.hiddenPath(), f.Path))
+			refusal = errors.Join(refusal, f.unhide())
 		}
 	}
 	if owed := (Labelled{set, label}).owed(); owed != nil && refusal == nil {

@@ -16,7 +16,7 @@ import (
 
 // claim returns the set with the place of its label. The caller holds h.beginning.
 func (h *Host) claim(set Set) (Set, error) {
-	if set.LabelAt = ""; set.OnLive != nil || set.OnSpare != nil {
+	if set.LabelAt = ""; set.Linked || set.OnLive != nil || set.OnSpare != nil {
 		set.LabelAt = beside(filepath.Join(filepath.Dir(set.Files[0].Path), set.ID), "label")
 	}
 	if own, found := h.Find(set.ID); found && mayExist(own.labelPath()) {
@@ -25,6 +25,10 @@ func (h *Host) claim(set Set) (Set, error) {
 	for _, other := range h.Known() {
 		sameLabel := other.labelPath() == set.labelPath()
 		if other.ID == set.ID && !sameLabel || other.ID != set.ID && (sameLabel || slices.ContainsFunc(other.writable(), set.writes)) {
+			// Domains on two hosts may have one path, and both be on their way here.
+			if a := h.copyOf(other.Set).arrival.Load(); other.ID != set.ID && other.Label.State == handover.DiskIncoming && (h.config.GateOf(other.VM) != "" || a != nil && (a.ctx.Err() == nil || a.whole.Load())) {
+				return set, fmt.Errorf("%s is moving here too, with a disk at the same path as one of %s", other.VM, set.VM)
+			}
 			if err := h.evict(other.Set); err != nil {
 				return set, err
 			}

@@ -7,14 +7,18 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // An arrival is the destination's side of a copy.
@@ -24,7 +28,8 @@ type arrival struct {
 	move    string
 	admit   Admit
 	files   []openFile
-	unnamed map[string]bool // the read-only files that the host lacks, by path
+	unnamed map[string]bool     // the read-only files that the host lacks, by path
+	sizes   map[int]fleet.Bytes // the latest that the source has given
 
 	receiver atomic.Pointer[pages.Receiver]
 	conns    atomic.Int32
@@ -45,8 +50,8 @@ type Admit func(ctx context.Context, find func(path string) string) error
 // Accept begins a move on its destination, given the source's label. A spare becomes the start of
 // the new copy.
 func (h *Host) Accept(set Set, from string, offer handover.DiskLabel, admit Admit) error {
-	if len(set.Files) == 0 || set.Files[0].ReadOnly {
-		return fmt.Errorf("%s has offered no disk that %s writes", from, set.VM)
+	if len(set.Files) == 0 || set.Files[0].ReadOnly || !slices.Equal(set.writable(), set.Files[:len(set.writable())]) {
+		return fmt.Errorf("%s has not offered first the disks that %s writes", from, set.VM)
 	}
 	h.beginning.Lock()
 	defer h.beginning.Unlock()
@@ -69,7 +74,7 @@ func (h *Host) Accept(set Set, from string, offer handover.DiskLabel, admit Admi
 			return label, fmt.Errorf("%w; see %s", err, set.Files[0].hiddenPath())
 		}
 		c.endArrival()
-		return incoming, h.replaceFiles(set, label)
+		return incoming, cmp.Or(c.latest(set).conceal(), h.replaceFiles(set, label))
 	})
 	if err != nil {
 		return err
@@ -114,7 +119,7 @@ func (h *Host) findRoom(set Set) ([]Labelled, error) {
 		if err := checkPlace(h.config.GuestDirs, f.Path); err != nil {
 			return nil, err
 		}
-		if mayExist(f.Path) {
+		if mayExist(f.Path) && !disk.HasBothNames(f.Path) {
 			return nil, fmt.Errorf("another file is at %s, which is not the one that the guest is writing, and Ferry does not overwrite it; move that file elsewhere", f.Path)
 		}
 		lacking = append(lacking, f)
@@ -140,7 +145,7 @@ func (h *Host) preparePlaces(set Set) error {
 }
 
 func (h *Host) openArrival(set Set, from, move string, admit Admit) (*arrival, error) {
-	a := &arrival{set: set, move: move, admit: admit, unnamed: map[string]bool{}}
+	a := &arrival{set: set, move: move, admit: admit, unnamed: map[string]bool{}, sizes: map[int]fleet.Bytes{}}
 	for _, f := range set.Files {
 		var opened *os.File
 		var err error
@@ -286,12 +291,14 @@ func (a *arrival) complete() error {
 	return err
 }
 
-// flush is for the disk of a running guest, whose name is durable already.
+// flush is for the disks of a running VM, whose names are durable already.
 func (a *arrival) flush() error {
-	if err := a.whileFilling(func() error { return unix.Fdatasync(a.files[0].fd()) }); err != nil {
-		return fmt.Errorf("flush %s on the destination: %w", a.files[0].Path, err)
-	}
-	return nil
+	return wait.Each(a.files[:len(a.set.writable())], func(f openFile) error {
+		if err := a.whileFilling(func() error { return unix.Fdatasync(f.fd()) }); err != nil {
+			return fmt.Errorf("flush %s on the destination: %w", f.Path, err)
+		}
+		return nil
+	})
 }
 
 func (f openFile) syncWithName() error { return cmp.Or(f.Sync(), durable.SyncDirOf(f.Path)) }

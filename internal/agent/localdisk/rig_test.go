@@ -84,7 +84,7 @@ func (m *machine) dial(ctx context.Context, to fleet.Host, hello stream.Hello) (
 				agent.Serve(conn, from, hello)
 				return
 			}
-			agent.Take(conn, from, hello, func(offered Set) (Admit, error) {
+			agent.Take(conn, from, hello, func(offered *Set) (Admit, error) {
 				offered.Files[0].Path = m.peer.at(filepath.Base(offered.Files[0].Path))
 				return func(context.Context, func(string) string) error { return nil }, nil
 			})

@@ -1,6 +1,7 @@
 package localdisk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/vm/memory"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
@@ -25,9 +27,34 @@ type Outgoing struct {
 	set Set
 
 	mu         sync.Mutex // held for a pass
-	takeWrites func() (disk.Writes, error)
-	lastTaken  disk.Writes
+	takeWrites Log
 	failure    error // of a Flush, whose blocks are then unknown
+}
+
+// A Log lists, for each file that a VM writes, the blocks of disk.LogBlockSize whose writes have ended
+// since its last call. Its first call need list none.
+type Log func() ([][]int64, error)
+
+// ErrLater is a Log's way to say that it has kept the blocks for its next call.
+var ErrLater = errors.New("the guest's new writes cannot be listed just now")
+
+// KeepersLog is that of one of Ferry's own guests.
+func KeepersLog(take func() (disk.Writes, error)) Log {
+	var last disk.Writes
+	return func() ([][]int64, error) {
+		var blocks []int64
+		for more := true; more; more = last.More {
+			taken, err := take()
+			if err != nil {
+				return nil, err
+			}
+			if last.Take > 0 && (taken.Log != last.Log || taken.Take != last.Take+1) {
+				return nil, errors.New("the log of the guest's writes to its disk has a gap, because its keeper was replaced or did not answer")
+			}
+			last, blocks = taken, append(blocks, taken.Blocks...)
+		}
+		return [][]int64{blocks}, nil
+	}
 }
 
 // Begin offers a set to the destination of an open move. It returns nil and no error if that host
@@ -56,7 +83,7 @@ func (h *Host) openRunning(set *Set) (files []openFile, err error) {
 			flags |= unix.O_DIRECT
 		}
 		opened, err := os.OpenFile(f.Path, flags, 0)
-		if err == nil && !f.ReadOnly {
+		if err == nil && !f.ReadOnly && f.Qcow2 {
 			f.Growth, err = disk.Growth(opened)
 		}
 		if files = append(files, openFile{*f, opened, !f.ReadOnly}); err != nil {
@@ -77,21 +104,24 @@ func (o *Outgoing) offer(firstEpoch uint64) (needed bool, err error) {
 	case err != nil: // an older agent hangs up
 		return false, context.Cause(o.ctx)
 	case answer.Unneeded:
-		return false, o.host.forgetLabel(o.set)
+		return false, o.host.Forget(o.set.ID)
 	}
 	var label handover.DiskLabel
 	if o.HasDisk() {
+		o.set.OnLive = nil // which was for the destination
 		if label, err = o.host.Offer(o.set, o.order.Move, o.peer, firstEpoch); err != nil {
 			return false, err
 		}
+		noted, _ := o.host.Find(o.set.ID)
+		o.set = noted.Set // with the place of its label
 	}
 	return true, o.inTurn(func() error { return o.link.send(message{Label: label}) }, o.openChannels)
 }
 
-// forgetLabel is for a disk that another host has turned out to share. Its label would say nothing of that host's writes.
-func (h *Host) forgetLabel(set Set) error {
-	known, found := h.Find(set.ID)
-	if !found || len(set.writable()) == 0 {
+// Forget is for a running VM whose disks the next host shares. Their label would say nothing of that host's writes.
+func (h *Host) Forget(id string) error {
+	known, found := h.Find(id)
+	if !found {
 		return nil
 	}
 	return h.evict(known.Set)
@@ -125,27 +155,48 @@ func (o *Outgoing) Copy(ctx context.Context) error {
 	return o.during(ctx, o.compareReadOnly, o.sendAll, o.verifyDestination, o.complete)
 }
 
-// Follow begins the log of the guest's writes, and then reads the whole disk for what was written before that.
-func (o *Outgoing) Follow(ctx context.Context, takeWrites func() (disk.Writes, error)) error {
+// Follow begins the log of the guest's writes, and then reads the whole disks for what was written before that.
+func (o *Outgoing) Follow(ctx context.Context, takeWrites Log) error {
 	o.takeWrites = takeWrites
 	return o.during(ctx,
-		func() (err error) {
-			o.lastTaken, err = takeWrites()
-			return err
+		func() error {
+			if _, err := takeWrites(); !errors.Is(err, ErrLater) {
+				return err
+			}
+			return nil
 		},
-		func() error { return o.sender.Load().Sync(o.ctx, []memory.Span{{End: o.diskPages()}}, true) },
+		func() error {
+			return o.sender.Load().Sync(o.ctx, []memory.Span{{End: o.pagesOf(len(o.set.writable()) - 1).End}}, true)
+		},
 		func() error { return o.askWithDigest(flushStep) },
 	)
 }
 
-func (o *Outgoing) diskPages() int {
-	return int((o.files[0].Size + o.files[0].Growth + fleet.PageSize - 1) / fleet.PageSize)
+// pagesOf is where the copy has a file that the VM writes.
+func (o *Outgoing) pagesOf(file int) (span memory.Span) {
+	for _, f := range o.files[:file+1] {
+		span = memory.Span{First: span.End, End: span.End + int((f.Size+f.Growth+fleet.PageSize-1)/fleet.PageSize)}
+	}
+	return span
 }
 
-// Flush returns once the destination's drive has every write that ended before the call.
+// Paths lists the files that the VM writes, in the order of a Log.
+func (o *Outgoing) Paths() (paths []string) {
+	for _, f := range o.set.writable() {
+		paths = append(paths, f.Path)
+	}
+	return paths
+}
+
+// Flush returns once the destination's drive has every write that ended before the call. Any error but
+// ErrLater ends the copy.
 func (o *Outgoing) Flush(ctx context.Context, paced bool) error {
-	return o.during(ctx, func() error {
+	var later error
+	err := o.during(ctx, func() error {
 		spans, err := o.writtenSpans()
+		if errors.Is(err, ErrLater) {
+			later, err = err, nil
+		}
 		if err != nil || len(spans) == 0 {
 			return err
 		}
@@ -154,31 +205,28 @@ func (o *Outgoing) Flush(ctx context.Context, paced bool) error {
 		}
 		return o.askWithDigest(flushStep)
 	}, func() error { return context.Cause(o.ctx) })
+	return cmp.Or(err, later)
 }
 
 func (o *Outgoing) writtenSpans() (spans []memory.Span, err error) {
 	const blockPages = disk.LogBlockSize / fleet.PageSize
-	var blocks []int64
-	for more := true; more && o.ctx.Err() == nil; more = o.lastTaken.More {
-		taken, err := o.takeWrites()
-		if err != nil {
-			return nil, err
-		}
-		if taken.Log != o.lastTaken.Log || taken.Take != o.lastTaken.Take+1 {
-			return nil, errors.New("the log of the guest's writes to its disk has a gap, because its keeper was replaced or did not answer")
-		}
-		o.lastTaken, blocks = taken, append(blocks, taken.Blocks...)
+	written, err := o.takeWrites()
+	if err != nil {
+		return nil, err
 	}
-	slices.Sort(blocks)
-	for _, block := range slices.Compact(blocks) {
-		span := memory.Span{First: int(block) * blockPages, End: min(int(block+1)*blockPages, o.diskPages())}
-		if span.Len() <= 0 {
-			return nil, fmt.Errorf("%s has grown since its move began", o.files[0].Path)
-		}
-		if last := len(spans) - 1; last >= 0 && spans[last].End == span.First {
-			spans[last].End = span.End
-		} else {
-			spans = append(spans, span)
+	for file, blocks := range written {
+		whole := o.pagesOf(file)
+		slices.Sort(blocks)
+		for _, block := range slices.Compact(blocks) {
+			span := memory.Span{First: whole.First + int(block)*blockPages, End: min(whole.First+int(block+1)*blockPages, whole.End)}
+			if span.Len() <= 0 {
+				return nil, fmt.Errorf("%s has grown since its move began", o.files[file].Path)
+			}
+			if last := len(spans) - 1; last >= 0 && spans[last].End == span.First {
+				spans[last].End = span.End
+			} else {
+				spans = append(spans, span)
+			}
 		}
 	}
 	return spans, nil
@@ -191,14 +239,25 @@ func (o *Outgoing) Leave() error {
 		if err != nil || leaving == label {
 			return leaving, err
 		}
-		f := o.files[0]
-		open, errOpen := f.Stat()
-		if named, err := os.Lstat(f.Path); errors.Join(err, errOpen) != nil || !os.SameFile(open, named) {
-			return label, f.changed()
+		for _, f := range o.files[:len(o.set.writable())] {
+			if err := f.hideRunning(o.set.Linked); err != nil {
+				return label, err
+			}
 		}
-		return leaving, rename(f.Path, f.hiddenPath())
+		return leaving, nil
 	})
 	return err
+}
+
+func (f openFile) hideRunning(keepsRealName bool) error {
+	open, errOpen := f.Stat()
+	if named, err := os.Lstat(f.Path); errors.Join(err, errOpen) != nil || !os.SameFile(open, named) {
+		return f.changed()
+	}
+	if !keepsRealName {
+		return rename(f.Path, f.hiddenPath())
+	}
+	return cmp.Or(os.Link(f.Path, f.hiddenPath()), durable.SyncDirOf(f.Path))
 }
 
 // End settles both labels if the VM has moved. Should that fail, a controller does it.
@@ -237,6 +296,13 @@ func (h *Host) Before(id string, action handover.Action, move string) error {
 	if !found || known.Label.State == "" || known.Label.State == handover.DiskDamaged && h.config.GateOf(known.VM) != fleet.Staged && action != (handover.Tell{Word: handover.Discarded}) {
 		return nil
 	}
+	discards := action == handover.Tell{Word: handover.Discarded}
+	if known.Label.Move != move && !known.Label.MayBeTrue() && (discards || h.config.GateOf(known.VM) == fleet.Staged) {
+		return nil // this move has brought no disk, as when a domain's have gone to shared storage since it left
+	}
+	if discards && known.Label.State == handover.DiskIncoming {
+		_ = known.conceal() // Tend tries again, and no definition here may boot the files meanwhile
+	}
 	if next, err := known.Label.Before(action, move); err != nil || next == known.Label && next.State != handover.DiskArrived {
 		return err
 	}
@@ -253,15 +319,33 @@ func (h *Host) Before(id string, action handover.Action, move string) error {
 	return err
 }
 
+// Incoming returns the files that a running VM's move has brought here, if it has brought a disk.
+func (h *Host) Incoming(id, move string) []File {
+	if known, _ := h.Find(id); known.Label.State == handover.DiskIncoming && known.Label.Move == move {
+		return known.Files
+	}
+	return nil
+}
+
+// isOffered reports whether the label is that of a source, from the start of a move until its end is known.
+func (l Labelled) isOffered() bool {
+	return l.Label.Move != "" && (l.Label.MayBoot() || l.Label.State == handover.DiskLeaving)
+}
+
 // TakeBack is for a VM that runs here, and whose move of that name has ended.
 func (h *Host) TakeBack(id, move string) error {
-	known, found := h.Find(id)
-	if !found || known.Label.State != handover.DiskLeaving {
+	known, _ := h.Find(id)
+	if !known.isOffered() {
 		return nil
 	}
 	_, err := h.relabel(known.Set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
 		if label.Move != move {
 			return label, nil
+		}
+		if known.Linked && h.config.GateOf(known.VM) == fleet.Running { // under the lock, so that no later move has a log yet
+			if err := h.config.EndLog(known.Set); err != nil {
+				h.config.Log.Warn("the domain keeps Ferry's dirty bitmaps until its next move", "vm", known.VM, "error", err)
+			}
 		}
 		return label.TakeBack(), nil
 	})

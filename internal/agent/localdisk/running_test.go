@@ -61,7 +61,7 @@ func moveUntilPause(t *testing.T) (a, b *machine, g *runningGuest, o *Outgoing) 
 	defer pause()
 	o = must.Get(a.Begin(t.Context(), a.set("disk"), Order{Move: "m", To: fleet.Host{Name: b.name, Addr: netip.MustParseAddr("127.0.0.1")}}, 0))
 	must.Do(t, o.Copy(t.Context()))
-	must.Do(t, o.Follow(t.Context(), g.takeWrites))
+	must.Do(t, o.Follow(t.Context(), KeepersLog(g.takeWrites)))
 	must.Do(t, o.Flush(t.Context(), true))
 	must.Do(t, o.Leave())
 	return a, b, g, o

@@ -30,8 +30,9 @@ func (h *Host) Serve(conn *stream.Conn, from string, hello stream.Hello) {
 }
 
 // Expect checks the files that the source of a running VM offers. It returns nil and no error if
-// the host sees the VM's own disk, so that nothing is to be copied.
-type Expect func(offered Set) (Admit, error)
+// the host sees the VM's own disk, so that nothing is to be copied. It puts into the set what the
+// host is to owe, in place of what the source has said.
+type Expect func(offered *Set) (Admit, error)
 
 // Take is Accept and Serve for the source of a running VM, whose move the ledger has open.
 func (h *Host) Take(conn *stream.Conn, from string, hello stream.Hello, expect Expect) {
@@ -45,8 +46,8 @@ func (h *Host) take(link *link, from string, hello stream.Hello, expect Expect) 
 	if err != nil || asked.Set == nil || len(asked.Set.Files) == 0 {
 		return cmp.Or(err, fmt.Errorf("%s has offered no files", from))
 	}
-	set := Set{VM: hello.VM, ID: asked.Set.ID, Files: asked.Set.Files}
-	admit, err := expect(set)
+	set := Set{VM: hello.VM, ID: asked.Set.ID, Files: asked.Set.Files, Beside: asked.Set.Beside, OnLive: asked.Set.OnLive}
+	admit, err := expect(&set)
 	if err != nil {
 		return err
 	}
@@ -128,16 +129,26 @@ func (h *Host) converse(a *arrival, link *link, hello stream.Hello) error {
 	}
 }
 
-// catchUp fails unless the files hold just what the source has sent. It gives the first the source's size.
+// catchUp fails unless the files hold just what the source has sent. It gives each the source's size.
 func (a *arrival) catchUp(asked message) error {
-	receiver, first := a.receiver.Load(), a.files[0]
-	if digest, err := receiver.Seal(asked.Passes); err != nil || digest != asked.Digest {
+	receiver := a.receiver.Load()
+	if digest, err := receiver.Seal(asked.Passes); err != nil || digest != asked.Digest || len(asked.Sizes) != len(a.files) {
 		return cmp.Or(err, errors.New("the copy on the destination is not what was sent"))
 	}
 	defer receiver.Unseal()
-	status, err := first.Stat()
-	if err != nil || first.ReadOnly || status.Size() == int64(asked.Size) {
-		return err
+	for i, f := range a.files[:len(a.set.writable())] {
+		size := asked.Sizes[i]
+		if size < max(f.Size, a.sizes[i]) || size > f.Size+f.Growth {
+			return fmt.Errorf("%s has been resized since its move began", f.Path)
+		}
+		a.sizes[i] = size
+		status, err := f.Stat()
+		if err == nil && status.Size() != int64(size) {
+			err = a.whileFilling(func() error { return f.Truncate(int64(size)) })
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return a.whileFilling(func() error { return first.Truncate(int64(min(asked.Size, first.Size+first.Growth))) })
+	return nil
 }

@@ -50,11 +50,11 @@ type message struct {
 	Label handover.DiskLabel `json:"label,omitzero"`
 
 	// From the source:
-	Set    *Set        `json:"set,omitzero"`
-	Step   step        `json:"step,omitzero"`
-	Digest uint64      `json:"digest,omitzero"`
-	Passes int         `json:"passes,omitzero"`
-	Size   fleet.Bytes `json:"size,omitzero"` // of the first file
+	Set    *Set          `json:"set,omitzero"`
+	Step   step          `json:"step,omitzero"`
+	Digest uint64        `json:"digest,omitzero"`
+	Passes int           `json:"passes,omitzero"`
+	Sizes  []fleet.Bytes `json:"sizes,omitzero"` // of the files
 
 	// From the destination:
 	Unneeded bool   `json:"unneeded,omitzero"`
@@ -162,6 +162,7 @@ type link struct {
 func (s *session) link(conn *stream.Conn) *link {
 	l := &link{conn: s.watch(conn)}
 	l.lines = bufio.NewScanner(&l.conn)
+	l.lines.Buffer(nil, maxMessage)
 	return l
 }
 

@@ -9,6 +9,9 @@ const (
 
 	longRun = 32 << 10
 
+	// maxMessage has room for a domain's definition.
+	maxMessage = 1 << 20
+
 	// stallLimit must outlast the flush of all that a large host's page cache can hold.
 	stallLimit    = 2 * time.Minute
 	aliveInterval = time.Second

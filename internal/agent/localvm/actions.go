@@ -67,7 +67,7 @@ func (c *Copy) Apply(ctx context.Context, action handover.Action, results Inbox)
 
 // LabelDisks must come before an action of a handover, and forbids it by failing.
 func (c *Copy) LabelDisks(action handover.Action) error {
-	if c.host.LabelDisks == nil || c.spec.Guest.DiskID == "" {
+	if c.host.LabelDisks == nil || c.spec.DisksID() == "" {
 		return nil
 	}
 	return c.host.LabelDisks(c.spec.DisksID(), action, c.State().Label.Move.ID)

@@ -136,6 +136,9 @@ func (c *Copy) connectDomain() error { return c.port.(*domainPorts).connect() }
 
 // ReceiveDomain has libvirt start the QEMU of a staged copy, and connects its interfaces.
 func (c *Copy) ReceiveDomain(offer libvirt.Offer) (*domain.Receiving, error) {
+	if offer.Copied = nil; c.host.CopiedFiles != nil {
+		offer.Copied = c.host.CopiedFiles(c.spec.DisksID(), c.State().Label.Move.ID)
+	}
 	receiving, err := c.Domain().Arrive(c.State().Label.Move, offer)
 	if err != nil {
 		return nil, err

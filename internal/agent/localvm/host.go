@@ -27,6 +27,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
@@ -52,6 +53,9 @@ type Config struct {
 
 	// LabelDisks, unless nil, is localdisk.Host.Before.
 	LabelDisks func(id string, action handover.Action, move string) error
+
+	// CopiedFiles, unless nil, is localdisk.Host.Incoming.
+	CopiedFiles func(id, move string) []libvirt.LocalFile
 
 	// Compression is shared by the moves from this host.
 	Compression *compress.Budget

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,7 +65,8 @@ func (m *Outbound) diskIdentity() ([]byte, error) {
 // checkDiskUnwritten asks the storage whether a released copy may run again, whatever an operator believes.
 func (m *Outbound) checkDiskUnwritten(ctx context.Context) error {
 	if kept := m.vm.Domain(); kept != nil {
-		return kept.CheckDisksUnwritten(ctx)
+		_, err := m.checkDiskIsLive()
+		return cmp.Or(err, kept.CheckDisksUnwritten(ctx))
 	}
 	if m.spec.Guest.Disk == "" {
 		return nil

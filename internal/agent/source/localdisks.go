@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,10 +16,10 @@ import (
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// This file takes along the VM's files that the destination lacks: a guest's local disk, and any
-// VM's read-only images.
+// This file takes along the VM's files that the destination lacks: its local disks, and its read-only images.
 
 // All of these are guesses.
 const (
@@ -40,6 +43,12 @@ type localFiles struct {
 	roundTook   atomic.Int64
 	behindSince time.Time // zero unless a pause is waiting for the disk
 	hasLeft     bool
+
+	// These are for a domain. No round may ask its QEMU anything once that can be sealed.
+	qemu      *libvirt.WriteLog
+	asking    sync.Mutex // held for a round
+	inPause   atomic.Bool
+	allowSeal func()
 }
 
 // copyLocalFiles comes before the destination stages the VM, which opens them.
@@ -47,9 +56,17 @@ func (m *Outbound) copyLocalFiles() error {
 	if m.host.Disks == nil {
 		return nil
 	}
-	set := m.host.LocalFiles(m.copying, m.vm)
-	if len(set.Files) == 0 {
-		return nil
+	set, err := m.host.LocalFiles(m.copying, m.vm)
+	for _, f := range set.Files {
+		if !f.ReadOnly {
+			m.localDisks = append(m.localDisks, f.Path)
+		}
+	}
+	if err == nil && len(m.localDisks) == 0 && m.vm.Domain() != nil {
+		err = m.host.Disks.Forget(set.ID)
+	}
+	if err != nil || len(set.Files) == 0 {
+		return err
 	}
 	if err := m.awaitLiveDisk(); err != nil {
 		return err
@@ -57,7 +74,7 @@ func (m *Outbound) copyLocalFiles() error {
 	order := localdisk.Order{Move: m.move.ID, To: m.peer.to, Rate: m.progress.grant().Path}
 	outgoing, err := m.host.Disks.Begin(m.copying, set, order, uint64(m.permit.Serial))
 	if outgoing == nil {
-		if m.vm.Keeper() != nil { // its profile has counted the files
+		if len(m.localDisks) > 0 { // its profile has counted the files
 			m.progress.update(func(p *Progress) { p.goal = max(p.goal-set.Allocated(), 1) })
 		}
 		if refused, is := errors.AsType[localdisk.Refusal](err); is {
@@ -134,31 +151,105 @@ func (f *localFiles) reportProgress(ctx context.Context, size fleet.Bytes) {
 	}
 }
 
-// follow keeps the destination's disk fresh until the move ends. The keeper must be serving the disk.
+// follow keeps the destination's disks fresh until the move ends. A guest's keeper must be serving its disk.
 func (f *localFiles) follow() error {
 	if f == nil {
 		return nil
 	}
 	m := f.move
-	if err := f.Follow(m.copying, m.vm.Keeper().TakeDiskWrites); err != nil {
+	log, err := f.openLog()
+	if err == nil {
+		err = f.Follow(m.copying, log)
+	}
+	if err != nil {
 		return m.blameForFiles(err)
 	}
 	f.roundTook.Store(int64(fleet.Forever))
 	go func() {
-		for rest := time.Duration(0); wait.For(m.copying, rest); {
-			began := time.Now()
-			f.roundBegan.Store(&began)
-			if err := f.Flush(m.ctx, true); err != nil {
+		for m.copying.Err() == nil {
+			if err := f.round(); err != nil {
 				m.giveUp(m.blameForFiles(err))
 			}
-			f.roundTook.Store(int64(time.Since(began)))
-			f.roundBegan.Store(nil)
-			if rest = flushInterval; m.progress.grant().Mode == control.Prepare {
-				rest = flushAheadInterval
-			}
+			preparing, stop := m.progress.while(m.copying, Progress.preparing)
+			wait.For(preparing, flushAheadInterval)
+			stop()
+			wait.For(m.copying, flushInterval)
 		}
 	}()
 	return nil
+}
+
+func (f *localFiles) openLog() (_ localdisk.Log, err error) {
+	kept := f.move.vm.Domain()
+	if kept == nil {
+		return localdisk.KeepersLog(f.move.vm.Keeper().TakeDiskWrites), nil
+	}
+	f.qemu, err = kept.LogWrites(f.move.copying, f.Paths())
+	return func() ([][]int64, error) {
+		blocks, err := f.qemu.Take()
+		if errors.Is(err, libvirt.ErrGrowing) {
+			return nil, localdisk.ErrLater
+		}
+		if err == nil && f.inPause.Load() {
+			f.allowSeal()
+		}
+		return blocks, err
+	}, err
+}
+
+// round sends and flushes the new writes.
+func (f *localFiles) round() error {
+	f.asking.Lock()
+	defer f.asking.Unlock()
+	if f.inPause.Load() {
+		return nil
+	}
+	began := time.Now()
+	f.roundBegan.CompareAndSwap(nil, &began)
+	err := f.Flush(f.move.ctx, true)
+	if errors.Is(err, localdisk.ErrLater) {
+		return nil // and the round goes on
+	}
+	f.roundTook.Store(int64(time.Since(*f.roundBegan.Load())))
+	f.roundBegan.Store(nil)
+	if err == nil && f.qemu != nil {
+		err = f.qemu.Tidy(f.move.progress.grant().Mode != control.Prepare)
+	}
+	return err
+}
+
+// expectMigration fails unless the domain still has the local disks with which its move began. The migration's job keeps that so.
+func (m *Outbound) expectMigration(g *migration) error {
+	var now []string
+	for _, file := range g.offer.Files {
+		if file.Local {
+			now = append(now, filepath.Clean(file.Path))
+		}
+	}
+	if m.host.Disks != nil && !slices.Equal(now, m.localDisks) {
+		return fmt.Errorf("the local disks of %s were changed during its move", m.spec.Name)
+	}
+	if m.files != nil {
+		m.files.allowSeal = g.AllowSeal
+		m.files.resumeRounds()
+	}
+	return nil
+}
+
+func (f *localFiles) resumeRounds() {
+	if f.inPause.Load() {
+		f.roundTook.Store(int64(fleet.Forever))
+		f.inPause.Store(false)
+	}
+}
+
+// awaitReady is readyToPause for a domain.
+func (f *localFiles) awaitReady(ctx context.Context) error {
+	for {
+		if ready, err := f.readyToPause(); ready || err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
 }
 
 // readyToPause reports whether the disk's last writes would fit in a pause. It waits a moment if not.
@@ -193,7 +284,13 @@ func (f *localFiles) flushInPause(last lastPass) error {
 	if f == nil {
 		return nil
 	}
+	f.asking.Lock()
+	defer f.asking.Unlock()
+	f.inPause.Store(f.qemu != nil)
 	err := f.move.blameForFiles(f.Flush(f.move.copying, false))
+	if err == nil && !f.hasLeft { // QEMU has chosen its own time
+		f.hasLeft, err = true, f.Leave()
+	}
 	if err != nil {
 		return last.abandon(err, f.move.vm.CallOffPause)
 	}
@@ -209,8 +306,11 @@ func (l lastPass) abandon(failure error, callOffPause func() error) error {
 // endLocalFiles comes before the move's last report, so that the next move finds the labels settled.
 func (m *Outbound) endLocalFiles(outcome trace.Outcome) {
 	if m.files != nil {
+		m.giveUp(errors.New("the move has ended")) // which ends the rounds
 		m.files.End(outcome == trace.Moved)
 		m.stats.DiskSent, m.diskWire = m.files.Sent()
+		m.files.asking.Lock()
+		defer m.files.asking.Unlock()
 	}
 	if outcome == trace.Aborted || outcome == trace.Refused {
 		if err := m.host.Disks.TakeBack(m.spec.DisksID(), m.move.ID); err != nil {

@@ -20,6 +20,9 @@ import (
 
 // newDomainTransfer has Ferry carry the pages, unless the destination or the domain allows only QEMU to.
 func (m *Outbound) newDomainTransfer(channels []*stream.Conn) (transfer, error) {
+	if err := m.files.follow(); err != nil {
+		return nil, err
+	}
 	if !m.peer.format.Has(format.Relay) {
 		m.log.Warn("the domain's memory will not be verified", "reason", "the agent of "+m.move.To+" is too old")
 		return m.newStreamer(channels)
@@ -75,11 +78,15 @@ func (m *Outbound) beginMigration(layout domain.Layout) (_ *migration, err error
 	ctx, abandon := context.WithCancel(m.ctx)
 	g := &migration{abandon: abandon, outlastMove: context.AfterFunc(m.copying, abandon)}
 	g.limits.Watchdog = precopy.Watchdog(m.progress.grant().PolicyFor(m.spec.Policy))
+	g.limits.HoldsSeal = m.files != nil
 	if g.Sending, g.offer, err = m.vm.Domain().Send(ctx, g.limits, layout); err != nil {
 		abandon()
 		return nil, err
 	}
-	if err := m.vm.Domain().ExpectLeave(ctx, m.move, g.offer); err != nil {
+	if err = m.expectMigration(g); err == nil {
+		err = m.vm.Domain().ExpectLeave(ctx, m.move, g.offer)
+	}
+	if err != nil {
 		g.close()
 		return nil, err
 	}

@@ -47,6 +47,7 @@ type Outbound struct {
 	relayer    *relayer    // nil unless one has sent the VM
 	diskWire   fleet.Bytes // what stats.DiskSent took on the wire
 	files      *localFiles // nil unless the VM's disk is copied
+	localDisks []string    // the paths of those that the VM writes
 	progress   progress
 	profiler   profiler
 	frames     localvm.FrameWatch // nil until the move runs

@@ -146,6 +146,9 @@ func (c *convergence) rest() {
 }
 
 func (c *convergence) awaitFit() error {
+	if err := c.files.awaitReady(c.qemu.running); err != nil {
+		return err
+	}
 	err := c.qemu.AwaitFitToPause()
 	if c.fitAt = time.Now(); c.qemu.Paused() { // by an earlier leave
 		return nil

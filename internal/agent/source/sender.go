@@ -44,7 +44,7 @@ type Config struct {
 
 	// Disks copies the files that LocalFiles lists. Both may be nil.
 	Disks      *localdisk.Host
-	LocalFiles func(context.Context, *localvm.Copy) localdisk.Set
+	LocalFiles func(context.Context, *localvm.Copy) (localdisk.Set, error)
 
 	// LearnRoute has this host forward the VM's packets to its new host, without
 	// waiting for the reflectors.

@@ -43,6 +43,9 @@ func (m *Outbound) newStreamer(channels []*stream.Conn) (_ transfer, err error) 
 	if err := m.progress.awaitAt(m.copying, control.Staged, &m.stats, func(p Progress) bool { return p.Grant.Rate > 0 && !p.preparing() }); err != nil {
 		return nil, err
 	}
+	if err := m.files.awaitReady(m.copying); err != nil {
+		return nil, err
+	}
 	if s.sending, err = m.beginMigration(domain.Layout{}); err != nil {
 		return nil, err
 	}

@@ -182,7 +182,7 @@ func (m *Mover) Sharers(ctx context.Context, vm fleet.VM, hosts []string) []stri
 
 // Settle ends the move of the disks of a VM that is in doubt, if both hosts answer. It fails if its source must wait.
 func (m *Mover) Settle(ctx context.Context, vm fleet.VM) error {
-	if vm.Guest.DiskID == "" {
+	if vm.DisksID() == "" {
 		return nil
 	}
 	if label, err := m.settleOrExplain(ctx, disks{vm.Name, vm.DisksID()}, vm.Host); label.AwaitsPeer() {

@@ -175,6 +175,9 @@ func (d *Driver) CloseLostMove(ctx context.Context, record fleet.VM) error {
 	if err := errors.Join(d.checkNoCopyRuns(ctx, vm, lifecycle.Goal{}), d.checkNotStrayed(record)); err != nil {
 		return err
 	}
+	if err := d.Disks.Locate(ctx, record); err != nil { // if that gives the domain to its destination, the record has changed
+		return err
+	}
 	_, err = d.renew(ctx, record, func(*fleet.VM) {})
 	return err
 }

@@ -170,7 +170,7 @@ func (l DiskLabel) Before(action Action, move string) (DiskLabel, error) {
 // TakeBack is for a source whose VM runs and is in no move. That proves that the destination's copy
 // will never arrive. An operator may Recover a released copy only once its disk's label is live.
 func (l DiskLabel) TakeBack() DiskLabel {
-	if l.State == DiskLeaving {
+	if l.State == DiskLeaving || l.State == DiskLive {
 		return DiskLabel{State: DiskLive, Epoch: l.Epoch}
 	}
 	return l

@@ -124,7 +124,7 @@ func TestEveryHistoryOfARunningVMWithALocalDisk(t *testing.T) {
 		{moves: 1, faults: 1, domain: true},
 	}
 	if *deep {
-		searches = append(searches, bounds{moves: 1, faults: 1, retries: 1})
+		searches = append(searches, bounds{moves: 1, faults: 1, retries: 1}, bounds{moves: 1, faults: 3, restores: true, outbids: true})
 	}
 	for _, b := range searches {
 		b.localDisk = true

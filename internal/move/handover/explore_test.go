@@ -444,7 +444,7 @@ func (s *stepper) operator(i int) {
 	if actions, err := source.Recover(fenced); err == nil && s.from.mayRecover(i) {
 		s.step(anOperator, i, "an operator recovers it", func(w *world) {
 			if w.hosts[i].queue(actions); s.bounds.outbids && w.hosts[1-i] == (host{}) && w.ledger.value().stale() {
-				w.advertised, w.settled = 0, 0
+				w.advertised = 0
 			}
 		})
 	}

@@ -88,6 +88,9 @@ func (c Config) Resolve(ctx context.Context, l Leftover, owner Owner) (resolved 
 	}
 	domain := libvirt.Handle(l.Name, l.UUID)
 	active, err := daemon.DomainIsActive(domain)
+	if err == nil && active == 0 {
+		err = concealCopies(daemon, domain)
+	}
 	switch {
 	case virt.IsNotFound(err): // the operator has undefined it
 		err = libvirt.SyncDefinitions()
@@ -138,6 +141,9 @@ func (c Config) giveUpDefinition(daemon *libvirt.Conn, vm fleet.Spec) error {
 	marker, _ := c.Markers.Read(vm.Domain.UUID)
 	if marker.Replaced == "" {
 		return daemon.Undefine(libvirt.Handle(vm.Name, vm.Domain.UUID))
+	}
+	if err := libvirt.ConcealCopies(marker.Replaced); err != nil {
+		return err
 	}
 	if _, err := daemon.DomainDefineXML(marker.Replaced); err != nil {
 		return err

@@ -19,7 +19,7 @@ import (
 //	hold    →  the session, the gate and the label; later, why the copy has ended
 //	send    →  an offer as a file
 //	  the destination's cookie as a file → the stream; then each pass, the pause, and its end
-//	  (meanwhile) limits
+//	  (meanwhile) limits, and leave to seal
 //	receive, with an offer as a file → the cookie as a file, and the stream; later, that the guest is loaded
 //
 // A keeper may be older than its agent, so fields may be added but never changed.
@@ -37,6 +37,7 @@ const (
 	opSend     op = "send"
 	opReceive  op = "receive"
 
+	opSeal       op = "seal"
 	opAwaitAsked op = "learn who has paused"
 )
 
@@ -60,6 +61,9 @@ type Limits struct {
 
 	// Watchdog is when a paused guest runs again by itself, unless it has been released.
 	Watchdog time.Duration
+
+	// HoldsSeal, in an attempt's first limits, keeps the paused QEMU answering until the agent calls AllowSeal.
+	HoldsSeal bool `json:",omitempty"`
 }
 
 type reply struct {
@@ -85,7 +89,7 @@ type reply struct {
 //	0: the last release
 //	1: offers have an Origin, autostart is never turned off, and every source has a freezer
 //	2: the note says where the memory of a guest that is sent lies
-//	3: a guest counts as unsent until its migration may complete, and not just until it may pause
+//	3: a guest counts as unsent until its migration may complete, and not just until it may pause; local disks move
 const keeperVersion = 3
 
 // News is how far QEMU has come with a stream. One field is set.

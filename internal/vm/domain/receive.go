@@ -48,6 +48,9 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	if err != nil {
 		return fleet.IncompatibleIf(n.Config.Daemon.IsAbsent(), err)
 	}
+	if err := k.revealCopies(job, n, offer); err != nil {
+		return job.MarkIfLasting(n.handle(), err)
+	}
 	offer, disks, err := n.Config.NewReception().Receive(job, offer)
 	if err == nil {
 		err = n.checkOffer(job, offer)

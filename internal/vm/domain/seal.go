@@ -9,6 +9,7 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -24,6 +25,7 @@ import (
 // the job's connection, so libvirt has not restarted meanwhile.
 func (k *domainKeeper) seal(s *sending, job *libvirt.Conn, n note) error {
 	k.mu.Lock()
+	k.await(fleet.Forever, func() bool { return !s.holdsSeal || s.failure != nil })
 	err := s.failure // after which nobody would let the process go on
 	if err == nil {
 		err = k.signal(unix.SIGSTOP)

@@ -37,8 +37,9 @@ type sending struct {
 
 	performing context.Context // ends when libvirt has stopped sending; set before stream
 
-	deadline time.Time // zero until the guest is paused; then when the watchdog resumes it
-	sealed   bool
+	deadline  time.Time // zero until the guest is paused; then when the watchdog resumes it
+	sealed    bool
+	holdsSeal bool // see Limits
 
 	stops     stopWatcher
 	suspended bool // by an operator; see suspend.go
@@ -99,7 +100,7 @@ func (k *domainKeeper) openSending(agent *ipc.Conn, q request) (*sending, note, 
 	case !atRest:
 		return nil, note{}, errors.New("libvirt has yet to end the domain's last move")
 	}
-	s := &sending{agent: agent, daemon: k.daemon, limits: q.Limits, layout: q.Layout}
+	s := &sending{agent: agent, daemon: k.daemon, limits: q.Limits, layout: q.Layout, holdsSeal: q.Limits.HoldsSeal}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	k.sending, k.latest, k.stoppedGuest = s, s, false
 	return s, k.note, nil
@@ -290,6 +291,10 @@ func (k *domainKeeper) obeyAgent(s *sending, domain virt.Domain) {
 	for {
 		var q request
 		_, err := s.agent.Receive(&q)
+		if err == nil && q.Op == opSeal {
+			k.update(func() { s.holdsSeal = false })
+			continue
+		}
 		if err == nil {
 			k.update(func() { s.limits = q.Limits })
 			// This fails only if the attempt is ending anyway.

@@ -40,15 +40,6 @@ func (c Config) DescribeShutOff(ctx context.Context, vm fleet.Spec) (files []lib
 	return files, s, err
 }
 
-// LocalImages is libvirt.Conn.LocalImages.
-func (c Config) LocalImages(ctx context.Context, vm fleet.Spec) (paths []string) {
-	_ = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error { // without its daemon, no domain moves
-		paths = daemon.LocalImages(domain)
-		return nil
-	})
-	return paths
-}
-
 // An Arrival is a domain that is shut off, and whose local files have been copied to this host.
 type Arrival struct {
 	VM       fleet.Spec      `json:"vm"`
@@ -56,6 +47,9 @@ type Arrival struct {
 	Paths    []string        `json:"paths"`              // of those files
 	ReadOnly []string        `json:"read_only,omitzero"` // those of them that other domains may use
 	Move     fleet.Move      `json:"move,omitzero"`      // for the move hook
+
+	// Ran means that the domain was running, so that its move brings the definition, unless the domain dies in that.
+	Ran bool `json:"ran,omitzero"`
 }
 
 // AdmitShutOff says why this host would not define the domain. It reads each image at the path that find gives.
@@ -111,6 +105,15 @@ func (c Config) admitShutOff(daemon *libvirt.Conn, domain virt.Domain, a Arrival
 
 // Define gives this host the domain, now that it has the true disks.
 func (c Config) Define(ctx context.Context, a Arrival) error {
+	if a.Ran {
+		err := c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
+			_, err := daemon.DomainLookupByUUID(domain.UUID)
+			return err
+		})
+		if !virt.IsNotFound(err) {
+			return err
+		}
+	}
 	if !c.Hook.IsSet() {
 		return c.define(ctx, a)
 	}

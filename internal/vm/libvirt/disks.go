@@ -26,6 +26,9 @@ type File struct {
 	// Owned means that the domain's definition lets libvirt change the image's owner.
 	Owned bool `json:"owned,omitzero"`
 
+	// Local means that each host has its own copy of an image that the domain writes. Each decides that for itself.
+	Local bool `json:"local,omitzero"`
+
 	// ReadOnly is true of a backing file too. Each host may have its own copy of such an image, so one
 	// that is not on shared storage has a Digest.
 	ReadOnly bool   `json:"read_only,omitzero"`
@@ -91,6 +94,7 @@ func (c *Conn) identifyFiles(d *Definition) (files []File, err error) {
 		if err == nil && file.ReadOnly && file.Inode != 0 {
 			file.Digest, err = c.digestUnlessShared(user, file.Path)
 		}
+		file.Local = !file.ReadOnly && d.isLocal(file)
 		file.Owned = slices.Contains(owned, file.Path)
 		if err := cmp.Or(err, user.checkOpen(pid, named.Path), c.daemon.checkOwnerStays(user, file)); err != nil {
 			return nil, err
@@ -203,7 +207,7 @@ func (u User) checkFiles(files []File, digests string) (Disks, error) {
 				return disks, err
 			}
 		}
-		ours.Owned = theirs.Owned
+		ours.Owned, ours.Local = theirs.Owned, theirs.Local
 		if err := checkSame(ours, theirs); err != nil {
 			return disks, err
 		}
@@ -215,10 +219,10 @@ func (u User) checkFiles(files []File, digests string) (Disks, error) {
 func checkSame(ours, theirs File) error {
 	switch {
 	case ours.Device != theirs.Device:
-		return fmt.Errorf("%s is another device here (%q) than the one that the domain is writing (%q); a local disk cannot move", theirs.Path, ours.Device, theirs.Device)
+		return fmt.Errorf("%s is another device here (%q) than the one that the domain is writing (%q); a local device cannot move", theirs.Path, ours.Device, theirs.Device)
 	case ours.Digest != theirs.Digest:
 		return fmt.Errorf("%s has other contents here than the file that the domain is reading; copy that file here, or eject it if it is a CD", theirs.Path)
-	case theirs.Digest != "":
+	case theirs.Digest != "", theirs.Local && !theirs.ReadOnly:
 	case ours.Inode != theirs.Inode || ours.Size != theirs.Size || ours.Modified != theirs.Modified:
 		return fmt.Errorf("%s is another file here than the one that the domain has open; mount the same storage on every host", theirs.Path)
 	case theirs.Locked && !ours.Locked:

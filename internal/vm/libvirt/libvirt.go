@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	virt "github.com/digitalocean/go-libvirt"
 	"github.com/digitalocean/go-libvirt/socket/dialers"
@@ -78,7 +79,8 @@ type Conn struct {
 	daemon Daemon
 	socket *socket
 
-	knownCapabilities sync.Map // by platform
+	knownCapabilities sync.Map      // by platform
+	moreFlags         atomic.Uint32 // of its migration; see noteLocalDisks
 }
 
 // Dial connects to the daemon. When ctx ends the connection is cut, and every call on it fails.

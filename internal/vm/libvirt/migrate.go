@@ -46,6 +46,9 @@ type Offer struct {
 
 	// ReadOnlyFiles are the other disks. Each host may have its own copy of those.
 	ReadOnlyFiles []File `json:"read_only_files,omitzero"`
+
+	// Copied are the files that the move has brought. The destination's own agent sets this.
+	Copied []LocalFile `json:"copied,omitzero"`
 }
 
 // DescribesSame reports whether a destination that has taken one offer need do nothing for the other.
@@ -207,7 +210,7 @@ func (c *Conn) Perform(domain virt.Domain, cookie []byte, socket string) error {
 
 func (c *Conn) perform(domain virt.Domain, cookie []byte, socket string, flags virt.DomainMigrateFlags) error {
 	params := []virt.TypedParam{text("migrate_uri", "unix://"+socket), {Field: "bandwidth", Value: *virt.NewTypedParamValueUllong(unlimitedBandwidth)}}
-	_, err := c.DomainMigratePerform3Params(domain, nil, params, cookie, flags)
+	_, err := c.DomainMigratePerform3Params(domain, nil, params, cookie, flags|virt.DomainMigrateFlags(c.moreFlags.Load()))
 	return err
 }
 

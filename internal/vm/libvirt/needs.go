@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/netip"
@@ -28,8 +29,8 @@ type Needs struct {
 	Bridges  []string `json:"bridges,omitzero"`
 	Networks []string `json:"networks,omitzero"` // libvirt's own
 
-	// SendsImages lists the read-only files that the source will copy to a destination that lacks them.
-	SendsImages []string `json:"sends_images,omitzero"`
+	// Sends is the files that the source will copy, as its agent describes them.
+	Sends json.RawMessage `json:"sends,omitempty"`
 
 	// These are as in an Offer.
 	Files         []File `json:"files,omitzero"`
@@ -88,7 +89,6 @@ func (c *Conn) NeedsOf(domain virt.Domain, agent netip.Addr) (needs Needs, err e
 	if needs.Origin, err = c.originOf(domain, agent, string(needs.Running), string(needs.Persistent)); err != nil {
 		return needs, err
 	}
-	needs.SendsImages = c.localImages(definition)
 	files, err := c.identifyFiles(definition)
 	needs.Files, needs.ReadOnlyFiles = divide(files)
 	return needs, err

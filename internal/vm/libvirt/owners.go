@@ -80,7 +80,7 @@ func (c *Conn) ownedImages(d *Definition) (paths []string, err error) {
 
 // checkOwnerStays fails if this host's daemon would give an image to root, and QEMU could then not write it.
 func (d Daemon) checkOwnerStays(u User, file File) error {
-	if !file.Owned || file.Inode == 0 || u.UID == 0 {
+	if !file.Owned || file.Local || file.Inode == 0 || u.UID == 0 {
 		return nil
 	}
 	cure := d.ownershipCure(qemuConf)

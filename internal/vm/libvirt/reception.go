@@ -22,7 +22,7 @@ type Reception struct {
 	Agent netip.Addr // the address of this host's agent
 	Pins  *Pins      // for a dry run; a move has its CPUs before it comes here
 
-	// Coming lists, for a dry run, the read-only images that the moves will copy here.
+	// Coming lists, for a dry run, the images that the moves will copy here.
 	Coming []string
 
 	planned []claims // of the domains that have passed so far
@@ -33,13 +33,16 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 	if _, err := c.capabilities(needs); err != nil {
 		return fmt.Errorf("its libvirt cannot run a %s domain on the machine type %s: %w", needs.Type, needs.Machine, err)
 	}
-	if _, _, err := c.VetNeeds(r.Rules, needs); err != nil {
+	rules := r.Rules
+	rules.GuestDirs = slices.Concat(rules.GuestDirs, r.Coming)
+	if _, _, err := c.VetNeeds(rules, needs); err != nil {
 		return err
 	}
 	if err := c.checkLinks(needs); err != nil {
 		return err
 	}
-	needs.ReadOnlyFiles = slices.DeleteFunc(needs.ReadOnlyFiles, func(f File) bool { return slices.Contains(r.Coming, f.Path) })
+	isComing := func(f File) bool { return slices.Contains(r.Coming, filepath.Clean(f.Path)) }
+	needs.Files, needs.ReadOnlyFiles = slices.DeleteFunc(needs.Files, isComing), slices.DeleteFunc(needs.ReadOnlyFiles, isComing)
 	needs.Origin.Surroundings.forget(r.Coming)
 	offer, err := r.Pins.try(c, r.Rules, needs.offer(), r.planned)
 	if err == nil {
@@ -50,7 +53,12 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 
 // Receive checks a move's offer. It returns that with the definitions that this host is to use.
 func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
-	offer, err := c.Vet(r.Rules, offer)
+	rules := r.Rules
+	for _, f := range offer.Copied {
+		rules.GuestDirs = append(slices.Clip(rules.GuestDirs), f.Path)
+		offer.Origin.Surroundings.forget([]string{f.Path})
+	}
+	offer, err := c.Vet(rules, offer)
 	if err != nil {
 		return offer, Disks{}, err
 	}
@@ -70,6 +78,9 @@ func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks 
 	offer.Persistent, persistentErr = offer.Origin.Listeners.rewrite(r.Agent, offer.Persistent)
 	if err := cmp.Or(runningErr, persistentErr, c.checkCPU(platform), c.checkAutostartOnce(offer.Origin), checkNoSavedMemory(offer)); err != nil {
 		return offer, disks, err
+	}
+	for i, f := range offer.Files {
+		offer.Files[i].Local = slices.Contains(offer.Copied, LocalFile{Path: filepath.Clean(f.Path)})
 	}
 	if disks, err = c.CheckFiles(offer.AllFiles()); err != nil {
 		return offer, disks, err

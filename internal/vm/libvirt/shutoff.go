@@ -13,7 +13,6 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
-	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file takes the definition of a domain that is shut off to the host that gets its local disks.
@@ -39,36 +38,11 @@ func (c *Conn) LocalFiles(domain virt.Domain) ([]File, error) {
 		return nil, err
 	}
 	files, err := c.imagesOf(definition)
-	writable, readOnly := divide(slices.DeleteFunc(files, func(f File) bool {
-		status, err := os.Stat(f.Path)
-		return err != nil || !status.Mode().IsRegular() || !disk.IsLocal(f.Path) || definition.shares(f.Path)
-	}))
+	writable, readOnly := divide(slices.DeleteFunc(files, func(f File) bool { return !definition.isLocal(f) }))
 	if len(writable) == 0 {
 		return nil, nil
 	}
 	return append(writable, readOnly...), err
-}
-
-// LocalImages lists the read-only images of a running domain that are on this host's own drives.
-func (c *Conn) LocalImages(domain virt.Domain) []string {
-	definition, err := c.Definition(domain)
-	if err != nil {
-		return nil // the move's own checks will fail too
-	}
-	return c.localImages(definition)
-}
-
-func (c *Conn) localImages(d *Definition) (paths []string) {
-	files, _ := c.pathsOf(d) // likewise
-	for _, f := range files {
-		if !f.ReadOnly {
-			continue
-		}
-		if status, err := os.Stat(f.Path); err == nil && status.Mode().IsRegular() && disk.IsLocal(f.Path) && !slices.Contains(paths, f.Path) {
-			paths = append(paths, f.Path)
-		}
-	}
-	return paths
 }
 
 // shares reports whether the operator has said that other hosts or domains write an image too.
@@ -113,10 +87,7 @@ func (c *Conn) imagesOf(d *Definition) (files []File, failures error) {
 
 // DescribeShutOff fails if the domain would leave some of its state behind, or take another's file with it.
 func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []File) (s ShutOff, err error) {
-	if s.Definition, err = c.DomainGetXMLDesc(domain, virt.DomainXMLInactive|virt.DomainXMLSecure|virt.DomainXMLMigratable); err != nil {
-		return s, err
-	}
-	definition, err := Parse(s.Definition)
+	definition, err := c.Definition(domain)
 	active, errActive := c.DomainIsActive(domain)
 	saved, errSaved := c.DomainHasManagedSaveImage(domain, 0)
 	snapshots, errSnapshots := c.DomainSnapshotNum(domain, 0)
@@ -138,6 +109,13 @@ func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []Fil
 		}
 	}
 	if err := cmp.Or(definition.CheckMovable(), c.checkNobodyElseUses(domain, files)); err != nil {
+		return s, err
+	}
+	return c.describeDefinition(domain, agent, files)
+}
+
+func (c *Conn) describeDefinition(domain virt.Domain, agent netip.Addr, files []File) (s ShutOff, err error) {
+	if s.Definition, err = c.DomainGetXMLDesc(domain, virt.DomainXMLInactive|virt.DomainXMLSecure|virt.DomainXMLMigratable); err != nil {
 		return s, err
 	}
 	if s.Autostart, err = c.Autostart(domain); err != nil {

@@ -29,11 +29,12 @@ func (c *Conn) begin(domain virt.Domain, flags virt.DomainMigrateFlags) (cookie 
 		for _, file := range files {
 			_, _ = user.identify(file.Path, false) // which tests an image's locks, as no cache can
 		}
+		c.noteLocalDisks(definition, files)
 		return nil, nil
 	})
 	select {
 	case <-answered:
-		return c.DomainMigrateBegin3Params(domain, nil, uint32(flags))
+		return c.DomainMigrateBegin3Params(domain, nil, uint32(flags)|c.moreFlags.Load())
 	case <-c.socket.open.Done():
 	case <-time.After(CallTimeout):
 	}

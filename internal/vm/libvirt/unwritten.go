@@ -45,6 +45,9 @@ func (d Disks) Stamp() *Stamps {
 		if file.ReadOnly {
 			continue // no copy writes it, and it may well be a device, or have its time from an archive
 		}
+		if file.Local {
+			continue // the destination writes its own copy, and the labels say which is true
+		}
 		stamp, err := d.User.stamp(file.Path, unix.AT_STATX_SYNC_AS_STAT)
 		inWholeSeconds := stamp.Modified%1e9 == 0 // such a clock could miss a write
 		stamps.Blind = stamps.Blind || err != nil || file.Inode == 0 || inWholeSeconds

@@ -105,11 +105,8 @@ func stagedPath(path string) string {
 	return path
 }
 
-// Growth is how much the file of a guest's image can grow.
+// Growth is how much the file of a qcow2 image can grow.
 func Growth(file *os.File) (fleet.Bytes, error) {
-	if formatOf(file.Name()) == Raw {
-		return 0, nil
-	}
 	first, err := (&image{file: file, alignment: headerSize}).readCopy(0, headerSize)
 	if err != nil {
 		return 0, err
@@ -153,3 +150,6 @@ func IsUsedByOthers(path, host string) bool {
 	n, err := unix.Getxattr(path, usersAttribute, value)
 	return err == nil && string(value[:n]) != host
 }
+
+// IsQcow2 is for the disk of one of Ferry's own guests, whose name gives its format.
+func IsQcow2(path string) bool { return formatOf(path) == Qcow2 }

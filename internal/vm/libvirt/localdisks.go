@@ -1,0 +1,83 @@
+package libvirt
+
+import (
+	"cmp"
+	"errors"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+
+	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
+)
+
+// This file is what libvirt's side of a move must know of the files that Ferry copies for a running domain.
+
+// isLocal reports whether a file of the domain's is an image on this host's own drives.
+func (d *Definition) isLocal(f File) bool {
+	status, err := os.Stat(f.Path)
+	return err == nil && status.Mode().IsRegular() && disk.IsLocal(f.Path) && (f.ReadOnly || !d.shares(f.Path))
+}
+
+// A LocalFile is such an image.
+type LocalFile struct {
+	Path            string
+	ReadOnly, Qcow2 bool
+}
+
+// RunningFiles lists the local files of a running domain, the writable ones first. If it writes one and is
+// persistent, it also returns how the domain would be defined once it is shut off.
+func (c *Conn) RunningFiles(domain virt.Domain, agent netip.Addr) (local []LocalFile, s *ShutOff, err error) {
+	d, err := c.Definition(domain)
+	if err != nil {
+		return nil, nil, err
+	}
+	files, err := c.pathsOf(d)
+	writable, readOnly := divide(slices.DeleteFunc(files, func(f File) bool { return !d.isLocal(f) }))
+	files = append(writable, readOnly...)
+	for _, f := range files {
+		if file := (LocalFile{filepath.Clean(f.Path), f.ReadOnly, c.isQcow2(d, f.Path)}); !slices.Contains(local, file) {
+			local = append(local, file)
+		}
+	}
+	if err != nil || len(writable) == 0 {
+		return local, nil, err
+	}
+	persistent, err := c.DomainIsPersistent(domain)
+	if err := cmp.Or(err, c.checkNobodyElseUses(domain, files)); err != nil || persistent == 0 {
+		return local, nil, err
+	}
+	described, err := c.describeDefinition(domain, agent, files)
+	return local, &described, err
+}
+
+func (c *Conn) isQcow2(d *Definition, path string) bool {
+	for _, drive := range d.xml.Devices.Disks {
+		if found, _ := c.pathOf(drive.Source); found == path && drive.Driver != nil { // the caller has found every path
+			return drive.Driver.Type == "qcow2"
+		}
+	}
+	return false
+}
+
+// noteLocalDisks lets this connection's migration go ahead if the domain writes local files. libvirt would
+// refuse, since it does not know of the copy. The destination checks every disk that is not copied.
+func (c *Conn) noteLocalDisks(d *Definition, files []File) {
+	if slices.ContainsFunc(files, func(f File) bool { return !f.ReadOnly && d.isLocal(f) }) {
+		c.moreFlags.Store(uint32(virt.MigrateUnsafe))
+	}
+}
+
+// ConcealCopies takes the real name from each disk of a definition that is a copy in an unfinished move.
+func ConcealCopies(definition string) error {
+	d, err := Parse(definition)
+	if err != nil {
+		return err
+	}
+	for _, path := range d.WritableFiles() {
+		err = errors.Join(err, disk.Conceal(path))
+	}
+	return err
+}

@@ -1,0 +1,116 @@
+package disk
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// This is as much of an NBD client as it takes to read a dirty bitmap that a QEMU exports.
+const (
+	optionSetContext   = 10
+	replyContext       = 4
+	commandBlockStatus = 7
+	chunkBlockStatus   = 5
+
+	// statusWindow is how much of a file one request asks about. Its answer then fits in maxAnswer.
+	statusWindow = 1 << 31
+	maxAnswer    = 1 << 20
+)
+
+var errBadAnswer = errors.New("QEMU's answer breaks the NBD protocol")
+
+// ReadBitmap lists in order the blocks of LogBlockSize that a bitmap marks, in an export of that size.
+func ReadBitmap(server io.ReadWriter, export, bitmap string, size int64) (blocks []int64, err error) {
+	in := bufio.NewReader(server)
+	text := func(s string) []byte { return append(be.AppendUint32(nil, uint32(len(s))), s...) }
+	greeting := be.AppendUint32(nil, flagFixedNewstyle)
+	addOption := func(kind uint32, parts ...[]byte) {
+		greeting = append(be.AppendUint32(be.AppendUint64(greeting, optionMagic), kind), text(string(bytes.Join(parts, nil)))...)
+	}
+	addOption(optionStructured)
+	addOption(optionSetContext, text(export), be.AppendUint32(nil, 1), text("qemu:dirty-bitmap:"+bitmap))
+	addOption(optionGo, text(export), be.AppendUint16(nil, 0))
+	if _, err := server.Write(greeting); err != nil {
+		return nil, err
+	}
+	if err := awaitAcks(in, 3); err != nil {
+		return nil, err
+	}
+	for offset := int64(0); offset < size; {
+		ask := be.AppendUint64(be.AppendUint32(be.AppendUint32(nil, requestMagic), commandBlockStatus), 0)
+		if _, err := server.Write(be.AppendUint32(be.AppendUint64(ask, uint64(offset)), uint32(min(size-offset, statusWindow)))); err != nil {
+			return nil, err
+		}
+		extents, err := readExtents(in)
+		if err != nil {
+			return nil, err
+		}
+		for ; len(extents) > 0; extents = extents[8:] {
+			end, isDirty := offset+int64(be.Uint32(extents)), be.Uint32(extents[4:])&1 != 0
+			if end == offset || end > size {
+				return nil, errBadAnswer
+			}
+			for block := offset / LogBlockSize; isDirty && block*LogBlockSize < end; block++ {
+				blocks = append(blocks, block)
+			}
+			offset = end
+		}
+	}
+	return blocks, nil
+}
+
+func awaitAcks(in *bufio.Reader, count int) error {
+	const serverGreeting = 18
+	_, err := in.Discard(serverGreeting)
+	for err == nil && count > 0 {
+		var reply struct {
+			Magic                uint64
+			Option, Kind, Length uint32
+		}
+		if err := binary.Read(in, be, &reply); err != nil {
+			return err
+		}
+		var body []byte
+		switch body, err = readAnswer(in, reply.Length); {
+		case reply.Kind == replyAck:
+			count--
+		case reply.Kind != replyInfo && reply.Kind != replyContext:
+			return fmt.Errorf("QEMU will not show its bitmap: %.200q", body)
+		}
+	}
+	return err
+}
+
+// readExtents returns at least one pair of a length and its flags.
+func readExtents(in io.Reader) ([]byte, error) {
+	var chunk struct {
+		Magic       uint32
+		Flags, Kind uint16
+		Cookie      uint64
+		Length      uint32
+	}
+	if err := binary.Read(in, be, &chunk); err != nil {
+		return nil, err
+	}
+	if chunk.Magic != chunkMagic || chunk.Kind != chunkBlockStatus || chunk.Flags != chunkIsLast || chunk.Length < 12 || chunk.Length%8 != 4 {
+		return nil, errBadAnswer
+	}
+	body, err := readAnswer(in, chunk.Length)
+	if err != nil {
+		return nil, err
+	}
+	return body[4:], nil
+}
+
+func readAnswer(in io.Reader, length uint32) ([]byte, error) {
+	if length > maxAnswer {
+		return nil, errBadAnswer
+	}
+	body := make([]byte, length)
+	_, err := io.ReadFull(in, body)
+	return body, err
+}
