@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"libvirt.org/go/libvirtxml"
+
 	"github.com/tallowmere/ferry/internal/fleet"
 	ferrylab "github.com/tallowmere/ferry/internal/lab"
 	"github.com/tallowmere/ferry/internal/lab/drive"
@@ -196,6 +198,15 @@ func TestAShutOffDomainTakesItsDefinitionAndItsImagesAlong(t *testing.T) {
 	must.Get(l.virshOn("r0h0", "autostart", "db-0"))
 	shutOff("r0h0")
 	flushed := l.writeToDisk("r0h0")
+	l.editDomain("r0h0", func(d *libvirtxml.Domain) {
+		d.OS.Loader = &libvirtxml.DomainLoader{Path: "/usr/share/seabios/bios-256k.bin", Readonly: "yes", Type: "pflash"}
+		d.OS.NVRam = &libvirtxml.DomainNVRam{Template: "/usr/share/seabios/bios.bin"}
+		d.Devices.TPMs = []libvirtxml.DomainTPM{{Model: "tpm-tis", Backend: &libvirtxml.DomainTPMBackend{Emulator: &libvirtxml.DomainTPMBackendEmulator{Version: "2.0"}}}}
+	})
+	must.Get(l.virshOn("r0h0", "start", "db-0"))
+	l.eventually("the domain runs", func() bool { return l.vm("db-0").State == "running" })
+	shutOff("r0h0")
+	firmware := l.firmwareOn("r0h0", "a variable")
 
 	if said := l.ferry("drain", "r0"); !strings.Contains(said, "given to another host, and still stopped: db-0") {
 		t.Errorf("the drain said:\n%s", said)
@@ -210,15 +221,45 @@ func TestAShutOffDomainTakesItsDefinitionAndItsImagesAlong(t *testing.T) {
 	if found, err := os.ReadFile(l.onDrive("r1h0", "config.iso")); !bytes.Equal(found, config) {
 		t.Errorf("the read-only image has not arrived: %v", err)
 	}
+	if l.firmwareOn("r1h0", "") != firmware {
+		t.Error("the UEFI variables or the TPM have not arrived")
+	}
 	must.Get(l.virshOn("r1h0", "start", "db-0"))
 	if !soon(func() bool { return l.vm("db-0").State == "running" }) {
 		t.Fatalf("Ferry has not connected the domain on its new host: %+v", l.vm("db-0"))
 	}
 	shutOff("r1h0")
 	flushed = l.writeToDisk("r1h0")
+	firmware = l.firmwareOn("r1h0", "a later variable")
 	t.Log(l.ferry("undrain", "r0", "--return"))
 	l.wantDiskOnlyOn("r0h0", flushed)
+	if l.firmwareOn("r0h0", "") != firmware {
+		t.Error("the domain has come home to its old UEFI variables or TPM")
+	}
 	must.Get(l.virshOn("r0h0", "start", "db-0"))
+}
+
+// editDomain changes the definition with which db-0 next starts.
+func (l *lab) editDomain(host string, edit func(*libvirtxml.Domain)) (definition libvirtxml.Domain) {
+	must.Do(l.t, definition.Unmarshal(must.Get(l.virshOn(host, "dumpxml", "--inactive", "db-0"))))
+	edit(&definition)
+	path := filepath.Join(l.t.TempDir(), "db.xml")
+	must.Do(l.t, os.WriteFile(path, []byte(must.Get(definition.Marshal())), 0o600))
+	must.Get(l.virshOn(host, "define", path))
+	return definition
+}
+
+// firmwareOn writes into the UEFI variables of db-0, and returns those and the state of its TPM.
+func (l *lab) firmwareOn(host, variable string) string {
+	dir := fmt.Sprintf("/proc/%d/root/var/lib/libvirt/", l.pid(host))
+	variables := must.Get(os.OpenFile(dir+"qemu/nvram/db-0_VARS.fd", os.O_WRONLY, 0))
+	defer variables.Close()
+	must.Get(variables.WriteString(variable))
+	tpm := must.Get(filepath.Glob(dir + "swtpm/*/tpm2/*.permall"))
+	if len(tpm) != 1 {
+		l.t.Fatalf("%s has the TPMs %q", host, tpm)
+	}
+	return string(must.Get(os.ReadFile(variables.Name()))) + string(must.Get(os.ReadFile(tpm[0])))
 }
 
 // The guest has an overlay, whose base image only its first host has.

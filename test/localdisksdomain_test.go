@@ -41,20 +41,17 @@ vms: [{group: db, at: [r0], memory: 192MiB, hypervisor: libvirt, disk: true, dis
 	d.qemuImg("create", d.onDrive("r0h0", "base.raw"), "256M")
 	d.qemuImg("create", "-f", "qcow2", "-b", "base.raw", "-F", "raw", d.onDrive("r0h0", "log.qcow2"))
 
-	var definition libvirtxml.Domain
-	must.Do(t, definition.Unmarshal(must.Get(d.virshOn("r0h0", "dumpxml", "--inactive", "db-0"))))
 	guest := diskGuestSpec(must.Get(linux.Recipe{Ferry: "busybox", Script: flushRecordsTwice}.Build(filepath.Join(filepath.Dir(d.file), "initrd")))).Guest
-	definition.OS.Kernel, definition.OS.Initrd, definition.OS.Cmdline = guest.Kernel, guest.Initrd, guest.Cmdline
-	for i, cache := range []string{"writeback", "none"} {
-		definition.Devices.Disks = append(definition.Devices.Disks, libvirtxml.DomainDisk{
-			Driver: &libvirtxml.DomainDiskDriver{Name: "qemu", Type: filepath.Ext(imagesOfDomain[i])[1:], Cache: cache},
-			Source: &libvirtxml.DomainDiskSource{File: &libvirtxml.DomainDiskSourceFile{File: filepath.Join(d.dir, "nodes/local", imagesOfDomain[i])}},
-			Target: &libvirtxml.DomainDiskTarget{Dev: "vd" + "bc"[i:i+1], Bus: "virtio"},
-		})
-	}
-	path := filepath.Join(t.TempDir(), "db.xml")
-	must.Do(t, os.WriteFile(path, []byte(must.Get(definition.Marshal())), 0o600))
-	must.Get(d.virshOn("r0h0", "define", path))
+	definition := d.editDomain("r0h0", func(definition *libvirtxml.Domain) {
+		definition.OS.Kernel, definition.OS.Initrd, definition.OS.Cmdline = guest.Kernel, guest.Initrd, guest.Cmdline
+		for i, cache := range []string{"writeback", "none"} {
+			definition.Devices.Disks = append(definition.Devices.Disks, libvirtxml.DomainDisk{
+				Driver: &libvirtxml.DomainDiskDriver{Name: "qemu", Type: filepath.Ext(imagesOfDomain[i])[1:], Cache: cache},
+				Source: &libvirtxml.DomainDiskSource{File: &libvirtxml.DomainDiskSourceFile{File: filepath.Join(d.dir, "nodes/local", imagesOfDomain[i])}},
+				Target: &libvirtxml.DomainDiskTarget{Dev: "vd" + "bc"[i:i+1], Bus: "virtio"},
+			})
+		}
+	})
 	must.Get(d.virshOn("r0h0", "destroy", "db-0"))
 	d.awaitState("stopped")
 	d.start("r0h0")
@@ -130,7 +127,8 @@ func TestARunningDomainKeepsEveryFlushedWriteAsItsLocalDisksMove(t *testing.T) {
 	d.eventuallyRuns("drain", "r1", "--prepare", "--id", "orphaned")
 	must.Do(t, syscall.Kill(d.pid("r1h0"), syscall.SIGSTOP))
 	d.ferry("lab", "power", "off", "r0h0")
-	d.restartAgent("r1h0", d.keeperOn("r1h0"))
+	keeper, _ := d.process("ferry-domain-keeper")
+	d.restartAgent("r1h0", keeper)
 	d.wantNoBitmap("r1h0")
 }
 

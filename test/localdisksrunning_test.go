@@ -33,8 +33,8 @@ wait`
 type flushingGuest struct {
 	*lab
 	image   string
-	flushed [3]int // the last record of each worker
-	said func() string // what the guest has reported so far
+	flushed [3]int        // the last record of each worker
+	said    func() string // what the guest has reported so far
 }
 
 func newFlushingGuest(t *testing.T, format string) *flushingGuest {

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -110,7 +111,7 @@ func exists(path string) bool {
 }
 
 func arrivalOf(vm fleet.VM, to string, offered localdisk.Set) (domain.Arrival, error) {
-	arrival := domain.Arrival{VM: vm.Spec, Move: fleet.Move{From: vm.Host, To: to}}
+	arrival := domain.Arrival{ID: rand.Text(), VM: vm.Spec, Move: fleet.Move{From: vm.Host, To: to}}
 	for _, f := range offered.Files {
 		if arrival.Paths = append(arrival.Paths, f.Path); f.ReadOnly {
 			arrival.ReadOnly = append(arrival.ReadOnly, f.Path)

@@ -124,7 +124,7 @@ func TestFerryFollowsLibvirtAndNamesWhatCannotMove(t *testing.T) {
 		{there, "touch /tmp/other; mount --bind /tmp/other " + rig.Guests + "/db-0.img", "umount " + rig.Guests + "/db-0.img", "is another file here"},
 		{rig.Storage, "cd " + rig.Export + "; mv db-0.img db-0.old; truncate -s 16M db-0.img", "cd " + rig.Export + "; mv db-0.old db-0.img", "has been replaced"},
 		{here, "truncate -s 1M /var/tmp/block.img; losetup /dev/loop7 /var/tmp/block.img; virsh attach-disk db /dev/loop7 vdy --cache none", "virsh detach-disk db vdy", "cannot tell that two hosts share it"},
-		{here, "truncate -s 1M /var/tmp/local.img; virsh attach-disk db /var/tmp/local.img vdz", "virsh detach-disk db vdz", "without shared storage"},
+		{here, "truncate -s 1M /var/tmp/local.img; virsh attach-disk db /var/tmp/local.img vdz", "virsh detach-disk db vdz", "outside this host's directories for guests"},
 	} {
 		c.on(obstacle.host, "%s", obstacle.make)
 		for _, host := range []string{here, there} {

@@ -85,6 +85,9 @@ func (c Config) AskHook(ctx context.Context, vm fleet.Spec, move fleet.Move, tex
 	if json.Unmarshal(text, &needs) != nil || len(needs.Running) == 0 {
 		return text, nil // the move itself will ask
 	}
+	if slices.ContainsFunc(needs.Files, func(f libvirt.File) bool { return f.Local }) { // the rest of the dry run checks each file
+		c.Arrivals.GuestDirs = append(slices.Clip(c.Arrivals.GuestDirs), libvirt.ImagesDir)
+	}
 	var offered movehook.Definitions
 	err := c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, _ virt.Domain) (err error) {
 		if offered.Live, offered.Persistent, err = daemon.VetNeeds(c.Arrivals, needs); err != nil {

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/vm/domain/movehook"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -42,6 +44,7 @@ func (c Config) DescribeShutOff(ctx context.Context, vm fleet.Spec) (files []lib
 
 // An Arrival is a domain that is shut off, and whose local files have been copied to this host.
 type Arrival struct {
+	ID       string          `json:"id"` // differs for each
 	VM       fleet.Spec      `json:"vm"`
 	ShutOff  libvirt.ShutOff `json:"shut_off"`
 	Paths    []string        `json:"paths"`              // of those files
@@ -135,11 +138,26 @@ func (c Config) define(ctx context.Context, a Arrival) error {
 		if err := cmp.Or(err, c.noteJoined(a.VM), c.NoteAdopted(a.VM, false)); err != nil {
 			return err
 		}
+		if err := c.restoreFirmware(daemon, a, text); err != nil {
+			return err
+		}
 		if _, err := daemon.DomainDefineXML(text); err != nil {
 			return fmt.Errorf("libvirt cannot define %s: %w", a.VM.Name, err)
 		}
 		return cmp.Or(libvirt.SyncDefinitions(), daemon.SetAutostart(domain, a.ShutOff.Autostart))
 	})
+}
+
+// restoreFirmware does its work once for each arrival. Define may be repeated after the domain has run here.
+func (c Config) restoreFirmware(daemon *libvirt.Conn, a Arrival, definition string) error {
+	done := filepath.Join(c.Departed, a.VM.Name+".arrival")
+	if last, _ := os.ReadFile(done); len(a.ShutOff.Firmware) == 0 || string(last) == a.ID { // there may be none
+		return nil
+	}
+	if err := daemon.RestoreFirmware(definition, a.ShutOff.Firmware); err != nil {
+		return err
+	}
+	return cmp.Or(durable.MkdirAll(c.Departed, 0o700), durable.WriteFile(done, []byte(a.ID)))
 }
 
 // Undefine takes the domain from a host whose disks have become spares.

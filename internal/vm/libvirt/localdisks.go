@@ -10,6 +10,7 @@ import (
 
 	virt "github.com/digitalocean/go-libvirt"
 
+	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
@@ -68,6 +69,19 @@ func (c *Conn) noteLocalDisks(d *Definition, files []File) {
 	if slices.ContainsFunc(files, func(f File) bool { return !f.ReadOnly && d.isLocal(f) }) {
 		c.moreFlags.Store(uint32(virt.MigrateUnsafe))
 	}
+}
+
+// withCopies lets an offer name the files that its move has brought, and reads its disks by their hidden names.
+func (o Offer) withCopies(host thisHost, rules vet.Rules) (hostWithCopies, vet.Rules) {
+	for _, f := range o.Copied {
+		rules.GuestDirs = append(slices.Clip(rules.GuestDirs), f.Path)
+	}
+	return hostWithCopies{host, func(path string) string {
+		if slices.Contains(o.Copied, LocalFile{Path: filepath.Clean(path)}) {
+			return disk.HiddenPath(path)
+		}
+		return path
+	}}, rules
 }
 
 // ConcealCopies takes the real name from each disk of a definition that is a copy in an unfinished move.

@@ -53,12 +53,10 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 
 // Receive checks a move's offer. It returns that with the definitions that this host is to use.
 func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
-	rules := r.Rules
 	for _, f := range offer.Copied {
-		rules.GuestDirs = append(slices.Clip(rules.GuestDirs), f.Path)
 		offer.Origin.Surroundings.forget([]string{f.Path})
 	}
-	offer, err := c.Vet(rules, offer)
+	offer, err := c.Vet(r.Rules, offer)
 	if err != nil {
 		return offer, Disks{}, err
 	}

@@ -25,9 +25,10 @@ const maxChain = 200
 
 // A ShutOff is all that another host needs of such a domain, besides its files' contents.
 type ShutOff struct {
-	Definition string    `json:"definition"`
-	Autostart  Autostart `json:"autostart,omitzero"`
-	Origin     Origin    `json:"origin,omitzero"`
+	Definition string        `json:"definition"`
+	Autostart  Autostart     `json:"autostart,omitzero"`
+	Origin     Origin        `json:"origin,omitzero"`
+	Firmware   FirmwareState `json:"firmware,omitempty"`
 }
 
 // LocalFiles lists those of a domain's images that are on this host's own drives, the writable ones
@@ -99,8 +100,6 @@ func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []Fil
 		return s, errors.New("the domain has been started")
 	case saved != 0 || snapshots > 0 || len(checkpoints) > 0:
 		return s, errors.New("the domain has saved memory, snapshots or checkpoints, which Ferry does not copy")
-	case len(definition.xml.Devices.TPMs) > 0 || definition.xml.OS != nil && (definition.xml.OS.NVRam != nil || definition.xml.OS.Firmware == "efi"):
-		return s, errors.New("the domain has UEFI variables or a TPM, which Ferry copies only while a domain runs")
 	}
 	for _, drive := range definition.xml.Devices.Disks {
 		path, _ := c.pathOf(drive.Source) // LocalFiles has found each
@@ -111,7 +110,10 @@ func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []Fil
 	if err := cmp.Or(definition.CheckMovable(), c.checkNobodyElseUses(domain, files)); err != nil {
 		return s, err
 	}
-	return c.describeDefinition(domain, agent, files)
+	if s, err = c.describeDefinition(domain, agent, files); err == nil {
+		s.Firmware, err = c.firmwareState(definition)
+	}
+	return s, err
 }
 
 func (c *Conn) describeDefinition(domain virt.Domain, agent netip.Addr, files []File) (s ShutOff, err error) {
@@ -190,7 +192,8 @@ func (r *Reception) AdmitShutOff(c *Conn, s ShutOff, find func(path string) stri
 	if _, err := c.capabilities(definition.platform()); err != nil {
 		return "", fmt.Errorf("this host's libvirt cannot run the domain's machine: %w", err)
 	}
-	return text, cmp.Or(checkNoSavedMemory(Offer{Persistent: text}), c.checkSurroundings("", text, s.Origin.Surroundings))
+	_, err = s.Firmware.unpack(definition)
+	return text, cmp.Or(err, checkNoSavedMemory(Offer{Persistent: text}), c.checkSurroundings("", text, s.Origin.Surroundings))
 }
 
 // hostWithCopies reads the headers of images that do not have their names yet.

@@ -23,10 +23,11 @@ import (
 
 // Vet returns an offer with definitions that this host has checked and written itself.
 func (c *Conn) Vet(rules vet.Rules, offer Offer) (Offer, error) {
-	host, err := c.thisHost()
+	this, err := c.thisHost()
 	if err != nil {
 		return offer, err
 	}
+	host, rules := offer.withCopies(this, rules)
 	if offer.Running, err = rules.Running(host, offer.Running); err != nil {
 		return offer, err
 	}
