@@ -360,6 +360,11 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 267: two labels for one domain](bug-267-two-labels-for-one-domain.md) | Fixed. |
 | [Bug 269: a host that is restored with the store boots an old local disk](bug-269-a-restored-store-and-drive.md) | Fixed: after the store begins again, a local disk waits until every host has shown its labels or is given up by name. |
 | [Bug 330: a failed flush of a local disk can pass for a missed write](bug-330-a-failed-flush-passes-for-a-missed-write.md) | Fixed: the check ends before the VM runs again. |
+| [Bug 361: a copy of a template passes for a shared disk, and can boot when stale](bug-361-a-copied-image-passes-for-shared.md) | Fixed. |
+| [Bug 362: a host that has lost its notes is counted as having no local disks](bug-362-a-host-without-notes-has-no-disks.md) | Fixed. |
+| [Bug 363: removing a host gives up its local disks without a word](bug-363-a-removed-host-is-given-up.md) | Fixed. |
+| [Bug 364: a copy that is replaced on the destination loses flushed writes](bug-364-a-replaced-copy-arrives.md) | Fixed. |
+| [Bug 365: a raw disk that is grown under its prepared copy arrives at its old size](bug-365-a-disk-grows-under-its-copy.md) | Fixed. |
 | [Bug 270: a suspend just before a domain's pause can be undone](bug-270-a-suspend-just-before-the-pause.md) | Fixed. A migration completes only if its stream says that the guest was running. |
 | [Bug 279: a VM that has just moved is listed as lost](lists.md#bug-279) | Fixed. |
 | [Bug 350: the case `tiny` gave Ferry a Linux guest](bug-350-the-wrong-guest.md) | Fixed. |

@@ -251,7 +251,7 @@ func (l *lab) editDomain(host string, edit func(*libvirtxml.Domain)) (definition
 
 // firmwareOn writes into the UEFI variables of db-0, and returns those and the state of its TPM.
 func (l *lab) firmwareOn(host, variable string) string {
-	dir := fmt.Sprintf("/proc/%d/root/var/lib/libvirt/", l.pid(host))
+	dir := l.onDrive(host, "../libvirt/lib/libvirt") + "/"
 	variables := must.Get(os.OpenFile(dir+"qemu/nvram/db-0_VARS.fd", os.O_WRONLY, 0))
 	defer variables.Close()
 	must.Get(variables.WriteString(variable))

@@ -40,6 +40,7 @@ func TestAHostThatIsRestoredWithTheStoreBootsNoOldDisk(t *testing.T) {
 		t.Errorf("the refusal gives no way out: %v", started)
 	}
 	l.ferry("host", "down", "r1h0", "--fenced")
+	l.ferry("host", "remove", "r1h0")
 	for _, command := range []string{"vm start db-0", "vm start db-0 --fenced --new-disk", "vm reboot db-0", "recover db-0 --boot --fenced"} {
 		if r := l.try(strings.Fields(command)...); r.code == 0 {
 			t.Fatalf("ferry %s has booted the VM from its old disk", command)

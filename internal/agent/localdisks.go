@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/agent/localdisk"
@@ -176,18 +177,26 @@ func (a *api) SettleDisks(ctx context.Context, req *connect.Request[agentv1.Sett
 	return reply(&agentv1.SettleDisksResponse{Label: agentv1.DiskLabelOf(label)}, err)
 }
 
-func (a *api) ListDisks(context.Context, *connect.Request[agentv1.ListDisksRequest]) (*connect.Response[agentv1.ListDisksResponse], error) {
-	return reply(&agentv1.ListDisksResponse{Disks: a.listDisks(func(l localdisk.Labelled) bool { return l.Label.MayBeTrue() })}, nil)
+func (a *api) ListDisks(ctx context.Context, req *connect.Request[agentv1.ListDisksRequest]) (*connect.Response[agentv1.ListDisksResponse], error) {
+	select {
+	case found := <-searches.DoChan(a.self, func() (any, error) { return a.disks.Search(req.Msg.Dirs), nil }):
+		return reply(&agentv1.ListDisksResponse{Disks: listDisks(found.Val.([]localdisk.Labelled), func(l localdisk.Labelled) bool { return l.Label.MayBeTrue() })}, nil)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
+
+// searches keeps a mount that has stalled from taking a thread for each call.
+var searches singleflight.Group
 
 func (a *api) unsettledDisks() []*agentv1.UnsettledDisks {
-	return a.listDisks(localdisk.Labelled.IsUnsettled)
+	return listDisks(a.disks.Known(), localdisk.Labelled.IsUnsettled)
 }
 
-func (a *api) listDisks(keep func(localdisk.Labelled) bool) (all []*agentv1.UnsettledDisks) {
-	for _, known := range a.disks.Known() {
+func listDisks(labelled []localdisk.Labelled, keep func(localdisk.Labelled) bool) (all []*agentv1.UnsettledDisks) {
+	for _, known := range labelled {
 		if keep(known) {
-			all = append(all, &agentv1.UnsettledDisks{Vm: known.VM, Id: known.ID, Label: agentv1.DiskLabelOf(known.Label)})
+			all = append(all, &agentv1.UnsettledDisks{Vm: cmp.Or(known.VM, "unknown"), Id: known.ID, Label: agentv1.DiskLabelOf(known.Label)})
 		}
 	}
 	return all

@@ -96,6 +96,7 @@ func (c *Controller) newTerm(shared *leader.Term) (t *term, err error) {
 	t.Mender, err = repair.New(shared, t.proof, c.routes)
 	t.Registry = hosts.New(shared, t.proof)
 	t.Driver = power.New(shared, t.proof, t.Mender)
+	t.BeforeRemoval = t.Disks.NoteRemoval
 	t.Creator = provision.New(shared, t.proof, t.Mender, t.Driver)
 	t.Editor = settings.New(shared, t.proof, t.Mender)
 	t.Deleter = deletion.New(shared, t.proof, t.Mender, t.Driver)

@@ -1085,7 +1085,9 @@ func (x *ShowDisksResponse) GetObstacle() string {
 }
 
 type ListDisksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Where to look, besides the directories for guests.
+	Dirs          []string `protobuf:"bytes,1,rep,name=dirs,proto3" json:"dirs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1120,13 @@ func (x *ListDisksRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListDisksRequest.ProtoReflect.Descriptor instead.
 func (*ListDisksRequest) Descriptor() ([]byte, []int) {
 	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ListDisksRequest) GetDirs() []string {
+	if x != nil {
+		return x.Dirs
+	}
+	return nil
 }
 
 type ListDisksResponse struct {
@@ -6291,8 +6300,9 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0eused_by_others\x18\x05 \x01(\bR\fusedByOthers\x121\n" +
 	"\vlocal_bytes\x18\x14 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\n" +
 	"localBytes\x12%\n" +
-	"\bobstacle\x18\x04 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\bobstacle\"\x12\n" +
-	"\x10ListDisksRequest\"T\n" +
+	"\bobstacle\x18\x04 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\bobstacle\"&\n" +
+	"\x10ListDisksRequest\x12\x12\n" +
+	"\x04dirs\x18\x01 \x03(\tR\x04dirs\"T\n" +
 	"\x11ListDisksResponse\x12?\n" +
 	"\x05disks\x18\x01 \x03(\v2\x1e.ferry.agent.v1.UnsettledDisksB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x05disks\"G\n" +
 	"\x11OfferDisksRequest\x12\x0e\n" +

@@ -38,6 +38,9 @@ type Set struct {
 	// Linked is true of a running domain's files, which need both their names while it moves. See disk.Reveal.
 	Linked bool `json:"linked,omitzero"`
 
+	// Inodes are those of the files that an incoming move fills, by their paths.
+	Inodes map[string]uint64 `json:"inodes,omitempty"`
+
 	// These are owed to Config.Conclude once the label is live, or a spare's.
 	OnLive  json.RawMessage `json:"on_live,omitempty"`
 	OnSpare json.RawMessage `json:"on_spare,omitempty"`
@@ -122,6 +125,17 @@ func (s Set) find(path string) string {
 // hidden lists the files that have a hidden copy.
 func (s Set) hidden() []File {
 	return slices.DeleteFunc(s.writable(), func(f File) bool { return !mayExist(f.hiddenPath()) })
+}
+
+// checkNotReplaced fails unless the hidden names still lead to the files that the move has filled.
+func (s Set) checkNotReplaced() error {
+	for _, f := range s.writable() {
+		var status unix.Stat_t
+		if unix.Lstat(f.hiddenPath(), &status) != nil || status.Ino != s.Inodes[f.Path] {
+			return fmt.Errorf("%s has been replaced or removed on the destination during the move", f.hiddenPath())
+		}
+	}
+	return nil
 }
 
 // conceal leaves the files that have both names only their hidden ones.

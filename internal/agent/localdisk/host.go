@@ -273,7 +273,7 @@ func (h *Host) Settle(set Set, peer string, theirs handover.DiskLabel) (handover
 		if label.State != handover.DiskIncoming {
 			return label.Settle(theirs), nil
 		}
-		if set := c.latest(set); c.endArrival() == label.Move && theirs.State == handover.DiskLeaving && theirs.Move == label.Move && len(set.hidden()) == len(set.writable()) {
+		if set := c.latest(set); c.endArrival() == label.Move && theirs.State == handover.DiskLeaving && theirs.Move == label.Move && set.checkNotReplaced() == nil {
 			return label.Arrive(theirs.Move)
 		}
 		return label.Drop(), nil

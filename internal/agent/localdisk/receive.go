@@ -84,7 +84,9 @@ func (h *Host) Accept(set Set, from string, offer handover.DiskLabel, admit Admi
 			return label, errEnded
 		}
 		a, err := h.openArrival(set, from, offer.Move, admit)
-		c.arrival.Store(a)
+		if c.arrival.Store(a); err == nil {
+			err = h.note(a.set, label)
+		}
 		return label, err
 	})
 	return err
@@ -145,6 +147,7 @@ func (h *Host) preparePlaces(set Set) error {
 }
 
 func (h *Host) openArrival(set Set, from, move string, admit Admit) (*arrival, error) {
+	set.Inodes = map[string]uint64{}
 	a := &arrival{set: set, move: move, admit: admit, unnamed: map[string]bool{}, sizes: map[int]fleet.Bytes{}}
 	for _, f := range set.Files {
 		var opened *os.File
@@ -196,6 +199,7 @@ func (a *arrival) resize(f openFile) error {
 	case status.Nlink > 1:
 		return fmt.Errorf("%s has another hard link, so Ferry does not overwrite it", f.Name())
 	}
+	a.set.Inodes[f.Path] = status.Ino
 	return f.Truncate(int64(f.Size))
 }
 

@@ -233,7 +233,11 @@ func (o *Outgoing) writtenSpans() (spans []memory.Span, err error) {
 }
 
 // Leave must come before the VM is first paused.
-func (o *Outgoing) Leave() error {
+// The destination first checks its files once more, since a round without writes asks it nothing.
+func (o *Outgoing) Leave(ctx context.Context) error {
+	if err := o.during(ctx, func() error { return o.askWithDigest(flushStep) }); err != nil {
+		return err
+	}
 	_, err := o.host.relabel(o.set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
 		leaving, err := label.Before(handover.LetGo{}, o.order.Move)
 		if err != nil || leaving == label {
@@ -308,6 +312,9 @@ func (h *Host) Before(id string, action handover.Action, move string) error {
 	}
 	_, err := h.relabel(known.Set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
 		next, err := label.Before(action, move)
+		if err == nil && label.State == handover.DiskIncoming {
+			err = c.latest(known.Set).checkNotReplaced()
+		}
 		if a := c.arrival.Load(); a != nil && err == nil {
 			a.freeze()
 		}

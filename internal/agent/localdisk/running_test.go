@@ -63,7 +63,7 @@ func moveUntilPause(t *testing.T) (a, b *machine, g *runningGuest, o *Outgoing) 
 	must.Do(t, o.Copy(t.Context()))
 	must.Do(t, o.Follow(t.Context(), KeepersLog(g.takeWrites)))
 	must.Do(t, o.Flush(t.Context(), true))
-	must.Do(t, o.Leave())
+	must.Do(t, o.Leave(t.Context()))
 	return a, b, g, o
 }
 
@@ -106,5 +106,43 @@ func TestAGapInTheLogOfWritesEndsTheCopy(t *testing.T) {
 		o.End(false)
 		must.Do(t, a.TakeBack("disk", "m"))
 		a.wantOnlyCopy(g.contents)
+	}
+}
+
+func TestACopyThatIsReplacedOnTheDestinationNeverArrives(t *testing.T) {
+	_, b, _, o := moveUntilPause(t)
+	defer o.End(false)
+	b.write(".ferry-copy.disk", b.read(".ferry-copy.disk"))
+	wantError(t, o.Flush(t.Context(), false), "has been replaced")
+	b.stop()
+	b.startAgent()
+	wantError(t, b.Before("disk", resume, "m"), "has been replaced")
+}
+
+func TestADiskThatIsResizedUnderItsCopyDoesNotLeave(t *testing.T) {
+	for _, size := range []int64{3 << 20, 5 << 20} {
+		_, _, g, o := moveUntilPause(t)
+		must.Do(t, g.file.Truncate(size))
+		wantError(t, o.Leave(t.Context()), "has been resized")
+		o.End(false)
+	}
+}
+
+func TestAnotherVMsDiskAtTheSamePathDoesNotEvictACopyUnderWay(t *testing.T) {
+	_, b, _, o := moveUntilPause(t)
+	defer o.End(false)
+	rival := b.set("disk")
+	rival.VM, rival.ID = "rival", "rival"
+	wantError(t, b.Accept(rival, "C", handover.DiskLabel{State: handover.DiskLive, Epoch: 9, Move: "other"}, nil), "is moving here too")
+	must.Do(t, o.Flush(t.Context(), false))
+}
+
+func TestAHostFindsALabelWithoutItsNotes(t *testing.T) {
+	a, b, _ := withDisk(t, fleet.MiB)
+	must.Do(t, a.trip("disk").run())
+	must.Do(t, os.RemoveAll(b.at("notes")))
+	b.startAgent()
+	if found := b.Search(nil); len(found) != 1 || !found[0].Label.MayBoot() {
+		t.Errorf("the host has found %+v", found)
 	}
 }

@@ -150,5 +150,5 @@ func (a *arrival) catchUp(asked message) error {
 			return err
 		}
 	}
-	return nil
+	return a.set.checkNotReplaced()
 }

@@ -265,7 +265,7 @@ func (f *localFiles) readyToPause() (bool, error) {
 	switch {
 	case took <= allowed && !f.hasLeft:
 		f.hasLeft = true
-		return false, f.Leave()
+		return false, m.blameForFiles(f.Leave(m.copying))
 	case took <= allowed:
 		f.behindSince = time.Time{}
 		return true, nil
@@ -289,7 +289,7 @@ func (f *localFiles) flushInPause(last lastPass) error {
 	f.inPause.Store(f.qemu != nil)
 	err := f.move.blameForFiles(f.Flush(f.move.copying, false))
 	if err == nil && !f.hasLeft { // QEMU has chosen its own time
-		f.hasLeft, err = true, f.Leave()
+		f.hasLeft, err = true, f.Leave(f.move.copying)
 	}
 	if err != nil {
 		return last.abandon(err, f.move.vm.CallOffPause)

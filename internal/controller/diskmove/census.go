@@ -33,10 +33,11 @@ type census struct {
 	entries map[string]entry // by host; nil until the ledger has been read
 }
 
-// An entry holds only under one incarnation of the store.
+// An entry holds only under one incarnation of the store, unless its host has been removed.
 type entry struct {
 	Incarnation string `json:"incarnation"`
 	Counted     bool   `json:"counted,omitzero"`
+	Removed     bool   `json:"removed,omitzero"` // while it could have the newest copy of a disk
 
 	// Labels are those of the host's copies, by ID, but for the VMs that the ledger gave to it anyway.
 	Labels map[string]handover.DiskLabel `json:"labels,omitempty"`
@@ -49,10 +50,36 @@ const everyDisk = "*"
 
 // entryOf needs the census's lock.
 func (m *Mover) entryOf(host string) entry {
-	if e := m.census.entries[host]; e.Incarnation == m.Fleet.Incarnation() {
+	if e := m.census.entries[host]; e.Incarnation == m.Fleet.Incarnation() || m.isRemoved(host) {
 		return e
 	}
 	return entry{Incarnation: m.Fleet.Incarnation()}
+}
+
+func (m *Mover) isRemoved(name string) bool {
+	_, registered := m.Fleet.Host(name)
+	return !registered && m.census.entries[name].Removed
+}
+
+func (m *Mover) removedHosts() (hosts []inventory.Host) {
+	for name := range fleet.InOrder(m.census.entries) {
+		if m.census.entries[name].Removed && m.isRemoved(name) {
+			hosts = append(hosts, inventory.Host{Host: fleet.Host{Name: name}})
+		}
+	}
+	return hosts
+}
+
+// NoteRemoval must come before a host's record is deleted. To remove a host does not give up its copies.
+func (m *Mover) NoteRemoval(ctx context.Context, host string) error {
+	if record, _ := m.Fleet.Host(host); !record.HasAgent() || !m.Fleet.HasStaleDisks() {
+		return nil
+	}
+	return m.withCensus(ctx, func([]inventory.Host) error {
+		e := m.entryOf(host)
+		e.Removed = !e.Counted || len(e.Labels) > 0
+		return m.save(ctx, map[string]entry{host: e})
+	})
 }
 
 // withCensus first counts every host that answers, and calls use under the census's lock.
@@ -89,10 +116,10 @@ func (m *Mover) withCensus(ctx context.Context, use func(hosts []inventory.Host)
 
 func (m *Mover) count(ctx context.Context, hosts []string) error {
 	var mu sync.Mutex
-	counted := map[string]entry{}
+	counted, request := map[string]entry{}, &agentv1.ListDisksRequest{Dirs: m.Fleet.DirsOfDisks(censusDirs)}
 	wait.Do(hosts, func(host string) {
 		e := m.entryOf(host)
-		listed, err := call(ctx, m, host, censusTimeout, agentv1.AgentServiceClient.ListDisks, &agentv1.ListDisksRequest{})
+		listed, err := call(ctx, m, host, censusTimeout, agentv1.AgentServiceClient.ListDisks, request)
 		if err != nil && connect.CodeOf(err) != connect.CodeUnimplemented { // an older agent has taken no disk
 			return
 		}
@@ -136,12 +163,12 @@ func (m *Mover) CheckIsNewest(ctx context.Context, vm fleet.VM, host string) err
 		return refusal("%s could not show the disks of %s: %v", host, vm.Name, err)
 	}
 	label := here.GetLabel().Handover()
-	if label.State == "" && !here.GetLocal() || here.UsedByOthers {
+	if label.State == "" && (!here.GetLocal() || here.UsedByOthers) {
 		return nil
 	}
 	var unheard, givenUp []string
 	err = m.withCensus(ctx, func(hosts []inventory.Host) error {
-		for _, h := range hosts {
+		for _, h := range append(hosts, m.removedHosts()...) {
 			e := m.entryOf(h.Name)
 			isNewer := (here.Local || label.AwaitsPeer()) && e.Labels[vm.DisksID()].Outdates(label)
 			switch {
@@ -193,7 +220,7 @@ func (m *Mover) GiveUpHost(ctx context.Context, lost string) error {
 func (m *Mover) giveUp(ctx context.Context, id, lost string, needless error) error {
 	return m.withCensus(ctx, func([]inventory.Host) error {
 		e := m.entryOf(lost)
-		if host, _ := m.Fleet.Host(lost); !host.HasAgent() || e.Counted && e.Labels[id].State == "" {
+		if host, _ := m.Fleet.Host(lost); !host.HasAgent() && !m.isRemoved(lost) || e.Counted && e.Labels[id].State == "" {
 			return needless
 		}
 		if !m.isOff(lost) {

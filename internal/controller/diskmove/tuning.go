@@ -17,6 +17,9 @@ const (
 	censusBatch   = 256
 	censusTimeout = 2 * time.Second
 
+	// censusDirs is how many directories a census names, for hosts that confine their guests to none.
+	censusDirs = 256
+
 	// silenceLimit is how long a host may be silent before its copy is stopped. The next attempt must read both drives again.
 	silenceLimit = 3 * time.Second
 

@@ -3,6 +3,8 @@ package inventory
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"path/filepath"
 	"slices"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -57,4 +59,17 @@ func (inv *Inventory) HasStaleDisks() bool {
 		}
 	}
 	return false
+}
+
+// DirsOfDisks returns, in order, up to so many of the directories in which guests have their disks.
+func (inv *Inventory) DirsOfDisks(most int) []string {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	dirs := map[string]bool{}
+	for _, vm := range inv.vms { // any order
+		if vm.Guest.Disk != "" {
+			dirs[filepath.Dir(vm.Guest.Disk)] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(dirs))[:min(len(dirs), most)]
 }

@@ -50,18 +50,29 @@ func (d *Definition) stateFiles() (paths []string) {
 	return paths
 }
 
+// root is that of the daemon's mount namespace, in which its paths hold.
+func (d Daemon) root() (string, error) {
+	pid, err := os.ReadFile(filepath.Join(d.pidFiles(), "driver.pid"))
+	root := "/proc/" + strings.TrimSpace(string(pid)) + "/root"
+	if err == nil {
+		_, err = os.Stat(root)
+	}
+	return root, err
+}
+
 // firmwareState leaves out a file that is on shared storage.
 func (c *Conn) firmwareState(d *Definition) (FirmwareState, error) {
 	user, err := c.QEMUUser()
-	if err != nil {
+	root, errRoot := c.daemon.root()
+	if err := cmp.Or(err, errRoot); err != nil {
 		return nil, err
 	}
 	state, size := FirmwareState{}, 0
 	for _, path := range d.stateFiles() {
-		if shared, err := user.isShared(path); shared || errors.Is(err, os.ErrNotExist) {
+		if shared, err := user.isShared(root + path); shared || errors.Is(err, os.ErrNotExist) {
 			continue
 		}
-		contents, err := os.ReadFile(path)
+		contents, err := os.ReadFile(root + path)
 		var packed bytes.Buffer
 		packer := gzip.NewWriter(&packed)
 		_, errPack := packer.Write(contents)
@@ -75,22 +86,28 @@ func (c *Conn) firmwareState(d *Definition) (FirmwareState, error) {
 	return state, nil
 }
 
-// unpack takes a definition that has been vetted. It fails if a file could be another domain's.
-func (s FirmwareState) unpack(d *Definition) (map[string][]byte, error) {
+// unpack takes a definition that has been vetted, and returns paths that this process can open. It fails if a file could be another domain's.
+func (s FirmwareState) unpack(daemon Daemon, d *Definition) (map[string][]byte, error) {
 	files := map[string][]byte{}
 	for path, packed := range fleet.InOrder(s) {
+		root, err := daemon.root()
+		if err != nil {
+			return nil, err
+		}
+		var contents []byte
 		unpacker, err := gzip.NewReader(bytes.NewReader(packed))
 		if err == nil {
-			files[path], err = io.ReadAll(io.LimitReader(unpacker, int64(maxStateFile)+1))
+			contents, err = io.ReadAll(io.LimitReader(unpacker, int64(maxStateFile)+1))
 		}
 		isNamedForDomain := strings.HasPrefix(path, TPMState(d.UUID())+"/") || filepath.Dir(path) == variablesDir
-		switch _, errLook := os.Lstat(path); {
-		case err != nil || fleet.Bytes(len(files[path])) > maxStateFile || path != filepath.Clean(path) || !slices.Contains(d.stateFiles(), path):
+		switch _, errLook := os.Lstat(root + path); {
+		case err != nil || fleet.Bytes(len(contents)) > maxStateFile || path != filepath.Clean(path) || !slices.Contains(d.stateFiles(), path):
 			return nil, fmt.Errorf("%.200q is not a whole file of the domain's UEFI variables or TPM", path)
-		case isNamedForDomain, errors.Is(errLook, os.ErrNotExist) && disk.IsLocal(filepath.Dir(path)):
-		case !holds(path, files[path]):
+		case isNamedForDomain, errors.Is(errLook, os.ErrNotExist) && disk.IsLocal(filepath.Dir(root+path)):
+		case !holds(root+path, contents):
 			return nil, fmt.Errorf("another file is at %s, where the domain has its UEFI variables, and Ferry does not overwrite it; move that file elsewhere", path)
 		}
+		files[root+path] = contents
 	}
 	return files, nil
 }
@@ -110,7 +127,7 @@ func (c *Conn) RestoreFirmware(definition string, state FirmwareState) error {
 	if err := cmp.Or(err, errUser); err != nil {
 		return err
 	}
-	files, err := state.unpack(d)
+	files, err := state.unpack(c.daemon, d)
 	for path, contents := range fleet.InOrder(files) {
 		// libvirt gives a TPM's files to their own user at each start.
 		err = errors.Join(err, durable.MkdirAll(filepath.Dir(path), 0o711), durable.WriteFile(path, contents), os.Lchown(path, user.UID, user.GID), durable.SyncDirOf(path))

@@ -192,7 +192,7 @@ func (r *Reception) AdmitShutOff(c *Conn, s ShutOff, find func(path string) stri
 	if _, err := c.capabilities(definition.platform()); err != nil {
 		return "", fmt.Errorf("this host's libvirt cannot run the domain's machine: %w", err)
 	}
-	_, err = s.Firmware.unpack(definition)
+	_, err = s.Firmware.unpack(c.daemon, definition)
 	return text, cmp.Or(err, checkNoSavedMemory(Offer{Persistent: text}), c.checkSurroundings("", text, s.Origin.Surroundings))
 }
 

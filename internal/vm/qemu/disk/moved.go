@@ -128,7 +128,7 @@ func AsCopied(identity []byte) ([]byte, error) {
 }
 
 // Agents on one machine can share a local file system. A disk shows that by an extended attribute,
-// which names the one host that has used the file, until a second has.
+// which names the one host that has used the file, until a second has. It names the file too, because copies carry attributes.
 const usersAttribute, severalHosts = "user.ferry.hosts", "*"
 
 // NoteUser is for a host that is about to run a guest on the disk at a path. After a failure the disk passes for one host's own.
@@ -140,15 +140,25 @@ func NoteUser(dirs guestfile.Dirs, path, host string) {
 		if IsUsedByOthers(path, host) {
 			host = severalHosts
 		}
-		return unix.Setxattr(path, usersAttribute, []byte(host), 0)
+		return unix.Setxattr(path, usersAttribute, []byte(nameOfFileAt(path)+" "+host), 0)
 	}).await(PollTime)
 }
 
 // IsUsedByOthers reports whether another host has used this very file, which is on a local file system.
 func IsUsedByOthers(path, host string) bool {
-	value := make([]byte, 256)
-	n, err := unix.Getxattr(path, usersAttribute, value)
-	return err == nil && string(value[:n]) != host
+	value := make([]byte, 512)
+	n, _ := unix.Getxattr(path, usersAttribute, value) // no host may have used it yet
+	user, isOwn := strings.CutPrefix(string(value[:max(n, 0)]), nameOfFileAt(path)+" ")
+	return isOwn && user != host
+}
+
+func nameOfFileAt(path string) string {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return "none"
+	}
+	defer file.Close()
+	return (&image{file: file}).fileName()
 }
 
 // IsQcow2 is for the disk of one of Ferry's own guests, whose name gives its format.

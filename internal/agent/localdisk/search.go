@@ -1,0 +1,39 @@
+package localdisk
+
+import (
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
+)
+
+// Search is Known, with the labels of which the host has no note, as after its system was installed again.
+// It looks in and under its directories for guests, and in some more. The sets of those labels have only an ID.
+func (h *Host) Search(more []string) []Labelled {
+	all, known := h.Known(), map[string]bool{}
+	for _, l := range all {
+		known[l.ID+l.labelPath()] = true
+	}
+	for _, root := range slices.Concat(h.config.GuestDirs, more) {
+		descends := root != "/" && slices.Contains(h.config.GuestDirs, root)
+		if !h.config.GuestDirs.Holds(root) {
+			continue
+		}
+		_ = filepath.WalkDir(root+"/", func(path string, entry fs.DirEntry, err error) error { // which never fails
+			switch {
+			case err != nil:
+			case entry.IsDir() && (path != root+"/" && !descends || !disk.IsLocal(path)):
+				return fs.SkipDir
+			case entry.Type().IsRegular() && strings.HasPrefix(entry.Name(), guestfile.OwnPrefix+"label."):
+				if found, _ := readSector(path); found.ID != "" && !known[found.ID+path] { // a damaged one names no VM
+					known[found.ID+path], all = true, append(all, Labelled{Set{ID: found.ID}, found.DiskLabel})
+				}
+			}
+			return nil
+		})
+	}
+	return all
+}
