@@ -53,6 +53,7 @@ It takes root, 5GB of disk and about ten minutes, and 2 cores, 1GiB of memory an
 	}
 	run := domainsRun{DomainsConfig: guestbench.DomainsConfig{Link: 2.5 * fleet.Gbit}}
 	cmd.Flags().IntVar(&run.Runs, "runs", 3, "how many times each contender moves a domain")
+	cmd.Flags().IntVar(&run.Scale, "scale", 1, "for pg: its memory in GiB, from 1 to 64; its database grows likewise")
 	cmd.Flags().Var(rateValue(&run.Link), "link", "the rate of the link between the hosts")
 	cmd.Flags().DurationVar(&run.Age, "age", 20*time.Second, "how long the guest works before each move, and how long a prepared copy waits")
 	cmd.Flags().DurationVar(&run.Downtime, "downtime", 20*time.Millisecond, "what virsh migrate-setmaxdowntime is given; QEMU's own default is 300ms")
@@ -62,6 +63,9 @@ It takes root, 5GB of disk and about ten minutes, and 2 cores, 1GiB of memory an
 		run.Role = append(chosen, guestbench.Roles()...)[0]
 		if run.Runs < 1 || run.Runs > 100 || run.Link < fleet.Mbit || run.Age < 0 || run.Downtime < time.Millisecond {
 			return badInput(errors.New("give --runs from 1 to 100, a --link of 1Mbit or more, an --age of 0s or more, and a --downtime of 1ms or more"))
+		}
+		if run.Scale < 1 || run.Scale > 64 || run.Scale > 1 && run.Role != "pg" {
+			return badInput(errors.New("give a --scale from 1 to 64, and only for pg"))
 		}
 		if err := libvirtd.Check(); err != nil {
 			return badInput(err)

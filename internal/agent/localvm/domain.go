@@ -11,7 +11,6 @@ import (
 	"sync"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/domain/tap"
@@ -174,19 +173,13 @@ func (h *Host) watchDomain(c *Copy) {
 	}
 }
 
-// profileDomain needs nothing of the copy's goroutine, since QEMU does the measuring.
+// profileDomain needs nothing of the copy's goroutine, since it tracks no writes.
 func (c *Copy) profileDomain(ctx context.Context) error {
-	dirtying, err := c.Domain().MeasureDirtying(ctx)
-	if err != nil {
-		return err
+	profile, err := c.Domain().Profile(ctx)
+	if err == nil {
+		c.KeepProfile(profile)
 	}
-	profile := precopy.Profile{Memory: c.spec.Memory, NonZero: c.spec.Memory, Relayed: !errors.Is(c.Domain().CheckRelayable(ctx), libvirt.ErrOpaqueMemory)}
-	if dirtying.Resident > 0 {
-		profile.NonZero = min(dirtying.Resident, c.spec.Memory)
-	}
-	profile.Curve = []precopy.Point{{Within: dirtying.Within, Written: min(dirtying.Written, c.spec.Memory)}}
-	c.KeepProfile(profile)
-	return nil
+	return err
 }
 
 // domainPorts is the ports of all those interfaces of a domain that are on a tenant's network. A staged

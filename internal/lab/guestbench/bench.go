@@ -79,7 +79,8 @@ func newRun(plan *layout.Layout, fail func(error)) (*run, error) {
 }
 
 // buildAndBoot makes the guests' files in dir, and boots the fleet. It returns the guests, which have yet to boot.
-func (r *run) buildAndBoot(ctx context.Context, dir string) (specs []fleet.Spec, err error) {
+// The scale multiplies the size of the database.
+func (r *run) buildAndBoot(ctx context.Context, dir string, scale int) (specs []fleet.Spec, err error) {
 	r.Progress.Printf("building the guests")
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
@@ -88,7 +89,7 @@ func (r *run) buildAndBoot(ctx context.Context, dir string) (specs []fleet.Spec,
 	if err != nil {
 		return nil, err
 	}
-	if err := buildDisks(dir); err != nil {
+	if err := buildDisks(dir, scale*usualBranches); err != nil {
 		return nil, err
 	}
 	for _, guest := range guests {
@@ -101,7 +102,7 @@ func (r *run) buildAndBoot(ctx context.Context, dir string) (specs []fleet.Spec,
 }
 
 func (r *run) bootGuests(ctx context.Context, dir string) error {
-	specs, err := r.buildAndBoot(ctx, dir)
+	specs, err := r.buildAndBoot(ctx, dir, 1)
 	if err != nil {
 		return err
 	}

@@ -41,9 +41,10 @@ const home, away, clientsHost = "r0h0", "r1h0", "r2h0"
 
 // DomainsConfig says what to compare.
 type DomainsConfig struct {
-	Role string // one of Roles
-	Runs int
-	Link fleet.Rate
+	Role  string // one of Roles
+	Runs  int
+	Scale int // multiplies the memory of pg, and its database
+	Link  fleet.Rate
 
 	Age      time.Duration // for which a guest works before each move, or from its preparation until its drain
 	Downtime time.Duration // that virsh may plan for
@@ -67,7 +68,7 @@ type comparison struct {
 func CompareDomains(ctx context.Context, dir string, config DomainsConfig, report func(DomainMove) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	s, err := scenario.Parse(fmt.Appendf(nil, domainsFleetFile, config.Runs, config.Link/fleet.Mbit))
+	s, err := scenario.Parse(fmt.Appendf(nil, domainsFleetFile, config.Runs*config.Scale, config.Link/fleet.Mbit))
 	if err != nil {
 		return err
 	}
@@ -102,7 +103,7 @@ func (c *comparison) bootDomains(ctx context.Context, dir string) (domains []fle
 	if err := cmp.Or(os.MkdirAll(dir, 0o755), libvirtd.Share(dir, c.DomainDisksDir())); err != nil { // libvirt sees no later mount
 		return nil, err
 	}
-	specs, err := c.buildAndBoot(ctx, dir)
+	specs, err := c.buildAndBoot(ctx, dir, c.config.Scale)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +120,7 @@ func (c *comparison) bootDomains(ctx context.Context, dir string) (domains []fle
 		spec.Name = fmt.Sprint(model.Name, "-", i)
 		spec.NIC = fleet.NIC{MAC: fleet.MAC{0x52, 0x54, 0, 0, 1, i}, IP: netip.AddrFrom4([4]byte{100, 125, 1, i})}
 		spec.Guest.Disk = filepath.Join(c.DomainDisksDir(), spec.Name)
-		spec.Guest.CPUs = domainsCPUs
+		spec.Guest.CPUs, spec.Memory = domainsCPUs, model.Memory*fleet.Bytes(c.config.Scale)
 		if out, err := exec.Command("cp", "--sparse=always", model.Guest.Disk, filepath.Join(dir, spec.Name)).CombinedOutput(); err != nil {
 			return nil, fmt.Errorf("copy a guest's disk: %w: %s", err, out)
 		}
@@ -132,6 +133,11 @@ func (c *comparison) bootDomains(ctx context.Context, dir string) (domains []fle
 		domains = append(domains, spec)
 	}
 	c.vms = c.VMs
+	for _, host := range []libvirtd.Daemon{home, away} { // or the first contender would wait while libvirt examines its QEMUs
+		if err := host.Virsh(ctx, "capabilities"); err != nil {
+			return nil, err
+		}
+	}
 	return domains, c.awaitGuests(ctx)
 }
 

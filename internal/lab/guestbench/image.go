@@ -53,7 +53,7 @@ func findSoftware() (software, error) {
 }
 
 // buildDisks makes a disk for each guest in dir, from this machine's own files.
-func buildDisks(dir string) error {
+func buildDisks(dir string, branches int) error {
 	s, err := findSoftware()
 	if err != nil {
 		return err
@@ -67,9 +67,9 @@ func buildDisks(dir string) error {
 	}
 	accounts, rows := io.Pipe()
 	defer accounts.Close()
-	go func() { rows.CloseWithError(writeAccounts(rows, prose)) }()
+	go func() { rows.CloseWithError(writeAccounts(rows, prose, branches)) }()
 
-	build := exec.Command("bash", "files/build", s.postgres, s.jvm, fmt.Sprintf("/proc/%d/exe", os.Getpid()))
+	build := exec.Command("bash", "files/build", s.postgres, s.jvm, fmt.Sprintf("/proc/%d/exe", os.Getpid()), fmt.Sprint(branches))
 	build.Dir, build.Stdin = dir, accounts
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build the guests' disks: %w\n%s", err, output)
@@ -79,8 +79,8 @@ func buildDisks(dir string) error {
 
 // writeAccounts writes the rows of pgbench_accounts. Its own filler is blanks, which would
 // compress tenfold.
-func writeAccounts(w io.Writer, prose load.Prose) error {
-	const branches, accountsPerBranch = 50, 100_000
+func writeAccounts(w io.Writer, prose load.Prose, branches int) error {
+	const accountsPerBranch = 100_000
 	out := bufio.NewWriter(w)
 	for i := range branches * accountsPerBranch {
 		fmt.Fprintf(out, "%d\t%d\t%d\t%s%s\n", i+1, i/accountsPerBranch+1, rand.IntN(1e6), load.Identifier(), prose.Some(52))

@@ -31,6 +31,9 @@ var policy = fleet.Policy{MaxSilence: 500 * time.Millisecond, MaxSlowdown: fleet
 const RacksRefresh = 1.96 * fleet.Mbit
 
 const (
+	// usualBranches is pgbench's scale. Each branch takes 15 MB.
+	usualBranches = 50
+
 	// leastProse is several frames, so that a piece of it seldom comes twice in one.
 	leastProse = 1 << 20
 
@@ -46,7 +49,7 @@ const (
 
 // These are for the comparison with virsh.
 const (
-	// domainsFleetFile takes the number of domains, and the link in Mb/s.
+	// domainsFleetFile takes the domains' memory in GiB, and the link in Mb/s.
 	domainsFleetFile = `
 name: domains
 fleet: {racks: 3, hosts_per_rack: 1, host_memory: %dGiB, host_link: %[2]fMbit, rack_uplink: %[2]fMbit, store_members: 1, controllers: 1, reflectors: 1}

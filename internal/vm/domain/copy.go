@@ -496,14 +496,3 @@ func (c *Copy) OrdinaryMemory() fleet.Bytes {
 	}
 	return n.QEMU.ordinaryMemory()
 }
-
-// MeasureDirtying asks QEMU how the guest writes.
-func (c *Copy) MeasureDirtying(ctx context.Context) (libvirt.Dirtying, error) {
-	ctx, hangUp := context.WithTimeout(ctx, libvirt.CallTimeout)
-	defer hangUp()
-	daemon, err := c.config.Daemon.Dial(ctx)
-	if err != nil {
-		return libvirt.Dirtying{}, err
-	}
-	return daemon.MeasureDirtying(ctx, c.handle())
-}

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/vm/domain/ram"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -108,6 +109,28 @@ func (c *Copy) dialIfRelayable(ctx context.Context) (*libvirt.Conn, *libvirt.Def
 		return nil, nil, err
 	}
 	return daemon, definition, definition.CheckPlainMemory()
+}
+
+// Profile measures how the guest uses its memory. It asks nothing of QEMU, and does not slow the guest.
+func (c *Copy) Profile(ctx context.Context) (profile precopy.Profile, _ error) {
+	n, err := c.files.read()
+	if err != nil {
+		return profile, err
+	}
+	qemu, err := n.QEMU.openMemory(Layout{})
+	if err != nil {
+		return profile, err
+	}
+	defer qemu.Close()
+	blocks, err := qemu.LikelyBlocks(c.spec.Memory)
+	if err != nil {
+		return profile, err
+	}
+	relayable := inBackground(func() error { return c.CheckRelayable(ctx) })
+	profile, err = ram.Profile(ctx, blocks)
+	profile.Memory, profile.NonZero = c.spec.Memory, min(cmp.Or(n.QEMU.resident(), c.spec.Memory), c.spec.Memory)
+	profile.Relayed = !errors.Is(<-relayable, libvirt.ErrOpaqueMemory)
+	return profile, err
 }
 
 // NoteUnknownStream has the domain's next moves leave the copying to QEMU.

@@ -46,12 +46,22 @@ func (p process) isStopped() bool {
 
 // ordinaryMemory leaves out reserved huge pages and cached files, which take nothing from what the kernel calls available.
 func (p process) ordinaryMemory() fleet.Bytes {
-	found, err := procfs.NewProc(p.Pid)
-	if err != nil {
-		return 0
-	}
-	status, _ := found.NewStatus() // which is zero after an error
+	status := p.status()
 	return fleet.Bytes(status.RssAnon + status.RssShmem + status.VmSwap)
+}
+
+// resident counts huge pages too, which libvirt's own figure leaves out.
+func (p process) resident() fleet.Bytes {
+	status := p.status()
+	return fleet.Bytes(status.VmRSS + status.VmSwap + status.HugetlbPages)
+}
+
+// status is zero if the process has ended.
+func (p process) status() (status procfs.ProcStatus) {
+	if found, err := procfs.NewProc(p.Pid); err == nil {
+		status, _ = found.NewStatus()
+	}
+	return status
 }
 
 // isToldToEnd reports whether a SIGTERM waits for a stopped process.

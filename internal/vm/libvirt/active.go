@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/google/uuid"
 	"github.com/prometheus/procfs"
@@ -88,14 +89,14 @@ func domainProcesses() (domains []Active) {
 }
 
 // nameOption is QEMU's, in which a comma is doubled. 64 characters fit in a host's status.
-var nameOption = regexp.MustCompile(`^guest=((?:[^,\pC]|,,){1,64})`)
+var nameOption = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^guest=((?:[^,\pC]|,,){1,64})`) }) // which takes 9 ms
 
 // domainIn reads the command line that libvirt gives a QEMU.
 func domainIn(arguments []string) (domain Active, is bool) {
 	for i := 1; i < len(arguments); i++ {
 		switch option, value := arguments[i-1], arguments[i]; option {
 		case "-name":
-			if match := nameOption.FindStringSubmatch(strings.ToValidUTF8(value, "?")); match != nil {
+			if match := nameOption().FindStringSubmatch(strings.ToValidUTF8(value, "?")); match != nil {
 				domain.Name = strings.ReplaceAll(match[1], ",,", ",")
 			}
 		case "-uuid":

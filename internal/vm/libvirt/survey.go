@@ -3,7 +3,6 @@ package libvirt
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -11,14 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	virt "github.com/digitalocean/go-libvirt"
-	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // OwesReboot reports whether the daemon will reset a domain's guest when that powers off. No call tells that.
@@ -84,69 +80,4 @@ func (c *Conn) addresses(domain virt.Domain) map[fleet.MAC][]netip.Addr {
 	}
 	maps.Copy(seen, leased)
 	return seen
-}
-
-// Dirtying is how a domain uses its memory, as QEMU measures that.
-type Dirtying struct {
-	Resident fleet.Bytes   // by QEMU's process; zero if unknown
-	Written  fleet.Bytes   // distinct memory
-	Within   time.Duration // the time in which it was written
-}
-
-// MeasureDirtying takes about a second, which is the least that QEMU allows. QEMU hashes a sample of
-// the pages twice, so the guest is not slowed.
-func (c *Conn) MeasureDirtying(ctx context.Context, domain virt.Domain) (Dirtying, error) {
-	// A refusal may only mean that a measurement is under way, and that one will do.
-	refusal := c.DomainStartDirtyRateCalc(domain, int32(dirtyingPeriod/time.Second), 0)
-	for rest := dirtyingPeriod; wait.For(ctx, rest); rest = dirtyingPollInterval {
-		records, err := c.ConnectGetAllDomainStats([]virt.Domain{domain}, uint32(virt.DomainStatsDirtyrate), 0)
-		if err != nil || len(records) != 1 {
-			return Dirtying{}, errors.Join(fmt.Errorf("libvirt has no statistics of %s", domain.Name), err)
-		}
-		stats := records[0].Params
-		switch virt.DomainDirtyRateStatus(number(stats, virt.DomainStatsDirtyrateCalcStatus)) {
-		case virt.DomainDirtyrateMeasured:
-			period := number(stats, virt.DomainStatsDirtyrateCalcPeriod)
-			return Dirtying{
-				Resident: c.resident(domain),
-				Written:  fleet.Bytes(number(stats, virt.DomainStatsDirtyrateMegabytesPerSecond)*period) * fleet.MiB,
-				Within:   max(time.Duration(period)*time.Second, dirtyingPeriod),
-			}, nil
-		case virt.DomainDirtyrateUnstarted:
-			return Dirtying{}, errors.Join(fmt.Errorf("QEMU has not measured how %s writes", domain.Name), refusal)
-		}
-	}
-	return Dirtying{}, context.Cause(ctx)
-}
-
-// resident counts huge pages too, which libvirt's own figure leaves out.
-func (c *Conn) resident(domain virt.Domain) fleet.Bytes {
-	pid, err := c.daemon.Pid(domain.Name)
-	if err != nil {
-		return 0
-	}
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0
-	}
-	status, _ := process.NewStatus() // which is zero after an error
-	return fleet.Bytes(status.VmRSS + status.VmSwap + status.HugetlbPages)
-}
-
-// number is zero for a statistic that is missing.
-func number(stats []virt.TypedParam, field string) int64 {
-	for _, stat := range stats {
-		if stat.Field != field {
-			continue
-		}
-		switch value := stat.Value.I.(type) {
-		case int32:
-			return int64(value)
-		case int64:
-			return value
-		case uint64:
-			return int64(value)
-		}
-	}
-	return 0
 }

@@ -6,10 +6,6 @@ const (
 	// CallTimeout bounds a few calls that wait for no guest. It is a guess, with room for an emulated host.
 	CallTimeout = 20 * time.Second
 
-	// dirtyingPeriod is the shortest over which QEMU 7.2 measures. The result comes a little later.
-	dirtyingPeriod       = time.Second
-	dirtyingPollInterval = 50 * time.Millisecond
-
 	// maxAddresses bounds those that are reported for one interface. A guest can fill the ARP table with its own.
 	maxAddresses = 16
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"slices"
+	"sync"
 	"testing"
 	"unsafe"
 
@@ -107,5 +109,36 @@ func BenchmarkPour(b *testing.B) {
 		must.Do(b, staged.Pour(b.Context(), []Store{block}))
 		staged.Close()
 		must.Do(b, unix.Madvise(mapped, unix.MADV_DONTNEED))
+	}
+}
+
+func TestAProfileFindsWhatAGuestWritesAndHowItsMemoryShrinks(t *testing.T) {
+	const size, written = 64 * fleet.MiB, 4 * fleet.MiB
+	mapped, block := markedBlock(t, size)
+	for at := 0; at < len(mapped)/2; at += page { // the other half is zeros, which do not count
+		rand.Read(mapped[at:][:page/2])
+	}
+	var writing sync.WaitGroup
+	t.Cleanup(writing.Wait)
+	writing.Go(func() {
+		for at := 0; t.Context().Err() == nil; at = (at + page) % int(written) {
+			rand.Read(mapped[at:][:8])
+		}
+	})
+	profile := must.Get(Profile(t.Context(), []Block{block}))
+	// A starved writer may not have come round.
+	if last := profile.Curve[len(profile.Curve)-1]; last.Written == 0 || last.Written > written || profile.Compression.Ratio < 1.7 || profile.Compression.Ratio > 2 {
+		t.Errorf("the profile is %+v", profile)
+	}
+}
+
+func TestTheLargestAlignedMappingIsTakenForTheGuestsMemory(t *testing.T) {
+	_, block := markedBlock(t, 3*fleet.GiB)
+	blocks := must.Get(block.process.LikelyBlocks(1 << 60))
+	if !slices.ContainsFunc(blocks, func(b Block) bool { return b.Address == block.Address && b.Size == block.Size }) {
+		t.Errorf("%v is not among %v", block, blocks)
+	}
+	if first := must.Get(block.process.LikelyBlocks(block.Size)); len(first) != 1 || first[0].Size != block.Size {
+		t.Error("one block would do, and there are", first)
 	}
 }

@@ -1,5 +1,7 @@
 package ram
 
+import "time"
+
 const (
 	// pouringThreads is a guess. The host's guests need its cores too.
 	pouringThreads = 4
@@ -12,4 +14,17 @@ const (
 
 	// copySize stays in a core's cache from the read to the write.
 	copySize = 256 << 10
+)
+
+// Profiles. See journal/domain-speed.md.
+const (
+	// A profile's first point is taken after firstPoint, and each later one after twice as long.
+	firstPoint, lastPoint = 40 * time.Millisecond, 160 * time.Millisecond
+
+	// QEMU's own measurement has as much memory for each page of its sample. The bounds are guesses.
+	memoryPerSample            = 2 << 20
+	fewestSamples, mostSamples = 4096, 32768
+
+	// compressedSamples pages take about 10 ms to compress.
+	compressedSamples = 512
 )

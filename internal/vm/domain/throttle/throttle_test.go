@@ -1,11 +1,14 @@
 package throttle
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
 	"regexp"
+	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -74,6 +77,55 @@ func TestNoFailureOfItsThrottleLeavesADomainStalled(t *testing.T) {
 				}
 				return time.Since(lastStall) > 2*Lease
 			})
+		})
+	}
+}
+
+// TestMain turns the program into a vCPU that prints each of its stalls, if its name says so.
+func TestMain(m *testing.M) {
+	if os.Args[0] != spinner {
+		os.Exit(m.Run())
+	}
+	runtime.LockOSThread()
+	if err := os.WriteFile("/proc/thread-self/comm", []byte("CPU 0/KVM"), 0); err != nil {
+		panic(err)
+	}
+	for last := time.Now(); ; {
+		now := time.Now()
+		if stall := now.Sub(last); stall > stallLength/4 {
+			fmt.Println(stall.Seconds() * 1000)
+		}
+		last = now
+	}
+}
+
+const spinner = "spinning-vcpu"
+
+// BenchmarkStalls reports how long a vCPU finds its stalls, and the share of its time that they take.
+func BenchmarkStalls(b *testing.B) {
+	for _, share := range []float64{0.5, 0.9} {
+		b.Run(fmt.Sprint(share), func(b *testing.B) {
+			guest := &exec.Cmd{Path: must.Get(os.Executable()), Args: []string{spinner}, Env: []string{"GODEBUG=asyncpreemptoff=1"}}
+			said := bufio.NewScanner(must.Get(guest.StdoutPipe()))
+			must.Do(b, guest.Start())
+			defer func() { _ = guest.Process.Kill(); _ = guest.Wait() }()
+			time.Sleep(time.Second) // for its thread to take its name
+			throttle := &Throttle{QEMU: guest.Process.Pid}
+			defer throttle.End()
+			var stalls []float64
+			var lost float64
+			for b.Loop() {
+				if len(stalls)%20 == 0 {
+					must.Do(b, throttle.Set(share))
+				}
+				said.Scan()
+				stalls = append(stalls, must.Get(strconv.ParseFloat(said.Text(), 64)))
+				lost += stalls[len(stalls)-1]
+			}
+			slices.Sort(stalls)
+			b.ReportMetric(stalls[len(stalls)/2], "median-ms")
+			b.ReportMetric(stalls[len(stalls)*99/100], "p99-ms")
+			b.ReportMetric(lost/1000/b.Elapsed().Seconds(), "share")
 		})
 	}
 }

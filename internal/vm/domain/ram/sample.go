@@ -1,0 +1,102 @@
+package ram
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"hash/maphash"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/compress"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// This file measures how a guest uses its memory, by reading a sample of its pages again and again.
+
+// LikelyBlocks returns the largest mappings of a QEMU, up to the size of its guest's memory. Only a
+// forecast may rely on them. Asking QEMU would have libvirt call the domain tainted after a mere dry run.
+func (p *Process) LikelyBlocks(memory fleet.Bytes) (blocks []Block, _ error) {
+	mappings, err := p.writableMappings()
+	slices.SortFunc(mappings, func(a, b *procfs.ProcMap) int { return cmp.Compare(b.EndAddr-b.StartAddr, a.EndAddr-a.StartAddr) })
+	for _, m := range mappings {
+		// An emulator's code is executable, and a heap is not aligned.
+		if size := min(fleet.Bytes(m.EndAddr-m.StartAddr), memory); size > 0 && !m.Perms.Execute && (m.StartAddr%pieceSize == 0 || m.Inode != 0) {
+			blocks, memory = append(blocks, Block{Location{m.Pathname, size, m.StartAddr}, p, false}), memory-size
+		}
+	}
+	return blocks, err
+}
+
+// Profile watches some blocks for lastPoint. It misses a write that leaves its page as it was.
+func Profile(ctx context.Context, blocks []Block) (profile precopy.Profile, err error) {
+	for _, block := range blocks {
+		profile.Memory += block.Size
+	}
+	s := sample{blocks: blocks, seed: maphash.MakeSeed()}
+	s.stride = max(int64(profile.Memory/page)/min(max(int64(profile.Memory/memoryPerSample), fewestSamples), mostSamples), 1)
+	first, began, err := s.read(func([]byte) {})
+	changed := map[int]bool{}
+	for within := firstPoint; within <= lastPoint && err == nil; within *= 2 {
+		if !wait.For(ctx, max(time.Until(began.Add(within)), time.Millisecond)) {
+			return profile, context.Cause(ctx)
+		}
+		hashes, at, err := s.read(func([]byte) {})
+		if err != nil {
+			return profile, err
+		}
+		for i := range hashes {
+			if hashes[i] != first[i] {
+				changed[i] = true
+			}
+		}
+		profile.Curve = append(profile.Curve, precopy.Point{Within: at.Sub(began), Written: fleet.Bytes(int64(len(changed)) * s.stride * page)})
+	}
+	if err == nil {
+		profile.Compression.Ratio, err = s.ratio(len(first))
+	}
+	return profile, err
+}
+
+// A sample has one page of each stride. They are the same in every profile, since reading a hole in a file fills it.
+type sample struct {
+	blocks []Block
+	stride int64
+	seed   maphash.Seed
+}
+
+// read returns each page's hash, and the middle of the time that it took.
+func (s sample) read(visit func(data []byte)) (hashes []uint64, at time.Time, _ error) {
+	began, data, places := time.Now(), make([]byte, page), rand.New(rand.NewPCG(0, 0))
+	for _, block := range s.blocks {
+		for first := int64(0); (first+s.stride)*page <= int64(block.Size); first += s.stride {
+			if _, err := block.ReadAt(data, (first+places.Int64N(s.stride))*page); err != nil {
+				return nil, at, err
+			}
+			hashes = append(hashes, maphash.Bytes(s.seed, data))
+			visit(data)
+		}
+	}
+	return hashes, began.Add(time.Since(began) / 2), nil
+}
+
+// ratio is how many times the pages that are not zeros shrink. It takes the sample's size.
+func (s sample) ratio(pages int) (float64, error) {
+	var nonZero []byte
+	s.stride *= max(int64(pages/compressedSamples), 1)
+	_, _, err := s.read(func(data []byte) {
+		if bytes.Count(data, []byte{0}) < page {
+			nonZero = append(nonZero, data...)
+		}
+	})
+	shrunk := 1.0
+	for frame := range slices.Chunk(nonZero, compress.MaxFrame) {
+		shrunk += float64(len(frame)) / compress.Ratio(frame)
+	}
+	return max(float64(len(nonZero))/shrunk, 1), err
+}
