@@ -152,7 +152,9 @@ func stall(threads []thread) error {
 			return err
 		}
 	}
-	_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(stallLength))), nil) // a short stall does no harm
+	for left := unix.NsecToTimespec(int64(stallLength)); unix.Nanosleep(&left, &left) == unix.EINTR; {
+		// Each thread that stops sends this one SIGCHLD.
+	}
 	for _, t := range threads {
 		var status unix.WaitStatus
 		_, err := unix.Wait4(t.id, &status, unix.WALL, nil)
