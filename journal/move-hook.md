@@ -31,6 +31,13 @@ So `flock` and `timeout` hold the lock and the limit, and outlast the agent.
 
 **The dry run** may not attach anything, and would miss all that `prepare` provides. Skipping its checks on hosts with a hook would hide real obstacles. So `check` names what will be provided.
 
+## What an independent tester found
+
+Both were in code that was never released, and the example's test now covers them.
+
+- **A domain that was shut off could end up defined nowhere (366).** We ran its `prepare` after its local disks had changed hands, so a refusal came too late. It now runs before the source lets go, and the disks' labels decide between commit and undo.
+- **A `leave` of 8 s made a good drain fail (367).** A call under way was reported like a copy that no drain can move. It is now a blocker of its own kind, for which the drain waits.
+
 ## Pinned vCPUs
 
 The source sends the core and the NUMA node of each CPU. The destination keeps the numbers if they are free and have the same shape, and otherwise matches nodes and cores (`vm/libvirt/pinning`).

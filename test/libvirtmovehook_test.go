@@ -24,7 +24,7 @@ func TestTheExampleMoveHookFollowsADomainThroughRefusalsAndCrashes(t *testing.T)
 	must.Do(t, os.WriteFile(filepath.Join(l.behind, "hook"), fmt.Appendf(nil, wrappedHook, l.shared), 0o755))
 	for _, h := range l.hosts {
 		h.agent = append(h.agent, "--move-hook", l.shared+"/hook")
-		h.confine("/var/log/instance", "/var/lib/volumes")
+		h.confine("/var/log/instance", "/var/lib/volumes", "/var/log/cold.console")
 	}
 	here.sh("mkdir -p %s/volumes %[1]s/records /var/lib/volumes/r0h0 /var/log/instance", l.shared)
 	here.sh("ln -s %s /var/lib/volumes/r0h0/", l.image("volumes/db.raw", 'A'))
@@ -86,4 +86,30 @@ func TestTheExampleMoveHookFollowsADomainThroughRefusalsAndCrashes(t *testing.T)
 	awaitCalls(here, "prepare undo")
 	awaitCalls(there, "")
 	checkOnlyOn(there, here)
+
+	// A domain that is shut off keeps its disks and its definition unless its destination is prepared.
+	const image = "/var/lib/libvirt/images/cold.raw"
+	for _, h := range l.hosts {
+		h.sh("mkdir -p %s", filepath.Dir(image))
+	}
+	here.sh("cp %s %s", l.image("cold.raw", 'C'), image)
+	here.start("cold", domainXML("cold", diskXML(image, "raw", "vda", "")))
+	l.ferry("vm", "adopt", "cold", "--at", here.name)
+	here.sh("virsh destroy cold")
+	l.eventually("the domain is stopped", func() bool { return l.vm("cold").State == "stopped" })
+	there.sh("echo 'exit 1' >/var/lib/prepare")
+	l.ferry("drain", here.name, "--id", "refusal", "--detach")
+	l.eventually("the prepare is undone", func() bool { return there.succeeds("grep undo /var/lib/calls") })
+	l.try("cancel", "refusal")
+	if r := l.try("attach", "refusal"); here.state("cold") == "" || l.vm("cold").Host != here.name {
+		t.Fatal("the domain has left its source, although its prepare failed:", r)
+	}
+	there.sh("echo 'sed -i s,cold.console,instance/edited.console, persistent.xml' >/var/lib/prepare; echo 'echo $FERRY_FROM >>/var/lib/calls' >/var/lib/commit")
+	here.sh("echo 'sleep 7' >/var/lib/leave") // which is longer than a drain waits for anything else
+	if said := l.ferry("drain", here.name); !strings.Contains(said, here.name+" is safe to power off") {
+		t.Error("a drain whose leave is slow said:", said)
+	}
+	awaitCalls(there, "prepare commit "+here.name)
+	awaitCalls(here, "leave")
+	there.sh("virsh start cold; [ -e /var/log/instance/edited.console ]")
 }

@@ -24,6 +24,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/agent/rehearsal"
 	"github.com/tallowmere/ferry/internal/daemon"
@@ -135,11 +136,12 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 		Arrivals: vet.Rules{GuestDirs: config.GuestDirs, Allowed: config.DomainsMayUse}, Addr: node.Addr,
 		Pins: &libvirt.Pins{Allowed: config.PinnedCPUs},
 	}
-	domains.Hook, err = movehook.Open(config.MoveHook, filepath.Join(node.Data, "move-hook"), localvm.JudgeMoves(self.Name, localvm.Records{Ledger: store}, domains))
+	var disks *localdisk.Host // which are opened before any move begins
+	findDisks := func(id string) (localdisk.Labelled, bool) { return disks.Find(id) }
+	domains.Hook, err = movehook.Open(config.MoveHook, filepath.Join(node.Data, "move-hook"), localvm.JudgeMoves(self.Name, localvm.Records{Ledger: store}, domains, findDisks))
 	if err != nil {
 		return err
 	}
-	go domains.Hook.Run(ctx, node.Log)
 	moveBegins := make(chan struct{}, 1)
 	if platform.Keepers == nil {
 		go keeper.Supervise(ctx, keepersDir, node.Log)
@@ -163,6 +165,8 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 	if err != nil {
 		return err
 	}
+	disks = mover.disks
+	go domains.Hook.Run(ctx, node.Log)
 	defer recordLastStops(mover.vms)
 	measureCopies(node.Metrics, mover.vms)
 	measureEndpoint(node.Metrics, routes)

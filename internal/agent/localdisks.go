@@ -109,7 +109,7 @@ func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.Acce
 	set := localdisk.Set{VM: vm.Name, ID: offered.ID, Files: offered.Files}
 	var admit localdisk.Admit
 	if vm.Hypervisor == fleet.Libvirt {
-		set.OnLive, admit, err = a.expectDomain(ctx, vm, offered)
+		set.OnLive, admit, err = a.expectDomain(ctx, vm, req.Msg.Label.Handover().Move, offered)
 	} else {
 		admit, err = a.files().expectGuest(vm, offered)
 	}
@@ -119,15 +119,15 @@ func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.Acce
 	return reply(&agentv1.AcceptDisksResponse{}, err)
 }
 
-func (a *api) expectDomain(ctx context.Context, vm fleet.VM, offered localdisk.Set) (onLive json.RawMessage, _ localdisk.Admit, err error) {
+func (a *api) expectDomain(ctx context.Context, vm fleet.VM, move string, offered localdisk.Set) (onLive json.RawMessage, _ localdisk.Admit, err error) {
 	arrival, err := arrivalOf(vm, a.self, offered)
-	if err != nil {
+	if arrival.Move.ID = move; err != nil {
 		return nil, nil, err
 	}
 	onLive, _ = json.Marshal(arrival) // of plain fields, so it cannot fail
 	err = a.domains.AdmitShutOff(ctx, arrival, func(string) string { return "" })
 	return onLive, func(ctx context.Context, find func(string) string) error {
-		return a.domains.AdmitShutOff(ctx, arrival, find)
+		return a.domains.PrepareShutOff(ctx, arrival, find)
 	}, err
 }
 
@@ -139,7 +139,6 @@ func followDisks(ctx context.Context, self string, domains domain.Config) func(h
 			if err := json.Unmarshal(owed, &arrival); err != nil {
 				return err
 			}
-			arrival.Move = fleet.Move{ID: label.Move, From: label.Peer, To: self}
 			return domains.Define(ctx, arrival)
 		}
 		if err := json.Unmarshal(owed, &arrival.VM); err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/cli/show"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/domain/movehook"
 )
 
 // An orderForm is an order as the flags of a verb fill it in.
@@ -248,10 +249,17 @@ func (c *console) showConclusion(ctx context.Context, job *ferryv1.Job) error {
 	return exitError{code: exitFailed}
 }
 
-// awaitSafe checks a place that has just been drained. It waits longer if only endpoints are in the
+// awaitSafe checks a place that has just been drained. It waits for move hooks, and then longer if only endpoints are in the
 // way, since one that has just died is passed over in time.
 func (c *console) awaitSafe(ctx context.Context, place string) (*ferryv1.CheckPowerOffResponse, error) {
 	check, err := c.checkPowerOff(ctx, place, confirmTimeout)
+	isHook := func(b *ferryv1.Blocker) bool { return b.Kind == ferryv1.BlockedByHook }
+	if i := slices.IndexFunc(check.GetBlockers(), isHook); i >= 0 {
+		fmt.Fprintf(c.status, "waiting: %s\n", check.Blockers[i].Reason)
+	}
+	for until := time.Now().Add(movehook.MaxTimeout); slices.ContainsFunc(check.GetBlockers(), isHook) && time.Now().Before(until) && err == nil; {
+		check, err = c.checkPowerOff(ctx, place, confirmTimeout)
+	}
 	if err != nil || check.Safe || slices.ContainsFunc(check.Blockers, func(b *ferryv1.Blocker) bool { return b.Kind != ferryv1.BlockedByRoutes }) {
 		return check, err
 	}

@@ -46,7 +46,7 @@ func TestDomainsAreDrainedAndBroughtHomeTenTimes(t *testing.T) {
 	}
 	domains[1].run("[ -d /sys/firmware/efi ]")
 	domains[2].run("ip link set eth1 up; ip address add %s/24 dev eth1", specs[2].ip(1))
-	own := c.createGuest("own", "r0h0", smallGuest+" --cmdline 'console=ttyS0 quiet no_timer_check cryptomgr.notests ip=100.64.0.50'")
+	own := c.createGuest("own", "r0h0", strings.Replace(smallGuest, "--cmdline '", "--cmdline 'ip=100.64.0.50 ", 1))
 	checks := []func(){c.ping("back", specs[2].ip(1)), c.ping("client", own.ip)}
 	for _, d := range domains {
 		d.startWorkload()

@@ -122,11 +122,15 @@ func Runs(state string) bool {
 const (
 	BlockedByCopy     = "copy"
 	BlockedByDomain   = "domain"
+	BlockedByHook     = "hook" // a call of the move hook is under way
 	BlockedByHost     = "host"
 	BlockedByOpen     = "open"
 	BlockedByRoutes   = "routes"
 	BlockedByStranger = "stranger"
 )
+
+// PassesByItself reports whether a blocker of a power-off needs only some time.
+func (b *Blocker) PassesByItself() bool { return b.Kind == BlockedByRoutes || b.Kind == BlockedByHook }
 
 // Cancelled is the Intervention that ends a job. None comes after it.
 const Cancelled = "cancelled"

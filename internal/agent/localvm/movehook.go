@@ -3,14 +3,20 @@ package localvm
 import (
 	"context"
 
+	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/domain/movehook"
 )
 
-// JudgeMoves tells the move hook how each move has ended, by the ledger.
-func JudgeMoves(self string, records Records, domains domain.Config) movehook.Judge {
+// JudgeMoves tells the move hook how each move has ended, by the ledger or by the labels of its disks.
+func JudgeMoves(self string, records Records, domains domain.Config, findDisks func(id string) (localdisk.Labelled, bool)) movehook.Judge {
 	return func(ctx context.Context, debt movehook.Debt) movehook.Place {
+		if debt.Disks != "" {
+			disks, _ := findDisks(debt.Disks)
+			return placeOfDisks(disks, debt.ID)
+		}
 		record, err := records.Read(ctx, debt.VM)
 		if err != nil || record.VM.AbortPresumed && record.VM.Move.ID == debt.ID && domains.Holds(debt.VM) {
 			return movehook.Undecided
@@ -20,4 +26,14 @@ func JudgeMoves(self string, records Records, domains domain.Config) movehook.Ju
 		}
 		return domains.PlaceOf(ctx, debt, ownerOf(record, debt.UUID, self), record.Exists && record.VM.Domain.UUID == debt.UUID)
 	}
+}
+
+func placeOfDisks(disks localdisk.Labelled, move string) movehook.Place {
+	switch label := disks.Label; {
+	case disks.IsUnsettled(), label.State == handover.DiskDamaged, label.State == handover.DiskIncoming && label.Move == move:
+		return movehook.Undecided
+	case label.MayBoot():
+		return movehook.Here
+	}
+	return movehook.Elsewhere
 }

@@ -124,6 +124,9 @@ func LeftoverBlocker(host string, leftover *agentv1.Leftover) *ferryv1.Blocker {
 			"If it is no longer Ferry's, run virsh undefine --keep-nvram --keep-tpm %[1]s on %s", leftover.Name, host),
 	}
 	if leftover.Hook != "" {
+		if leftover.Ending {
+			b.Kind = ferryv1.BlockedByHook
+		}
 		b.Reason = fmt.Sprintf("%s is not done with a move of the domain %s: %s", host, leftover.Name, leftover.Hook)
 		b.Cure = fmt.Sprintf("mend what the hook reports; Ferry calls it until it succeeds. To give the call up, remove move-hook/%s in the data directory of that host's agent", leftover.Uuid)
 	}

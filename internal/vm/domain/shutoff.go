@@ -106,8 +106,34 @@ func (c Config) admitShutOff(daemon *libvirt.Conn, domain virt.Domain, a Arrival
 	return text, daemon.CheckName(domain)
 }
 
+// PrepareShutOff is AdmitShutOff for files that have been copied. It has the move hook prepare this
+// host, while the source still has the true disks and the definition.
+func (c Config) PrepareShutOff(ctx context.Context, a Arrival, find func(path string) string) error {
+	if !c.Hook.IsSet() {
+		return c.AdmitShutOff(ctx, a, find)
+	}
+	offered, err := c.forHook(ctx, a, find)
+	if err != nil {
+		return err
+	}
+	return c.Hook.Prepare(ctx, a.hookMove(), offered, func(edited movehook.Definitions) error {
+		a.ShutOff, c.Hook = a.ShutOff.Edited(edited.Persistent, nil), nil
+		return c.AdmitShutOff(ctx, a, find)
+	})
+}
+
+func (a Arrival) hookMove() movehook.Move {
+	move := hookMove(a.VM, a.Move)
+	move.Disks = a.VM.DisksID()
+	return move
+}
+
 // Define gives this host the domain, now that it has the true disks.
 func (c Config) Define(ctx context.Context, a Arrival) error {
+	defineEdited := func(edited movehook.Definitions) error {
+		a.ShutOff = a.ShutOff.Edited(edited.Persistent, nil)
+		return c.define(ctx, a)
+	}
 	if a.Ran {
 		err := c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
 			_, err := daemon.DomainLookupByUUID(domain.UUID)
@@ -117,17 +143,18 @@ func (c Config) Define(ctx context.Context, a Arrival) error {
 			return err
 		}
 	}
-	if !c.Hook.IsSet() {
-		return c.define(ctx, a)
+	if a.Ran && c.Hook.IsSet() { // the prepare of its live move may have been undone
+		offered, err := c.forHook(ctx, a, atItsPath)
+		if err != nil {
+			return err
+		}
+		return c.Hook.Prepare(ctx, hookMove(a.VM, a.Move), offered, defineEdited)
 	}
-	offered, err := c.forHook(ctx, a, atItsPath)
+	edited, err := c.Hook.Prepared(a.hookMove(), movehook.Definitions{Persistent: a.ShutOff.Definition})
 	if err != nil {
 		return err
 	}
-	return c.Hook.Prepare(ctx, hookMove(a.VM, a.Move), offered, func(edited movehook.Definitions) error {
-		a.ShutOff = a.ShutOff.Edited(edited.Persistent, nil)
-		return c.define(ctx, a)
-	})
+	return defineEdited(edited)
 }
 
 func atItsPath(path string) string { return path }

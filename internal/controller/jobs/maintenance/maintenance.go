@@ -161,7 +161,7 @@ func (m *Maintenance) NoteCheck(blockers []*ferryv1.Blocker) {
 	switch {
 	case len(blockers) == 0:
 		m.Enter(Safe, true)
-	case blockers[0].Kind == ferryv1.BlockedByRoutes:
+	case !slices.ContainsFunc(blockers, func(b *ferryv1.Blocker) bool { return !b.PassesByItself() }):
 		m.notSafe = blockers[0].Reason
 	default:
 		m.Enter(Partial, true)

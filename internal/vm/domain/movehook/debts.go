@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -25,8 +26,8 @@ type Debt struct {
 	Move
 	Leaving bool `json:"leaving,omitzero"` // this host is the source
 
-	// ShutOff means that the domain's local disks have moved already, so no Judge is asked. Until it
-	// is Defined on its destination, a prepare is undone and then repeated.
+	// ShutOff means that the domain has changed hands already, so no Judge is asked. A prepare is
+	// then undone unless the domain has been Defined.
 	ShutOff bool `json:"shut_off,omitzero"`
 	Defined bool `json:"defined,omitzero"`
 
@@ -170,6 +171,14 @@ func (h *Hook) Prepare(ctx context.Context, move Move, offered Definitions, star
 	})
 }
 
+// Prepared returns the definitions as the prepare of a move has left them, or as they are if there has been none.
+func (h *Hook) Prepared(move Move, offered Definitions) (Definitions, error) {
+	if !slices.ContainsFunc(h.Debts(), func(debt Debt) bool { return debt.Move == move }) {
+		return offered, nil
+	}
+	return offered.readEdits(h.dirOf(move.UUID))
+}
+
 // ExpectLeave must come before a domain is sent from this host. It fails until the domain's last move
 // has been committed, or that commit could overwrite the next host's.
 func (h *Hook) ExpectLeave(ctx context.Context, move Move, sent Definitions) error {
@@ -192,7 +201,7 @@ func (h *Hook) incur(state *domainState, debt Debt, definitions Definitions) err
 	if err := errors.Join(os.RemoveAll(dir), durable.MkdirAll(dir, 0o700), definitions.write(dir, durable.WriteFile)); err != nil {
 		return fmt.Errorf("write the definitions for the move hook: %w", err)
 	}
-	debt.ShutOff = definitions.Live == ""
+	debt.ShutOff = definitions.Live == "" && debt.Disks == ""
 	return h.note(state, debt)
 }
 

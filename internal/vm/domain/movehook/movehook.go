@@ -65,6 +65,9 @@ type Move struct {
 	ID   string `json:"id"`
 	From string `json:"from"`
 	To   string `json:"to"`
+
+	// Disks is the ID of the local disks with which a domain that is shut off moves here.
+	Disks string `json:"disks,omitzero"`
 }
 
 // Definitions are a domain's XML. Live is empty if it is shut off, and Persistent if it is transient.
