@@ -50,8 +50,7 @@ type Client struct {
 
 	routineReads, routineWrites batcher
 
-	// lastTook is how long the last ordinary call took, and usualTook the lesser of the last two.
-	lastTook, usualTook atomic.Int64
+	urgentCalls, ordinaryCalls callTimes
 
 	hints struct {
 		sync.Mutex
@@ -113,6 +112,16 @@ func (c *Client) Close() {
 // StoreLeader is the member that last said that it leads, or else the first.
 func (c *Client) StoreLeader() netip.Addr { return c.addrs[c.preferred.Load()] }
 
+// callTimes is how long the last two calls of one kind took.
+type callTimes struct{ last, beforeLast atomic.Int64 }
+
+func (t *callTimes) noteEnd(began time.Time) {
+	t.beforeLast.Store(t.last.Swap(int64(time.Since(began))))
+}
+func (t *callTimes) usual() time.Duration {
+	return time.Duration(min(t.last.Load(), t.beforeLast.Load()))
+}
+
 // A call is one of the store's methods that has a single answer.
 type call[Req, Resp any] = func(ledgerv1.LedgerClient, context.Context, *connect.Request[Req]) (*connect.Response[Resp], error)
 
@@ -130,13 +139,14 @@ func ask[Req, Resp any](ctx context.Context, c *Client, hedge time.Duration, met
 		return askInTurn(ctx, c, method, req)
 	}
 
-	if hedge == hedgeOrdinary {
-		// When the whole store is slow, asking every member would only multiply its work.
-		hedge = min(max(hedge, 2*time.Duration(c.usualTook.Load())), hedgeBulk)
-		defer func(began time.Time) {
-			took := int64(time.Since(began))
-			c.usualTook.Store(min(took, c.lastTook.Swap(took)))
-		}(time.Now())
+	// When the whole store is slow, asking every member would only multiply its work.
+	switch hedge {
+	case hedgeUrgent:
+		hedge = min(max(hedge, 2*c.urgentCalls.usual()), hedgeOrdinary)
+		defer c.urgentCalls.noteEnd(time.Now())
+	case hedgeOrdinary:
+		hedge = min(max(hedge, 2*c.ordinaryCalls.usual()), hedgeBulk)
+		defer c.ordinaryCalls.noteEnd(time.Now())
 	}
 
 	type answer struct {
