@@ -5,11 +5,13 @@ import (
 	"io"
 	"net/rpc"
 	"net/rpc/jsonrpc"
+	"os"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/cores"
 	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
@@ -23,6 +25,9 @@ func Serve(in io.Reader, out io.WriteCloser) error {
 	debug.SetGCPercent(gcPercent)
 	priority.RenounceRealtime()
 	priority.SetLowLatency() // as an agent is, or the store and the controllers would starve the hosts
+	priority.SetTimerSlack(timerSlack)
+	all := cores.Of(0)
+	priority.EachThread(os.Getpid(), func(id int) { cores.Pin(id, all[int(controlPlaneShare*float64(len(all))):]) })
 	server := rpc.NewServer()
 	if err := server.RegisterName(serviceName, &service{hosts: map[string]*host{}}); err != nil {
 		return err

@@ -44,6 +44,15 @@ const (
 	probeEvery = 200 * time.Millisecond
 )
 
+// Sharing the machine. journal/control-delay.md has each one's gain.
+const (
+	// The racks leave controlPlaneShare of the cores to the daemons that would have machines of their own.
+	controlPlaneShare = 0.25
+
+	// timerSlack lets one wake-up serve the timers of many agents.
+	timerSlack = time.Millisecond
+)
+
 // A rack's process. All are guesses.
 const (
 	threadsPerRack = 2

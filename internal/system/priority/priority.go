@@ -10,6 +10,7 @@ import (
 	"os"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -39,6 +40,13 @@ func SetLowLatency() {
 	lowLatency.Store(true)
 	setGroupNice(lowLatencyNice)
 	EachThread(os.Getpid(), setThreadLowLatency)
+}
+
+// SetTimerSlack lets the kernel wake this process's threads that much late, and so less often.
+func SetTimerSlack(slack time.Duration) {
+	EachThread(os.Getpid(), func(id int) {
+		_ = os.WriteFile("/proc/"+strconv.Itoa(id)+"/timerslack_ns", strconv.AppendInt(nil, int64(slack), 10), 0)
+	})
 }
 
 // lowLatency is whether SetLowLatency has been called.
