@@ -67,6 +67,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [A maintenance is one record](maintenance.md) | Holds, homes and a window that nothing shifts replace two jobs, two flags and the history. |
 | [The job runner's shape](job-runner.md) | Every decision about jobs is made in a pure package, and the runner only carries it out. |
 | [Work follows changes](work-follows-changes.md) | A turn reviews only what has changed, one rack at a time, and plans are made outside the lock. Fixes bug 179. |
+| [The control plane's delay](control-delay.md) | Wide links are given out beyond their rate by as much as grants are slow, and reflectors probe only as far as a job needs. |
 | [Rules for a noisy machine](noise-rules.md) | Each rule that a noisy test machine had prompted was taken out in turn, and four stayed out. |
 | [Sick hosts](sick-hosts.md) | Hosts that fail or are slow go on probation, and measured rates set the order of moves. Fixes bugs 165 and 172. |
 | [Safe to power off](safe-to-power-off.md) | Confirmations are remembered, and a silent host is passed over if no probe finds its kernel (bug 174). |

@@ -541,12 +541,16 @@ func (inv *Inventory) BootingOn(host string) (names []string) {
 // SetCopyingAhead says whether a move only copies ahead of a drain. Its VM does not count
 // as moving meanwhile, since nothing will come of the move until a later job says so.
 func (inv *Inventory) SetCopyingAhead(move string, ahead bool) {
-	inv.mu.Lock()
-	defer inv.mu.Unlock()
-	inv.ahead[move] = true
-	if !ahead {
-		delete(inv.ahead, move)
+	if ahead {
+		inv.ahead.Store(move, true)
+	} else {
+		inv.ahead.Delete(move)
 	}
+}
+
+func (inv *Inventory) copiesAhead(move string) bool {
+	_, ahead := inv.ahead.Load(move)
+	return ahead
 }
 
 // State says how a VM is now, in the API's words, however old the given record is.
@@ -580,7 +584,7 @@ func (inv *Inventory) state(vm fleet.VM) string {
 		return ferryv1.Disconnected
 	case vm.IsShutDown() && !inv.hasFreshReport(h, vm), inv.isAbsent(vm):
 		return inv.stateWithoutCopy(vm)
-	case vm.Move.UnderWay() && !inv.ahead[vm.Move.ID]:
+	case vm.Move.UnderWay() && !inv.copiesAhead(vm.Move.ID):
 		return ferryv1.Moving
 	case h.HasAgent() && !h.report.Answered() || inv.stale[vm.Name] || fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.GateUnknown:
 		return ferryv1.Unknown

@@ -38,7 +38,7 @@ type Inventory struct {
 	revision      int64
 	vms           map[string]fleet.VM
 	underWay      map[string]bool   // VMs whose move is open
-	ahead         map[string]bool   // by id: the moves that only copy ahead of a drain
+	ahead         sync.Map          // by id: the moves that only copy ahead of a drain
 	stale         map[string]bool   // VMs that no host has vouched for under this incarnation
 	booting       map[string]int    // how many calls are starting each VM
 	unbooted      map[string]bool   // VMs whose records allow a boot that their hosts have not confirmed
@@ -125,7 +125,7 @@ type host struct {
 func New(store *ledger.Client, dial Dial) *Inventory {
 	inv := &Inventory{
 		dial: dial, changed: make(chan struct{}, 1),
-		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, ahead: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, unbooted: map[string]bool{}, hosts: map[string]*host{},
+		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, unbooted: map[string]bool{}, hosts: map[string]*host{},
 		edited: map[string]uint32{}, spread: map[string]spreadCount{}, tenants: map[uint32]*tenant{}, handingOver: map[*fleet.VM]bool{}, arrived: map[string]time.Time{},
 	}
 	inv.vmOrder.added, inv.moved = map[string]bool{}, map[string]bool{}

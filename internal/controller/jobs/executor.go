@@ -264,6 +264,7 @@ func (r *Runner) editHosts(edits map[string]job.HostEdit) {
 func (r *Runner) renewPlan(j *job.Job, now time.Time) {
 	if known := r.known[j.ID()]; known != nil && now.Sub(known.planNoted) > renewPlanInterval {
 		known.planNoted = now
-		r.checkpoints.NotePlan(j.Destinations())
+		destinations := j.Destinations()
+		r.startOnce("plan "+j.ID(), func() { r.checkpoints.NotePlan(destinations) })
 	}
 }

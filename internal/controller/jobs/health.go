@@ -65,5 +65,6 @@ func (r *Runner) probe(p health.Probe) {
 			rate = fleet.Rate(answer.Msg.Rate)
 		}
 	}
-	r.update(func(s *job.State, now time.Time) { s.RecordProbe(p, rate, now) })
+	r.post(func(s *job.State) { s.RecordProbe(p, rate, time.Now()) })
+	r.wakeLoop()
 }

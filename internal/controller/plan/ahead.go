@@ -174,6 +174,9 @@ func (n *network) shareAhead(flows []*flow) {
 			free := max(l.rate-l.given, 0)
 			forRefresh[l] = min(free, refreshFraction*l.rate)
 			forCopying[l] = free * (1 - refreshFraction)
+			if l.given == 0 {
+				forCopying[l] += l.lead
+			}
 		}
 	}
 	for _, job := range groupBy(flows, func(f *flow) *Job { return f.Job }) {

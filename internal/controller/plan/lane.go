@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 )
@@ -16,6 +17,9 @@ type lane struct {
 	flows   []*flow // all that it was made with
 	queues  []*sourceQueue
 	started flowList
+
+	meanTime time.Duration // for which a flow sends
+	fastest  fleet.Rate    // of the flows' paths
 
 	part    float64 // of the book's flows
 	mayOpen int     // how many more flows may be, in the present decision
@@ -35,6 +39,7 @@ func (b *Book) divideIntoLanes() (lanes []*lane) {
 	leaders := b.joinCompetingRacks()
 	for _, flows := range groupBy(b.flows, func(f *flow) *rack { return leaders.of(f.from.rack) }) {
 		l := &lane{network: b.network, flows: flows, due: true, part: float64(len(flows)) / float64(len(b.flows))}
+		l.measureFlows()
 		type source struct {
 			from *node
 			job  *Job

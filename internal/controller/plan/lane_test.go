@@ -178,3 +178,31 @@ func TestABigDrainSpreadsItsHandoversEvenly(t *testing.T) {
 		t.Errorf("the drain takes %v, and its wire bound is %v", v.Estimate, v.WireBound)
 	}
 }
+
+func TestASlowControlPlaneLetsMoreMovesShareOnlyAWideUplink(t *testing.T) {
+	given := func(uplink fleet.Rate, delay time.Duration) (sum fleet.Rate) {
+		w := newWorld(4, 16, 64*gib, 0)
+		var sources []string
+		for name, h := range fleet.InOrder(w.Fleet) {
+			if h.Link, h.Uplink = 25*fleet.Gbit, uplink; h.Rack == "r0" {
+				sources = append(sources, name)
+			}
+		}
+		w.drain(w.run(quiet("web", gib), 64, sources...))
+		Place(w.Fleet, w.moves)
+		b := NewBook(w.Fleet, w.moves)
+		b.SetDelay(delay)
+		for _, g := range b.Schedule(true, math.MaxInt32) {
+			sum += g.Share.Rate
+		}
+		return sum
+	}
+	const wide, narrow = 100 * fleet.Gbit, 40 * fleet.Gbit
+	prompt, slow, stalled := given(wide, 0), given(wide, 100*time.Millisecond), given(wide, time.Minute)
+	if slow < 1.3*prompt || stalled > 2*prompt {
+		t.Errorf("a wide uplink gives out %s, %s and %s as the delay grows", prompt.Bits(), slow.Bits(), stalled.Bits())
+	}
+	if prompt, slow := given(narrow, 0), given(narrow, 100*time.Millisecond); slow != prompt {
+		t.Errorf("a narrow uplink gives out %s, and %s with a delay", prompt.Bits(), slow.Bits())
+	}
+}

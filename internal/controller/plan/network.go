@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/precopy"
@@ -28,6 +29,7 @@ type link struct {
 	given   fleet.Rate  // the sum of what the flows have taken
 	carried fleet.Rate  // in a simulation: the sum of the flows' speeds
 	limit   fleet.Rate  // the most that may be given
+	lead    fleet.Rate  // what may be given besides: see allowForDelay
 	copies  int         // in flight over it
 }
 
@@ -111,6 +113,7 @@ type network struct {
 	links   []*link
 	none    *link // stands in for a link that a path lacks
 	tenants traffic
+	delay   time.Duration // see Book.SetDelay
 }
 
 func newNetwork(f Fleet) *network {

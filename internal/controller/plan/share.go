@@ -35,6 +35,7 @@ func (l *lane) share() {
 	resetLinks(flows)
 	resetLinks(bursting)
 	resetLinks(ahead)
+	l.allowForDelay()
 	for _, f := range flows {
 		if f.begun() && f.standing == inTurn { // the others must not keep such a flow from beginning
 			f.countCopy()
@@ -262,7 +263,7 @@ func (f *flow) staysClean(rate fleet.Rate) bool {
 func (p *path) free() fleet.Rate {
 	free := unlimited
 	for _, l := range p {
-		if left := l.rate*1.001 - l.given; left < free {
+		if left := l.rate*1.001 + l.lead - l.given; left < free {
 			free = left
 		}
 	}
@@ -273,7 +274,7 @@ func (p *path) free() fleet.Rate {
 func (p *path) spare() fleet.Rate {
 	spare := unlimited
 	for _, l := range p {
-		if left := l.limit - l.given; left < spare {
+		if left := l.limit + l.lead - l.given; left < spare {
 			spare = left
 		}
 	}

@@ -104,6 +104,12 @@ const (
 	maxStaging        = 256
 	minStagingPerLane = 16
 
+	// A link is wide if it carries wideLink moves at their full rate. Each move holds its share idle
+	// for delaysPerMove of the control plane's delays, which is made up for by up to maxLead of the link.
+	wideLink      = 3
+	delaysPerMove = 2
+	maxLead       = 1.0
+
 	// Racks share a lane if they would keep one link busy for contendedLoad of the time.
 	contendedLoad = 0.5
 

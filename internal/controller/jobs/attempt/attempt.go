@@ -61,6 +61,7 @@ type Attempt struct {
 	lastSentAt    time.Time // when the source last sent any pages
 	shareRaisedAt time.Time
 	raiseIsUnsent bool
+	letGoAt       time.Time // when the waiting move was given a share; zero once it has used that
 	busyFor       time.Duration
 	cancelReason  string
 	undelivered   bool // a share or a cancellation waits for the source's next report
@@ -158,6 +159,9 @@ func (a *Attempt) ChangeShare(from, to fleet.Rate, now time.Time) (instruct bool
 	if to > from*notableRaise {
 		a.shareRaisedAt, a.raiseIsUnsent = now, true
 	}
+	if from == 0 && a.Progress.Stage == control.Staged {
+		a.letGoAt = now
+	}
 	a.undelivered = a.undelivered || a.heardAt.IsZero()
 	return !a.heardAt.IsZero()
 }
@@ -183,3 +187,12 @@ func (a *Attempt) Orphaned() bool { return a.orphaned }
 // Discarded reports whether the destination has destroyed its copy without its having run.
 // A source stages only one copy for a move, so the move will not pause its VM again.
 func (a *Attempt) Discarded() bool { return a.discarded }
+
+// TakeDelay returns how long the move took to answer its first share, once it has done so.
+func (a *Attempt) TakeDelay(now time.Time) (delay time.Duration, known bool) {
+	if a.letGoAt.IsZero() || a.Progress.Stage == control.Staged {
+		return 0, false
+	}
+	delay, a.letGoAt = now.Sub(a.letGoAt), time.Time{}
+	return delay, true
+}

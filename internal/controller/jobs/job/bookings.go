@@ -100,6 +100,7 @@ func (s *State) renewBookings(t turn) {
 
 // shareLinks starts moves and changes their shares of the links, as the schedule says.
 func (s *State) shareLinks(t turn) {
+	s.measureDelay(t)
 	for _, grant := range s.bookings.Schedule(s.routine, s.throttle.review(s.bookings.OpenMoves, t.now)) {
 		switch task := s.holder(grant.Transfer.VM.Name); {
 		case task == nil || &task.Transfer != grant.Transfer:
@@ -114,6 +115,18 @@ func (s *State) shareLinks(t turn) {
 			task.Share = grant.Share
 		}
 	}
+}
+
+// measureDelay keeps a moving average of the time from a move's first share until its answer is acted on.
+func (s *State) measureDelay(t turn) {
+	for _, name := range t.vms {
+		if task := s.moving[name]; task != nil {
+			if delay, known := task.Attempt.TakeDelay(t.now); known {
+				s.delay += (min(delay, longestUsualDelay) - s.delay) / delaysAveraged
+			}
+		}
+	}
+	s.bookings.SetDelay(s.delay)
 }
 
 // startIfStillGood reviews the task once more, since its last review may be some time ago, and

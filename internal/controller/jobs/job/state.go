@@ -48,6 +48,7 @@ type State struct {
 	healthVersion int // at the last turn
 	placer        placer
 	throttle      throttle
+	delay         time.Duration // see plan.Book.SetDelay
 	out           outbox
 	newMoveID     func() string
 }

@@ -76,7 +76,7 @@ const (
 	vmsPerSweep   = 500
 
 	// The book lasts bookLifetimePerEntry for each host and VM, which is over 20 times as long as it takes to make.
-	bookLifetimePerEntry = 40 * time.Microsecond
+	bookLifetimePerEntry = 160 * time.Microsecond
 )
 
 // Overload (journal/work-follows-changes.md).
@@ -185,4 +185,10 @@ const behindAfter = 100 * time.Millisecond
 const (
 	surveyAtOnceUpTo = 500
 	surveyLead       = 5 * time.Second
+)
+
+// The control plane's delay is a mean over delaysAveraged moves. One of over longestUsualDelay is a fault's.
+const (
+	delaysAveraged    = 32
+	longestUsualDelay = 500 * time.Millisecond
 )
