@@ -34,7 +34,7 @@ That is 1.0975 for 100 racks, ten at once and 80% full, and 1.125 for `small-rol
 
 | Threat | Answer |
 | --- | --- |
-| The check is stale, because the terminal came hours later | The claim makes a new check. |
+| The check is stale, because the terminal came hours later | The claim makes a new check, unless the last is under 2 s old. At first it always did, which cost each rack 3 to 4 s beside a dead rack. |
 | The terminal is frozen between the grant and the start | It starts nothing on an answer that took over half the lease, by either of its clocks. |
 | Two terminals | The ledger has one claim for each rack, before the answer is sent. |
 | An operator undrains the rack under the command | That is refused. An operator who drains the rack takes its maintenance over, and the rollout then does not reopen it. |
@@ -52,3 +52,22 @@ Its first 200 runs with rollouts found two defects, which no lab test had.
 
 - An operator's drain was accepted while the rollout's own drain of that rack was on its way. The rollout's joined the operator's maintenance, and later reopened it. The two kinds of order for one rack now take turns.
 - A record that a terminal put back had its deadline moved by a step of the leader's clock. The record now carries the offset by which its times were shown.
+
+## What an independent review found
+
+| Bug | What happened | The cure |
+| --- | --- | --- |
+| 382 | A terminal was killed, and the rollout cancelled and ordered again. The second took over the closed rack and reopened it, and the first command then rebooted it under four VMs. | Taking over an earlier rollout's hold was meant as a convenience. Such a hold is now an obstacle like any operator's. |
+| 383 | Last month's `--id` with a new command printed last month's "nothing old is left". | An id is repeated only by the same order, and only until ten minutes after its end. |
+| 384 | `ferry host check` called a rack safe that the rollout reopened 4 s later. | It is safe only for the holder of the claim. |
+| 385 | An interrupted rollout ended by itself. Repeating the command, as advised, rebooted the fleet again. | The record says whether a terminal has shown its end. |
+| 386 | A patch that dropped VXLAN passed the canary, and every VM was moved to a deaf host. | A host's own report was the wrong witness. Another host now tries both paths, and the rollout stops if moves to the racks that are done only fail. |
+| 387 | One host with a dead agent kept every rack unsafe, and each was drained three times for nothing. | A cause outside the rack is waited for, and then stops the rollout. The dry run names the host. |
+| 388 | Agents of the last release report no boot, and the end said that every host had rebooted. | Such a host is named. |
+
+The first trial of the paths sent VXLAN from an ordinary socket, which Ferry's own firewall rightly drops. It now goes through the tunnel.
+
+## At full size
+
+`patch-night` never got past its canary at first. To pass over the dead rack, each of 44 probers offered each of 40 silent hosts 16 connections, and a rack of modelled hosts ran out of descriptors.
+A check's probers now share 4,000 connections. The probes that run without a break, which decide whether a host has been out of reach for 10 s, are unchanged.

@@ -99,6 +99,9 @@ func TestTheRunbookForPatchingTheFleet(t *testing.T) {
 	must.Do(t, second.Start())
 	l.eventually("the command runs for r1", func() bool { return strings.Contains(script.log(), "r1:") })
 	l.expect(3, "undrain r1", "stays closed while rollout night runs its command")
+	if r := l.try("host", "check", "r1h0", "--wait", "1m"); r.code == 0 || !strings.Contains(r.String(), "will reopen it by itself") {
+		t.Error(r)
+	}
 	l.expect(0, "status", "rollout night is running: 1 of 3 racks done", "r1 has its command running")
 	must.Do(t, first.Process.Signal(syscall.SIGHUP))
 	must.Do(t, second.Process.Signal(syscall.SIGHUP))
@@ -117,8 +120,18 @@ func TestTheRunbookForPatchingTheFleet(t *testing.T) {
 		t.Errorf("the command ran for %s", got)
 	}
 
-	// A second rollout finishes that rack, with no terminal.
+	l.expect(2, "rollout --all --id night --run true", "already exists with a different order")
+
+	// A second rollout finishes that rack with no terminal, once the operator has seen the command end.
+	l.expect(3, "rollout r2 --run true", "ferry undrain r2")
+	l.eventually("the command has ended", func() bool { _, err := os.Stat(script.file("ended.r2")); return err == nil })
+	l.ferry("undrain", "r2")
+	l.eventually("r2 can be drained", func() bool { return l.try("rollout", "r2", "--dry-run").code == 0 })
 	l.ferry("rollout", "r2", "--id", "rest", "--detach", "--run", script.command(t))
+	l.eventuallySays("status --rollouts", "rollout rest is done")
+	if r := l.try("rollout", "r2", "--run", script.command(t)); r.code != 3 || !strings.Contains(r.stderr, "the same order was rollout rest") {
+		t.Errorf("a rollout that has ended unseen is repeated: %v", r)
+	}
 	l.expect(0, "attach rest", "nothing old is left")
 	l.expect(0, "status", "no host is held")
 	for _, host := range bootTimes() {
@@ -136,5 +149,18 @@ func TestTheRunbookForUpgradingQEMU(t *testing.T) {
 	l.expect(0, "rollout --all --run true", "is done: 2 of 2 racks", "): 1 VM", "no VM there runs a QEMU that has been replaced")
 	if running(l.program) != 1 || strings.Contains(l.ferry("vm", "list", "--json"), "qemu_replaced") {
 		t.Error("the guest does not run in the new QEMU")
+	}
+}
+
+// Bug 386: the canary comes back with a firewall that drops its tenants' packets.
+func TestARolloutSendsNoVMToAHostThatTenantsCannotReach(t *testing.T) {
+	l := newLab(t, fourHosts).up()
+	agent := l.kill("r1h0")
+	agent.sh("nft 'add table ip patch; add chain ip patch in { type filter hook input priority 0; }; add rule ip patch in udp dport 4789 drop'")
+	agent.start()
+	l.eventually("r1h0 answers", func() bool { return l.try("rollout", "r1h0", "--dry-run").code == 0 })
+	l.expect(1, "rollout r1h0 r0 --run true --return-within 10s", "the canary, r1h0, has failed", "gets no VXLAN packets")
+	if host := l.vm("idle-0").Host; host != "r0h0" {
+		t.Errorf("idle-0 is on %s", host)
 	}
 }

@@ -23,7 +23,7 @@ type Attendant struct {
 	API ferryv1.FerryServiceClient
 
 	// Run is the command, or nil to only watch. It is called for several racks at once.
-	Run func(rack string, hosts []string) error
+	Run func(rack, claim string, hosts []string) error
 
 	// Progress is called with each state of the rollout, unless it is nil.
 	Progress func(*ferryv1.Rollout)
@@ -145,7 +145,7 @@ func (a Attendant) runIfGranted(ctx context.Context, request *ferryv1.ClaimRackR
 	if err != nil || max(time.Since(asked), time.Since(asked.Round(0))) > ferryv1.ClaimLease/2 {
 		return ferryv1.CommandSkipped, ""
 	}
-	if err := a.Run(request.Rack, granted.Hosts); err != nil {
+	if err := a.Run(request.Rack, request.Claim, granted.Hosts); err != nil {
 		return ferryv1.CommandFailed, err.Error()
 	}
 	return ferryv1.CommandSucceeded, ""

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -20,7 +21,7 @@ func (a *api) Probe(ctx context.Context, req *connect.Request[agentv1.ProbeReque
 		}
 	}
 	before, errBefore := a.kernel.Counters()
-	answered, err := liveness.Probe(ctx, a.addr, addrs)
+	answered, err := liveness.Probe(ctx, a.addr, addrs, int(min(cmp.Or(req.Msg.Tries, liveness.MostTries), liveness.MostTries)))
 	after, errAfter := a.kernel.Counters()
 	redirected := after[forwarder.Redirected] - before[forwarder.Redirected]
 	return reply(&agentv1.ProbeResponse{Answered: answered, Redirected: redirected}, errors.Join(errBefore, err, errAfter))

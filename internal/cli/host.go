@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
@@ -186,5 +187,5 @@ Ferry connects but does not run, are not counted.`,
 }
 
 func (c *console) checkPowerOff(ctx context.Context, target string, wait time.Duration) (*ferryv1.CheckPowerOffResponse, error) {
-	return c.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: target, Wait: durationpb.New(wait)})
+	return c.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: target, Wait: durationpb.New(wait), Claim: os.Getenv(claimVariable)})
 }

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -93,16 +95,21 @@ been replaced. Exit code 1 means that something old is left, which the command n
 	})
 }
 
-// submitRollout gives an order the id of the same rollout, if that is under way.
+// submitRollout takes an order that repeats the latest rollout's for a wish to follow that one. If that
+// has ended unseen, the operator may not know, and no rack must get its command again.
 func (c *console) submitRollout(ctx context.Context, order *ferryv1.RolloutOrder) (*ferryv1.Rollout, error) {
-	live, err := c.liveRollout(ctx)
+	list, err := c.rollouts(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if given := live.GetOrder(); order.Id == "" && live != nil && given.Command == order.Command && given.AtOnce == order.AtOnce &&
-		given.All == order.All && slices.Equal(given.Racks, order.Racks) && !order.DryRun {
-		order.Id = given.Id
-		fmt.Fprintf(c.status, "%s has already given the same order, which is rollout %s\n", live.User, given.Id)
+	if order.Id == "" && len(list) > 0 && order.Repeats(list[0].Order) {
+		switch latest := list[0]; {
+		case !latest.Over():
+			order.Id = latest.Order.Id
+			fmt.Fprintf(c.status, "%s has already given the same order, which is rollout %s\n", latest.User, order.Id)
+		case !latest.Acknowledged && latest.Stage != ferryv1.Cancelled && time.Since(latest.Ended.AsTime()) < unseenRolloutAge:
+			return nil, exitError{exitRefused, fmt.Errorf("refused: the same order was rollout %s, which has ended %s at %s\n  try: ferry attach %[1]s to see its outcome, or add a new --id to take every rack through again", latest.Order.Id, latest.Stage, show.Date(latest.Ended))}
+		}
 	}
 	order.Id = cmp.Or(order.Id, client.NewJobID())
 	submitted, err := c.SubmitRollout(ctx, &ferryv1.SubmitRolloutRequest{Order: order})
@@ -111,10 +118,11 @@ func (c *console) submitRollout(ctx context.Context, order *ferryv1.RolloutOrder
 
 // attend follows a rollout until it ends or stops, runs the command unless that is empty, and turns the outcome into an exit code.
 func (c *console) attend(ctx context.Context, cmd *cobra.Command, rollout *ferryv1.Rollout, command string) (err error) {
+	var shell *rackShell
 	if !rollout.Over() {
 		attendant := client.Attendant{API: c, Progress: show.NewRolloutMeter(c.status).Update}
 		if command != "" {
-			shell := newRackShell(ctx, cmd, c.json, command)
+			shell = newRackShell(ctx, cmd, c.json, command)
 			defer shell.close()
 			attendant.Run, attendant.Progress = shell.run, show.NewRolloutMeter(shell.share(c.status)).Update
 		}
@@ -129,6 +137,10 @@ func (c *console) attend(ctx context.Context, cmd *cobra.Command, rollout *ferry
 	}
 	if err := c.print(apiJSON{rollout}, func(w io.Writer) { show.Rollout(w, rollout) }); err != nil {
 		return err
+	}
+	isSeen := os.Getenv(detachedVariable) == "" && (shell == nil || len(shell.hangUps) == 0)
+	if isSeen && !rollout.Acknowledged && (rollout.Stage == ferryv1.RolloutDone || rollout.Stage == ferryv1.Partial) {
+		_, _ = c.SteerRollout(ctx, &ferryv1.SteerRolloutRequest{Id: rollout.Order.Id, Action: ferryv1.SteerAcknowledge}) // which a viewer may not
 	}
 	switch rollout.Stage {
 	case ferryv1.RolloutDone, ferryv1.Planned:
@@ -146,15 +158,6 @@ func (c *console) rollouts(ctx context.Context) ([]*ferryv1.Rollout, error) {
 		return nil, nil
 	}
 	return list.GetRollouts(), err
-}
-
-// liveRollout returns the rollout that is under way, or nil.
-func (c *console) liveRollout(ctx context.Context) (*ferryv1.Rollout, error) {
-	list, err := c.rollouts(ctx)
-	if i := slices.IndexFunc(list, func(r *ferryv1.Rollout) bool { return !r.Over() }); i >= 0 {
-		return list[i], nil
-	}
-	return nil, err
 }
 
 // findRollout returns the rollout that the operator means by a name, or by none. It is nil if a job is meant.

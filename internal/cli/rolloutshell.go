@@ -17,8 +17,13 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 )
 
-// claimedRack is the variable by which `ferry undrain` knows that a rollout's command has called it.
-const claimedRack = "FERRY_CLAIMED_RACK"
+const (
+	// claimVariable tells `ferry host check` and `ferry undrain` that a rollout's command has called them.
+	claimVariable = "FERRY_CLAIM"
+
+	// detachedVariable tells `ferry attach` that nobody reads its output.
+	detachedVariable = "FERRY_DETACHED"
+)
 
 // A rackShell runs a rollout's command. A command that is cut short leaves its rack in doubt, so
 // neither a closed terminal nor the first interruption ends one.
@@ -26,6 +31,7 @@ type rackShell struct {
 	command     string
 	out, errOut io.Writer
 	writing     sync.Mutex
+	hangUps     chan os.Signal  // has a signal once the terminal is gone
 	tolerated   context.Context // ends at the second interruption
 	close       context.CancelFunc
 }
@@ -38,10 +44,10 @@ func newRackShell(ctx context.Context, cmd *cobra.Command, asJSON bool, command 
 		s.out = s.errOut
 	}
 	s.tolerated, s.close = context.WithCancel(context.Background())
-	hangUps := make(chan os.Signal, 1)
-	signal.Notify(hangUps, syscall.SIGHUP, syscall.SIGPIPE)
+	s.hangUps = make(chan os.Signal, 1)
+	signal.Notify(s.hangUps, syscall.SIGHUP, syscall.SIGPIPE)
 	go func() {
-		defer signal.Stop(hangUps)
+		defer signal.Stop(s.hangUps)
 		select {
 		case <-s.tolerated.Done():
 		case <-ctx.Done():
@@ -55,9 +61,9 @@ func newRackShell(ctx context.Context, cmd *cobra.Command, asJSON bool, command 
 	return s
 }
 
-func (s *rackShell) run(rack string, hosts []string) error {
+func (s *rackShell) run(rack, claim string, hosts []string) error {
 	shell := exec.CommandContext(s.tolerated, "/bin/sh", "-c", s.command)
-	shell.Env = append(os.Environ(), "FERRY_RACK="+rack, "FERRY_HOSTS="+strings.Join(hosts, " "), claimedRack+"="+rack)
+	shell.Env = append(os.Environ(), "FERRY_RACK="+rack, "FERRY_HOSTS="+strings.Join(hosts, " "), claimVariable+"="+claim)
 	shell.Stdout, shell.Stderr, shell.WaitDelay = s.out, s.errOut, backgroundProcessWait
 	shell.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGTERM) }
@@ -89,6 +95,7 @@ func (c *console) attendInBackground(cmd *cobra.Command, order *ferryv1.RolloutO
 	}
 	attach := exec.Command("/proc/self/exe", "attach", order.Id, "--run", order.Command)
 	attach.Args[0], attach.SysProcAttr = os.Args[0], &syscall.SysProcAttr{Setsid: true}
+	attach.Env = append(os.Environ(), detachedVariable+"=1")
 	if config := cmd.Flag("config"); config.Changed {
 		attach.Args = append(attach.Args, "--config", config.Value.String())
 	}

@@ -65,6 +65,9 @@ const (
 	// cancelRolloutWait is how long `ferry cancel` waits for a rollout to end. A command that is running may take far longer.
 	cancelRolloutWait = 10 * time.Second
 
+	// unseenRolloutAge is how long an operator may take to find that a rollout has ended: a weekend.
+	unseenRolloutAge = 3 * 24 * time.Hour
+
 	// backgroundProcessWait is how long a rollout waits for the processes that its command has left behind.
 	backgroundProcessWait = 30 * time.Second
 )

@@ -48,7 +48,7 @@ the moves begin. They are no longer safe to power off, since memory is copied to
 				return badInput(fmt.Errorf("--%s needs --return, because undrain moves no VMs without it", flag))
 			}
 		}
-		if os.Getenv(claimedRack) == args[0] {
+		if os.Getenv(claimVariable) != "" && os.Getenv("FERRY_RACK") == args[0] {
 			return c.print([]apiJSON{}, func(w io.Writer) {
 				fmt.Fprintf(w, "the rollout reopens %s once its command has ended, and the hosts are back\n", args[0])
 			})

@@ -177,7 +177,7 @@ func (w *world) attend(d dice, c *campaign, rollout *ferryv1.Rollout) {
 	t := &terminal{w: w}
 	t.alive, t.kill = context.WithCancel(w.ctx)
 	w.terminals = append(w.terminals, t)
-	run := func(rack string, hosts []string) error {
+	run := func(rack, _ string, hosts []string) error {
 		if t.alive.Err() != nil {
 			return t.alive.Err()
 		}

@@ -33,10 +33,11 @@ var RackStages = []string{RackWaiting, RackDraining, RackSafe, RackRunning, Rack
 
 // The actions of SteerRollout.
 const (
-	SteerPause  = "pause"
-	SteerResume = "resume"
-	SteerRetry  = "retry"
-	SteerCancel = "cancel"
+	SteerPause       = "pause"
+	SteerResume      = "resume"
+	SteerRetry       = "retry"
+	SteerCancel      = "cancel"
+	SteerAcknowledge = "acknowledge"
 )
 
 // The results of ReleaseRack.
@@ -54,6 +55,12 @@ const (
 
 // ClaimLease is how long a claim lasts after its holder last named it.
 const ClaimLease = 30 * time.Second
+
+// Repeats reports whether an order asks for the same work as an earlier one, for the same reason.
+func (o *RolloutOrder) Repeats(earlier *RolloutOrder) bool {
+	return !o.DryRun && o.All == earlier.All && slices.Equal(o.Racks, earlier.Racks) && o.Command == earlier.Command &&
+		o.Reason == earlier.Reason && max(o.AtOnce, 1) == earlier.AtOnce && o.Reboots == earlier.Reboots
+}
 
 // Over reports whether the rollout has ended.
 func (r *Rollout) Over() bool { return r.GetEnded() != nil }

@@ -206,7 +206,11 @@ type Rollout struct {
 	Incarnation string `protobuf:"bytes,17,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Revision    int64  `protobuf:"varint,18,opt,name=revision,proto3" json:"revision,omitempty"`
 	// How far the ledger's clock is ahead of the times given here, which are by the leader's own.
-	ClockAhead    *durationpb.Duration `protobuf:"bytes,19,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"`
+	ClockAhead *durationpb.Duration `protobuf:"bytes,19,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"`
+	// A VM has moved to a rack that is done, or the rollout has stopped once because none could.
+	Proven bool `protobuf:"varint,20,opt,name=proven,proto3" json:"proven,omitempty"`
+	// A terminal has shown an operator how it ended.
+	Acknowledged  bool `protobuf:"varint,21,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +378,20 @@ func (x *Rollout) GetClockAhead() *durationpb.Duration {
 	return nil
 }
 
+func (x *Rollout) GetProven() bool {
+	if x != nil {
+		return x.Proven
+	}
+	return false
+}
+
+func (x *Rollout) GetAcknowledged() bool {
+	if x != nil {
+		return x.Acknowledged
+	}
+	return false
+}
+
 // A RolloutRack is one rack's part in a rollout.
 type RolloutRack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -406,7 +424,10 @@ type RolloutRack struct {
 	JobAccepted bool `protobuf:"varint,16,opt,name=job_accepted,json=jobAccepted,proto3" json:"job_accepted,omitempty"`
 	JobPaused   bool `protobuf:"varint,17,opt,name=job_paused,json=jobPaused,proto3" json:"job_paused,omitempty"`
 	// The claim under which its command was started.
-	Claim         string `protobuf:"bytes,18,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim string `protobuf:"bytes,18,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The VMs that cannot move live, and that its drain restarts elsewhere by their policy: how many, and the first ten.
+	Restarts      int32    `protobuf:"varint,19,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	Restarted     []string `protobuf:"bytes,20,rep,name=restarted,proto3" json:"restarted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +586,20 @@ func (x *RolloutRack) GetClaim() string {
 		return x.Claim
 	}
 	return ""
+}
+
+func (x *RolloutRack) GetRestarts() int32 {
+	if x != nil {
+		return x.Restarts
+	}
+	return 0
+}
+
+func (x *RolloutRack) GetRestarted() []string {
+	if x != nil {
+		return x.Restarted
+	}
+	return nil
 }
 
 // A RolloutHost is one host of such a rack.
@@ -968,7 +1003,8 @@ func (x *ListRolloutsResponse) GetRollouts() []*Rollout {
 type SteerRolloutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// `pause`, `resume`, `retry` (resume, and run the failed racks' commands again) or `cancel`.
+	// `pause`, `resume`, `retry` (resume, and run the failed racks' commands again) or `cancel`; or
+	// `acknowledge`, for the latest rollout once it has ended.
 	Action        string `protobuf:"bytes,2,opt,name=action,proto3" json:"action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1399,7 +1435,7 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	" \x01(\v2\x19.google.protobuf.DurationR\freturnWithin\x12&\n" +
 	"\fmax_failures\x18\v \x01(\x05H\x00R\vmaxFailures\x88\x01\x01\x12#\n" +
 	"\rcontrol_plane\x18\f \x03(\tR\fcontrolPlaneB\x0f\n" +
-	"\r_max_failures\"\x82\a\n" +
+	"\r_max_failures\"\xbe\a\n" +
 	"\aRollout\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.ferry.v1.RolloutOrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1421,14 +1457,16 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\vincarnation\x18\x11 \x01(\tR\vincarnation\x12\x1a\n" +
 	"\brevision\x18\x12 \x01(\x03R\brevision\x12:\n" +
 	"\vclock_ahead\x18\x13 \x01(\v2\x19.google.protobuf.DurationR\n" +
-	"clockAhead\x1a:\n" +
+	"clockAhead\x12\x16\n" +
+	"\x06proven\x18\x14 \x01(\bR\x06proven\x12\"\n" +
+	"\facknowledged\x18\x15 \x01(\bR\facknowledged\x1a:\n" +
 	"\fKernelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a8\n" +
 	"\n" +
 	"QemusEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xb8\x04\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xf2\x04\n" +
 	"\vRolloutRack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x120\n" +
@@ -1449,7 +1487,9 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\fjob_accepted\x18\x10 \x01(\bR\vjobAccepted\x12\x1d\n" +
 	"\n" +
 	"job_paused\x18\x11 \x01(\bR\tjobPaused\x12\x14\n" +
-	"\x05claim\x18\x12 \x01(\tR\x05claim\"l\n" +
+	"\x05claim\x18\x12 \x01(\tR\x05claim\x12\x1a\n" +
+	"\brestarts\x18\x13 \x01(\x05R\brestarts\x12\x1c\n" +
+	"\trestarted\x18\x14 \x03(\tR\trestarted\"l\n" +
 	"\vRolloutHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bleft_out\x18\x02 \x01(\tR\aleftOut\x12\x12\n" +

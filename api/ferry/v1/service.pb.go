@@ -2480,7 +2480,9 @@ type CheckPowerOffRequest struct {
 	// A host or a rack.
 	Target string `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// How long to wait for the answer to become yes.
-	Wait          *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	// A place that a rollout will reopen by itself is safe only for the holder of its claim.
+	Claim         string `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2527,6 +2529,13 @@ func (x *CheckPowerOffRequest) GetWait() *durationpb.Duration {
 		return x.Wait
 	}
 	return nil
+}
+
+func (x *CheckPowerOffRequest) GetClaim() string {
+	if x != nil {
+		return x.Claim
+	}
+	return ""
 }
 
 type CheckPowerOffResponse struct {
@@ -3678,10 +3687,11 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x17ListMaintenancesRequest\"~\n" +
 	"\x18ListMaintenancesResponse\x129\n" +
 	"\fmaintenances\x18\x01 \x03(\v2\x15.ferry.v1.MaintenanceR\fmaintenances\x12'\n" +
-	"\x10some_may_be_lost\x18\x02 \x01(\bR\rsomeMayBeLost\"]\n" +
+	"\x10some_may_be_lost\x18\x02 \x01(\bR\rsomeMayBeLost\"s\n" +
 	"\x14CheckPowerOffRequest\x12\x16\n" +
 	"\x06target\x18\x01 \x01(\tR\x06target\x12-\n" +
-	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\"\xaa\x01\n" +
+	"\x04wait\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x04wait\x12\x14\n" +
+	"\x05claim\x18\x03 \x01(\tR\x05claim\"\xaa\x01\n" +
 	"\x15CheckPowerOffResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12-\n" +
 	"\bblockers\x18\x02 \x03(\v2\x11.ferry.v1.BlockerR\bblockers\x12\x1a\n" +

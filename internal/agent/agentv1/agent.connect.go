@@ -108,6 +108,8 @@ const (
 	// AgentServiceMeasurePathProcedure is the fully-qualified name of the AgentService's MeasurePath
 	// RPC.
 	AgentServiceMeasurePathProcedure = "/ferry.agent.v1.AgentService/MeasurePath"
+	// AgentServiceTryPathsProcedure is the fully-qualified name of the AgentService's TryPaths RPC.
+	AgentServiceTryPathsProcedure = "/ferry.agent.v1.AgentService/TryPaths"
 	// AgentServiceMovesProcedure is the fully-qualified name of the AgentService's Moves RPC.
 	AgentServiceMovesProcedure = "/ferry.agent.v1.AgentService/Moves"
 	// AgentServiceSendProcedure is the fully-qualified name of the AgentService's Send RPC.
@@ -186,6 +188,8 @@ type AgentServiceClient interface {
 	Admit(context.Context, *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error)
 	// MeasurePath sends to another host, until that reaches the wanted rate or 400 ms have passed.
 	MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error)
+	// TryPaths connects to another host as a move would, and sends it one VXLAN packet.
+	TryPaths(context.Context, *connect.Request[TryPathsRequest]) (*connect.Response[TryPathsResponse], error)
 	// Moves carries any number of calls of Send, Grant and Cancel: see package movestream. Only a
 	// controller of the last release makes those calls by themselves.
 	Moves(context.Context) *connect.BidiStreamForClient[MovesRequest, MovesResponse]
@@ -389,6 +393,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("MeasurePath")),
 			connect.WithClientOptions(opts...),
 		),
+		tryPaths: connect.NewClient[TryPathsRequest, TryPathsResponse](
+			httpClient,
+			baseURL+AgentServiceTryPathsProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("TryPaths")),
+			connect.WithClientOptions(opts...),
+		),
 		moves: connect.NewClient[MovesRequest, MovesResponse](
 			httpClient,
 			baseURL+AgentServiceMovesProcedure,
@@ -465,6 +475,7 @@ type agentServiceClient struct {
 	needs               *connect.Client[NeedsRequest, NeedsResponse]
 	admit               *connect.Client[AdmitRequest, AdmitResponse]
 	measurePath         *connect.Client[MeasurePathRequest, MeasurePathResponse]
+	tryPaths            *connect.Client[TryPathsRequest, TryPathsResponse]
 	moves               *connect.Client[MovesRequest, MovesResponse]
 	send                *connect.Client[SendRequest, Progress]
 	grant               *connect.Client[GrantRequest, GrantResponse]
@@ -619,6 +630,11 @@ func (c *agentServiceClient) MeasurePath(ctx context.Context, req *connect.Reque
 	return c.measurePath.CallUnary(ctx, req)
 }
 
+// TryPaths calls ferry.agent.v1.AgentService.TryPaths.
+func (c *agentServiceClient) TryPaths(ctx context.Context, req *connect.Request[TryPathsRequest]) (*connect.Response[TryPathsResponse], error) {
+	return c.tryPaths.CallUnary(ctx, req)
+}
+
 // Moves calls ferry.agent.v1.AgentService.Moves.
 func (c *agentServiceClient) Moves(ctx context.Context) *connect.BidiStreamForClient[MovesRequest, MovesResponse] {
 	return c.moves.CallBidiStream(ctx)
@@ -715,6 +731,8 @@ type AgentServiceHandler interface {
 	Admit(context.Context, *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error)
 	// MeasurePath sends to another host, until that reaches the wanted rate or 400 ms have passed.
 	MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error)
+	// TryPaths connects to another host as a move would, and sends it one VXLAN packet.
+	TryPaths(context.Context, *connect.Request[TryPathsRequest]) (*connect.Response[TryPathsResponse], error)
 	// Moves carries any number of calls of Send, Grant and Cancel: see package movestream. Only a
 	// controller of the last release makes those calls by themselves.
 	Moves(context.Context, *connect.BidiStream[MovesRequest, MovesResponse]) error
@@ -914,6 +932,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("MeasurePath")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServiceTryPathsHandler := connect.NewUnaryHandler(
+		AgentServiceTryPathsProcedure,
+		svc.TryPaths,
+		connect.WithSchema(agentServiceMethods.ByName("TryPaths")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceMovesHandler := connect.NewBidiStreamHandler(
 		AgentServiceMovesProcedure,
 		svc.Moves,
@@ -1016,6 +1040,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceAdmitHandler.ServeHTTP(w, r)
 		case AgentServiceMeasurePathProcedure:
 			agentServiceMeasurePathHandler.ServeHTTP(w, r)
+		case AgentServiceTryPathsProcedure:
+			agentServiceTryPathsHandler.ServeHTTP(w, r)
 		case AgentServiceMovesProcedure:
 			agentServiceMovesHandler.ServeHTTP(w, r)
 		case AgentServiceSendProcedure:
@@ -1153,6 +1179,10 @@ func (UnimplementedAgentServiceHandler) Admit(context.Context, *connect.Request[
 
 func (UnimplementedAgentServiceHandler) MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.MeasurePath is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) TryPaths(context.Context, *connect.Request[TryPathsRequest]) (*connect.Response[TryPathsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.TryPaths is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Moves(context.Context, *connect.BidiStream[MovesRequest, MovesResponse]) error {

@@ -56,7 +56,7 @@ func rolloutTally(r *ferryv1.Rollout) string {
 	tally := fmt.Sprintf("%d of %s done, with %s for %s", len(r.RacksIn(ferryv1.RackDone)), Count(len(r.Racks), "rack"), Count(moves, "move"), Count(vms, "VM"))
 	switch {
 	case r.Over():
-		return tally + ", in " + Time(r.Ended.AsTime().Sub(r.Started.AsTime()))
+		return tally + ", in " + Time(r.Ended.AsTime().Sub(r.Started.AsTime())) + "; it ended at " + Date(r.Ended)
 	case r.Stage == ferryv1.Running && len(r.RacksIn(ferryv1.RackDone)) > 0:
 		return tally + "; about " + span(r.Estimate) + " to go"
 	}
@@ -79,6 +79,14 @@ func leftOutHosts(w io.Writer, rack *ferryv1.RolloutRack) {
 	for _, h := range rack.Hosts {
 		if h.LeftOut != "" {
 			fmt.Fprintf(w, "  %s is left out: it %s\n", h.Name, h.LeftOut)
+		}
+	}
+}
+
+func restarts(w io.Writer, r *ferryv1.Rollout, verb string) {
+	for _, rack := range r.Racks {
+		if rack.Restarts > 0 {
+			fmt.Fprintf(w, "  the drain of %s %s %s that cannot move live: %s\n", rack.Name, verb, Count(int(rack.Restarts), "VM"), strings.Join(rack.Restarted, " "))
 		}
 	}
 }
@@ -107,6 +115,7 @@ func AttachCommand(r *ferryv1.Rollout) string {
 
 // rolloutProof says what the hosts and their VMs run at a rollout's end, and what is left that is old.
 func rolloutProof(w io.Writer, r *ferryv1.Rollout) {
+	restarts(w, r, "has RESTARTED")
 	for kernel, hosts := range fleet.InOrder(r.Kernels) {
 		fmt.Fprintf(w, "  kernel %s: %s\n", kernel, Count(int(hosts), "host"))
 	}
@@ -145,6 +154,7 @@ func rolloutPlan(w io.Writer, r *ferryv1.Rollout) {
 	t.Flush()
 	spare := max(r.Order.Deadline.AsDuration()-r.Estimate.AsDuration(), 0) / time.Duration(max(len(waves), 1))
 	fmt.Fprintf(w, "  the drains take about %s; the deadline of %s leaves each wave %s for its command and reboot\n", span(r.Estimate), span(r.Order.Deadline), Time(spare))
+	restarts(w, r, "would RESTART")
 	for _, rack := range r.Racks {
 		for _, h := range rack.Hosts {
 			if h.LeftOut != "" {
@@ -154,8 +164,8 @@ func rolloutPlan(w io.Writer, r *ferryv1.Rollout) {
 	}
 	if len(blocked) > 0 {
 		fmt.Fprintf(w, "as things stand, these would be left out: %s\n", strings.Join(each(blocked, (*ferryv1.RolloutRack).GetName), " "))
-		listBlockers(w, r.Blockers)
 	}
+	listBlockers(w, r.Blockers)
 }
 
 // listBlockers spells out every blocker.

@@ -42,6 +42,7 @@ type Tracker struct {
 	confirmed map[netip.Addr]confirmation
 	listening time.Time            // since when this controller has been polling the hosts
 	lastSign  map[string]time.Time // by silent host: when its kernel may last have been in reach
+	reached   map[string]bool      // by silent host: its last probes have found its kernel
 }
 
 type confirmation struct {
@@ -51,7 +52,7 @@ type confirmation struct {
 
 // New returns a tracker that knows of no confirmation.
 func New(reflectors Reflectors, hosts *inventory.Inventory) *Tracker {
-	return &Tracker{reflectors: reflectors, fleet: hosts, confirmed: map[netip.Addr]confirmation{}}
+	return &Tracker{reflectors: reflectors, fleet: hosts, confirmed: map[netip.Addr]confirmation{}, reached: map[string]bool{}}
 }
 
 // BeginTerm is for a controller that begins to lead. A host's silence counts only from now.

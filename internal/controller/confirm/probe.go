@@ -32,7 +32,7 @@ func (c *check) probe(ctx context.Context, silent []inventory.Host) {
 	}
 	outsiders := pickProbers(slices.DeleteFunc(c.fleet.Hosts(""), func(h inventory.Host) bool { return h.Named(c.place) }), silent)
 	probers := append(slices.DeleteFunc(slices.Clone(c.hosts), func(h inventory.Host) bool { return h.IsOff() || !h.HasAgent() || c.IsDeadAndEmpty(h) }), outsiders...)
-	findings := c.probeFromEach(ctx, probers, silent, outsiders)
+	findings := c.probeFromEach(ctx, probers, silent, outsiders, max(triesPerCheck/max(len(probers)*len(silent), 1), fewestTries))
 	for i, prober := range probers {
 		findings[i].inPlace = prober.Named(c.place)
 	}
@@ -66,11 +66,11 @@ func pickProbers(hosts, silent []inventory.Host) (picked []inventory.Host) {
 	return picked
 }
 
-func (t *Tracker) probeFromEach(ctx context.Context, probers, silent, outsiders []inventory.Host) []finding {
+func (t *Tracker) probeFromEach(ctx context.Context, probers, silent, outsiders []inventory.Host, tries int) []finding {
 	findings := make([]finding, len(probers))
 	var calls sync.WaitGroup
 	for i, prober := range probers {
-		calls.Go(func() { findings[i] = t.probeFrom(ctx, prober, silent, outsiders) })
+		calls.Go(func() { findings[i] = t.probeFrom(ctx, prober, silent, outsiders, tries) })
 	}
 	calls.Wait()
 	if ctx.Err() == nil { // a caller that gives up says nothing about the hosts
@@ -79,9 +79,9 @@ func (t *Tracker) probeFromEach(ctx context.Context, probers, silent, outsiders 
 	return findings
 }
 
-func (t *Tracker) probeFrom(ctx context.Context, prober inventory.Host, silent, outsiders []inventory.Host) finding {
+func (t *Tracker) probeFrom(ctx context.Context, prober inventory.Host, silent, outsiders []inventory.Host, tries int) finding {
 	found := finding{prober: prober.Name, reached: map[string]bool{}}
-	request := &agentv1.ProbeRequest{}
+	request := &agentv1.ProbeRequest{Tries: uint32(tries)}
 	for _, h := range slices.Concat(silent, outsiders) {
 		request.Addrs = append(request.Addrs, h.Addr.String())
 	}

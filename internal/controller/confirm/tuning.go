@@ -24,6 +24,11 @@ const (
 	// maxProbed is how many silent hosts one check probes: 25 racks, and 16,000 sockets on each prober.
 	maxProbed = 1000
 
+	// The probers of one check share triesPerCheck connections, but each offers a silent host fewestTries. With
+	// 16 each, a rack beside a dead one opened 28,000 sockets for every check. Watch still makes every try.
+	triesPerCheck = 4000
+	fewestTries   = 2
+
 	// otherRacksProbing is how many racks lend a prober, besides the silent hosts' own. It is a guess.
 	otherRacksProbing = 3
 

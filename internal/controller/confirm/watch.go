@@ -24,7 +24,7 @@ func (t *Tracker) Watch(ctx context.Context) {
 		}
 		t.watchOnly(silent)
 		if rest = watchInterval; len(silent) > 0 {
-			t.probeFromEach(ctx, pickProbers(t.fleet.Hosts(""), silent), silent, nil)
+			t.probeFromEach(ctx, pickProbers(t.fleet.Hosts(""), silent), silent, nil, liveness.MostTries)
 			rest = liveness.Window - time.Since(began) // probes that fail may return at once
 		}
 	}
@@ -68,7 +68,8 @@ func (t *Tracker) noteSigns(silent []inventory.Host, findings []finding) {
 	defer t.mu.Unlock()
 	for _, h := range silent {
 		_, watched := t.lastSign[h.Name]
-		if watched && (!probed || slices.ContainsFunc(findings, func(f finding) bool { return f.reached[h.Name] })) {
+		t.reached[h.Name] = slices.ContainsFunc(findings, func(f finding) bool { return f.reached[h.Name] })
+		if watched && (!probed || t.reached[h.Name]) {
 			t.lastSign[h.Name] = time.Now()
 		}
 	}
@@ -80,4 +81,11 @@ func (t *Tracker) hasBeenOutOfReach(host string) bool {
 	defer t.mu.Unlock()
 	sign, watched := t.lastSign[host]
 	return watched && time.Since(sign) >= UnheardFor
+}
+
+// KernelAnswers reports whether the last probes of a silent host have found its kernel alive.
+func (t *Tracker) KernelAnswers(host string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.reached[host]
 }

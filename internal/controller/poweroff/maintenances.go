@@ -33,6 +33,9 @@ func (c *Checker) KeepCheckingMaintenances() {
 // checkMaintenance leaves out the costly questions while the place has VMs, as it may for days.
 // If the check fails, it is made again after the rest.
 func (c *Checker) checkMaintenance(place string) {
+	if _, isChecked := c.asked.Load(place); isChecked {
+		return // that check tells the maintenance too
+	}
 	began := time.Now()
 	if copies, err := c.copiesAt(c.Ctx, place); err == nil && len(copies) > 0 {
 		c.Jobs.NoteCheck(place, copies, began)

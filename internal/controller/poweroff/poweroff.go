@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,7 @@ type Checker struct {
 	confirmed *confirm.Tracker
 	hosts     *hosts.Registry
 	checks    atomic.Int32
+	asked     sync.Map // by place: has an entry while a caller checks it
 }
 
 // New returns the Checker of a term.
@@ -42,6 +44,9 @@ func New(t *leader.Term, confirmed *confirm.Tracker, registry *hosts.Registry) *
 // IsAwaited reports whether a call is waiting for a place to be safe to power off.
 func (c *Checker) IsAwaited() bool { return c.checks.Load() > 0 }
 
+// KernelAnswers reports whether the last probes of a silent host have found its kernel alive.
+func (c *Checker) KernelAnswers(host string) bool { return c.confirmed.KernelAnswers(host) }
+
 // CheckPowerOff says whether a rack or host can be powered off without tenants noticing.
 func (c *Checker) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerOffRequest) (*ferryv1.CheckPowerOffResponse, error) {
 	if req.Target == "" {
@@ -49,6 +54,8 @@ func (c *Checker) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerOffR
 	}
 	c.checks.Add(1)
 	defer c.checks.Add(-1)
+	c.asked.Store(req.Target, true)
+	defer c.asked.Delete(req.Target)
 	for until := time.Now().Add(req.Wait.AsDuration()); ; time.Sleep(powerOffRecheckInterval) {
 		answer, err := c.checkPowerOff(ctx, req.Target)
 		if err != nil || answer.Safe || time.Now().After(until) {

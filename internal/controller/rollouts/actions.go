@@ -3,6 +3,8 @@ package rollouts
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/events"
@@ -24,7 +26,8 @@ func (r *Roller) carryOut(a rollout.Action, order *ferryv1.RolloutOrder, user st
 		if len(blockers) > 0 {
 			wait.For(ctx, repeatAfter)
 		}
-		return func(s *rollout.State) { s.NoteCheck(a, blockers, r.view(), r.now()) }, nil
+		drain, _ := r.Jobs.Get(a.Job) // the history may have dropped it
+		return func(s *rollout.State) { s.NoteCheck(a, blockers, drain, r.view(), r.now()) }, nil
 	case rollout.PauseJob, rollout.ResumeJob:
 		_, err = r.Jobs.Steer(ctx, &ferryv1.SteerJobRequest{Id: a.Job, Paused: new(a.Kind == rollout.PauseJob)}, events.Ferry)
 	case rollout.CancelJob:
@@ -33,6 +36,12 @@ func (r *Roller) carryOut(a rollout.Action, order *ferryv1.RolloutOrder, user st
 	case rollout.Ask:
 		r.Fleet.Ask(ctx, a.Hosts...)
 		wait.For(ctx, askAgainAfter)
+	case rollout.TryPaths:
+		troubles := r.tryPaths(ctx, a.Rack, a.Hosts)
+		if slices.Max(slices.Collect(maps.Values(troubles))) != "" {
+			wait.For(ctx, askAgainAfter)
+		}
+		return func(s *rollout.State) { s.NotePaths(a, troubles) }, nil
 	case rollout.Cordon:
 		err = r.cordon(ctx, a.Hosts, user, "left out by rollout "+order.Id)
 	case rollout.Reopen:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -36,7 +37,10 @@ func (r *Roller) SubmitRollout(ctx context.Context, req *ferryv1.SubmitRolloutRe
 		}
 	}
 	known := r.find(req.Order.Id)
-	if !rollout.SameGoal(known.Order, req.Order) || req.Order.DryRun {
+	if known.Over() && r.now().Sub(known.Ended.AsTime()) > repeatableFor {
+		return nil, outcome.Errorf(connect.CodeAlreadyExists, "rollout %s ended at %s; choose another id for a new one, or see `ferry attach %[1]s`", req.Order.Id, known.Ended.AsTime().Format(time.RFC3339))
+	}
+	if !req.Order.Repeats(known.Order) {
 		return nil, outcome.Errorf(connect.CodeAlreadyExists, "rollout %s already exists with a different order; choose another id, or see `ferry attach %[1]s`", req.Order.Id)
 	}
 	return &ferryv1.SubmitRolloutResponse{Rollout: r.describe(known)}, nil
@@ -152,8 +156,8 @@ func (r *Roller) Rollouts() (list []*ferryv1.Rollout) {
 
 // SteerRollout pauses, resumes or cancels a rollout.
 func (r *Roller) SteerRollout(ctx context.Context, req *ferryv1.SteerRolloutRequest) (*ferryv1.SteerRolloutResponse, error) {
-	if !slices.Contains([]string{ferryv1.SteerPause, ferryv1.SteerResume, ferryv1.SteerRetry, ferryv1.SteerCancel}, req.Action) {
-		return nil, outcome.Errorf(connect.CodeInvalidArgument, "the action must be pause, resume, retry or cancel, and not %q", req.Action)
+	if !slices.Contains([]string{ferryv1.SteerPause, ferryv1.SteerResume, ferryv1.SteerRetry, ferryv1.SteerCancel, ferryv1.SteerAcknowledge}, req.Action) {
+		return nil, outcome.Errorf(connect.CodeInvalidArgument, "the action must be pause, resume, retry, cancel or acknowledge, and not %q", req.Action)
 	}
 	err := r.change(ctx, func() error {
 		if r.isCurrent(req.Id) {

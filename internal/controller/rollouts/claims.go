@@ -2,6 +2,7 @@ package rollouts
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -14,12 +15,13 @@ import (
 
 const maxClaimBytes = 64
 
-// ClaimRack checks a rack anew, and grants its command once the ledger has the claim.
+// ClaimRack grants a rack's command on a fresh check, once the ledger has the claim.
 func (r *Roller) ClaimRack(ctx context.Context, req *ferryv1.ClaimRackRequest) (*ferryv1.ClaimRackResponse, error) {
 	if req.Claim == "" || len(req.Claim) > maxClaimBytes {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "a claim is a random text of up to %d bytes", maxClaimBytes)
 	}
 	var drain string // a rack that is drained again during the check may have been open meanwhile
+	var needsCheck bool
 	mayClaim := func() error {
 		if !r.isCurrent(req.Id) {
 			return outcome.Refusef("rollout %s is not under way", req.Id)
@@ -32,13 +34,17 @@ func (r *Roller) ClaimRack(ctx context.Context, req *ferryv1.ClaimRackRequest) (
 		if isOrdered || drain != "" && drain != job {
 			return outcome.Refusef("another order for %s has just been given", req.Rack)
 		}
-		drain = job
+		drain, needsCheck = job, r.current.NeedsCheck(req.Rack, r.now())
 		return nil
 	}
 	if err := r.with(ctx, mayClaim); err != nil {
 		return nil, err
 	}
-	blockers, granted := r.check(ctx, req.Rack), &ferryv1.ClaimRackResponse{}
+	var blockers []*ferryv1.Blocker
+	if needsCheck {
+		blockers = r.check(ctx, req.Rack)
+	}
+	granted := &ferryv1.ClaimRackResponse{}
 	err := r.change(ctx, func() (err error) {
 		if err := mayClaim(); err != nil {
 			return err
@@ -49,6 +55,22 @@ func (r *Roller) ClaimRack(ctx context.Context, req *ferryv1.ClaimRackRequest) (
 		return nil
 	})
 	return granted, err
+}
+
+// CheckStaysClosed takes back an answer that a place is safe to power off, if a rollout will reopen it.
+func (r *Roller) CheckStaysClosed(ctx context.Context, req *ferryv1.CheckPowerOffRequest, answer *ferryv1.CheckPowerOffResponse) error {
+	return r.with(ctx, func() error {
+		if r.current == nil || r.current.Over() || !answer.Safe {
+			return nil
+		}
+		if host := r.current.WillReopen(req.Target, req.Claim, r.view()); host != "" {
+			answer.Safe, answer.Blockers = false, []*ferryv1.Blocker{{
+				Kind: ferryv1.BlockedByOpen, Subject: host, Cure: "ferry cordon " + req.Target + ", which keeps it closed",
+				Reason: fmt.Sprintf("%s is empty, but rollout %s will reopen it by itself", host, r.current.Order.Id),
+			}}
+		}
+		return nil
+	})
 }
 
 // ReleaseRack records how a rack's command has ended.

@@ -35,6 +35,9 @@ func (r *Roller) ResumeRollouts() error {
 		}
 	}
 	slices.SortStableFunc(r.stored, func(a, b *ferryv1.Rollout) int { return b.Started.AsTime().Compare(a.Started.AsTime()) })
+	if r.current == nil && len(r.stored) > 0 {
+		r.current = rollout.Resume(proto.CloneOf(r.stored[0]), r.now())
+	}
 	return err
 }
 

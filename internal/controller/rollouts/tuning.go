@@ -13,12 +13,20 @@ const (
 	// askAgainAfter is the rest between two questions to hosts that are on their way back.
 	askAgainAfter = 500 * time.Millisecond
 
+	// A trial of a host's paths may take pathsTimeout, of which its packet gets frameTravelTime.
+	pathsTimeout    = 5 * time.Second
+	frameTravelTime = 50 * time.Millisecond
+
 	keptRollouts = 10
 )
+
+// repeatableFor is how long after a rollout's end its order still returns it. Later, its outcome could be
+// taken for that of the next patch. It is a guess.
+const repeatableFor = 10 * time.Minute
 
 // A record grows to about so much for each rack and host, and for the list at its end.
 const (
 	rackBytes      = 600
-	hostBytes      = 130
+	hostBytes      = 160
 	leftoversBytes = 600 << 10
 )

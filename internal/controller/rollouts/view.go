@@ -35,6 +35,7 @@ func (r *Roller) view() *rollout.View {
 			continue
 		}
 		shown := showHost(h)
+		shown.Forwards = shown.Silent && r.checker.KernelAnswers(h.Name)
 		if !shown.Asked.IsZero() {
 			shown.Asked = now.Add(-time.Since(shown.Asked))
 		}
@@ -46,12 +47,12 @@ func (r *Roller) view() *rollout.View {
 func showHost(h *inventory.Host) rollout.Host {
 	report, runs := &h.Report, h.Report.Software
 	shown := rollout.Host{
-		Host: h.Host, Used: h.Used, Asked: report.Asked, Silent: report.Silent(), KnownEmpty: h.KnownEmpty,
-		Kernel: runs.GetKernel(), Boot: hash(runs.GetBoot()), Software: hash(runs.GetKernel() + runs.GetQemu()),
+		Host: h.Host, Used: h.Used, VMs: h.VMs, Asked: report.Asked, Silent: report.Silent(), KnownEmpty: h.KnownEmpty,
+		Kernel: runs.GetKernel(), Booted: time.Unix(runs.GetBootedS(), 0), Boot: hash(runs.GetBoot()), Software: hash(runs.GetKernel() + runs.GetQemu()),
 	}
 	for _, c := range report.Copies {
-		if c.Memory > 0 && fleet.Gate(c.Gate) == fleet.Running { // an external VM has no memory, and never moves
-			shown.VMs++
+		if c.Memory == 0 && shown.VMs > 0 { // an external VM, which never moves
+			shown.VMs--
 		}
 	}
 	if len(report.Unmanaged) > 0 {

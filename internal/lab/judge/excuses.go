@@ -55,6 +55,31 @@ func (c *checker) excuseWhile(during span, because string, ask func(period) *fau
 	return excuses
 }
 
+// A question is what excuseWhile is asked about one node.
+type question struct{ node, because string }
+
+// excuseNodeWhile is excuseWhile for an ask that depends only on the node. It goes through the periods once for
+// each node, since a night's rollout has hundreds of them, and asks for each move and endpoint.
+func (c *checker) excuseNodeWhile(node string, during span, because string, ask func(period) *fault) (excuses []excuse) {
+	all, known := c.answers[question{node, because}]
+	if !known {
+		for _, e := range c.excuseWhile(span{always, never}, because, ask) {
+			if n := len(all); n > 0 && all[n-1].fault == e.fault && all[n-1].to == e.from {
+				all[n-1].to = e.to
+			} else {
+				all = append(all, e)
+			}
+		}
+		c.answers[question{node, because}] = all
+	}
+	for _, e := range all {
+		if e.to >= during.from && e.from < during.to {
+			excuses = append(excuses, excuse{e.within(during), e.fault, because})
+		}
+	}
+	return excuses
+}
+
 // clientExcuses are those for silence, loss and slowdown, as one client sees them.
 func (c *checker) clientExcuses(v *vm, k conversation) []excuse {
 	if len(c.faults) == 0 {
@@ -229,7 +254,7 @@ func (c *checker) releasedDespite(f *fault, v *vm, pause span) bool {
 
 // endpointExcuses are those for convergence at one endpoint.
 func (c *checker) endpointExcuses(endpoint string, during span) []excuse {
-	return c.excuseWhile(during, "an endpoint was down or cut off, or its agent was dead or frozen", func(e period) *fault {
+	return c.excuseNodeWhile(endpoint, during, "an endpoint was down or cut off, or its agent was dead or frozen", func(e period) *fault {
 		if f := e.serviceStopped(endpoint); f != nil {
 			return f
 		}
@@ -247,14 +272,14 @@ func (c *checker) endpointExcuses(endpoint string, during span) []excuse {
 func (c *checker) fabricExcuses(v *vm, host string, during span) []excuse {
 	const newHostIsAway = "the new host's agent was dead or frozen, or could reach no reflector"
 	excuses := slices.Concat(
-		c.excuseWhile(during, "every reflector was down, cut off or lagging", func(e period) *fault {
+		c.excuseNodeWhile("", during, "every reflector was down, cut off or lagging", func(e period) *fault {
 			return atLeast(len(c.Reflectors), c.Reflectors, func(r string) *fault {
 				return e.find(func(f *fault) bool {
 					return f.stopsServiceOf(r) || f.isolates(r) || f.Do == scenario.Lag && f.strikes(r)
 				})
 			})
 		}),
-		c.excuseWhile(during, newHostIsAway, func(e period) *fault {
+		c.excuseNodeWhile(host, during, newHostIsAway, func(e period) *fault {
 			return cmp.Or(e.serviceStopped(host), c.cannotReachReflector(e, host))
 		}),
 	)
@@ -308,7 +333,8 @@ func (c *checker) listExcuse(promise Check, v *vm, recovered int64, e excuse) {
 		c.excused[key] = listed
 		c.report.Excuses = append(c.report.Excuses, listed)
 	}
-	if !slices.Contains(listed.VMs, v.Name) {
+	if !slices.Contains(v.excuses, listed) {
+		v.excuses = append(v.excuses, listed)
 		listed.VMs = append(listed.VMs, v.Name)
 	}
 	if recovered == never || !listed.FaultEnded {

@@ -12,11 +12,12 @@ import (
 // follows a power_off step.
 type fault struct {
 	scenario.Fault
-	span                   // until a restarted target serves again
-	struck        int64    // when it was sure to have taken effect
-	undone        int64    // when its time was up
-	nodes, others []string // others is the far side of a cut; empty for everybody
-	move          string   // the id of the move on whose phase it landed
+	span                          // until a restarted target serves again
+	struck        int64           // when it was sure to have taken effect
+	undone        int64           // when its time was up
+	nodes, others []string        // others is the far side of a cut; empty for everybody
+	move          string          // the id of the move on whose phase it landed
+	isStruck      map[string]bool // has each of nodes
 
 	// A planned outage takes endpoints and clients away like any other. It
 	// excuses nothing for a VM: none should have been there.
@@ -33,7 +34,7 @@ func (f *fault) String() string {
 	return f.Fault.String()
 }
 
-func (f *fault) strikes(node string) bool { return slices.Contains(f.nodes, node) }
+func (f *fault) strikes(node string) bool { return f.isStruck[node] }
 
 func (f *fault) cutsPowerOf(node string) bool { return f.Do.CutsPower() && f.strikes(node) }
 
@@ -71,6 +72,12 @@ func (c *checker) gatherFaults() {
 		c.gatherReboots(step)
 		if !step.PoweredOff.IsZero() {
 			c.gatherPlannedOutage(c.Scenario.Steps[step.Index].Subject, step.PoweredOff.UnixNano())
+		}
+	}
+	for _, f := range c.faults {
+		f.isStruck = map[string]bool{}
+		for _, node := range f.nodes {
+			f.isStruck[node] = true
 		}
 	}
 	slices.SortStableFunc(c.faults, func(a, b *fault) int { return cmp.Compare(a.from, b.from) })

@@ -92,6 +92,7 @@ type checker struct {
 
 	report  *Report
 	excused map[excuseKey]*Excuse
+	answers map[question][]excuse
 }
 
 func newChecker(run *record.Run, options Options) *checker {
@@ -102,6 +103,7 @@ func newChecker(run *record.Run, options Options) *checker {
 		report:    newReport(run),
 		hostNames: namesByAddr(run),
 		excused:   map[excuseKey]*Excuse{},
+		answers:   map[question][]excuse{},
 	}
 	c.gatherVMs()
 	c.gatherMoves()

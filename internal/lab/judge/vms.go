@@ -23,6 +23,8 @@ type vm struct {
 	// mayBeSilent is set by checkNeverLost for a VM that died with its host or is
 	// in doubt. No other VM may be silent at the end of the run.
 	mayBeSilent bool
+
+	excuses []*Excuse // of the report, that name it
 }
 
 // A run is one stretch for which one copy really ran.

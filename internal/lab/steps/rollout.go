@@ -66,7 +66,7 @@ func (p Player) attend(ctx context.Context, played *record.Step, step scenario.S
 	)
 	meter := show.NewRolloutMeter(&news)
 	attendant := client.Attendant{API: p.Bed.API}
-	attendant.Run = func(rack string, _ []string) error {
+	attendant.Run = func(rack, _ string, _ []string) error {
 		started.Store(rack, true)
 		reboot, err := p.reboot(ctx, rack, step.Reboot)
 		mu.Lock()

@@ -26,14 +26,14 @@ const (
 	// Window is how long a probe waits for answers. It is a guess.
 	Window = 2 * time.Second
 
-	// tries is how many connections a silent host is offered, in the first half of the window. If half
+	// MostTries is how many connections a silent host is offered, in the first half of the window. If half
 	// of all packets are lost each way, all their first packets fail one time in a hundred.
-	tries = 16
+	MostTries = 16
 )
 
 // Probe reports, for each address, whether a kernel answered there. It takes Window. It fails if
 // this host could not send, since silence would then prove nothing.
-func Probe(ctx context.Context, from netip.Addr, addrs []netip.Addr) ([]bool, error) {
+func Probe(ctx context.Context, from netip.Addr, addrs []netip.Addr, tries int) ([]bool, error) {
 	window, cancel := context.WithTimeout(ctx, Window)
 	defer cancel()
 	heard := make([]atomic.Bool, len(addrs))
@@ -44,7 +44,7 @@ func Probe(ctx context.Context, from netip.Addr, addrs []netip.Addr) ([]bool, er
 				dials.Go(func() error { return dial(window, from, addr, &heard[i]) })
 			}
 		}
-		wait.For(window, Window/2/tries)
+		wait.For(window, Window/2/time.Duration(tries))
 	}
 	<-window.Done()
 	err := dials.Wait()

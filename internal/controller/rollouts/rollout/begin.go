@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -71,10 +70,9 @@ func (s *State) findObstacle(rack *ferryv1.RolloutRack) *ferryv1.Blocker {
 		}
 	}
 	for _, m := range s.view.Maintenances {
-		ofRollout := m.Place == rack.Name && strings.HasPrefix(m.Reason, reasonPrefix) && isRolloutJob.MatchString(cmp.Or(m.Job, m.Name))
 		overlaps := slices.ContainsFunc(hosts, func(h *Host) bool { return h.Name == m.Place && !h.Silent || h.Rack == m.Place })
-		if overlaps && !ofRollout && (m.Held || m.Opens != nil) {
-			return blocker("see ferry status", "%s has the maintenance %s of %s", m.Place, m.Name, m.Owner)
+		if overlaps && !s.owns(rack, m) && (m.Held || m.Opens != nil) {
+			return blocker("once nothing is at work there, ferry undrain "+m.Place+"; or cancel its schedule", "%s has the maintenance %s of %s", m.Place, m.Name, m.Owner)
 		}
 	}
 	return nil
@@ -155,6 +153,7 @@ func (s *State) beginDrain(rack *ferryv1.RolloutRack) {
 	rack.Began, rack.EarlierMoves = timestamppb.New(s.now), rack.Moves
 	rack.Job, rack.JobAccepted, rack.JobPaused, rack.Claim = s.nextJobID(rack), false, false, ""
 	s.notes[rack.Name].lastProgress, s.notes[rack.Name].heldUpSince = s.now, time.Time{}
+	s.notes[rack.Name].blockedFromOutside = false
 }
 
 // copyAhead prepares one waiting rack for each that has been drained and is not yet back, since the links

@@ -1,11 +1,13 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // This file sees to it that a rack's command is started once, and only while the rack is safe.
@@ -42,8 +44,13 @@ func (s *State) MayClaim(name, claim string, v *View, now time.Time) error {
 	return nil
 }
 
-// Claim grants a rack's command, and names the hosts that it is for. The blockers are those of a check
-// that began after the claim was made. The caller must store the record before it answers.
+// NeedsCheck reports whether a claim has to check its rack, because the check that found it safe is no longer fresh.
+func (s *State) NeedsCheck(name string, now time.Time) bool {
+	return now.Sub(s.notes[name].foundSafe).Abs() > checkIsFreshFor
+}
+
+// Claim grants a rack's command, and names the hosts that it is for. The blockers are those of the claim's
+// own check, if it NeedsCheck. The caller must store the record before it answers.
 func (s *State) Claim(name, claim string, blockers []*ferryv1.Blocker, v *View, now time.Time) (hosts []string, err error) {
 	if err := s.MayClaim(name, claim, v, now); err != nil {
 		return nil, err
@@ -88,6 +95,24 @@ func (s *State) findRiskToControlPlane(rack *ferryv1.RolloutRack) *ferryv1.Block
 		}
 	}
 	return nil
+}
+
+// WillReopen names a host of the place that the rollout may reopen with no operator's word, if there is one.
+// It does not do so while the command of that claim is running.
+func (s *State) WillReopen(place, claim string, v *View) (host string) {
+	s.view = v
+	for _, h := range v.hostsOf(place) {
+		rack := cmp.Or(s.Rack(h.Rack), s.Rack(h.Name))
+		if rack == nil || s.Over() || !s.runsCommands() || rack.Job == "" || rack.Stage == ferryv1.RackRunning && rack.Claim == claim {
+			continue
+		}
+		held, own := s.holdOn(rack)
+		staysClosed := held && !own || slices.ContainsFunc(h.Holds, func(hold fleet.Hold) bool { return hold.IsCordon() || hold.Place != rack.Name })
+		if !staysClosed {
+			return h.Name
+		}
+	}
+	return ""
 }
 
 // HoldsControlPlane reports whether a store member, a controller or a reflector is known to be in the rack.

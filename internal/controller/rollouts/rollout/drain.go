@@ -15,13 +15,7 @@ import (
 
 // This file follows a rack's jobs and its maintenance, until the rack is safe or is given up.
 
-// reasonPrefix begins the reason of every hold that a rollout makes.
-const reasonPrefix = "rollout "
-
-var (
-	fitsInJobID  = regexp.MustCompile(`^[a-zA-Z0-9_-]{1,24}$`)
-	isRolloutJob = regexp.MustCompile(`.\.[a-zA-Z0-9_-]+\.[0-9]+\+*$`)
-)
+var fitsInJobID = regexp.MustCompile(`^[a-zA-Z0-9_-]{1,24}$`)
 
 // advance takes one rack as far as the view allows.
 func (s *State) advance(rack *ferryv1.RolloutRack) {
@@ -73,15 +67,15 @@ func (s *State) nextJobID(rack *ferryv1.RolloutRack) string {
 	}
 }
 
-// HoldReason is the reason of a rollout's drains and cordons.
-func HoldReason(order *ferryv1.RolloutOrder) string {
-	return clip(strings.TrimSuffix(reasonPrefix+order.Id+": "+order.Reason, ": "))
+// holdReason is the reason of a rollout's drains.
+func holdReason(order *ferryv1.RolloutOrder) string {
+	return clip(strings.TrimSuffix("rollout "+order.Id+": "+order.Reason, ": "))
 }
 
 // submit orders a rack's drain or its preparation.
 func (s *State) submit(rack *ferryv1.RolloutRack, id string) {
 	order := &ferryv1.Order{
-		Id: id, Drain: rack.Name, Prepare: id == rack.Preparation, Deadline: durationpb.New(s.Due.AsTime().Sub(s.now)), Reason: HoldReason(s.Order),
+		Id: id, Drain: rack.Name, Prepare: id == rack.Preparation, Deadline: durationpb.New(s.Due.AsTime().Sub(s.now)), Reason: holdReason(s.Order),
 	}
 	for _, done := range s.RacksIn(ferryv1.RackDone) {
 		order.Prefer = append(order.Prefer, done.Name)
@@ -104,10 +98,15 @@ func (s *State) holdOn(rack *ferryv1.RolloutRack) (held, own bool) {
 	own = true
 	for _, m := range s.view.Maintenances {
 		if m.Place == rack.Name && m.Held {
-			held, own = true, own && strings.HasPrefix(cmp.Or(m.Job, m.Name), s.jobPrefix(rack))
+			held, own = true, own && s.owns(rack, m)
 		}
 	}
 	return held, held && own
+}
+
+// owns reports whether a maintenance is the one that this rollout has made for the rack.
+func (s *State) owns(rack *ferryv1.RolloutRack, m *ferryv1.Maintenance) bool {
+	return strings.HasPrefix(cmp.Or(m.Job, m.Name), s.jobPrefix(rack))
 }
 
 // mustReopen is for a rack on which nobody works. One that has no job is left to the operator.
@@ -158,6 +157,12 @@ func (s *State) followDrain(rack *ferryv1.RolloutRack) {
 		s.giveBack(rack, cancellerOf(job)+" has cancelled its drain")
 	case s.isHeldUpForLong(rack):
 		s.setBack(rack, obstacle.Reason)
+	case !live && notes.blockedFromOutside: // and so would any other rack be
+		if s.now.Sub(notes.lastProgress) > max(allowed, s.Order.ReturnWithin.AsDuration()) || !s.mayBeginWork() {
+			s.stop(rack.Name + " is empty, and not safe to power off: " + rack.Reason)
+			notes.lastProgress = s.now
+		}
+		s.do(Action{Kind: Check, Rack: rack.Name, Job: rack.Job})
 	case s.now.Sub(notes.lastProgress) > allowed:
 		s.setBack(rack, cmp.Or(job.GetHoldup().GetReason(), rack.Reason, "its drain has stopped making progress; see ferry explain "+rack.Job))
 	case !live:
@@ -210,15 +215,33 @@ func (s *State) NoteAnswer(a Action, job *ferryv1.Job, v *View, now time.Time) {
 	}
 }
 
-// NoteCheck takes in all that a Check has found to keep its rack from being powered off.
-func (s *State) NoteCheck(a Action, blockers []*ferryv1.Blocker, v *View, now time.Time) {
+// NoteCheck takes in all that a Check has found to keep its rack from being powered off, and the
+// rack's drain with its moves, which may be nil.
+func (s *State) NoteCheck(a Action, blockers []*ferryv1.Blocker, drain *ferryv1.Job, v *View, now time.Time) {
 	s.look(v, now)
 	switch rack := s.Rack(a.Rack); {
 	case a.Job != rack.Job || rack.Stage != ferryv1.RackDraining:
 	case len(blockers) == 0:
+		s.notes[rack.Name].foundSafe = now
 		s.enter(rack, ferryv1.RackSafe, "")
+		noteRestarts(rack, drain)
+		s.stopIfDoneRacksTakeNoVMs(drain)
 	default:
-		rack.Reason = clip(blockers[0].Reason)
+		rack.Reason = clip(cmp.Or(blockers[0].Detail, blockers[0].Reason))
+		s.notes[rack.Name].blockedFromOutside = blockers[0].Kind == ferryv1.BlockedByRoutes || blockers[0].Kind == ferryv1.BlockedByStranger
+	}
+}
+
+// noteRestarts records the VMs that a rack's drain, which may be nil, restarts in place of moving them.
+func noteRestarts(rack *ferryv1.RolloutRack, drain *ferryv1.Job) {
+	rack.Restarts, rack.Restarted = 0, nil
+	for _, task := range drain.GetMoves() {
+		if task.Restart == "" {
+			continue
+		}
+		if rack.Restarts++; rack.Restarts <= maxRestartsNamed {
+			rack.Restarted = append(rack.Restarted, task.Vm)
+		}
 	}
 }
 

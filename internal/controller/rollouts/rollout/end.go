@@ -76,8 +76,17 @@ func (s *State) takeCensus() {
 			case rack.Stage != ferryv1.RackDone:
 			case before.LeftOut != "":
 				leave("host", h.Name, before.LeftOut+", and has been cordoned")
+			case h.Boot == 0 && h.answers():
+				leave("host", h.Name, "has an agent that is too old to say whether it has rebooted, or which QEMU its VMs run")
 			case replaced[h.Software] && h.Software == before.Software:
 				leave("host", h.Name, fmt.Sprintf("still has the kernel (%s) and the QEMU that other hosts have given up", h.Kernel))
+			}
+		}
+	}
+	for _, rack := range s.RacksIn(ferryv1.RackDone) {
+		for _, h := range s.view.hostsOf(rack.Name) {
+			if !covered[h.Name] {
+				leave("host", h.Name, "joined "+rack.Name+" after that rack's turn")
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -26,6 +27,12 @@ func (s *State) noteHosts(rack *ferryv1.RolloutRack) {
 // differs reports whether two hashes are known, and differ.
 func differs(before, now uint32) bool { return before != 0 && now != 0 && before != now }
 
+// hasRebooted goes by the host's clock only if the maintenance has brought the first agent that reports its boot.
+func (s *State) hasRebooted(rack *ferryv1.RolloutRack, before *ferryv1.RolloutHost) bool {
+	h := s.view.host(before.Name)
+	return differs(before.Boot, h.Boot) || before.Boot == 0 && h.Booted.After(cmp.Or(rack.Began, s.Started).AsTime())
+}
+
 // expected returns those of a rack's hosts that are not left out, and are still in the fleet.
 func (s *State) expected(rack *ferryv1.RolloutRack) []*ferryv1.RolloutHost {
 	return slices.DeleteFunc(slices.Clone(rack.Hosts), func(h *ferryv1.RolloutHost) bool { return h.LeftOut != "" || s.view.host(h.Name) == nil })
@@ -45,7 +52,7 @@ func (s *State) showsMaintenance(rack *ferryv1.RolloutRack) bool {
 func (s *State) awaitHosts(rack *ferryv1.RolloutRack) {
 	hosts, rebooted := s.expected(rack), 0
 	for _, before := range hosts {
-		if differs(before.Boot, s.view.host(before.Name).Boot) {
+		if s.hasRebooted(rack, before) {
 			rebooted++
 		}
 	}
@@ -59,33 +66,64 @@ func (s *State) awaitHosts(rack *ferryv1.RolloutRack) {
 		s.fail(rack, "the rollout was cancelled before its hosts were back")
 	case waited > s.Order.ReturnWithin.AsDuration()+s.settleTime():
 		for _, h := range away {
-			h.LeftOut = fmt.Sprintf("was not back within %v: it %s", s.Order.ReturnWithin.AsDuration(), s.whyNotBack(rack, h))
+			h.LeftOut = clip(fmt.Sprintf("was not back within %v: it %s", s.Order.ReturnWithin.AsDuration(), s.whyNotBack(rack, h)))
 		}
 		s.countFailures(rack, len(away), away[0].Name+" "+away[0].LeftOut)
 	default:
-		ask := Action{Kind: Ask, Rack: rack.Name}
-		for _, h := range away {
-			if !s.view.host(h.Name).Silent { // which is polled often anyway
-				ask.Hosts = append(ask.Hosts, h.Name)
-			}
+		s.examine(rack, away)
+	}
+}
+
+// examine asks the hosts that are not up yet for their reports, and tries the paths of the others.
+func (s *State) examine(rack *ferryv1.RolloutRack, hosts []*ferryv1.RolloutHost) {
+	ask, try := Action{Kind: Ask, Rack: rack.Name}, Action{Kind: TryPaths, Rack: rack.Name}
+	for _, h := range hosts {
+		if s.whyNotUp(rack, h) == "" {
+			try.Hosts = append(try.Hosts, h.Name)
+		} else if !s.view.host(h.Name).Silent { // which is polled often anyway
+			ask.Hosts = append(ask.Hosts, h.Name)
 		}
-		s.do(ask)
+	}
+	for _, a := range []Action{ask, try} {
+		if len(a.Hosts) > 0 {
+			s.do(a)
+		}
+	}
+}
+
+// NotePaths takes in what TryPaths has found to fail, by host.
+func (s *State) NotePaths(a Action, troubles map[string]string) {
+	notes := s.notes[a.Rack]
+	if notes.paths == nil {
+		notes.paths = map[string]string{}
+	}
+	for _, host := range a.Hosts {
+		notes.paths[host] = troubles[host]
 	}
 }
 
 // whyNotBack says, in words that follow its name, why a host should get no VMs yet. It is empty if it may.
+func (s *State) whyNotBack(rack *ferryv1.RolloutRack, before *ferryv1.RolloutHost) string {
+	trouble, tried := s.notes[rack.Name].paths[before.Name]
+	if !tried {
+		trouble = "has not had its paths tried"
+	}
+	return cmp.Or(s.whyNotUp(rack, before), trouble)
+}
+
+// whyNotUp is the part of whyNotBack that the host's own report shows.
 //
 // A command may return before the reboot that it has ordered. So a host that has not rebooted is back only
 // if no reboot is expected, and it has stayed up for a while.
-func (s *State) whyNotBack(rack *ferryv1.RolloutRack, before *ferryv1.RolloutHost) string {
+func (s *State) whyNotUp(rack *ferryv1.RolloutRack, before *ferryv1.RolloutHost) string {
 	switch h := s.view.host(before.Name); {
 	case !h.answers() || !h.Asked.After(rack.Since.AsTime()):
 		return "does not answer"
 	case h.Trouble != "":
 		return h.Trouble
-	case differs(before.Boot, h.Boot):
+	case s.hasRebooted(rack, before):
 		return ""
-	case s.Reboots && before.Boot != 0 && h.Boot != 0:
+	case s.Reboots && h.Boot != 0:
 		return "has not rebooted"
 	case h.Asked.Sub(rack.Since.AsTime()) < s.settleTime():
 		return "may be about to reboot"

@@ -43,11 +43,6 @@ func CheckOrder(o *ferryv1.RolloutOrder) error {
 	return job.CheckReason(o.Reason)
 }
 
-// SameGoal reports whether two orders are for the same racks, and agree on whether a command is run.
-func SameGoal(a, b *ferryv1.RolloutOrder) bool {
-	return a.All == b.All && slices.Equal(a.Racks, b.Racks) && (a.Command == "") == (b.Command == "")
-}
-
 // New returns the rollout for an order that has passed CheckOrder. It has yet to be planned.
 func New(order *ferryv1.RolloutOrder, user string, v *View, now time.Time) (*State, error) {
 	order = proto.CloneOf(order)
@@ -61,6 +56,11 @@ func New(order *ferryv1.RolloutOrder, user string, v *View, now time.Time) (*Sta
 	for _, place := range order.ControlPlane {
 		if _, err := netip.ParseAddr(place); err != nil && len(v.hostsOf(place)) == 0 {
 			return nil, noSuchPlace(place)
+		}
+	}
+	for _, m := range v.Maintenances {
+		if strings.HasPrefix(cmp.Or(m.Job, m.Name), order.Id+".") {
+			return nil, fmt.Errorf("%s still has a maintenance of an earlier rollout named %s; choose another --id", m.Place, order.Id)
 		}
 	}
 	places := order.Racks

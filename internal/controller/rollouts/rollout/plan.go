@@ -31,6 +31,14 @@ func (s *State) Plan(v *View, now time.Time, try Trial) {
 			untried = append(untried, rack)
 		}
 	}
+	for _, h := range v.Hosts {
+		if h.Forwards && h.Used > 0 && !h.Down {
+			s.Blockers = append(s.Blockers, &ferryv1.Blocker{
+				Kind: ferryv1.BlockedByRoutes, Subject: h.Name, Cure: "start the agent of " + h.Name,
+				Reason: h.Name + " has lost its agent and forwards by old routes, so no rack that shares a tenant with it could become safe",
+			})
+		}
+	}
 	var sample *ferryv1.RolloutRack
 	plans := map[*ferryv1.RolloutRack]*ferryv1.Plan{}
 	for size := 1; len(untried) > 0 && (sample == nil || s.Order.DryRun); size = trialsAtOnce {
@@ -45,6 +53,9 @@ func (s *State) Plan(v *View, now time.Time, try Trial) {
 			if job.Outcome == ferryv1.Refused {
 				s.Blockers, rack.Reason, blocked[rack] = append(s.Blockers, job.Plan.GetBlockers()...), clip(refusalOf(job).Reason), true
 				continue
+			}
+			if s.Order.DryRun {
+				noteRestarts(rack, job)
 			}
 			if plans[rack] = job.Plan; sample == nil && job.Plan.GetBytes() > 0 {
 				sample = rack

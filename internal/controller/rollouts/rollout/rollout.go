@@ -37,12 +37,16 @@ type State struct {
 
 // notes are what a leader remembers about a rack. Losing them costs only time.
 type notes struct {
-	heldUpSince  time.Time // of a waiting rack that cannot begin
-	notBefore    time.Time // of a waiting rack whose drain has failed
-	lastProgress time.Time // of a draining rack
-	moves        int32     // as of lastProgress
-	lastHeard    time.Time // from the holder of its claim
-	prepared     bool      // the order to copy ahead has been answered
+	heldUpSince  time.Time         // of a waiting rack that cannot begin
+	notBefore    time.Time         // of a waiting rack whose drain has failed
+	lastProgress time.Time         // of a draining rack
+	moves        int32             // as of lastProgress
+	lastHeard    time.Time         // from the holder of its claim
+	foundSafe    time.Time         // by a Check
+	paths        map[string]string // by returning host that has been tried: what fails, if anything
+	prepared     bool              // the order to copy ahead has been answered
+
+	blockedFromOutside bool // by its last Check
 }
 
 // Resume takes over a rollout from its record, which the State then owns.
@@ -60,7 +64,7 @@ type Action struct {
 	Rack  string
 	Job   string         // the job that it concerns
 	Order *ferryv1.Order // for Submit
-	Hosts []string       // for Ask and Cordon
+	Hosts []string       // for Ask, TryPaths and Cordon
 }
 
 // A Kind is one sort of Action.
@@ -74,6 +78,7 @@ const (
 	ResumeJob Kind = "resume"
 	CancelJob Kind = "cancel"
 	Ask       Kind = "ask" // for the hosts' reports
+	TryPaths  Kind = "try" // whether moves and packets reach the hosts; then call NotePaths
 	Cordon    Kind = "cordon"
 	Reopen    Kind = "reopen"
 )
@@ -110,6 +115,7 @@ func (s *State) isWindingDown() bool {
 
 func (s *State) enter(rack *ferryv1.RolloutRack, stage, reason string) {
 	rack.Stage, rack.Since, rack.Reason = stage, timestamppb.New(s.now), clip(reason)
+	s.notes[rack.Name].paths = nil
 }
 
 // timeIn is how long this leader has seen the rack in its stage.

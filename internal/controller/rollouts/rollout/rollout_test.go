@@ -26,9 +26,9 @@ func TestTheCanaryGoesAloneAndThenTheBudgetIsUsed(t *testing.T) {
 	w.expect("the second rack's", fmt.Sprint(w.orders[1].Prefer, w.orders[1].Avoid), "[r0] [r2 r3 r4 r5 r6]")
 }
 
-func TestALeaderThatChangesEverySecondRunsEachCommandOnce(t *testing.T) {
+func TestALeaderThatChangesEveryOtherSecondRunsEachCommandOnce(t *testing.T) {
 	w := newWorld(t, 5, 2).start(&order{AtOnce: 2})
-	w.until("the end", func() bool { w.lead(w.Rollout); return w.Over() })
+	w.until("the end", func() bool { w.lead(w.Rollout); w.tick(); return w.Over() })
 	w.expect("the end", fmt.Sprint(w.Stage, w.ran, w.mostClosed), "done[r0 r1 r2 r3 r4] 2")
 }
 
@@ -259,4 +259,68 @@ func TestTheEndNamesOldSoftware(t *testing.T) {
 	w.v.Guests = func() []Guest { return []Guest{{"new", "r0h0", "10.0", false}, {"old", "r0h1", "7.2", true}} }
 	w.start(&order{}).reach(ferryv1.Partial)
 	w.expect("leftovers", fmt.Sprint(w.leftovers(), w.Qemus), "[r1h1 old] map[10.0:1 7.2:1]")
+}
+
+// Bug 382: that rollout's command may still be running.
+func TestARackThatAnEarlierRolloutLeftClosedIsLeftAlone(t *testing.T) {
+	w := newWorld(t, 3, 2)
+	w.submit(&ferryv1.Order{Id: "earlier.r0.1", Drain: "r0", Reason: "rollout earlier"})
+	w.start(&order{}).reach(ferryv1.Partial)
+	w.expect("commands and closed racks", fmt.Sprint(w.ran, w.closed()), "[r1 r2] [r0]")
+}
+
+// Bug 384.
+func TestOnlyTheClaimsHolderMayCountOnARackStayingClosed(t *testing.T) {
+	w := newWorld(t, 3, 2)
+	w.command = func(string) string { return "" }
+	w.start(&order{}).reachRack("r0", ferryv1.RackRunning)
+	w.each("r0h0", func(h *Host) { h.Cordon(fleet.Hold{Place: h.Name}) })
+	w.expect("for others", w.WillReopen("r0", "", w.view()), "r0h1")
+	w.expect("for its holder, and with a cordon", w.WillReopen("r0", "mine", w.view())+w.WillReopen("r0h0", "", w.view()), "")
+}
+
+// Bug 386.
+func TestACanaryThatCannotServeVMsStopsTheRollout(t *testing.T) {
+	w := newWorld(t, 3, 2)
+	w.deaf = map[string]string{"r0h1": "gets no VXLAN packets"}
+	w.start(&order{}).reach(ferryv1.RolloutStopped)
+	w.pass(time.Hour)
+	w.expect("commands, and the deaf host's cordon", fmt.Sprint(w.ran, w.v.Hosts[1].Cordoned), "[r0] true")
+
+	w = newWorld(t, 3, 2).start(&order{})
+	w.until("r1 drains", func() bool { return w.Rack("r1").JobAccepted })
+	w.v.Jobs["night.r1.1"].Moves = []*ferryv1.Task{{To: "r2h0", State: ferryv1.Committed, Attempts: []*ferryv1.Attempt{{To: "r0h0", Reason: "QEMU has crashed"}, {To: "r2h0"}}}}
+	w.pass(time.Hour)
+	w.expect("the stage and the commands", fmt.Sprint(w.Stage, w.ran), "stopped[r0]")
+}
+
+// Bug 387.
+func TestAnEndpointThatKeepsEveryRackUnsafeCostsOneDrain(t *testing.T) {
+	w := newWorld(t, 3, 2)
+	w.lagging = true
+	w.start(&order{}).pass(time.Hour)
+	w.expect("the stage and the drains", fmt.Sprint(w.Stage, len(w.orders)), "stopped1")
+	w.lagging = false
+	w.steer(ferryv1.SteerResume)
+	w.reach(ferryv1.RolloutDone)
+}
+
+func TestAHostThatChangesToARackWhichIsDoneIsNamed(t *testing.T) {
+	w := newWorld(t, 3, 2).start(&order{})
+	w.reachRack("r0", ferryv1.RackDone)
+	w.each("r2h1", func(h *Host) { h.Rack = "r0" })
+	w.reach(ferryv1.Partial)
+	w.expect("leftovers", w.leftovers(), "[r2h1]")
+}
+
+// Bug 388. The maintenance upgrades only one of the two old agents.
+func TestAHostThatCannotSayWhatItRunsIsNamed(t *testing.T) {
+	w := newWorld(t, 2, 2)
+	w.each("r1", func(h *Host) { h.Boot = 0 })
+	w.command = func(rack string) string {
+		w.each("r1h0", func(h *Host) { h.Booted = w.now })
+		return w.reboot(map[string]string{"r0": "r0", "r1": "r1h0"}[rack])
+	}
+	w.start(&order{}).reach(ferryv1.Partial)
+	w.expect("leftovers", w.leftovers(), "[r1h1]")
 }

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -46,6 +47,33 @@ func (s *State) stopIfBudgetIsSpent() {
 	}
 }
 
+// stopIfDoneRacksTakeNoVMs is the canary's last test, which the next drains make. The maintenance may
+// have left hosts unable to run VMs, and no other rack must get it then.
+func (s *State) stopIfDoneRacksTakeNoVMs(drain *ferryv1.Job) {
+	preferred := drain.GetOrder().GetPrefer()
+	if s.Proven || len(preferred) == 0 || len(drain.Moves) == 0 {
+		return
+	}
+	var failure string
+	for _, task := range drain.Moves {
+		isToDoneRack := func(host string) bool {
+			h := s.view.host(host)
+			return h != nil && slices.ContainsFunc(preferred, h.Named)
+		}
+		s.Proven = s.Proven || task.State == ferryv1.Committed && isToDoneRack(task.To)
+		for _, attempt := range task.Attempts {
+			if isToDoneRack(attempt.To) {
+				failure = attempt.Reason
+			}
+		}
+	}
+	drained := slices.DeleteFunc(s.RacksIn(ferryv1.RackDone), func(rack *ferryv1.RolloutRack) bool { return rack.Moves == 0 })
+	if used, _ := s.view.memoryOf(s.RacksIn(ferryv1.RackDone)...); !s.Proven && used == 0 && (failure != "" || len(drained) >= mostUnusedRacks) {
+		s.stop(clip("no VM could move to the racks that are done: " + cmp.Or(failure, "see ferry explain "+drain.Order.Id)))
+		s.Proven = true // an operator who resumes has accepted that
+	}
+}
+
 func (s *State) stopIfMemoryIsDamaged() {
 	for _, vm := range s.view.Damaged {
 		if !slices.Contains(s.Damaged, vm) {
@@ -68,6 +96,10 @@ func (s *State) awaitOperator(rack *ferryv1.RolloutRack) {
 // Steer carries out one of the actions of SteerRollout.
 func (s *State) Steer(action, user string, v *View, now time.Time) {
 	s.look(v, now)
+	if action == ferryv1.SteerAcknowledge {
+		s.Acknowledged = s.Over()
+		return
+	}
 	if s.Over() || s.Stage == ferryv1.RolloutCancelling {
 		return
 	}

@@ -11,6 +11,10 @@ const (
 	// stuckAfter is how much longer a drain may move no VM, or an empty rack stay unsafe.
 	stuckAfter = 2 * time.Minute
 
+	// checkIsFreshFor spares a terminal that claims a rack at once a second check. Beside a dead rack
+	// each check takes 3 s, and any host's flap can fail it.
+	checkIsFreshFor = 2 * time.Second
+
 	// leastPatience is what a short deadline shortens a wait to.
 	leastPatience = 15 * time.Second
 
@@ -28,6 +32,10 @@ const (
 	toleratedPercent       = 2
 	canaryToleratedPercent = 10
 
+	// mostUnusedRacks is how many racks may be done and get no VM, although no move to them has failed.
+	// The first few may only lack the labels or the CPUs that the next racks' VMs need.
+	mostUnusedRacks = 3
+
 	// A drain is prepared if it would take worthCopyingAhead, and if the racks that are done have room
 	// for its VMs and for 1/aheadSlack more.
 	worthCopyingAhead = 20 * time.Second
@@ -39,8 +47,9 @@ const (
 
 // These bound a record.
 const (
-	longestDeadline = 90 * 24 * time.Hour
-	maxCommandBytes = 16 << 10
-	maxReasonBytes  = 200
-	maxLeftovers    = 1000
+	longestDeadline  = 90 * 24 * time.Hour
+	maxCommandBytes  = 16 << 10
+	maxReasonBytes   = 200
+	maxRestartsNamed = 10
+	maxLeftovers     = 1000
 )

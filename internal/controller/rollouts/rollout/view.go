@@ -32,12 +32,14 @@ type Host struct {
 
 	Asked      time.Time // zero if this leader has yet to ask
 	Silent     bool
+	Forwards   bool   // its kernel answers, although its agent is silent
 	Trouble    string // why it is unfit for VMs although it answers, in words that follow its name
 	KnownEmpty bool   // it runs no VM even if it is silent
 	Unmanaged  string // a domain that libvirt runs there without Ferry
 
-	Kernel         string
-	Boot, Software uint32 // see ferryv1.RolloutHost
+	Kernel         string    // empty if its agent is too old to say what it runs
+	Booted         time.Time // by its own clock
+	Boot, Software uint32    // see ferryv1.RolloutHost
 }
 
 // A Guest is a running VM that has a QEMU.

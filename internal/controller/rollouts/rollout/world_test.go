@@ -27,6 +27,8 @@ type world struct {
 	unsafe     map[string]bool                   // by rack
 	refused    map[string]string                 // the kind of blocker, by rack
 	later      map[time.Time][]func()
+	deaf       map[string]string // by host
+	lagging    bool              // an endpoint keeps every rack unsafe
 	orders     []*ferryv1.Order
 	ran        []string
 	mostClosed int
@@ -125,6 +127,9 @@ func (w *world) closed() (racks []string) {
 }
 
 func (w *world) check(rack string) []*ferryv1.Blocker {
+	if w.lagging {
+		return []*ferryv1.Blocker{{Kind: ferryv1.BlockedByRoutes, Reason: "an endpoint lags"}}
+	}
 	if w.unsafe[rack] {
 		return []*ferryv1.Blocker{{Reason: "a VM runs there"}}
 	}
@@ -136,7 +141,9 @@ func (w *world) carryOut(a Action) {
 	case Submit:
 		w.NoteAnswer(a, w.submit(a.Order), w.view(), w.now)
 	case Check:
-		w.NoteCheck(a, w.check(a.Rack), w.view(), w.now)
+		w.NoteCheck(a, w.check(a.Rack), w.v.Jobs[a.Job], w.view(), w.now)
+	case TryPaths:
+		w.NotePaths(a, w.deaf)
 	case PauseJob, ResumeJob:
 		w.v.Jobs[a.Job].Paused = a.Kind == PauseJob
 	case CancelJob:

@@ -1,0 +1,48 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/stream"
+	"github.com/tallowmere/ferry/internal/network/forwarder"
+)
+
+func (a *api) TryPaths(ctx context.Context, req *connect.Request[agentv1.TryPathsRequest]) (*connect.Response[agentv1.TryPathsResponse], error) {
+	_, hasTunnel := a.kernel.(realKernel)
+	if req.Msg.To != "" {
+		addr, err := netip.ParseAddr(req.Msg.Addr)
+		if err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
+		if err := a.tryPathsTo(ctx, fleet.Host{Name: req.Msg.To, Addr: addr}); err != nil {
+			return reply[agentv1.TryPathsResponse](nil, err)
+		}
+	}
+	counters, err := a.kernel.Counters()
+	answer := &agentv1.TryPathsResponse{HasTunnel: hasTunnel}
+	for name, frames := range counters {
+		if strings.HasPrefix(name, forwarder.Dropped) {
+			answer.Dropped += frames
+		}
+	}
+	return reply(answer, err)
+}
+
+func (a *api) tryPathsTo(ctx context.Context, to fleet.Host) error {
+	conn, err := stream.Dial(ctx, a.identity, to, stream.Hello{Purpose: stream.Probe})
+	if err != nil {
+		return fmt.Errorf("connect to TCP port %d: %w", fleet.CopyPort, err)
+	}
+	conn.Close()
+	if kernel, hasTunnel := a.kernel.(realKernel); hasTunnel {
+		return kernel.SendTestFrame(to.Addr)
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package forwarder
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+)
+
+// SendTestFrame sends another host a frame of no tenant, through the tunnel. That host counts it as dropped.
+//
+// Only a program can address the tunnel, so this runs one that does what send in route.h does.
+func (f *Forwarder) SendTestFrame(to netip.Addr) error {
+	const key, keySize, remote, ttl, local = -48, 44, 4, 21, 28 // a struct bpf_tunnel_key on the stack, and its fields
+	number := func(addr netip.Addr) int64 { return int64(int32(binary.BigEndian.Uint32(addr.AsSlice()))) }
+	code := asm.Instructions{asm.Mov.Reg(asm.R6, asm.R1)}
+	for at := int16(key); at < 0; at += 4 {
+		code = append(code, asm.StoreImm(asm.RFP, at, 0, asm.Word))
+	}
+	code = append(code,
+		asm.StoreImm(asm.RFP, key+remote, number(to), asm.Word), asm.StoreImm(asm.RFP, key+local, number(f.self), asm.Word), asm.StoreImm(asm.RFP, key+ttl, 64, asm.Byte),
+		asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, key), asm.Mov.Imm(asm.R3, keySize), asm.Mov.Imm(asm.R4, unix.BPF_F_ZERO_CSUM_TX), asm.FnSkbSetTunnelKey.Call(),
+		asm.Mov.Reg(asm.R1, asm.R6), asm.Mov.Imm(asm.R2, int32(f.tunnel.Attrs().Index)), asm.Mov.Imm(asm.R3, 0), asm.FnCloneRedirect.Call(),
+		asm.Return(),
+	)
+	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: "test_frame", Type: ebpf.SchedCLS, Instructions: code, License: "Apache-2.0"})
+	if err == nil {
+		defer program.Close()
+		const macs, experimentalType = "\x02\x00\x00\x00\x00\x01\x02\x00\x00\x00\x00\x02", "\x88\xb5"
+		_, err = program.Run(&ebpf.RunOptions{Data: append([]byte(macs+experimentalType), make([]byte, 46)...)})
+	}
+	if err != nil {
+		return fmt.Errorf("send a test frame to %s: %w", to, err)
+	}
+	return nil
+}
