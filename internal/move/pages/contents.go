@@ -136,5 +136,5 @@ func (c *Contents) Ratio() float64 {
 	if err != nil {
 		return 1
 	}
-	return min(max(nonZero/max(shrunk, 1), 1), mostRatio)
+	return min(max(nonZero/max(shrunk, 1), 1), MostRatio)
 }

@@ -112,8 +112,8 @@ const (
 	// seemed to shrink 2.6 times.
 	ratioWindowPages = 16
 
-	// mostRatio keeps a VM that now holds next to nothing from being planned as if it always would.
-	mostRatio = 8
+	// MostRatio keeps a VM that now holds next to nothing from being planned as if it always would.
+	MostRatio = 8
 
 	// A long curve has a point for each doubling between these times.
 	firstLongPoint = 30 * time.Second

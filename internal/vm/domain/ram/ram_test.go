@@ -142,3 +142,12 @@ func TestTheLargestAlignedMappingIsTakenForTheGuestsMemory(t *testing.T) {
 		t.Error("one block would do, and there are", first)
 	}
 }
+
+// A controller takes no profile that claims more.
+func TestAProfileClaimsNoMoreThanEightfoldCompression(t *testing.T) {
+	mapped, block := markedBlock(t, blockSize)
+	copy(mapped, bytes.Repeat([]byte{1}, len(mapped)))
+	if ratio := must.Get(Profile(t.Context(), []Block{block})).Compression.Ratio; ratio != 8 {
+		t.Error("the ratio is", ratio)
+	}
+}

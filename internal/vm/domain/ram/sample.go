@@ -4,15 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/compress"
+	"github.com/tallowmere/ferry/internal/move/pages"
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -75,7 +78,7 @@ func (s sample) read(visit func(data []byte)) (hashes []uint64, at time.Time, _ 
 	began, data, places := time.Now(), make([]byte, page), rand.New(rand.NewPCG(0, 0))
 	for _, block := range s.blocks {
 		for first := int64(0); (first+s.stride)*page <= int64(block.Size); first += s.stride {
-			if _, err := block.ReadAt(data, (first+places.Int64N(s.stride))*page); err != nil {
+			if _, err := block.ReadAt(data, (first+places.Int64N(s.stride))*page); err != nil && !errors.Is(err, unix.EFAULT) { // a device's memory cannot be read
 				return nil, at, err
 			}
 			hashes = append(hashes, maphash.Bytes(s.seed, data))
@@ -86,9 +89,9 @@ func (s sample) read(visit func(data []byte)) (hashes []uint64, at time.Time, _ 
 }
 
 // ratio is how many times the pages that are not zeros shrink. It takes the sample's size.
-func (s sample) ratio(pages int) (float64, error) {
+func (s sample) ratio(size int) (float64, error) {
 	var nonZero []byte
-	s.stride *= max(int64(pages/compressedSamples), 1)
+	s.stride *= max(int64(size/compressedSamples), 1)
 	_, _, err := s.read(func(data []byte) {
 		if bytes.Count(data, []byte{0}) < page {
 			nonZero = append(nonZero, data...)
@@ -98,5 +101,5 @@ func (s sample) ratio(pages int) (float64, error) {
 	for frame := range slices.Chunk(nonZero, compress.MaxFrame) {
 		shrunk += float64(len(frame)) / compress.Ratio(frame)
 	}
-	return max(float64(len(nonZero))/shrunk, 1), err
+	return min(max(float64(len(nonZero))/shrunk, 1), pages.MostRatio), err
 }
