@@ -280,8 +280,8 @@ func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileR
 		frames := watch.EndNow()
 		if now := vm.State(); now.Gate == fleet.Running && now.Profile.Memory > 0 {
 			now.Profile.Frames = frames
-			if set, _ := a.files().ofRunning(ctx, vm); len(set.Files) > 0 && !set.Files[0].ReadOnly { // the plan takes a local disk for more cold pages
-				now.Profile.NonZero += set.Allocated()
+			if set, _ := a.files().ofRunning(ctx, vm); set.HasDisk() {
+				now.Profile = withDisks(now.Profile, set.Allocated())
 			}
 			profiles[vm.Spec().Name] = agentv1.ProfileOf(now.Profile)
 		}
@@ -317,7 +317,7 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 			obstacles[name] = err.Error()
 		}
 	}
-	return reply(&agentv1.AdmitResponse{Obstacles: obstacles, Relays: true, BootsDomains: true}, ctx.Err()) // a check that was cut short has found nothing
+	return reply(&agentv1.AdmitResponse{Obstacles: obstacles, Drives: a.drivesFor(req.Msg.Needs, obstacles), Relays: true, BootsDomains: true}, ctx.Err()) // a check that was cut short has found nothing
 }
 
 func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverRequest]) (*connect.Response[agentv1.RecoverResponse], error) {

@@ -43,7 +43,7 @@ func describeDomain(d libvirt.Description) *agentv1.Domain {
 }
 
 func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsRequest]) (*connect.Response[agentv1.NeedsResponse], error) {
-	response := &agentv1.NeedsResponse{Needs: map[string][]byte{}, Obstacles: map[string]string{}}
+	response := &agentv1.NeedsResponse{Needs: map[string][]byte{}, Obstacles: map[string]string{}, Disks: a.describeStopped(ctx, req.Msg.Stopped)}
 	var asks sync.WaitGroup
 	var mu sync.Mutex
 	for _, name := range req.Msg.Vms {
@@ -61,9 +61,11 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 				err = fmt.Errorf("an interface of %s that was on a tenant's network has been unplugged, or has lost Ferry's tc filter; run `ferry vm release %[1]s`, and adopt it again", name)
 			}
 			var answer any
+			var disks *agentv1.LocalDisks
 			if err == nil {
 				var files localdisk.Set
 				files, err = a.files().ofRunning(ctx, vm)
+				disks = a.localDisksOf(files)
 				if answer, files.OnLive = files, nil; vm.Domain() != nil {
 					needs.Sends, _ = json.Marshal(files) // of plain fields, so it cannot fail
 					answer = needs
@@ -71,6 +73,9 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 			}
 			mu.Lock()
 			defer mu.Unlock()
+			if disks != nil {
+				response.Disks[name] = disks
+			}
 			if err != nil {
 				response.Obstacles[name] = err.Error()
 			} else {

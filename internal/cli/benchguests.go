@@ -62,7 +62,14 @@ A run takes root, 2 cores, 8GiB of memory, 8GB of disk and about 50 minutes.`,
 
 // benchWithGuests runs a hidden verb in a sandbox, with a directory for the guests' disks.
 func benchWithGuests(cmd *cobra.Command, verb string, run any) error {
-	if err := errors.Join(guestbench.Check(), os.MkdirAll(client.LabDir(), 0o755)); err != nil {
+	if err := guestbench.Check(); err != nil {
+		return badInput(err)
+	}
+	return benchInSandbox(cmd, verb, run)
+}
+
+func benchInSandbox(cmd *cobra.Command, verb string, run any) error {
+	if err := os.MkdirAll(client.LabDir(), 0o755); err != nil {
 		return badInput(err)
 	}
 	dir, err := os.MkdirTemp(client.LabDir(), "guests")

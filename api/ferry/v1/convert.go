@@ -280,7 +280,7 @@ func AttemptOf(m fleet.Move, r trace.Report) *Attempt {
 	a := &Attempt{
 		Id: m.ID, From: m.From, To: m.To,
 		Outcome: string(r.Outcome), Reason: r.Reason, Sequence: r.Sequence,
-		Took: span(r.Took), Waited: span(r.Waited), Sent: int64(r.Sent), Wire: int64(r.Wire),
+		Took: span(r.Took), Waited: span(r.Waited), Sent: int64(r.Sent), Wire: int64(r.Wire), DiskSent: int64(r.DiskSent),
 		Pauses: int32(r.Pauses), Throttle: r.Throttle, Digest: r.Digest, Frozen: r.Frozen, Lineage: r.Lineage, MemoryCheck: r.MemoryCheck(),
 	}
 	if !r.Started.IsZero() {

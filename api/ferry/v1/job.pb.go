@@ -1088,9 +1088,14 @@ type Plan struct {
 	// the place is not safe to power off while they run.
 	Unmanaged []*Blocker `protobuf:"bytes,30,rep,name=unmanaged,proto3" json:"unmanaged,omitempty"`
 	// The most that the reflectors' links need to tell every host of one move. Left out: not measured.
-	RouteTime     *durationpb.Duration `protobuf:"bytes,45,opt,name=route_time,json=routeTime,proto3" json:"route_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RouteTime *durationpb.Duration `protobuf:"bytes,45,opt,name=route_time,json=routeTime,proto3" json:"route_time,omitempty"`
+	// The part of `bytes` that is the local disks of running VMs.
+	DiskBytes int64 `protobuf:"varint,60,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// The local disks of stopped VMs, which are copied afterwards. `bytes` and `estimate` leave them out.
+	StoppedDiskBytes int64                `protobuf:"varint,61,opt,name=stopped_disk_bytes,json=stoppedDiskBytes,proto3" json:"stopped_disk_bytes,omitempty"`
+	StoppedDiskTime  *durationpb.Duration `protobuf:"bytes,62,opt,name=stopped_disk_time,json=stoppedDiskTime,proto3" json:"stopped_disk_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -1189,6 +1194,27 @@ func (x *Plan) GetUnmanaged() []*Blocker {
 func (x *Plan) GetRouteTime() *durationpb.Duration {
 	if x != nil {
 		return x.RouteTime
+	}
+	return nil
+}
+
+func (x *Plan) GetDiskBytes() int64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *Plan) GetStoppedDiskBytes() int64 {
+	if x != nil {
+		return x.StoppedDiskBytes
+	}
+	return 0
+}
+
+func (x *Plan) GetStoppedDiskTime() *durationpb.Duration {
+	if x != nil {
+		return x.StoppedDiskTime
 	}
 	return nil
 }
@@ -1292,7 +1318,9 @@ type Progress struct {
 	// From 0 to 1. It never falls.
 	Done float64 `protobuf:"fixed64,6,opt,name=done,proto3" json:"done,omitempty"`
 	// The time still needed, as forecast now.
-	Left          *durationpb.Duration `protobuf:"bytes,7,opt,name=left,proto3" json:"left,omitempty"`
+	Left *durationpb.Duration `protobuf:"bytes,7,opt,name=left,proto3" json:"left,omitempty"`
+	// What the running VMs' local disks are still expected to send.
+	DisksLeft     int64 `protobuf:"varint,60,opt,name=disks_left,json=disksLeft,proto3" json:"disks_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1376,6 +1404,13 @@ func (x *Progress) GetLeft() *durationpb.Duration {
 	return nil
 }
 
+func (x *Progress) GetDisksLeft() int64 {
+	if x != nil {
+		return x.DisksLeft
+	}
+	return 0
+}
+
 // A Task is one VM's part in a job: its move, in as many attempts as that takes.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1416,6 +1451,8 @@ type Task struct {
 	// `verified` (they are identical), `damaged` (the VM lacks a write) or `pending` (the source has not
 	// reported; a later report replaces this). A domain is `unverified` if QEMU has copied it.
 	MemoryCheck string `protobuf:"bytes,31,opt,name=memory_check,json=memoryCheck,proto3" json:"memory_check,omitempty"`
+	// While copying: the move is sending or verifying local disks, and has yet to begin with the memory.
+	AtDisks bool `protobuf:"varint,60,opt,name=at_disks,json=atDisks,proto3" json:"at_disks,omitempty"`
 	// Why the VM cannot move live, if the job restarts it on another host instead. The task then ends as `skipped`.
 	Restart string `protobuf:"bytes,50,opt,name=restart,proto3" json:"restart,omitempty"`
 	// The VM is not one of those that the order names. It is moved to make room for them.
@@ -1586,6 +1623,13 @@ func (x *Task) GetMemoryCheck() string {
 	return ""
 }
 
+func (x *Task) GetAtDisks() bool {
+	if x != nil {
+		return x.AtDisks
+	}
+	return false
+}
+
 func (x *Task) GetRestart() string {
 	if x != nil {
 		return x.Restart
@@ -1728,8 +1772,10 @@ type Attempt struct {
 	Waited *durationpb.Duration `protobuf:"bytes,9,opt,name=waited,proto3" json:"waited,omitempty"`
 	Sent   int64                `protobuf:"varint,10,opt,name=sent,proto3" json:"sent,omitempty"`
 	// What `sent` took on the wire, after compression. Zero if the VM was never paused.
-	Wire   int64    `protobuf:"varint,25,opt,name=wire,proto3" json:"wire,omitempty"`
-	Rounds []*Round `protobuf:"bytes,11,rep,name=rounds,proto3" json:"rounds,omitempty"`
+	Wire int64 `protobuf:"varint,25,opt,name=wire,proto3" json:"wire,omitempty"`
+	// What the move has sent of local disks, with what it sent ahead.
+	DiskSent int64    `protobuf:"varint,60,opt,name=disk_sent,json=diskSent,proto3" json:"disk_sent,omitempty"`
+	Rounds   []*Round `protobuf:"bytes,11,rep,name=rounds,proto3" json:"rounds,omitempty"`
 	// The last pause, and how many there were: one that runs late is called off.
 	Pause  *Pause `protobuf:"bytes,12,opt,name=pause,proto3" json:"pause,omitempty"`
 	Pauses int32  `protobuf:"varint,13,opt,name=pauses,proto3" json:"pauses,omitempty"`
@@ -1858,6 +1904,13 @@ func (x *Attempt) GetSent() int64 {
 func (x *Attempt) GetWire() int64 {
 	if x != nil {
 		return x.Wire
+	}
+	return 0
+}
+
+func (x *Attempt) GetDiskSent() int64 {
+	if x != nil {
+		return x.DiskSent
 	}
 	return 0
 }
@@ -2235,7 +2288,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04what\x18\x03 \x01(\tR\x04what\"M\n" +
 	"\x06Sample\x12)\n" +
 	"\x02at\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x02at\x12\x18\n" +
-	"\acarried\x18\x02 \x01(\x03R\acarried\"\xd3\x03\n" +
+	"\acarried\x18\x02 \x01(\x03R\acarried\"\xe7\x04\n" +
 	"\x04Plan\x125\n" +
 	"\bestimate\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\bestimate\x128\n" +
 	"\n" +
@@ -2251,13 +2304,17 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"drainBytes\x12/\n" +
 	"\tunmanaged\x18\x1e \x03(\v2\x11.ferry.v1.BlockerR\tunmanaged\x128\n" +
 	"\n" +
-	"route_time\x18- \x01(\v2\x19.google.protobuf.DurationR\trouteTime\"{\n" +
+	"route_time\x18- \x01(\v2\x19.google.protobuf.DurationR\trouteTime\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18< \x01(\x03R\tdiskBytes\x12,\n" +
+	"\x12stopped_disk_bytes\x18= \x01(\x03R\x10stoppedDiskBytes\x12E\n" +
+	"\x11stopped_disk_time\x18> \x01(\v2\x19.google.protobuf.DurationR\x0fstoppedDiskTime\"{\n" +
 	"\aBlocker\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x12\n" +
-	"\x04cure\x18\x05 \x01(\tR\x04cure\"\xb5\x01\n" +
+	"\x04cure\x18\x05 \x01(\tR\x04cure\"\xd4\x01\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03vms\x18\x01 \x01(\x05R\x03vms\x12\x14\n" +
 	"\x05moved\x18\x02 \x01(\x05R\x05moved\x12\x16\n" +
@@ -2265,7 +2322,9 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\x03R\x04sent\x12\x12\n" +
 	"\x04rate\x18\x05 \x01(\x01R\x04rate\x12\x12\n" +
 	"\x04done\x18\x06 \x01(\x01R\x04done\x12-\n" +
-	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\"\xff\x04\n" +
+	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\x12\x1d\n" +
+	"\n" +
+	"disks_left\x18< \x01(\x03R\tdisksLeft\"\x9a\x05\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2285,7 +2344,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06within\x18\x0f \x01(\tR\x06within\x12\x19\n" +
 	"\bin_doubt\x18\x10 \x01(\bR\ainDoubt\x12)\n" +
 	"\x06domain\x18\x1e \x01(\v2\x11.ferry.v1.LibvirtR\x06domain\x12!\n" +
-	"\fmemory_check\x18\x1f \x01(\tR\vmemoryCheck\x12\x18\n" +
+	"\fmemory_check\x18\x1f \x01(\tR\vmemoryCheck\x12\x19\n" +
+	"\bat_disks\x18< \x01(\bR\aatDisks\x12\x18\n" +
 	"\arestart\x182 \x01(\tR\arestart\x12\x1d\n" +
 	"\n" +
 	"makes_room\x18( \x01(\bR\tmakesRoom\x12\x12\n" +
@@ -2301,7 +2361,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04time\x12/\n" +
 	"\x05pause\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x05pause\x12\x1a\n" +
 	"\bslowdown\x18\x06 \x01(\x01R\bslowdown\x12(\n" +
-	"\x06behind\x18\a \x01(\v2\x10.ferry.v1.FramesR\x06behind\"\xbd\x05\n" +
+	"\x06behind\x18\a \x01(\v2\x10.ferry.v1.FramesR\x06behind\"\xda\x05\n" +
 	"\aAttempt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2314,7 +2374,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06waited\x18\t \x01(\v2\x19.google.protobuf.DurationR\x06waited\x12\x12\n" +
 	"\x04sent\x18\n" +
 	" \x01(\x03R\x04sent\x12\x12\n" +
-	"\x04wire\x18\x19 \x01(\x03R\x04wire\x12'\n" +
+	"\x04wire\x18\x19 \x01(\x03R\x04wire\x12\x1b\n" +
+	"\tdisk_sent\x18< \x01(\x03R\bdiskSent\x12'\n" +
 	"\x06rounds\x18\v \x03(\v2\x0f.ferry.v1.RoundR\x06rounds\x12%\n" +
 	"\x05pause\x18\f \x01(\v2\x0f.ferry.v1.PauseR\x05pause\x12\x16\n" +
 	"\x06pauses\x18\r \x01(\x05R\x06pauses\x12.\n" +
@@ -2416,34 +2477,35 @@ var file_api_ferry_v1_job_proto_depIdxs = []int32{
 	17, // 36: ferry.v1.Plan.drain_estimate:type_name -> google.protobuf.Duration
 	8,  // 37: ferry.v1.Plan.unmanaged:type_name -> ferry.v1.Blocker
 	17, // 38: ferry.v1.Plan.route_time:type_name -> google.protobuf.Duration
-	17, // 39: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
-	11, // 40: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
-	12, // 41: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
-	18, // 42: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
-	19, // 43: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
-	20, // 44: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
-	17, // 45: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
-	17, // 46: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
-	13, // 47: ferry.v1.Forecast.behind:type_name -> ferry.v1.Frames
-	18, // 48: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
-	17, // 49: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
-	17, // 50: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
-	14, // 51: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
-	15, // 52: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
-	15, // 53: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
-	14, // 54: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
-	13, // 55: ferry.v1.Attempt.frames:type_name -> ferry.v1.Frames
-	17, // 56: ferry.v1.Frames.longest_wait:type_name -> google.protobuf.Duration
-	17, // 57: ferry.v1.Round.took:type_name -> google.protobuf.Duration
-	17, // 58: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
-	17, // 59: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
-	17, // 60: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
-	17, // 61: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	17, // 39: ferry.v1.Plan.stopped_disk_time:type_name -> google.protobuf.Duration
+	17, // 40: ferry.v1.Progress.left:type_name -> google.protobuf.Duration
+	11, // 41: ferry.v1.Task.forecast:type_name -> ferry.v1.Forecast
+	12, // 42: ferry.v1.Task.attempts:type_name -> ferry.v1.Attempt
+	18, // 43: ferry.v1.Task.started:type_name -> google.protobuf.Timestamp
+	19, // 44: ferry.v1.Task.policy:type_name -> ferry.v1.Policy
+	20, // 45: ferry.v1.Task.domain:type_name -> ferry.v1.Libvirt
+	17, // 46: ferry.v1.Forecast.time:type_name -> google.protobuf.Duration
+	17, // 47: ferry.v1.Forecast.pause:type_name -> google.protobuf.Duration
+	13, // 48: ferry.v1.Forecast.behind:type_name -> ferry.v1.Frames
+	18, // 49: ferry.v1.Attempt.started:type_name -> google.protobuf.Timestamp
+	17, // 50: ferry.v1.Attempt.took:type_name -> google.protobuf.Duration
+	17, // 51: ferry.v1.Attempt.waited:type_name -> google.protobuf.Duration
+	14, // 52: ferry.v1.Attempt.rounds:type_name -> ferry.v1.Round
+	15, // 53: ferry.v1.Attempt.pause:type_name -> ferry.v1.Pause
+	15, // 54: ferry.v1.Attempt.called_off:type_name -> ferry.v1.Pause
+	14, // 55: ferry.v1.Attempt.ahead:type_name -> ferry.v1.Round
+	13, // 56: ferry.v1.Attempt.frames:type_name -> ferry.v1.Frames
+	17, // 57: ferry.v1.Frames.longest_wait:type_name -> google.protobuf.Duration
+	17, // 58: ferry.v1.Round.took:type_name -> google.protobuf.Duration
+	17, // 59: ferry.v1.Pause.stop:type_name -> google.protobuf.Duration
+	17, // 60: ferry.v1.Pause.pages:type_name -> google.protobuf.Duration
+	17, // 61: ferry.v1.Pause.commit:type_name -> google.protobuf.Duration
+	17, // 62: ferry.v1.Pause.total:type_name -> google.protobuf.Duration
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_job_proto_init() }

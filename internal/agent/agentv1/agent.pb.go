@@ -1653,6 +1653,160 @@ func (x *SettleDisksResponse) GetLabel() *DiskLabel {
 	return nil
 }
 
+// LocalDisks is a plan.Disks, as the VM's own host sees them.
+type LocalDisks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Size          int64                  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	CameFrom      string                 `protobuf:"bytes,2,opt,name=came_from,json=cameFrom,proto3" json:"came_from,omitempty"`
+	Drive         *Drive                 `protobuf:"bytes,3,opt,name=drive,proto3" json:"drive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocalDisks) Reset() {
+	*x = LocalDisks{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocalDisks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocalDisks) ProtoMessage() {}
+
+func (x *LocalDisks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocalDisks.ProtoReflect.Descriptor instead.
+func (*LocalDisks) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *LocalDisks) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *LocalDisks) GetCameFrom() string {
+	if x != nil {
+		return x.CameFrom
+	}
+	return ""
+}
+
+func (x *LocalDisks) GetDrive() *Drive {
+	if x != nil {
+		return x.Drive
+	}
+	return nil
+}
+
+// A Drive is a plan.Drive. Rates are in bytes a second.
+type Drive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Free          int64                  `protobuf:"varint,2,opt,name=free,proto3" json:"free,omitempty"`
+	Needs         int64                  `protobuf:"varint,3,opt,name=needs,proto3" json:"needs,omitempty"`
+	Has           int64                  `protobuf:"varint,4,opt,name=has,proto3" json:"has,omitempty"`
+	ReadRate      float64                `protobuf:"fixed64,5,opt,name=read_rate,json=readRate,proto3" json:"read_rate,omitempty"`
+	WriteRate     float64                `protobuf:"fixed64,6,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	FlushNs       int64                  `protobuf:"varint,7,opt,name=flush_ns,json=flushNs,proto3" json:"flush_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Drive) Reset() {
+	*x = Drive{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Drive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Drive) ProtoMessage() {}
+
+func (x *Drive) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Drive.ProtoReflect.Descriptor instead.
+func (*Drive) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Drive) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Drive) GetFree() int64 {
+	if x != nil {
+		return x.Free
+	}
+	return 0
+}
+
+func (x *Drive) GetNeeds() int64 {
+	if x != nil {
+		return x.Needs
+	}
+	return 0
+}
+
+func (x *Drive) GetHas() int64 {
+	if x != nil {
+		return x.Has
+	}
+	return 0
+}
+
+func (x *Drive) GetReadRate() float64 {
+	if x != nil {
+		return x.ReadRate
+	}
+	return 0
+}
+
+func (x *Drive) GetWriteRate() float64 {
+	if x != nil {
+		return x.WriteRate
+	}
+	return 0
+}
+
+func (x *Drive) GetFlushNs() int64 {
+	if x != nil {
+		return x.FlushNs
+	}
+	return 0
+}
+
 // UnsettledDisks are local disks whose move has not ended on a host.
 type UnsettledDisks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1665,7 +1819,7 @@ type UnsettledDisks struct {
 
 func (x *UnsettledDisks) Reset() {
 	*x = UnsettledDisks{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +1831,7 @@ func (x *UnsettledDisks) String() string {
 func (*UnsettledDisks) ProtoMessage() {}
 
 func (x *UnsettledDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[27]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +1844,7 @@ func (x *UnsettledDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsettledDisks.ProtoReflect.Descriptor instead.
 func (*UnsettledDisks) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{27}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UnsettledDisks) GetVm() string {
@@ -1726,7 +1880,7 @@ type ConsoleRequest struct {
 
 func (x *ConsoleRequest) Reset() {
 	*x = ConsoleRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1892,7 @@ func (x *ConsoleRequest) String() string {
 func (*ConsoleRequest) ProtoMessage() {}
 
 func (x *ConsoleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[28]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1905,7 @@ func (x *ConsoleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsoleRequest.ProtoReflect.Descriptor instead.
 func (*ConsoleRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{28}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ConsoleRequest) GetVm() string {
@@ -1786,7 +1940,7 @@ type ConsoleResponse struct {
 
 func (x *ConsoleResponse) Reset() {
 	*x = ConsoleResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1952,7 @@ func (x *ConsoleResponse) String() string {
 func (*ConsoleResponse) ProtoMessage() {}
 
 func (x *ConsoleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[29]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1965,7 @@ func (x *ConsoleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsoleResponse.ProtoReflect.Descriptor instead.
 func (*ConsoleResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{29}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ConsoleResponse) GetOutput() []byte {
@@ -1836,7 +1990,7 @@ type DescribeDomainsRequest struct {
 
 func (x *DescribeDomainsRequest) Reset() {
 	*x = DescribeDomainsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +2002,7 @@ func (x *DescribeDomainsRequest) String() string {
 func (*DescribeDomainsRequest) ProtoMessage() {}
 
 func (x *DescribeDomainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[30]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2015,7 @@ func (x *DescribeDomainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeDomainsRequest.ProtoReflect.Descriptor instead.
 func (*DescribeDomainsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{30}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
 }
 
 type DescribeDomainsResponse struct {
@@ -1873,7 +2027,7 @@ type DescribeDomainsResponse struct {
 
 func (x *DescribeDomainsResponse) Reset() {
 	*x = DescribeDomainsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2039,7 @@ func (x *DescribeDomainsResponse) String() string {
 func (*DescribeDomainsResponse) ProtoMessage() {}
 
 func (x *DescribeDomainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[31]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2052,7 @@ func (x *DescribeDomainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeDomainsResponse.ProtoReflect.Descriptor instead.
 func (*DescribeDomainsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{31}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DescribeDomainsResponse) GetDomains() []*Domain {
@@ -1922,7 +2076,7 @@ type Domain struct {
 
 func (x *Domain) Reset() {
 	*x = Domain{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2088,7 @@ func (x *Domain) String() string {
 func (*Domain) ProtoMessage() {}
 
 func (x *Domain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[32]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2101,7 @@ func (x *Domain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Domain.ProtoReflect.Descriptor instead.
 func (*Domain) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{32}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Domain) GetName() string {
@@ -2007,7 +2161,7 @@ type DomainInterface struct {
 
 func (x *DomainInterface) Reset() {
 	*x = DomainInterface{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2019,7 +2173,7 @@ func (x *DomainInterface) String() string {
 func (*DomainInterface) ProtoMessage() {}
 
 func (x *DomainInterface) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[33]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2186,7 @@ func (x *DomainInterface) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainInterface.ProtoReflect.Descriptor instead.
 func (*DomainInterface) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{33}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DomainInterface) GetMac() []byte {
@@ -2076,7 +2230,7 @@ type UnmanagedDomain struct {
 
 func (x *UnmanagedDomain) Reset() {
 	*x = UnmanagedDomain{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2242,7 @@ func (x *UnmanagedDomain) String() string {
 func (*UnmanagedDomain) ProtoMessage() {}
 
 func (x *UnmanagedDomain) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[34]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2255,7 @@ func (x *UnmanagedDomain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnmanagedDomain.ProtoReflect.Descriptor instead.
 func (*UnmanagedDomain) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{34}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UnmanagedDomain) GetName() string {
@@ -2140,7 +2294,7 @@ type Leftover struct {
 
 func (x *Leftover) Reset() {
 	*x = Leftover{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2306,7 @@ func (x *Leftover) String() string {
 func (*Leftover) ProtoMessage() {}
 
 func (x *Leftover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[35]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2319,7 @@ func (x *Leftover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leftover.ProtoReflect.Descriptor instead.
 func (*Leftover) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{35}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Leftover) GetName() string {
@@ -2205,7 +2359,7 @@ type PulseRequest struct {
 
 func (x *PulseRequest) Reset() {
 	*x = PulseRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2371,7 @@ func (x *PulseRequest) String() string {
 func (*PulseRequest) ProtoMessage() {}
 
 func (x *PulseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[36]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2384,7 @@ func (x *PulseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseRequest.ProtoReflect.Descriptor instead.
 func (*PulseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{36}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PulseRequest) GetIntervalNs() int64 {
@@ -2250,7 +2404,7 @@ type PulseResponse struct {
 
 func (x *PulseResponse) Reset() {
 	*x = PulseResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2416,7 @@ func (x *PulseResponse) String() string {
 func (*PulseResponse) ProtoMessage() {}
 
 func (x *PulseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[37]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2429,7 @@ func (x *PulseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseResponse.ProtoReflect.Descriptor instead.
 func (*PulseResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{37}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PulseResponse) GetDigest() uint64 {
@@ -2302,7 +2456,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2468,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[38]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2481,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{38}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StatusRequest) GetStopped() *StoppedVMs {
@@ -2368,7 +2522,7 @@ type StoppedVMs struct {
 
 func (x *StoppedVMs) Reset() {
 	*x = StoppedVMs{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2534,7 @@ func (x *StoppedVMs) String() string {
 func (*StoppedVMs) ProtoMessage() {}
 
 func (x *StoppedVMs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[39]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2547,7 @@ func (x *StoppedVMs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedVMs.ProtoReflect.Descriptor instead.
 func (*StoppedVMs) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{39}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StoppedVMs) GetDigests() map[string]uint64 {
@@ -2463,7 +2617,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2629,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[40]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2642,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{40}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StatusResponse) GetCopies() []*Copy {
@@ -2704,7 +2858,7 @@ type Software struct {
 
 func (x *Software) Reset() {
 	*x = Software{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2870,7 @@ func (x *Software) String() string {
 func (*Software) ProtoMessage() {}
 
 func (x *Software) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[41]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2883,7 @@ func (x *Software) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Software.ProtoReflect.Descriptor instead.
 func (*Software) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{41}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Software) GetKernel() string {
@@ -2784,7 +2938,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2950,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[42]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2963,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{42}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Allowance) GetDevicesNs() int64 {
@@ -2860,7 +3014,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3026,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[43]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3039,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{43}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Copy) GetVm() string {
@@ -3011,7 +3165,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3177,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[44]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3190,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{44}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Edition) GetFounded() int64 {
@@ -3065,7 +3219,7 @@ type HostList struct {
 
 func (x *HostList) Reset() {
 	*x = HostList{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3077,7 +3231,7 @@ func (x *HostList) String() string {
 func (*HostList) ProtoMessage() {}
 
 func (x *HostList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[45]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3244,7 @@ func (x *HostList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostList.ProtoReflect.Descriptor instead.
 func (*HostList) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{45}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *HostList) GetEdition() *Edition {
@@ -3123,7 +3277,7 @@ type KeepHostListRequest struct {
 
 func (x *KeepHostListRequest) Reset() {
 	*x = KeepHostListRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3135,7 +3289,7 @@ func (x *KeepHostListRequest) String() string {
 func (*KeepHostListRequest) ProtoMessage() {}
 
 func (x *KeepHostListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[46]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3148,7 +3302,7 @@ func (x *KeepHostListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepHostListRequest.ProtoReflect.Descriptor instead.
 func (*KeepHostListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{46}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *KeepHostListRequest) GetList() *HostList {
@@ -3166,7 +3320,7 @@ type KeepHostListResponse struct {
 
 func (x *KeepHostListResponse) Reset() {
 	*x = KeepHostListResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3332,7 @@ func (x *KeepHostListResponse) String() string {
 func (*KeepHostListResponse) ProtoMessage() {}
 
 func (x *KeepHostListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[47]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3345,7 @@ func (x *KeepHostListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepHostListResponse.ProtoReflect.Descriptor instead.
 func (*KeepHostListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{47}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
 }
 
 type ShowHostListRequest struct {
@@ -3202,7 +3356,7 @@ type ShowHostListRequest struct {
 
 func (x *ShowHostListRequest) Reset() {
 	*x = ShowHostListRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3368,7 @@ func (x *ShowHostListRequest) String() string {
 func (*ShowHostListRequest) ProtoMessage() {}
 
 func (x *ShowHostListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[48]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3381,7 @@ func (x *ShowHostListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowHostListRequest.ProtoReflect.Descriptor instead.
 func (*ShowHostListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{48}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
 }
 
 type ShowHostListResponse struct {
@@ -3239,7 +3393,7 @@ type ShowHostListResponse struct {
 
 func (x *ShowHostListResponse) Reset() {
 	*x = ShowHostListResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3405,7 @@ func (x *ShowHostListResponse) String() string {
 func (*ShowHostListResponse) ProtoMessage() {}
 
 func (x *ShowHostListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[49]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3418,7 @@ func (x *ShowHostListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowHostListResponse.ProtoReflect.Descriptor instead.
 func (*ShowHostListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{49}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ShowHostListResponse) GetList() *HostList {
@@ -3284,7 +3438,7 @@ type NextHopsRequest struct {
 
 func (x *NextHopsRequest) Reset() {
 	*x = NextHopsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3450,7 @@ func (x *NextHopsRequest) String() string {
 func (*NextHopsRequest) ProtoMessage() {}
 
 func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[50]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3463,7 @@ func (x *NextHopsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsRequest.ProtoReflect.Descriptor instead.
 func (*NextHopsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{50}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NextHopsRequest) GetRoutesTo() []string {
@@ -3329,7 +3483,7 @@ type NextHopsResponse struct {
 
 func (x *NextHopsResponse) Reset() {
 	*x = NextHopsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3495,7 @@ func (x *NextHopsResponse) String() string {
 func (*NextHopsResponse) ProtoMessage() {}
 
 func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[51]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3508,7 @@ func (x *NextHopsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NextHopsResponse.ProtoReflect.Descriptor instead.
 func (*NextHopsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{51}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *NextHopsResponse) GetAddrs() []string {
@@ -3382,7 +3536,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3548,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[52]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3561,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{52}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Route) GetAddr() string {
@@ -3444,7 +3598,7 @@ type LearnRequest struct {
 
 func (x *LearnRequest) Reset() {
 	*x = LearnRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3610,7 @@ func (x *LearnRequest) String() string {
 func (*LearnRequest) ProtoMessage() {}
 
 func (x *LearnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[53]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3623,7 @@ func (x *LearnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnRequest.ProtoReflect.Descriptor instead.
 func (*LearnRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{53}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *LearnRequest) GetRoutes() []*KnownRoute {
@@ -3512,7 +3666,7 @@ type KnownRight struct {
 
 func (x *KnownRight) Reset() {
 	*x = KnownRight{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3678,7 @@ func (x *KnownRight) String() string {
 func (*KnownRight) ProtoMessage() {}
 
 func (x *KnownRight) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[54]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3691,7 @@ func (x *KnownRight) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRight.ProtoReflect.Descriptor instead.
 func (*KnownRight) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{54}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *KnownRight) GetVni() uint32 {
@@ -3569,7 +3723,7 @@ type LearnResponse struct {
 
 func (x *LearnResponse) Reset() {
 	*x = LearnResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3735,7 @@ func (x *LearnResponse) String() string {
 func (*LearnResponse) ProtoMessage() {}
 
 func (x *LearnResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[55]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3748,7 @@ func (x *LearnResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LearnResponse.ProtoReflect.Descriptor instead.
 func (*LearnResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{55}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
 }
 
 // A KnownRoute is a location.Route that is no tombstone.
@@ -3612,7 +3766,7 @@ type KnownRoute struct {
 
 func (x *KnownRoute) Reset() {
 	*x = KnownRoute{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3778,7 @@ func (x *KnownRoute) String() string {
 func (*KnownRoute) ProtoMessage() {}
 
 func (x *KnownRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[56]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3791,7 @@ func (x *KnownRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownRoute.ProtoReflect.Descriptor instead.
 func (*KnownRoute) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{56}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *KnownRoute) GetVni() uint32 {
@@ -3693,7 +3847,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +3859,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[57]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +3872,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{57}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ProbeRequest) GetAddrs() []string {
@@ -3747,7 +3901,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3759,7 +3913,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[58]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3772,7 +3926,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{58}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ProbeResponse) GetAnswered() []bool {
@@ -3799,7 +3953,7 @@ type SequencesRequest struct {
 
 func (x *SequencesRequest) Reset() {
 	*x = SequencesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +3965,7 @@ func (x *SequencesRequest) String() string {
 func (*SequencesRequest) ProtoMessage() {}
 
 func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +3978,7 @@ func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesRequest.ProtoReflect.Descriptor instead.
 func (*SequencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SequencesRequest) GetRoutes() []*Route {
@@ -3844,7 +3998,7 @@ type SequencesResponse struct {
 
 func (x *SequencesResponse) Reset() {
 	*x = SequencesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +4010,7 @@ func (x *SequencesResponse) String() string {
 func (*SequencesResponse) ProtoMessage() {}
 
 func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +4023,7 @@ func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesResponse.ProtoReflect.Descriptor instead.
 func (*SequencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SequencesResponse) GetSequences() []uint32 {
@@ -3888,7 +4042,7 @@ type ProfileRequest struct {
 
 func (x *ProfileRequest) Reset() {
 	*x = ProfileRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3900,7 +4054,7 @@ func (x *ProfileRequest) String() string {
 func (*ProfileRequest) ProtoMessage() {}
 
 func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3913,7 +4067,7 @@ func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileRequest.ProtoReflect.Descriptor instead.
 func (*ProfileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ProfileRequest) GetVms() []string {
@@ -3933,7 +4087,7 @@ type ProfileResponse struct {
 
 func (x *ProfileResponse) Reset() {
 	*x = ProfileResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3945,7 +4099,7 @@ func (x *ProfileResponse) String() string {
 func (*ProfileResponse) ProtoMessage() {}
 
 func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3958,7 +4112,7 @@ func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileResponse.ProtoReflect.Descriptor instead.
 func (*ProfileResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ProfileResponse) GetProfiles() map[string]*Profile {
@@ -3997,7 +4151,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4009,7 +4163,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4022,7 +4176,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Profile) GetMemory() int64 {
@@ -4145,7 +4299,7 @@ type Bursts struct {
 
 func (x *Bursts) Reset() {
 	*x = Bursts{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4157,7 +4311,7 @@ func (x *Bursts) String() string {
 func (*Bursts) ProtoMessage() {}
 
 func (x *Bursts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4170,7 +4324,7 @@ func (x *Bursts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bursts.ProtoReflect.Descriptor instead.
 func (*Bursts) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Bursts) GetForNs() int64 {
@@ -4226,7 +4380,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4238,7 +4392,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4251,7 +4405,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -4280,7 +4434,7 @@ type ShowDefinitionRequest struct {
 
 func (x *ShowDefinitionRequest) Reset() {
 	*x = ShowDefinitionRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4292,7 +4446,7 @@ func (x *ShowDefinitionRequest) String() string {
 func (*ShowDefinitionRequest) ProtoMessage() {}
 
 func (x *ShowDefinitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4305,7 +4459,7 @@ func (x *ShowDefinitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDefinitionRequest.ProtoReflect.Descriptor instead.
 func (*ShowDefinitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ShowDefinitionRequest) GetVm() string {
@@ -4340,7 +4494,7 @@ type ShowDefinitionResponse struct {
 
 func (x *ShowDefinitionResponse) Reset() {
 	*x = ShowDefinitionResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4352,7 +4506,7 @@ func (x *ShowDefinitionResponse) String() string {
 func (*ShowDefinitionResponse) ProtoMessage() {}
 
 func (x *ShowDefinitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4365,7 +4519,7 @@ func (x *ShowDefinitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDefinitionResponse.ProtoReflect.Descriptor instead.
 func (*ShowDefinitionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ShowDefinitionResponse) GetDefinition() *Definition {
@@ -4403,7 +4557,7 @@ type Definition struct {
 
 func (x *Definition) Reset() {
 	*x = Definition{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4415,7 +4569,7 @@ func (x *Definition) String() string {
 func (*Definition) ProtoMessage() {}
 
 func (x *Definition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4428,7 +4582,7 @@ func (x *Definition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Definition.ProtoReflect.Descriptor instead.
 func (*Definition) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Definition) GetDomain() *Domain {
@@ -4498,7 +4652,7 @@ type NoteDefinitionSavedRequest struct {
 
 func (x *NoteDefinitionSavedRequest) Reset() {
 	*x = NoteDefinitionSavedRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4510,7 +4664,7 @@ func (x *NoteDefinitionSavedRequest) String() string {
 func (*NoteDefinitionSavedRequest) ProtoMessage() {}
 
 func (x *NoteDefinitionSavedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4523,7 +4677,7 @@ func (x *NoteDefinitionSavedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteDefinitionSavedRequest.ProtoReflect.Descriptor instead.
 func (*NoteDefinitionSavedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *NoteDefinitionSavedRequest) GetVm() string {
@@ -4555,7 +4709,7 @@ type NoteDefinitionSavedResponse struct {
 
 func (x *NoteDefinitionSavedResponse) Reset() {
 	*x = NoteDefinitionSavedResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4567,7 +4721,7 @@ func (x *NoteDefinitionSavedResponse) String() string {
 func (*NoteDefinitionSavedResponse) ProtoMessage() {}
 
 func (x *NoteDefinitionSavedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4580,7 +4734,7 @@ func (x *NoteDefinitionSavedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteDefinitionSavedResponse.ProtoReflect.Descriptor instead.
 func (*NoteDefinitionSavedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
 }
 
 type ConfirmDomainRequest struct {
@@ -4593,7 +4747,7 @@ type ConfirmDomainRequest struct {
 
 func (x *ConfirmDomainRequest) Reset() {
 	*x = ConfirmDomainRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4605,7 +4759,7 @@ func (x *ConfirmDomainRequest) String() string {
 func (*ConfirmDomainRequest) ProtoMessage() {}
 
 func (x *ConfirmDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4618,7 +4772,7 @@ func (x *ConfirmDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDomainRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDomainRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ConfirmDomainRequest) GetVm() string {
@@ -4643,7 +4797,7 @@ type ConfirmDomainResponse struct {
 
 func (x *ConfirmDomainResponse) Reset() {
 	*x = ConfirmDomainResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4655,7 +4809,7 @@ func (x *ConfirmDomainResponse) String() string {
 func (*ConfirmDomainResponse) ProtoMessage() {}
 
 func (x *ConfirmDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4668,19 +4822,21 @@ func (x *ConfirmDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDomainResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDomainResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
 }
 
 type NeedsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vms           []string               `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vms   []string               `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
+	// VMs that do not run, of which only the disks are described.
+	Stopped       []string `protobuf:"bytes,60,rep,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NeedsRequest) Reset() {
 	*x = NeedsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4692,7 +4848,7 @@ func (x *NeedsRequest) String() string {
 func (*NeedsRequest) ProtoMessage() {}
 
 func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4705,7 +4861,7 @@ func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsRequest.ProtoReflect.Descriptor instead.
 func (*NeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *NeedsRequest) GetVms() []string {
@@ -4715,9 +4871,17 @@ func (x *NeedsRequest) GetVms() []string {
 	return nil
 }
 
+func (x *NeedsRequest) GetStopped() []string {
+	if x != nil {
+		return x.Stopped
+	}
+	return nil
+}
+
 // Both are by VM. One that is no domain, or is not here, is left out.
 type NeedsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	Disks map[string]*LocalDisks `protobuf:"bytes,60,rep,name=disks,proto3" json:"disks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Each is a libvirt.Needs, as JSON.
 	Needs         map[string][]byte `protobuf:"bytes,1,rep,name=needs,proto3" json:"needs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Obstacles     map[string]string `protobuf:"bytes,2,rep,name=obstacles,proto3" json:"obstacles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -4727,7 +4891,7 @@ type NeedsResponse struct {
 
 func (x *NeedsResponse) Reset() {
 	*x = NeedsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4739,7 +4903,7 @@ func (x *NeedsResponse) String() string {
 func (*NeedsResponse) ProtoMessage() {}
 
 func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4752,7 +4916,14 @@ func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsResponse.ProtoReflect.Descriptor instead.
 func (*NeedsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *NeedsResponse) GetDisks() map[string]*LocalDisks {
+	if x != nil {
+		return x.Disks
+	}
+	return nil
 }
 
 func (x *NeedsResponse) GetNeeds() map[string][]byte {
@@ -4782,7 +4953,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4794,7 +4965,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4807,7 +4978,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -4833,8 +5004,10 @@ func (x *AdmitRequest) GetToBoot() bool {
 
 // Reasons, by VM. Memory and spread are the planner's to check.
 type AdmitResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Obstacles map[string]string      `protobuf:"bytes,1,rep,name=obstacles,proto3" json:"obstacles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each VM that would bring local disks.
+	Drives    map[string]*Drive `protobuf:"bytes,60,rep,name=drives,proto3" json:"drives,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Obstacles map[string]string `protobuf:"bytes,1,rep,name=obstacles,proto3" json:"obstacles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The host can take a domain whose pages Ferry carries itself.
 	Relays bool `protobuf:"varint,10,opt,name=relays,proto3" json:"relays,omitempty"`
 	// The host can boot a domain. With to_boot, its needs are those of Definition.packed.
@@ -4845,7 +5018,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4857,7 +5030,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4870,7 +5043,14 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
+}
+
+func (x *AdmitResponse) GetDrives() map[string]*Drive {
+	if x != nil {
+		return x.Drives
+	}
+	return nil
 }
 
 func (x *AdmitResponse) GetObstacles() map[string]string {
@@ -4905,7 +5085,7 @@ type TryPathsRequest struct {
 
 func (x *TryPathsRequest) Reset() {
 	*x = TryPathsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4917,7 +5097,7 @@ func (x *TryPathsRequest) String() string {
 func (*TryPathsRequest) ProtoMessage() {}
 
 func (x *TryPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4930,7 +5110,7 @@ func (x *TryPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryPathsRequest.ProtoReflect.Descriptor instead.
 func (*TryPathsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *TryPathsRequest) GetTo() string {
@@ -4959,7 +5139,7 @@ type TryPathsResponse struct {
 
 func (x *TryPathsResponse) Reset() {
 	*x = TryPathsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4971,7 +5151,7 @@ func (x *TryPathsResponse) String() string {
 func (*TryPathsResponse) ProtoMessage() {}
 
 func (x *TryPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4984,7 +5164,7 @@ func (x *TryPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryPathsResponse.ProtoReflect.Descriptor instead.
 func (*TryPathsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *TryPathsResponse) GetHasTunnel() bool {
@@ -5013,7 +5193,7 @@ type MeasurePathRequest struct {
 
 func (x *MeasurePathRequest) Reset() {
 	*x = MeasurePathRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5025,7 +5205,7 @@ func (x *MeasurePathRequest) String() string {
 func (*MeasurePathRequest) ProtoMessage() {}
 
 func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5038,7 +5218,7 @@ func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathRequest.ProtoReflect.Descriptor instead.
 func (*MeasurePathRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *MeasurePathRequest) GetTo() string {
@@ -5072,7 +5252,7 @@ type MeasurePathResponse struct {
 
 func (x *MeasurePathResponse) Reset() {
 	*x = MeasurePathResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5084,7 +5264,7 @@ func (x *MeasurePathResponse) String() string {
 func (*MeasurePathResponse) ProtoMessage() {}
 
 func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5097,7 +5277,7 @@ func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathResponse.ProtoReflect.Descriptor instead.
 func (*MeasurePathResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *MeasurePathResponse) GetRate() float64 {
@@ -5118,7 +5298,7 @@ type MovesRequest struct {
 
 func (x *MovesRequest) Reset() {
 	*x = MovesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5130,7 +5310,7 @@ func (x *MovesRequest) String() string {
 func (*MovesRequest) ProtoMessage() {}
 
 func (x *MovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5143,7 +5323,7 @@ func (x *MovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesRequest.ProtoReflect.Descriptor instead.
 func (*MovesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *MovesRequest) GetSentAfterNs() int64 {
@@ -5176,7 +5356,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5188,7 +5368,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5201,7 +5381,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Instruction) GetCall() uint64 {
@@ -5250,7 +5430,7 @@ type MovesResponse struct {
 
 func (x *MovesResponse) Reset() {
 	*x = MovesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5262,7 +5442,7 @@ func (x *MovesResponse) String() string {
 func (*MovesResponse) ProtoMessage() {}
 
 func (x *MovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5275,7 +5455,7 @@ func (x *MovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesResponse.ProtoReflect.Descriptor instead.
 func (*MovesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *MovesResponse) GetClockNs() int64 {
@@ -5305,7 +5485,7 @@ type MoveReport struct {
 
 func (x *MoveReport) Reset() {
 	*x = MoveReport{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5317,7 +5497,7 @@ func (x *MoveReport) String() string {
 func (*MoveReport) ProtoMessage() {}
 
 func (x *MoveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5330,7 +5510,7 @@ func (x *MoveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReport.ProtoReflect.Descriptor instead.
 func (*MoveReport) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *MoveReport) GetCall() uint64 {
@@ -5377,7 +5557,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5389,7 +5569,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5402,7 +5582,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -5458,7 +5638,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5470,7 +5650,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5483,7 +5663,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -5574,7 +5754,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5586,7 +5766,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5599,7 +5779,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{87}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -5668,7 +5848,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5680,7 +5860,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5693,7 +5873,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{88}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -5721,7 +5901,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5733,7 +5913,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5746,7 +5926,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{89}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -5787,7 +5967,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5799,7 +5979,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5812,7 +5992,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{90}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -5889,7 +6069,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5901,7 +6081,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5914,7 +6094,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{91}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -5946,7 +6126,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5958,7 +6138,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5971,7 +6151,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{92}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{94}
 }
 
 type CancelRequest struct {
@@ -5987,7 +6167,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5999,7 +6179,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6012,7 +6192,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{93}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -6051,7 +6231,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6063,7 +6243,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6076,7 +6256,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{94}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{96}
 }
 
 type RecoverRequest struct {
@@ -6090,7 +6270,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6102,7 +6282,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6115,7 +6295,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{95}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -6141,7 +6321,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6153,7 +6333,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6166,7 +6346,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{96}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -6185,7 +6365,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6197,7 +6377,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6210,7 +6390,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{97}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -6229,7 +6409,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6241,7 +6421,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6254,7 +6434,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{98}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -6275,7 +6455,7 @@ type MarkDamagedRequest struct {
 
 func (x *MarkDamagedRequest) Reset() {
 	*x = MarkDamagedRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6287,7 +6467,7 @@ func (x *MarkDamagedRequest) String() string {
 func (*MarkDamagedRequest) ProtoMessage() {}
 
 func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6300,7 +6480,7 @@ func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedRequest.ProtoReflect.Descriptor instead.
 func (*MarkDamagedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{99}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *MarkDamagedRequest) GetVm() string {
@@ -6325,7 +6505,7 @@ type MarkDamagedResponse struct {
 
 func (x *MarkDamagedResponse) Reset() {
 	*x = MarkDamagedResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6337,7 +6517,7 @@ func (x *MarkDamagedResponse) String() string {
 func (*MarkDamagedResponse) ProtoMessage() {}
 
 func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6350,7 +6530,7 @@ func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedResponse.ProtoReflect.Descriptor instead.
 func (*MarkDamagedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{100}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{102}
 }
 
 var File_internal_agent_agentv1_agent_proto protoreflect.FileDescriptor
@@ -6453,7 +6633,24 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\vleast_epoch\x18\x06 \x01(\x04R\n" +
 	"leastEpoch\"F\n" +
 	"\x13SettleDisksResponse\x12/\n" +
-	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\"\xa9\x01\n" +
+	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\"\x9b\x01\n" +
+	"\n" +
+	"LocalDisks\x12#\n" +
+	"\x04size\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x04size\x12;\n" +
+	"\tcame_from\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\bcameFrom\x12+\n" +
+	"\x05drive\x18\x03 \x01(\v2\x15.ferry.agent.v1.DriveR\x05drive\"\xb4\x02\n" +
+	"\x05Drive\x12\x1f\n" +
+	"\x02id\x18\x01 \x01(\x04B\x0f\xbaH\f2\n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x80\x80@R\x02id\x12$\n" +
+	"\x04free\x18\x02 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04free\x12&\n" +
+	"\x05needs\x18\x03 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x05needs\x12\"\n" +
+	"\x03has\x18\x04 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x03has\x124\n" +
+	"\tread_rate\x18\x05 \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00@\xe5\x9c0\xa2B)\x00\x00\x00\x00\x00\x00\x00\x00R\breadRate\x126\n" +
+	"\n" +
+	"write_rate\x18\x06 \x01(\x01B\x17\xbaH\x14\x12\x12\x19\x00\x00@\xe5\x9c0\xa2B)\x00\x00\x00\x00\x00\x00\x00\x00R\twriteRate\x12*\n" +
+	"\bflush_ns\x18\a \x01(\x03B\x0f\xbaH\f\"\n" +
+	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13(\x00R\aflushNs\"\xa9\x01\n" +
 	"\x0eUnsettledDisks\x128\n" +
 	"\x02vm\x18\x01 \x01(\tB(\xbaH%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\x02vm\x12,\n" +
 	"\x02id\x18\x02 \x01(\tB\x1c\xbaH\x19r\x172\x15^[a-zA-Z0-9.-]{1,64}$R\x02id\x12/\n" +
@@ -6718,12 +6915,18 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x14ConfirmDomainRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12(\n" +
 	"\x04term\x18\x02 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\"\x17\n" +
-	"\x15ConfirmDomainResponse\" \n" +
+	"\x15ConfirmDomainResponse\":\n" +
 	"\fNeedsRequest\x12\x10\n" +
-	"\x03vms\x18\x01 \x03(\tR\x03vms\"\xc4\x02\n" +
-	"\rNeedsResponse\x12W\n" +
+	"\x03vms\x18\x01 \x03(\tR\x03vms\x12\x18\n" +
+	"\astopped\x18< \x03(\tR\astopped\"\xeb\x03\n" +
+	"\rNeedsResponse\x12O\n" +
+	"\x05disks\x18< \x03(\v2(.ferry.agent.v1.NeedsResponse.DisksEntryB\x0f\xbaH\f\x9a\x01\t\x10\x80 \"\x04r\x02(@R\x05disks\x12W\n" +
 	"\x05needs\x18\x01 \x03(\v2(.ferry.agent.v1.NeedsResponse.NeedsEntryB\x17\xbaH\x14\x9a\x01\x11\x10\x80 \"\x04r\x02(@*\x06z\x04\x18\x80\x80\x04R\x05needs\x12b\n" +
-	"\tobstacles\x18\x02 \x03(\v2,.ferry.agent.v1.NeedsResponse.ObstaclesEntryB\x16\xbaH\x13\x9a\x01\x10\x10\x80 \"\x04r\x02(@*\x05r\x03\x18\x80 R\tobstacles\x1a8\n" +
+	"\tobstacles\x18\x02 \x03(\v2,.ferry.agent.v1.NeedsResponse.ObstaclesEntryB\x16\xbaH\x13\x9a\x01\x10\x10\x80 \"\x04r\x02(@*\x05r\x03\x18\x80 R\tobstacles\x1aT\n" +
+	"\n" +
+	"DisksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.ferry.agent.v1.LocalDisksR\x05value:\x028\x01\x1a8\n" +
 	"\n" +
 	"NeedsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -6738,12 +6941,16 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\n" +
 	"NeedsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xee\x01\n" +
-	"\rAdmitResponse\x12b\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x94\x03\n" +
+	"\rAdmitResponse\x12R\n" +
+	"\x06drives\x18< \x03(\v2).ferry.agent.v1.AdmitResponse.DrivesEntryB\x0f\xbaH\f\x9a\x01\t\x10\x80 \"\x04r\x02(@R\x06drives\x12b\n" +
 	"\tobstacles\x18\x01 \x03(\v2,.ferry.agent.v1.AdmitResponse.ObstaclesEntryB\x16\xbaH\x13\x9a\x01\x10\x10\x80 \"\x04r\x02(@*\x05r\x03\x18\x80 R\tobstacles\x12\x16\n" +
 	"\x06relays\x18\n" +
 	" \x01(\bR\x06relays\x12#\n" +
-	"\rboots_domains\x18\x14 \x01(\bR\fbootsDomains\x1a<\n" +
+	"\rboots_domains\x18\x14 \x01(\bR\fbootsDomains\x1aP\n" +
+	"\vDrivesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.ferry.agent.v1.DriveR\x05value:\x028\x01\x1a<\n" +
 	"\x0eObstaclesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"5\n" +
@@ -6920,7 +7127,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 109)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 113)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                           // 0: ferry.agent.v1.Mode
 	(Stage)(0),                          // 1: ferry.agent.v1.Stage
@@ -6951,231 +7158,240 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*SendDisksResponse)(nil),           // 26: ferry.agent.v1.SendDisksResponse
 	(*SettleDisksRequest)(nil),          // 27: ferry.agent.v1.SettleDisksRequest
 	(*SettleDisksResponse)(nil),         // 28: ferry.agent.v1.SettleDisksResponse
-	(*UnsettledDisks)(nil),              // 29: ferry.agent.v1.UnsettledDisks
-	(*ConsoleRequest)(nil),              // 30: ferry.agent.v1.ConsoleRequest
-	(*ConsoleResponse)(nil),             // 31: ferry.agent.v1.ConsoleResponse
-	(*DescribeDomainsRequest)(nil),      // 32: ferry.agent.v1.DescribeDomainsRequest
-	(*DescribeDomainsResponse)(nil),     // 33: ferry.agent.v1.DescribeDomainsResponse
-	(*Domain)(nil),                      // 34: ferry.agent.v1.Domain
-	(*DomainInterface)(nil),             // 35: ferry.agent.v1.DomainInterface
-	(*UnmanagedDomain)(nil),             // 36: ferry.agent.v1.UnmanagedDomain
-	(*Leftover)(nil),                    // 37: ferry.agent.v1.Leftover
-	(*PulseRequest)(nil),                // 38: ferry.agent.v1.PulseRequest
-	(*PulseResponse)(nil),               // 39: ferry.agent.v1.PulseResponse
-	(*StatusRequest)(nil),               // 40: ferry.agent.v1.StatusRequest
-	(*StoppedVMs)(nil),                  // 41: ferry.agent.v1.StoppedVMs
-	(*StatusResponse)(nil),              // 42: ferry.agent.v1.StatusResponse
-	(*Software)(nil),                    // 43: ferry.agent.v1.Software
-	(*Allowance)(nil),                   // 44: ferry.agent.v1.Allowance
-	(*Copy)(nil),                        // 45: ferry.agent.v1.Copy
-	(*Edition)(nil),                     // 46: ferry.agent.v1.Edition
-	(*HostList)(nil),                    // 47: ferry.agent.v1.HostList
-	(*KeepHostListRequest)(nil),         // 48: ferry.agent.v1.KeepHostListRequest
-	(*KeepHostListResponse)(nil),        // 49: ferry.agent.v1.KeepHostListResponse
-	(*ShowHostListRequest)(nil),         // 50: ferry.agent.v1.ShowHostListRequest
-	(*ShowHostListResponse)(nil),        // 51: ferry.agent.v1.ShowHostListResponse
-	(*NextHopsRequest)(nil),             // 52: ferry.agent.v1.NextHopsRequest
-	(*NextHopsResponse)(nil),            // 53: ferry.agent.v1.NextHopsResponse
-	(*Route)(nil),                       // 54: ferry.agent.v1.Route
-	(*LearnRequest)(nil),                // 55: ferry.agent.v1.LearnRequest
-	(*KnownRight)(nil),                  // 56: ferry.agent.v1.KnownRight
-	(*LearnResponse)(nil),               // 57: ferry.agent.v1.LearnResponse
-	(*KnownRoute)(nil),                  // 58: ferry.agent.v1.KnownRoute
-	(*ProbeRequest)(nil),                // 59: ferry.agent.v1.ProbeRequest
-	(*ProbeResponse)(nil),               // 60: ferry.agent.v1.ProbeResponse
-	(*SequencesRequest)(nil),            // 61: ferry.agent.v1.SequencesRequest
-	(*SequencesResponse)(nil),           // 62: ferry.agent.v1.SequencesResponse
-	(*ProfileRequest)(nil),              // 63: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),             // 64: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),                     // 65: ferry.agent.v1.Profile
-	(*Bursts)(nil),                      // 66: ferry.agent.v1.Bursts
-	(*Written)(nil),                     // 67: ferry.agent.v1.Written
-	(*ShowDefinitionRequest)(nil),       // 68: ferry.agent.v1.ShowDefinitionRequest
-	(*ShowDefinitionResponse)(nil),      // 69: ferry.agent.v1.ShowDefinitionResponse
-	(*Definition)(nil),                  // 70: ferry.agent.v1.Definition
-	(*NoteDefinitionSavedRequest)(nil),  // 71: ferry.agent.v1.NoteDefinitionSavedRequest
-	(*NoteDefinitionSavedResponse)(nil), // 72: ferry.agent.v1.NoteDefinitionSavedResponse
-	(*ConfirmDomainRequest)(nil),        // 73: ferry.agent.v1.ConfirmDomainRequest
-	(*ConfirmDomainResponse)(nil),       // 74: ferry.agent.v1.ConfirmDomainResponse
-	(*NeedsRequest)(nil),                // 75: ferry.agent.v1.NeedsRequest
-	(*NeedsResponse)(nil),               // 76: ferry.agent.v1.NeedsResponse
-	(*AdmitRequest)(nil),                // 77: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),               // 78: ferry.agent.v1.AdmitResponse
-	(*TryPathsRequest)(nil),             // 79: ferry.agent.v1.TryPathsRequest
-	(*TryPathsResponse)(nil),            // 80: ferry.agent.v1.TryPathsResponse
-	(*MeasurePathRequest)(nil),          // 81: ferry.agent.v1.MeasurePathRequest
-	(*MeasurePathResponse)(nil),         // 82: ferry.agent.v1.MeasurePathResponse
-	(*MovesRequest)(nil),                // 83: ferry.agent.v1.MovesRequest
-	(*Instruction)(nil),                 // 84: ferry.agent.v1.Instruction
-	(*MovesResponse)(nil),               // 85: ferry.agent.v1.MovesResponse
-	(*MoveReport)(nil),                  // 86: ferry.agent.v1.MoveReport
-	(*SendRequest)(nil),                 // 87: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                      // 88: ferry.agent.v1.Permit
-	(*Grant)(nil),                       // 89: ferry.agent.v1.Grant
-	(*Window)(nil),                      // 90: ferry.agent.v1.Window
-	(*Policy)(nil),                      // 91: ferry.agent.v1.Policy
-	(*Progress)(nil),                    // 92: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),                // 93: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),               // 94: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),               // 95: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),              // 96: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),              // 97: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),             // 98: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),             // 99: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),            // 100: ferry.agent.v1.ReassertResponse
-	(*MarkDamagedRequest)(nil),          // 101: ferry.agent.v1.MarkDamagedRequest
-	(*MarkDamagedResponse)(nil),         // 102: ferry.agent.v1.MarkDamagedResponse
-	nil,                                 // 103: ferry.agent.v1.StoppedVMs.DigestsEntry
-	nil,                                 // 104: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                                 // 105: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                                 // 106: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                                 // 107: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                                 // 108: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                                 // 109: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                                 // 110: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*LocalDisks)(nil),                  // 29: ferry.agent.v1.LocalDisks
+	(*Drive)(nil),                       // 30: ferry.agent.v1.Drive
+	(*UnsettledDisks)(nil),              // 31: ferry.agent.v1.UnsettledDisks
+	(*ConsoleRequest)(nil),              // 32: ferry.agent.v1.ConsoleRequest
+	(*ConsoleResponse)(nil),             // 33: ferry.agent.v1.ConsoleResponse
+	(*DescribeDomainsRequest)(nil),      // 34: ferry.agent.v1.DescribeDomainsRequest
+	(*DescribeDomainsResponse)(nil),     // 35: ferry.agent.v1.DescribeDomainsResponse
+	(*Domain)(nil),                      // 36: ferry.agent.v1.Domain
+	(*DomainInterface)(nil),             // 37: ferry.agent.v1.DomainInterface
+	(*UnmanagedDomain)(nil),             // 38: ferry.agent.v1.UnmanagedDomain
+	(*Leftover)(nil),                    // 39: ferry.agent.v1.Leftover
+	(*PulseRequest)(nil),                // 40: ferry.agent.v1.PulseRequest
+	(*PulseResponse)(nil),               // 41: ferry.agent.v1.PulseResponse
+	(*StatusRequest)(nil),               // 42: ferry.agent.v1.StatusRequest
+	(*StoppedVMs)(nil),                  // 43: ferry.agent.v1.StoppedVMs
+	(*StatusResponse)(nil),              // 44: ferry.agent.v1.StatusResponse
+	(*Software)(nil),                    // 45: ferry.agent.v1.Software
+	(*Allowance)(nil),                   // 46: ferry.agent.v1.Allowance
+	(*Copy)(nil),                        // 47: ferry.agent.v1.Copy
+	(*Edition)(nil),                     // 48: ferry.agent.v1.Edition
+	(*HostList)(nil),                    // 49: ferry.agent.v1.HostList
+	(*KeepHostListRequest)(nil),         // 50: ferry.agent.v1.KeepHostListRequest
+	(*KeepHostListResponse)(nil),        // 51: ferry.agent.v1.KeepHostListResponse
+	(*ShowHostListRequest)(nil),         // 52: ferry.agent.v1.ShowHostListRequest
+	(*ShowHostListResponse)(nil),        // 53: ferry.agent.v1.ShowHostListResponse
+	(*NextHopsRequest)(nil),             // 54: ferry.agent.v1.NextHopsRequest
+	(*NextHopsResponse)(nil),            // 55: ferry.agent.v1.NextHopsResponse
+	(*Route)(nil),                       // 56: ferry.agent.v1.Route
+	(*LearnRequest)(nil),                // 57: ferry.agent.v1.LearnRequest
+	(*KnownRight)(nil),                  // 58: ferry.agent.v1.KnownRight
+	(*LearnResponse)(nil),               // 59: ferry.agent.v1.LearnResponse
+	(*KnownRoute)(nil),                  // 60: ferry.agent.v1.KnownRoute
+	(*ProbeRequest)(nil),                // 61: ferry.agent.v1.ProbeRequest
+	(*ProbeResponse)(nil),               // 62: ferry.agent.v1.ProbeResponse
+	(*SequencesRequest)(nil),            // 63: ferry.agent.v1.SequencesRequest
+	(*SequencesResponse)(nil),           // 64: ferry.agent.v1.SequencesResponse
+	(*ProfileRequest)(nil),              // 65: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),             // 66: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),                     // 67: ferry.agent.v1.Profile
+	(*Bursts)(nil),                      // 68: ferry.agent.v1.Bursts
+	(*Written)(nil),                     // 69: ferry.agent.v1.Written
+	(*ShowDefinitionRequest)(nil),       // 70: ferry.agent.v1.ShowDefinitionRequest
+	(*ShowDefinitionResponse)(nil),      // 71: ferry.agent.v1.ShowDefinitionResponse
+	(*Definition)(nil),                  // 72: ferry.agent.v1.Definition
+	(*NoteDefinitionSavedRequest)(nil),  // 73: ferry.agent.v1.NoteDefinitionSavedRequest
+	(*NoteDefinitionSavedResponse)(nil), // 74: ferry.agent.v1.NoteDefinitionSavedResponse
+	(*ConfirmDomainRequest)(nil),        // 75: ferry.agent.v1.ConfirmDomainRequest
+	(*ConfirmDomainResponse)(nil),       // 76: ferry.agent.v1.ConfirmDomainResponse
+	(*NeedsRequest)(nil),                // 77: ferry.agent.v1.NeedsRequest
+	(*NeedsResponse)(nil),               // 78: ferry.agent.v1.NeedsResponse
+	(*AdmitRequest)(nil),                // 79: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),               // 80: ferry.agent.v1.AdmitResponse
+	(*TryPathsRequest)(nil),             // 81: ferry.agent.v1.TryPathsRequest
+	(*TryPathsResponse)(nil),            // 82: ferry.agent.v1.TryPathsResponse
+	(*MeasurePathRequest)(nil),          // 83: ferry.agent.v1.MeasurePathRequest
+	(*MeasurePathResponse)(nil),         // 84: ferry.agent.v1.MeasurePathResponse
+	(*MovesRequest)(nil),                // 85: ferry.agent.v1.MovesRequest
+	(*Instruction)(nil),                 // 86: ferry.agent.v1.Instruction
+	(*MovesResponse)(nil),               // 87: ferry.agent.v1.MovesResponse
+	(*MoveReport)(nil),                  // 88: ferry.agent.v1.MoveReport
+	(*SendRequest)(nil),                 // 89: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                      // 90: ferry.agent.v1.Permit
+	(*Grant)(nil),                       // 91: ferry.agent.v1.Grant
+	(*Window)(nil),                      // 92: ferry.agent.v1.Window
+	(*Policy)(nil),                      // 93: ferry.agent.v1.Policy
+	(*Progress)(nil),                    // 94: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),                // 95: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),               // 96: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),               // 97: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),              // 98: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),              // 99: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),             // 100: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),             // 101: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),            // 102: ferry.agent.v1.ReassertResponse
+	(*MarkDamagedRequest)(nil),          // 103: ferry.agent.v1.MarkDamagedRequest
+	(*MarkDamagedResponse)(nil),         // 104: ferry.agent.v1.MarkDamagedResponse
+	nil,                                 // 105: ferry.agent.v1.StoppedVMs.DigestsEntry
+	nil,                                 // 106: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                                 // 107: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                                 // 108: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                                 // 109: ferry.agent.v1.NeedsResponse.DisksEntry
+	nil,                                 // 110: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                                 // 111: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                                 // 112: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                                 // 113: ferry.agent.v1.AdmitResponse.DrivesEntry
+	nil,                                 // 114: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	3,   // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
-	70,  // 1: ferry.agent.v1.StartRequest.definition:type_name -> ferry.agent.v1.Definition
+	72,  // 1: ferry.agent.v1.StartRequest.definition:type_name -> ferry.agent.v1.Definition
 	3,   // 2: ferry.agent.v1.StopRequest.term:type_name -> ferry.agent.v1.Term
 	3,   // 3: ferry.agent.v1.ShutDownRequest.term:type_name -> ferry.agent.v1.Term
 	15,  // 4: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
 	16,  // 5: ferry.agent.v1.ShowDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
-	29,  // 6: ferry.agent.v1.ListDisksResponse.disks:type_name -> ferry.agent.v1.UnsettledDisks
+	31,  // 6: ferry.agent.v1.ListDisksResponse.disks:type_name -> ferry.agent.v1.UnsettledDisks
 	16,  // 7: ferry.agent.v1.OfferDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
 	16,  // 8: ferry.agent.v1.AcceptDisksRequest.label:type_name -> ferry.agent.v1.DiskLabel
 	16,  // 9: ferry.agent.v1.SendDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
 	16,  // 10: ferry.agent.v1.SettleDisksRequest.label:type_name -> ferry.agent.v1.DiskLabel
 	16,  // 11: ferry.agent.v1.SettleDisksResponse.label:type_name -> ferry.agent.v1.DiskLabel
-	16,  // 12: ferry.agent.v1.UnsettledDisks.label:type_name -> ferry.agent.v1.DiskLabel
-	34,  // 13: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
-	35,  // 14: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
-	41,  // 15: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
-	3,   // 16: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
-	103, // 17: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
-	45,  // 18: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	104, // 19: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	105, // 20: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
-	36,  // 21: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
-	37,  // 22: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
-	29,  // 23: ferry.agent.v1.StatusResponse.unsettled_disks:type_name -> ferry.agent.v1.UnsettledDisks
-	46,  // 24: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
-	43,  // 25: ferry.agent.v1.StatusResponse.software:type_name -> ferry.agent.v1.Software
-	36,  // 26: ferry.agent.v1.StatusResponse.held_domains:type_name -> ferry.agent.v1.UnmanagedDomain
-	46,  // 27: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
-	47,  // 28: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
-	47,  // 29: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
-	54,  // 30: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
-	58,  // 31: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
-	56,  // 32: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
-	54,  // 33: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
-	106, // 34: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	67,  // 35: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	66,  // 36: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	67,  // 37: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
-	3,   // 38: ferry.agent.v1.ShowDefinitionRequest.term:type_name -> ferry.agent.v1.Term
-	70,  // 39: ferry.agent.v1.ShowDefinitionResponse.definition:type_name -> ferry.agent.v1.Definition
-	34,  // 40: ferry.agent.v1.Definition.domain:type_name -> ferry.agent.v1.Domain
-	3,   // 41: ferry.agent.v1.ConfirmDomainRequest.term:type_name -> ferry.agent.v1.Term
-	107, // 42: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	108, // 43: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	109, // 44: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	110, // 45: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	84,  // 46: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
-	87,  // 47: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
-	93,  // 48: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
-	95,  // 49: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
-	86,  // 50: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
-	92,  // 51: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
-	88,  // 52: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	89,  // 53: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
-	0,   // 54: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	90,  // 55: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	91,  // 56: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	65,  // 57: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
-	1,   // 58: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	89,  // 59: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
-	44,  // 60: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
-	65,  // 61: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
-	2,   // 62: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
-	5,   // 63: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
-	7,   // 64: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
-	9,   // 65: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
-	11,  // 66: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
-	13,  // 67: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
-	17,  // 68: ferry.agent.v1.AgentService.ShowDisks:input_type -> ferry.agent.v1.ShowDisksRequest
-	19,  // 69: ferry.agent.v1.AgentService.ListDisks:input_type -> ferry.agent.v1.ListDisksRequest
-	21,  // 70: ferry.agent.v1.AgentService.OfferDisks:input_type -> ferry.agent.v1.OfferDisksRequest
-	23,  // 71: ferry.agent.v1.AgentService.AcceptDisks:input_type -> ferry.agent.v1.AcceptDisksRequest
-	25,  // 72: ferry.agent.v1.AgentService.SendDisks:input_type -> ferry.agent.v1.SendDisksRequest
-	27,  // 73: ferry.agent.v1.AgentService.SettleDisks:input_type -> ferry.agent.v1.SettleDisksRequest
-	30,  // 74: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
-	32,  // 75: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
-	68,  // 76: ferry.agent.v1.AgentService.ShowDefinition:input_type -> ferry.agent.v1.ShowDefinitionRequest
-	71,  // 77: ferry.agent.v1.AgentService.NoteDefinitionSaved:input_type -> ferry.agent.v1.NoteDefinitionSavedRequest
-	73,  // 78: ferry.agent.v1.AgentService.ConfirmDomain:input_type -> ferry.agent.v1.ConfirmDomainRequest
-	40,  // 79: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
-	38,  // 80: ferry.agent.v1.AgentService.Pulse:input_type -> ferry.agent.v1.PulseRequest
-	48,  // 81: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
-	50,  // 82: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
-	52,  // 83: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
-	55,  // 84: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
-	59,  // 85: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
-	61,  // 86: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
-	63,  // 87: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	75,  // 88: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
-	77,  // 89: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	81,  // 90: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
-	79,  // 91: ferry.agent.v1.AgentService.TryPaths:input_type -> ferry.agent.v1.TryPathsRequest
-	83,  // 92: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
-	87,  // 93: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	93,  // 94: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	95,  // 95: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	97,  // 96: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	99,  // 97: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	101, // 98: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
-	4,   // 99: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	6,   // 100: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	8,   // 101: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	10,  // 102: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	12,  // 103: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	14,  // 104: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	18,  // 105: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
-	20,  // 106: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
-	22,  // 107: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
-	24,  // 108: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
-	26,  // 109: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
-	28,  // 110: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
-	31,  // 111: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	33,  // 112: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	69,  // 113: ferry.agent.v1.AgentService.ShowDefinition:output_type -> ferry.agent.v1.ShowDefinitionResponse
-	72,  // 114: ferry.agent.v1.AgentService.NoteDefinitionSaved:output_type -> ferry.agent.v1.NoteDefinitionSavedResponse
-	74,  // 115: ferry.agent.v1.AgentService.ConfirmDomain:output_type -> ferry.agent.v1.ConfirmDomainResponse
-	42,  // 116: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	39,  // 117: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
-	49,  // 118: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
-	51,  // 119: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
-	53,  // 120: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	57,  // 121: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	60,  // 122: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
-	62,  // 123: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
-	64,  // 124: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	76,  // 125: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	78,  // 126: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	82,  // 127: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
-	80,  // 128: ferry.agent.v1.AgentService.TryPaths:output_type -> ferry.agent.v1.TryPathsResponse
-	85,  // 129: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
-	92,  // 130: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	94,  // 131: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	96,  // 132: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	98,  // 133: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	100, // 134: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	102, // 135: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
-	99,  // [99:136] is the sub-list for method output_type
-	62,  // [62:99] is the sub-list for method input_type
-	62,  // [62:62] is the sub-list for extension type_name
-	62,  // [62:62] is the sub-list for extension extendee
-	0,   // [0:62] is the sub-list for field type_name
+	30,  // 12: ferry.agent.v1.LocalDisks.drive:type_name -> ferry.agent.v1.Drive
+	16,  // 13: ferry.agent.v1.UnsettledDisks.label:type_name -> ferry.agent.v1.DiskLabel
+	36,  // 14: ferry.agent.v1.DescribeDomainsResponse.domains:type_name -> ferry.agent.v1.Domain
+	37,  // 15: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
+	43,  // 16: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
+	3,   // 17: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
+	105, // 18: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	47,  // 19: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
+	106, // 20: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	107, // 21: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	38,  // 22: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
+	39,  // 23: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
+	31,  // 24: ferry.agent.v1.StatusResponse.unsettled_disks:type_name -> ferry.agent.v1.UnsettledDisks
+	48,  // 25: ferry.agent.v1.StatusResponse.host_list:type_name -> ferry.agent.v1.Edition
+	45,  // 26: ferry.agent.v1.StatusResponse.software:type_name -> ferry.agent.v1.Software
+	38,  // 27: ferry.agent.v1.StatusResponse.held_domains:type_name -> ferry.agent.v1.UnmanagedDomain
+	48,  // 28: ferry.agent.v1.HostList.edition:type_name -> ferry.agent.v1.Edition
+	49,  // 29: ferry.agent.v1.KeepHostListRequest.list:type_name -> ferry.agent.v1.HostList
+	49,  // 30: ferry.agent.v1.ShowHostListResponse.list:type_name -> ferry.agent.v1.HostList
+	56,  // 31: ferry.agent.v1.NextHopsResponse.routes:type_name -> ferry.agent.v1.Route
+	60,  // 32: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
+	58,  // 33: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
+	56,  // 34: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
+	108, // 35: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	69,  // 36: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	68,  // 37: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	69,  // 38: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	3,   // 39: ferry.agent.v1.ShowDefinitionRequest.term:type_name -> ferry.agent.v1.Term
+	72,  // 40: ferry.agent.v1.ShowDefinitionResponse.definition:type_name -> ferry.agent.v1.Definition
+	36,  // 41: ferry.agent.v1.Definition.domain:type_name -> ferry.agent.v1.Domain
+	3,   // 42: ferry.agent.v1.ConfirmDomainRequest.term:type_name -> ferry.agent.v1.Term
+	109, // 43: ferry.agent.v1.NeedsResponse.disks:type_name -> ferry.agent.v1.NeedsResponse.DisksEntry
+	110, // 44: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	111, // 45: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	112, // 46: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	113, // 47: ferry.agent.v1.AdmitResponse.drives:type_name -> ferry.agent.v1.AdmitResponse.DrivesEntry
+	114, // 48: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	86,  // 49: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
+	89,  // 50: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
+	95,  // 51: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
+	97,  // 52: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
+	88,  // 53: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
+	94,  // 54: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
+	90,  // 55: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	91,  // 56: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	0,   // 57: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
+	92,  // 58: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	93,  // 59: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	67,  // 60: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	1,   // 61: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
+	91,  // 62: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	46,  // 63: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
+	67,  // 64: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	29,  // 65: ferry.agent.v1.NeedsResponse.DisksEntry.value:type_name -> ferry.agent.v1.LocalDisks
+	30,  // 66: ferry.agent.v1.AdmitResponse.DrivesEntry.value:type_name -> ferry.agent.v1.Drive
+	2,   // 67: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
+	5,   // 68: ferry.agent.v1.AgentService.Stop:input_type -> ferry.agent.v1.StopRequest
+	7,   // 69: ferry.agent.v1.AgentService.ShutDown:input_type -> ferry.agent.v1.ShutDownRequest
+	9,   // 70: ferry.agent.v1.AgentService.ConfirmAbsent:input_type -> ferry.agent.v1.ConfirmAbsentRequest
+	11,  // 71: ferry.agent.v1.AgentService.IdentifyDisk:input_type -> ferry.agent.v1.IdentifyDiskRequest
+	13,  // 72: ferry.agent.v1.AgentService.InspectDisk:input_type -> ferry.agent.v1.InspectDiskRequest
+	17,  // 73: ferry.agent.v1.AgentService.ShowDisks:input_type -> ferry.agent.v1.ShowDisksRequest
+	19,  // 74: ferry.agent.v1.AgentService.ListDisks:input_type -> ferry.agent.v1.ListDisksRequest
+	21,  // 75: ferry.agent.v1.AgentService.OfferDisks:input_type -> ferry.agent.v1.OfferDisksRequest
+	23,  // 76: ferry.agent.v1.AgentService.AcceptDisks:input_type -> ferry.agent.v1.AcceptDisksRequest
+	25,  // 77: ferry.agent.v1.AgentService.SendDisks:input_type -> ferry.agent.v1.SendDisksRequest
+	27,  // 78: ferry.agent.v1.AgentService.SettleDisks:input_type -> ferry.agent.v1.SettleDisksRequest
+	32,  // 79: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
+	34,  // 80: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
+	70,  // 81: ferry.agent.v1.AgentService.ShowDefinition:input_type -> ferry.agent.v1.ShowDefinitionRequest
+	73,  // 82: ferry.agent.v1.AgentService.NoteDefinitionSaved:input_type -> ferry.agent.v1.NoteDefinitionSavedRequest
+	75,  // 83: ferry.agent.v1.AgentService.ConfirmDomain:input_type -> ferry.agent.v1.ConfirmDomainRequest
+	42,  // 84: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
+	40,  // 85: ferry.agent.v1.AgentService.Pulse:input_type -> ferry.agent.v1.PulseRequest
+	50,  // 86: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
+	52,  // 87: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
+	54,  // 88: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
+	57,  // 89: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
+	61,  // 90: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
+	63,  // 91: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
+	65,  // 92: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	77,  // 93: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
+	79,  // 94: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	83,  // 95: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
+	81,  // 96: ferry.agent.v1.AgentService.TryPaths:input_type -> ferry.agent.v1.TryPathsRequest
+	85,  // 97: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
+	89,  // 98: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	95,  // 99: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	97,  // 100: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	99,  // 101: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	101, // 102: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	103, // 103: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
+	4,   // 104: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	6,   // 105: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	8,   // 106: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	10,  // 107: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	12,  // 108: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	14,  // 109: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	18,  // 110: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
+	20,  // 111: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
+	22,  // 112: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
+	24,  // 113: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
+	26,  // 114: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
+	28,  // 115: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
+	33,  // 116: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	35,  // 117: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	71,  // 118: ferry.agent.v1.AgentService.ShowDefinition:output_type -> ferry.agent.v1.ShowDefinitionResponse
+	74,  // 119: ferry.agent.v1.AgentService.NoteDefinitionSaved:output_type -> ferry.agent.v1.NoteDefinitionSavedResponse
+	76,  // 120: ferry.agent.v1.AgentService.ConfirmDomain:output_type -> ferry.agent.v1.ConfirmDomainResponse
+	44,  // 121: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	41,  // 122: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
+	51,  // 123: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
+	53,  // 124: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
+	55,  // 125: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	59,  // 126: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	62,  // 127: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
+	64,  // 128: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
+	66,  // 129: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	78,  // 130: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	80,  // 131: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	84,  // 132: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
+	82,  // 133: ferry.agent.v1.AgentService.TryPaths:output_type -> ferry.agent.v1.TryPathsResponse
+	87,  // 134: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
+	94,  // 135: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	96,  // 136: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	98,  // 137: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	100, // 138: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	102, // 139: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	104, // 140: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
+	104, // [104:141] is the sub-list for method output_type
+	67,  // [67:104] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_agent_agentv1_agent_proto_init() }
@@ -7189,7 +7405,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   109,
+			NumMessages:   113,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,11 +22,11 @@ type copier struct {
 	order Order
 	keys  keyed.Keys
 
-	link     *link
-	conns    []*stream.Conn
-	sender   atomic.Pointer[pages.Sender] // nil until the channels are open
-	whole    []memory.Span
-	compared *pages.Blocks
+	link             *link
+	conns            []*stream.Conn
+	sender           atomic.Pointer[pages.Sender] // nil until the channels are open
+	data             regions
+	copied, compared *pages.Blocks
 }
 
 func (h *Host) newCopier(ctx context.Context, vm string, files []openFile, order Order) *copier {
@@ -87,7 +87,7 @@ func (c *copier) openChannels() error {
 	}
 	sender := pages.NewSender(c.watchSource(blocks), nil, c.keys, conns)
 	sender.Compress(c.host.config.Compression)
-	c.whole, c.compared = []memory.Span{blocks.Whole()}, compared
+	c.copied, c.compared, c.data = blocks, compared, greeting.Data.withDataOf(nil, blocks)
 	c.sender.Store(sender)
 	c.Limit(c.order.Rate)
 	return nil
@@ -113,37 +113,60 @@ func (c *copier) compareReadOnly() error {
 
 func (c *copier) sendAll() error {
 	sender := c.sender.Load()
-	if err := sender.Learn(c.ctx); err != nil {
+	if err := sender.LearnSome(c.ctx, c.data.spans(c.copied.Pages())); err != nil {
 		return err
 	}
-	return sender.Sync(c.ctx, c.whole, true)
+	return sender.Sync(c.ctx, c.findData(), true)
 }
 
-// verifyDestination has the destination read all that it has been sent from its drive.
-func (c *copier) verifyDestination() error {
+// findData returns all the pages in which either host has had data since the copy began.
+func (c *copier) findData() []memory.Span {
+	c.data = c.data.withDataOf(c.files, c.copied)
+	return c.data.spans(c.copied.Pages())
+}
+
+// verifyDestination has the destination read from its drive what it has been sent.
+func (c *copier) verifyDestination(spans []memory.Span) error {
 	sender := c.sender.Load()
 	return c.inTurn(
 		func() error { return sender.WaitAcked(0) },
 		func() error { return c.link.ask(message{Step: writeOutStep}) },
-		func() error { return sender.CheckSink(c.ctx, c.whole) },
+		func() error { return sender.CheckSink(c.ctx, spans) },
 	)
 }
 
-// verify has both hosts read their drives at once. Nothing may have written the files.
-func (c *copier) verify() error {
+// readAgain has both hosts read their drives at once. It returns the pages in which the source no longer holds what it sent.
+func (c *copier) readAgain(spans []memory.Span) ([]memory.Span, error) {
+	theirs := make(chan error, 1)
+	go func() { theirs <- c.verifyDestination(spans) }()
+	changed, err := c.sender.Load().Changed(c.ctx, spans, false)
+	return changed, cmp.Or(<-theirs, err)
+}
+
+// verifyFrom is readAgain for the files from some page on, which nothing may have written.
+func (c *copier) verifyFrom(first int) error {
 	for _, f := range c.files {
+		if f.direct {
+			continue
+		}
 		if err := f.dropCache(); err != nil {
 			return err
 		}
 	}
-	theirs := make(chan error, 1)
-	go func() { theirs <- c.verifyDestination() }()
-	changed, err := c.sender.Load().Changed(c.ctx, c.whole, false)
+	var spans []memory.Span
+	for _, span := range c.findData() {
+		if span.First = max(span.First, first); span.Len() > 0 {
+			spans = append(spans, span)
+		}
+	}
+	changed, err := c.readAgain(spans)
 	if err == nil && len(changed) > 0 {
 		err = errors.New("the source's files no longer hold what was sent: another program writes them, or their drive is failing")
 	}
-	return cmp.Or(<-theirs, err)
+	return err
 }
+
+func (c *copier) verify() error { return c.verifyFrom(0) }
 
 func (c *copier) complete() error { return c.askWithDigest(completeStep) }
 

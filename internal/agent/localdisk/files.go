@@ -38,6 +38,9 @@ type Set struct {
 	// Linked is true of a running domain's files, which need both their names while it moves. See disk.Reveal.
 	Linked bool `json:"linked,omitzero"`
 
+	// CameFrom is the host that has sent the set here, and may have kept a spare.
+	CameFrom string `json:"came_from,omitzero"`
+
 	// Inodes are those of the files that an incoming move fills, by their paths.
 	Inodes map[string]uint64 `json:"inodes,omitempty"`
 
@@ -69,6 +72,9 @@ func (s *Set) Add(path string, readOnly bool) error {
 	s.Files = append(s.Files, file)
 	return err
 }
+
+// HasDisk is false if the set has only read-only files, or none.
+func (s Set) HasDisk() bool { return len(s.Files) > 0 && !s.Files[0].ReadOnly }
 
 // Allocated is the size of all the files, without their holes.
 func (s Set) Allocated() (total fleet.Bytes) {
@@ -202,8 +208,12 @@ type handle = os.File
 func (f openFile) block(number int) pages.Block {
 	// Read-ahead would put megabytes in front of each request of the host's guests.
 	_ = unix.Fadvise(f.fd(), 0, 0, unix.FADV_RANDOM) // only their speed depends on it
-	// The name is short, because a channel cuts its errors off at 255 bytes.
-	return pages.Block{Name: fmt.Sprintf("file %d (%.100s)", number+1, filepath.Base(f.Path)), Size: f.Size + f.Growth, Reader: f, IsHole: f.isHole}
+	return pages.Block{Name: f.blockName(number), Size: f.Size + f.Growth, Reader: f, IsHole: f.isHole}
+}
+
+// blockName is short, because a channel cuts its errors off at 255 bytes.
+func (f File) blockName(number int) string {
+	return fmt.Sprintf("file %d (%.100s)", number+1, filepath.Base(f.Path))
 }
 
 // alignedBuffers suit O_DIRECT, and hold the most that package pages reads at once.

@@ -59,6 +59,9 @@ type Host struct {
 	beginning sync.Mutex // held while a move claims its files and its room
 	arrivals  sync.Map   // by arrivalKey, each *arrival that has not ended
 
+	measuring sync.Mutex
+	speeds    map[uint64]Speed // by drive
+
 	mu     sync.Mutex
 	copies map[string]*diskCopy // by the path of the label
 }
@@ -92,7 +95,7 @@ func (l Labelled) IsUnsettled() bool { return l.Label.AwaitsPeer() || l.owed() !
 
 // Open reads the host's notes.
 func Open(ctx context.Context, config Config) *Host {
-	h := &Host{ctx: ctx, config: config, copies: map[string]*diskCopy{}}
+	h := &Host{ctx: ctx, config: config, copies: map[string]*diskCopy{}, speeds: map[uint64]Speed{}}
 	notes, _ := filepath.Glob(filepath.Join(config.NotesDir, "*.json")) // the pattern is well formed
 	for _, path := range notes {
 		var set Set

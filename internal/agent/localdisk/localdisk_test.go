@@ -3,6 +3,7 @@ package localdisk
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -271,4 +272,37 @@ func TestAnOldSparesLabelCannotDeleteAnotherVMsDisk(t *testing.T) {
 	if a.read(".ferry-copy.data") == nil {
 		t.Error("a disk that had arrived was deleted")
 	}
+}
+
+func TestACopyPassesOverTheHolesOfAHugeDisk(t *testing.T) {
+	const size, far = 1 << 40, 1 << 39
+	a, b, _ := withDisk(t, fleet.MiB)
+	edit := func(m *machine, do func(*os.File)) {
+		file := must.Get(os.OpenFile(m.at("disk"), os.O_RDWR, 0))
+		defer file.Close()
+		do(file)
+	}
+	edit(a, func(file *os.File) {
+		must.Get(file.WriteAt([]byte("far"), far))
+		must.Do(t, file.Truncate(size))
+		opened := []openFile{{File: a.set("disk").Files[0], handle: file}}
+		blocks, _, _ := divide(opened, nil, nil)
+		if spans := (regions{}).withDataOf(opened, blocks).spans(blocks.Pages()); len(spans) != 2 || spans[1].Len() != regionPages {
+			t.Errorf("the copy would read the pages %v", spans)
+		}
+	})
+	must.Do(t, a.trip("disk").run())
+	found := make([]byte, 3)
+	edit(b, func(file *os.File) {
+		if must.Get(file.ReadAt(found, far)); string(found) != "far" {
+			t.Errorf("%q has arrived", found)
+		}
+		must.Do(t, errors.Join(file.Truncate(far/2), file.Truncate(size)))
+	})
+	must.Do(t, b.trip("disk").run())
+	edit(a, func(file *os.File) {
+		if must.Get(file.ReadAt(found, far)); found[0] != 0 {
+			t.Error("a hole has not replaced the spare's data")
+		}
+	})
 }

@@ -1,6 +1,7 @@
 package localdisk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -20,7 +21,7 @@ func (h *Host) claim(set Set) (Set, error) {
 		set.LabelAt = beside(filepath.Join(filepath.Dir(set.Files[0].Path), set.ID), "label")
 	}
 	if own, found := h.Find(set.ID); found && mayExist(own.labelPath()) {
-		set.LabelAt = own.labelPath()
+		set.LabelAt, set.CameFrom = own.labelPath(), cmp.Or(set.CameFrom, own.CameFrom)
 	}
 	for _, other := range h.Known() {
 		sameLabel := other.labelPath() == set.labelPath()

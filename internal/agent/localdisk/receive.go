@@ -58,6 +58,7 @@ func (h *Host) Accept(set Set, from string, offer handover.DiskLabel, admit Admi
 	if err := h.preparePlaces(set); err != nil {
 		return err
 	}
+	set.CameFrom = from
 	set, err := h.claim(set)
 	if err != nil {
 		return err

@@ -152,10 +152,13 @@ func (o *Outgoing) Copy(ctx context.Context) error {
 	if !o.HasDisk() {
 		return o.during(ctx, o.sendAll, o.verify, o.complete)
 	}
-	return o.during(ctx, o.compareReadOnly, o.sendAll, o.verifyDestination, o.complete)
+	return o.during(ctx, o.compareReadOnly, o.sendAll, func() error { return o.verifyFrom(o.writablePages()) }, o.complete)
 }
 
-// Follow begins the log of the guest's writes, and then reads the whole disks for what was written before that.
+func (o *Outgoing) writablePages() int { return o.pagesOf(len(o.set.writable()) - 1).End }
+
+// Follow begins the log of the guest's writes, and then has both hosts read the disks again. That
+// verifies the copy, and finds what was written before the log.
 func (o *Outgoing) Follow(ctx context.Context, takeWrites Log) error {
 	o.takeWrites = takeWrites
 	return o.during(ctx,
@@ -166,7 +169,12 @@ func (o *Outgoing) Follow(ctx context.Context, takeWrites Log) error {
 			return nil
 		},
 		func() error {
-			return o.sender.Load().Sync(o.ctx, []memory.Span{{End: o.pagesOf(len(o.set.writable()) - 1).End}}, true)
+			o.findData()
+			changed, err := o.readAgain(o.data.spans(o.writablePages()))
+			if err != nil {
+				return err
+			}
+			return o.sender.Load().Sync(o.ctx, changed, true)
 		},
 		func() error { return o.askWithDigest(flushStep) },
 	)
@@ -222,11 +230,7 @@ func (o *Outgoing) writtenSpans() (spans []memory.Span, err error) {
 			if span.Len() <= 0 {
 				return nil, fmt.Errorf("%s has grown since its move began", o.files[file].Path)
 			}
-			if last := len(spans) - 1; last >= 0 && spans[last].End == span.First {
-				spans[last].End = span.End
-			} else {
-				spans = append(spans, span)
-			}
+			spans = appendSpan(spans, span)
 		}
 	}
 	return spans, nil

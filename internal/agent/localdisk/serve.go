@@ -91,12 +91,14 @@ func (h *Host) converse(a *arrival, link *link, hello stream.Hello) error {
 		return fmt.Errorf("%s has offered a disk without keys, or over %d channels", a.peer, hello.Channels)
 	}
 	receiver := pages.ReuseReceiver(blocks, hello.Keys, hello.Channels)
+	data := regions{}.withDataOf(a.files, blocks)
+	receiver.HoldsOnly(data.spans(blocks.Pages()))
 	if !a.receiver.CompareAndSwap(nil, receiver) {
 		return errEnded
 	}
 	context.AfterFunc(a.ctx, func() { receiver.Fail(errEnded) })
 	go link.keepAlive()
-	for answer := (message{Has: has}); ; {
+	for answer := (message{Has: has, Data: data}); ; {
 		if err := link.send(answer); err != nil || a.whole.Load() {
 			return err
 		}

@@ -57,9 +57,10 @@ type message struct {
 	Sizes  []fleet.Bytes `json:"sizes,omitzero"` // of the files
 
 	// From the destination:
-	Unneeded bool   `json:"unneeded,omitzero"`
-	Has      []int  `json:"has,omitzero"` // by their places in the set
-	Failure  string `json:"failure,omitzero"`
+	Unneeded bool    `json:"unneeded,omitzero"`
+	Has      []int   `json:"has,omitzero"`  // by their places in the set
+	Data     regions `json:"data,omitzero"` // of the files that are to be copied
+	Failure  string  `json:"failure,omitzero"`
 }
 
 // A Refusal is the destination's own reason to end a copy.

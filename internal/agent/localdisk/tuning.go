@@ -1,6 +1,10 @@
 package localdisk
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
 
 // All of these are guesses. No write depends on them.
 const (
@@ -9,7 +13,10 @@ const (
 
 	longRun = 32 << 10
 
-	// maxMessage has room for a domain's definition.
+	// regionPages is 8 MiB, so the regions of the largest copy fit in a message.
+	regionPages = 2048
+
+	// maxMessage has room for those, or for a domain's definition.
 	maxMessage = 1 << 20
 
 	// stallLimit must outlast the flush of all that a large host's page cache can hold.
@@ -18,6 +25,12 @@ const (
 
 	// settleLimit bounds the exchange of labels at the end of a running VM's move.
 	settleLimit = 2 * time.Second
+
+	// A drive's speed is measured on sampleSize, and counts for speedLifetime. No copy hashes faster than fastestCopy.
+	sampleSize               = 16 * fleet.MiB
+	flushSamples             = 4
+	speedLifetime            = 10 * time.Minute
+	fastestCopy   fleet.Rate = 4e9
 
 	spareLifetime = 24 * time.Hour
 	tendInterval  = 30 * time.Second

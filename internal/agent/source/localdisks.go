@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -279,22 +280,33 @@ func (f *localFiles) readyToPause() (bool, error) {
 	return false, context.Cause(m.copying)
 }
 
-// flushInPause sends the disk's last writes. After an error the VM runs again.
-func (f *localFiles) flushInPause(last lastPass) error {
+// flushInPause sends the disks' last writes. After an error the VM runs again.
+//
+// A domain's destination reads its disks only when it resumes the guest. So there the flush runs while
+// the destination loads the devices, and the source waits for it before it lets go.
+func (f *localFiles) flushInPause(last *lastPass) error {
 	if f == nil {
 		return nil
 	}
-	f.asking.Lock()
-	defer f.asking.Unlock()
-	f.inPause.Store(f.qemu != nil)
-	err := f.move.blameForFiles(f.Flush(f.move.copying, false))
-	if err == nil && !f.hasLeft { // QEMU has chosen its own time
-		f.hasLeft, err = true, f.Leave(f.move.copying)
-	}
-	if err != nil {
+	if f.qemu != nil {
+		flushed, earlier := sync.OnceValue(f.flushLast), *last
+		go func() { _ = flushed() }() // the handover asks again
+		last.checked = func() error { return cmp.Or(earlier.awaitCheck(), flushed()) }
+	} else if err := f.flushLast(); err != nil {
 		return last.abandon(err, f.move.vm.CallOffPause)
 	}
 	return nil
+}
+
+func (f *localFiles) flushLast() error {
+	f.asking.Lock()
+	defer f.asking.Unlock()
+	f.inPause.Store(f.qemu != nil)
+	err := f.Flush(f.move.copying, false)
+	if err == nil && !f.hasLeft { // QEMU has chosen its own time
+		f.hasLeft, err = true, f.Leave(f.move.copying)
+	}
+	return f.move.blameForFiles(err)
 }
 
 // abandon lets the VM run again once the check of its paused memory has ended. The check would take

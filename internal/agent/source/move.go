@@ -115,7 +115,7 @@ func (m *Outbound) run() (trace.Outcome, error) {
 	for {
 		last, err := transfer.convergeAndPause()
 		if err == nil {
-			err = m.files.flushInPause(last)
+			err = m.files.flushInPause(&last)
 		}
 		if err != nil {
 			return m.abort(last.missedWriteOr(err))

@@ -105,6 +105,9 @@ func (m *Meter) status(job *ferryv1.Job, now time.Time) string {
 	} else if held >= 0 && m.rate == 0 {
 		ahead = job.Moves[held].Vm + " is held up: " + job.Moves[held].Reason
 	}
+	if p.GetDisksLeft() > 0 {
+		ahead = size(p.DisksLeft) + " of disks to go  " + ahead
+	}
 	if job.Preparation != nil {
 		return preparationStatus(job, m.done, m.rate, ahead, now)
 	}
@@ -123,6 +126,9 @@ func slowest(job *ferryv1.Job) []string {
 	return each(copying, func(m *ferryv1.Task) string {
 		if m.InDoubt {
 			return fmt.Sprintf("  %-*s  %s → %s  in doubt; see ferry explain %s", width, m.Vm, m.From, m.To, m.Vm)
+		}
+		if m.AtDisks {
+			return fmt.Sprintf("  %-*s  %s → %s  local disks, %s sent", width, m.Vm, m.From, m.To, size(m.Sent))
 		}
 		return fmt.Sprintf("  %-*s  %s → %s  round %d, %s to go at %s", width, m.Vm, m.From, m.To, cmp.Or(m.Round, 1), size(m.Left), speed(m.Rate))
 	})

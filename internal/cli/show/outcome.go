@@ -407,6 +407,12 @@ func planLine(job *ferryv1.Job) string {
 	if p.GetBottleneckRate() > 0 {
 		line += " at " + fleet.Rate(p.BottleneckRate).Bits()
 	}
+	if p.GetDiskBytes() > 0 {
+		line += "; " + size(p.DiskBytes) + " of that is local disks"
+	}
+	if p.GetStoppedDiskBytes() > 0 {
+		line += fmt.Sprintf("; then up to %s of stopped VMs' disks in about %s", size(p.StoppedDiskBytes), span(p.StoppedDiskTime))
+	}
 	return line
 }
 

@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/move/handover"
@@ -224,7 +225,7 @@ func (m *Mover) send(ctx context.Context, vm fleet.VM, move, to string) (*agentv
 	}()
 	source, _ := m.Fleet.Host(vm.Host)
 	destination, _ := m.Fleet.Host(to)
-	request := &agentv1.SendDisksRequest{Id: vm.DisksID(), Move: move, To: to, Rate: linkShare * float64(min(source.Link, destination.Link))}
+	request := &agentv1.SendDisksRequest{Id: vm.DisksID(), Move: move, To: to, Rate: job.StoppedLinkShare * float64(min(source.Link, destination.Link))}
 	sent, err := call(ctx, m, vm.Host, fleet.Forever, agentv1.AgentServiceClient.SendDisks, request)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)

@@ -22,7 +22,4 @@ const (
 
 	// silenceLimit is how long a host may be silent before its copy is stopped. The next attempt must read both drives again.
 	silenceLimit = 3 * time.Second
-
-	// linkShare is how much of a host's link a copy may take. The copy has the lowest priority, too.
-	linkShare = 0.8
 )

@@ -230,6 +230,7 @@ func (r *Runner) admit(draft *job.Job, decide func(*job.Trial) error) error {
 	var measuring sync.WaitGroup
 	measuring.Go(func() { r.pacer.measure(r.term, len(draft.Tasks)) })
 	r.profile(pending, draft.Tasks, true)
+	r.askOfStoppedDisks(pending, draft)
 	measuring.Wait()
 	room := &r.room
 	if draft.Order.DryRun {
@@ -352,6 +353,9 @@ func (r *Runner) checkHosts(pending *job.Admission, step job.Step) {
 			obstacle = unchecked(o.Host)
 		}
 		o.Task.ToOldAgent = answers[o.Host] != nil && !answers[o.Host].Relays
+		if answers[o.Host] != nil && o.Task.Disks.Size > 0 {
+			o.Task.Disks.Drives[o.Host] = driveOf(answers[o.Host].Drives[o.Task.VM.Name])
+		}
 		pending.SetCompatibility(o, obstacle)
 	}
 }
@@ -390,6 +394,7 @@ func (r *Runner) askNeeds(tasks []*job.Task, timeout time.Duration) {
 	})
 	for _, t := range unasked {
 		t.Needs = answers[t.From].GetNeeds()[t.VM.Name]
+		t.Disks = disksOf(answers[t.From].GetDisks()[t.VM.Name], t.From)
 		t.Pinned = answers[t.From].GetObstacles()[t.VM.Name]
 		if answers[t.From] == nil && needsAnswer(t) {
 			t.Pinned = unchecked(t.From)

@@ -67,6 +67,8 @@ func (m *Transfer) unsent() precopy.Profile {
 	p := m.profile
 	if m.prepared {
 		p.NonZero = m.stale
+	} else if m.Disks.Size > 0 && m.To != "" {
+		p.NonZero = max(p.NonZero-m.Disks.Size, 0) + m.disksToSend
 	}
 	return p
 }

@@ -25,6 +25,9 @@ func (p *placer) explain(m *Transfer, left []*Transfer) Blocker {
 	}
 	able := filter(hosts, func(n *node) bool { return p.allows(m, n) })
 	excludesSome := slices.ContainsFunc(hosts, func(n *node) bool { return m.Barred[n.Name] == Excluded })
+	if b, found := noDrive(m, hosts); len(able) == 0 && found {
+		return b
+	}
 	if len(able) == 0 && excludesSome {
 		return Blocker{Kind: Closed, Transfer: m, Reason: "every host that could take " + m.VM.Name + " is excluded", Cure: excludeFewer}
 	}

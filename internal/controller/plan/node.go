@@ -19,12 +19,13 @@ type node struct {
 	arrivals []*flow // in a Book: the flows that are bound for the host
 
 	// For a placer.
-	index     int     // in its hosts
-	vacated   room    // the part of what is free that VMs have yet to leave
-	wave      int     // the first by which they have left
-	offLimits bool    // see restrict
-	sender    *node   // the source that sends to the host, or the host itself if several do
-	targets   []*node // the hosts to which it sends
+	index     int                // in its hosts
+	vacated   room               // the part of what is free that VMs have yet to leave
+	wave      int                // the first by which they have left
+	disks     map[*Transfer]bool // the moves that bring local disks
+	offLimits bool               // see restrict
+	sender    *node              // the source that sends to the host, or the host itself if several do
+	targets   []*node            // the hosts to which it sends
 }
 
 // isIn is In, without a copy of the host's record.

@@ -145,6 +145,8 @@ func (p *placer) keepPlaced(moves []*Transfer, alsoQueued bool) (open []*Transfe
 			switch to := p.nodes[m.To]; {
 			case alsoQueued && p.mayUseSpare(m, p.nodes[m.SpareAt]) && p.stillGood(m, p.nodes[m.SpareAt]):
 				p.book(m, p.nodes[m.SpareAt])
+			case alsoQueued && p.spareOfDisks(m) != nil:
+				p.book(m, p.nodes[m.Disks.SpareAt])
 			case alsoQueued && to != nil && p.stillGood(m, to):
 				p.book(m, to)
 			case alsoQueued && to != nil && m.awaitsExtraMoves() && m.Job.Bystanders == nil && p.allows(m, to):
@@ -168,7 +170,7 @@ func (p *placer) allows(m *Transfer, to *node) bool {
 	if to.Name == m.From || !to.isIn(m.Within) || len(m.Barred) > 0 && m.Barred[to.Name] != "" || !to.Labels.Has(m.VM.Policy.Require) {
 		return false
 	}
-	return p.mayGoTo(m, to) && !to.offLimits
+	return p.mayGoTo(m, to) && !to.offLimits && to.hasDriveFor(m)
 }
 
 // mayGoTo is Fleet.MayGoTo, but also wants the host to answer, unless the order names it.
@@ -201,6 +203,7 @@ func (p *placer) book(m *Transfer, to *node) {
 	m.To = to.Name
 	m.Wave = p.waveAt(m, to)
 	to.book(&m.VM, 1)
+	to.bookDisks(m)
 	path := p.pathOf(m)
 	path.add(m.toSend(m.costAt(path.rate())))
 	if m.Stage != Paused && !m.idle() {
@@ -211,6 +214,7 @@ func (p *placer) book(m *Transfer, to *node) {
 
 func (p *placer) unbook(m *Transfer) {
 	p.node(m.To).book(&m.VM, -1)
+	delete(p.node(m.To).disks, m)
 	path := p.pathOf(m)
 	path.add(-m.toSend(m.Cost()))
 	if path[destinationLink].backlog == 0 {

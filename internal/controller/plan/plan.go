@@ -145,6 +145,8 @@ type Transfer struct {
 	// SpareAt is a host that holds most of the VM's memory already, and so is the best destination.
 	SpareAt string
 
+	Disks Disks
+
 	// Relayed is that of the VM's latest measured profile. ToOldAgent means that the latest host which
 	// it was offered to could take a domain only from QEMU. See Piped.
 	Relayed, ToOldAgent bool
@@ -196,6 +198,9 @@ type Transfer struct {
 
 	profile precopy.Profile
 	costs   costs
+
+	disksGoTo   string // the host on which it was last booked
+	disksToSend fleet.Bytes
 
 	prepared bool        // see SetPrepared
 	stale    fleet.Bytes // of a prepared move: Left, as of its latest forecast

@@ -65,16 +65,18 @@ func (s *packingSearch) search(i int, needed fleet.Bytes) bool {
 	m := s.moves[i]
 	usable, now := s.usableMemory(i)
 	// Hosts with equal free memory are interchangeable only to moves that go anywhere.
-	interchangeable := !m.VM.MustSpread() && !s.countsVCPUs && m.VM.Policy.Require == "" && len(m.Barred) == 0 && s.fleet[m.From].Cordoned
+	interchangeable := !m.VM.MustSpread() && !s.countsVCPUs && m.VM.Policy.Require == "" && len(m.Barred) == 0 && m.Disks.Size == 0 && s.fleet[m.From].Cordoned
 	if usable < needed || interchangeable && s.failed[now] {
 		return false
 	}
 	for at := s.next(m, -1, interchangeable); at >= 0 && s.effort < searchEffort; at = s.next(m, at, interchangeable) {
 		s.chosen[i] = s.withRoom[at]
 		s.chosen[i].book(&m.VM, 1)
+		s.chosen[i].bookDisks(m)
 		if s.search(i+1, needed-m.VM.Memory) {
 			return true
 		}
+		delete(s.chosen[i].disks, m)
 		s.chosen[i].book(&m.VM, -1)
 	}
 	s.failed[now] = true

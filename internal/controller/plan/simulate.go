@@ -18,7 +18,8 @@ type simulation struct {
 	active []*run      // without those that only wait for a share
 	ends   map[*Transfer]time.Duration
 
-	nextTurn time.Duration // when the reflectors can take another handover
+	drivesBusy map[string]time.Duration // until when, by host
+	nextTurn   time.Duration            // when the reflectors can take another handover
 }
 
 func newSimulation(b *Book) *simulation {
@@ -182,7 +183,7 @@ func (s *simulation) enter(f *flow, stage Stage) {
 	r.wait = 0
 	switch f.Stage = stage; stage {
 	case Staging:
-		r.wait = stagingTime
+		r.wait = stagingTime + s.waitForDrives(f)
 	case Copying:
 		r.began, r.bytes = s.now, f.cost.Cold-f.Sent
 		if f.prepared {

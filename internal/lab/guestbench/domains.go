@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
 
 // This file compares Ferry with `virsh migrate`, on one of the guests as libvirt's domain.
@@ -62,6 +63,7 @@ type comparison struct {
 	*run
 	config     DomainsConfig
 	virshFlags []string
+	asks       service.Op // what the client does
 }
 
 // CompareDomains reports each move, within the sandbox that has been made for dir.
@@ -76,7 +78,7 @@ func CompareDomains(ctx context.Context, dir string, config DomainsConfig, repor
 	for i := range plan.Hosts {
 		plan.Hosts[i].HasLibvirt = true
 	}
-	c := comparison{config: config}
+	c := comparison{config: config, asks: service.Read}
 	if c.run, err = newRun(plan, fail); err != nil {
 		return err
 	}
@@ -165,8 +167,15 @@ func (c *comparison) drainUnprepared(ctx context.Context, domain fleet.Spec) (Do
 	return c.timeOrder(ctx, Unprepared, domain, &ferryv1.Order{Move: []string{domain.Name}, To: away})
 }
 
-func (c *comparison) drainPrepared(ctx context.Context, domain fleet.Spec) (move DomainMove, err error) {
+func (c *comparison) drainPrepared(ctx context.Context, domain fleet.Spec) (DomainMove, error) {
+	return c.drainPreparedAfter(ctx, domain, func() error { return nil })
+}
+
+func (c *comparison) drainPreparedAfter(ctx context.Context, domain fleet.Spec, meanwhile func() error) (move DomainMove, err error) {
 	if _, err := c.order(ctx, &ferryv1.Order{Drain: away, Exclude: []string{clientsHost}, Prepare: true}); err != nil {
+		return move, err
+	}
+	if err := meanwhile(); err != nil {
 		return move, err
 	}
 	if move, err = c.timeOrder(ctx, Prepared, domain, &ferryv1.Order{Drain: away, Exclude: []string{clientsHost}}); err == nil {
@@ -203,7 +212,7 @@ func (c *comparison) migrate(ctx context.Context, domain fleet.Spec) (DomainMove
 // watch lets the guest work, and then probes it through a move. The client is behind a port, or else on its host's bridge.
 func (c *comparison) watch(ctx context.Context, contender string, domain fleet.Spec, port string, do func() error) (DomainMove, error) {
 	move := DomainMove{Contender: contender}
-	client, err := startProber(c.Local.Namespace(clientsHost, port), domain.IP)
+	client, err := startProber(c.Local.Namespace(clientsHost, port), domain.IP, c.asks)
 	if err != nil {
 		return move, err
 	}

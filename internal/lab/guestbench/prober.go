@@ -37,11 +37,25 @@ type DomainMove struct {
 // DomainsTable has a row for each move, and then compares the contenders' median times.
 func DomainsTable(moves []DomainMove) string {
 	var text strings.Builder
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "contender\tseconds\twire\tsilence ms\tjust before\tlost\tpause ms\testimate s")
+	writeRows(&text, moves)
 	times := map[string][]float64{}
 	for _, m := range moves {
 		times[m.Contender] = append(times[m.Contender], m.Took.Seconds())
+	}
+	virsh := median(times[Virsh])
+	fmt.Fprintf(&text, "by the medians, Ferry is %.1f times as fast unprepared, and %.1f times prepared\n", virsh/median(times[Unprepared]), virsh/median(times[Prepared]))
+	return text.String()
+}
+
+func median(figures []float64) float64 {
+	sorted := slices.Sorted(slices.Values(figures))
+	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
+}
+
+func writeRows(text *strings.Builder, moves []DomainMove) {
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "contender\tseconds\twire\tsilence ms\tjust before\tlost\tpause ms\testimate s")
+	for _, m := range moves {
 		own := "\t"
 		if len(m.Attempts) > 0 {
 			own = fmt.Sprintf("%.1f\t%.2f", m.Attempts[len(m.Attempts)-1].Pause.GetTotal().AsDuration().Seconds()*1000, m.Estimate.Seconds())
@@ -49,12 +63,6 @@ func DomainsTable(moves []DomainMove) string {
 		fmt.Fprintf(table, "%s\t%.2f\t%v\t%d\t%d\t%d\t%s\n", m.Contender, m.Took.Seconds(), m.Wire, m.Silence.Milliseconds(), m.Noise.Milliseconds(), m.Lost, own)
 	}
 	table.Flush()
-	median := func(contender string) float64 {
-		sorted := slices.Sorted(slices.Values(times[contender]))
-		return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
-	}
-	fmt.Fprintf(&text, "by the medians, Ferry is %.1f times as fast unprepared, and %.1f times prepared\n", median(Virsh)/median(Unprepared), median(Virsh)/median(Prepared))
-	return text.String()
 }
 
 // A prober asks a guest every probeInterval, until it is closed. It never repeats a request.
@@ -67,24 +75,24 @@ type prober struct {
 
 type probe struct{ sent, answered time.Time }
 
-func startProber(from *topology.Namespace, guest netip.Addr) (*prober, error) {
+func startProber(from *topology.Namespace, guest netip.Addr, op service.Op) (*prober, error) {
 	p := new(prober)
 	err := from.Do(func() (err error) {
 		p.UDPConn, err = net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(guest, service.Port)))
 		return err
 	})
 	if err == nil {
-		go p.ask()
+		go p.ask(op)
 		go p.listen()
 	}
 	return p, err
 }
 
-func (p *prober) ask() {
+func (p *prober) ask(op service.Op) {
 	message := make([]byte, service.Size)
 	for range time.Tick(probeInterval) {
 		p.mu.Lock()
-		service.Request{ID: uint64(len(p.requests)), Op: service.Read}.Put(message)
+		service.Request{ID: uint64(len(p.requests)), Op: op, Value: uint64(len(p.requests))}.Put(message)
 		p.requests = append(p.requests, probe{sent: time.Now()})
 		p.mu.Unlock()
 		if _, err := p.Write(message); errors.Is(err, net.ErrClosed) {

@@ -54,6 +54,13 @@ const (
 name: domains
 fleet: {racks: 3, hosts_per_rack: 1, host_memory: %dGiB, host_link: %[2]fMbit, rack_uplink: %[2]fMbit, store_members: 1, controllers: 1, reflectors: 1}
 `
+	// domainsWithDisks follows that, and takes the size of a disk in MiB.
+	domainsWithDisks = `vms:
+  - {group: shared, count: %[1]d, at: [r0], tenant: guests, memory: 192MiB, hypervisor: libvirt, disk: true, disk_size: 16MiB, policy: {max_silence: 500ms}}
+  - {group: local, count: %[1]d, at: [r0], tenant: guests, memory: 192MiB, hypervisor: libvirt, disk: local, disk_size: %[3]dMiB, policy: {max_silence: 500ms}}
+`
+	countWritesFor = 5 * time.Second
+
 	// With domainsCPUs, a busy program seldom keeps the guest from answering its client.
 	domainsCPUs = 2
 

@@ -29,10 +29,10 @@ func (n *node) image() string     { return n.disk() + ".image" }
 func (n *node) hasDrive() bool    { return n.machine.layout.Scenario.Fleet.Drives }
 
 func (n *node) mountDrive() (err error) {
-	if !n.hasDrive() {
-		return nil
-	}
 	s := n.machine.layout.Scenario
+	if !n.hasDrive() {
+		return n.makeLocalDisks(true) // as a benchmark has, which cuts no power
+	}
 	if _, err := os.Stat(n.image()); err != nil {
 		if err := drive.Format(n.image(), leastDriveSize+s.LocalDiskBytes()); err != nil {
 			return err
@@ -44,12 +44,23 @@ func (n *node) mountDrive() (err error) {
 		name.Write([]byte(n.Name))
 		n.cuts = rand.New(rand.NewPCG(s.Seed, name.Sum64()))
 	}
-	if n.drive, err = drive.Mount(n.image(), n.disk(), sandbox.Self(drive.Verb, n.Name), n.cuts.Uint64()); err != nil || n.Role != pki.Host {
+	if n.drive, err = drive.Mount(n.image(), n.disk(), sandbox.Self(drive.Verb, n.Name), n.cuts.Uint64()); err != nil {
 		return err
 	}
+	return n.makeLocalDisks(isFirstBoot)
+}
+
+func (n *node) hasLocalDisks() bool {
+	return n.Role == pki.Host && (n.drive != nil || !n.hasDrive() && n.machine.layout.Scenario.LocalDiskBytes() > 0)
+}
+
+func (n *node) makeLocalDisks(isFirstBoot bool) error {
+	if !n.hasLocalDisks() {
+		return nil
+	}
 	own := filepath.Join(n.disk(), layout.LocalDisksOnDrive)
-	err = os.MkdirAll(own, 0o755)
-	for _, vm := range s.VMs() {
+	err := os.MkdirAll(own, 0o755)
+	for _, vm := range n.machine.layout.Scenario.VMs() {
 		if isFirstBoot && vm.Host == n.Name && vm.Group.LocalDisk {
 			err = cmp.Or(err, n.machine.makeGuestDisk(filepath.Join(own, filepath.Base(n.machine.layout.GuestDisk(vm))), vm))
 		}
@@ -67,7 +78,7 @@ func (n *node) cutDrive() error {
 
 // withLocalDisks has a command find the host's own disks at the path that every host uses for those.
 func (n *node) withLocalDisks(cmd *exec.Cmd) {
-	if n.drive == nil || n.Role != pki.Host {
+	if !n.hasLocalDisks() {
 		return
 	}
 	sandbox.RunThrough("/bin/sh", cmd)

@@ -24,13 +24,25 @@ func ReuseReceiver(sink Sink, keys keyed.Keys, channels int) *Receiver {
 	return r
 }
 
+// HoldsOnly says that a reused sink has only zeros outside some spans, which must be in order. Its source may then use LearnSome.
+func (r *Receiver) HoldsOnly(spans []memory.Span) {
+	end := 0
+	for _, span := range append(spans, memory.Span{First: r.staged.sink.Pages()}) {
+		r.staged.adopted.add(memory.Span{First: end, End: span.First})
+		end = span.End
+	}
+}
+
 // Learn asks what the whole sink holds, so that Sync sends only what differs. It does not
 // read the source.
-func (s *Sender) Learn(ctx context.Context) error {
+func (s *Sender) Learn(ctx context.Context) error { return s.LearnSome(ctx, []memory.Span{s.whole}) }
+
+// LearnSome is Learn for a sink that holds only zeros outside some spans.
+func (s *Sender) LearnSome(ctx context.Context, spans []memory.Span) error {
 	if err := s.WaitAcked(0); err != nil {
 		return err
 	}
-	return s.dealPieces(ctx, []memory.Span{s.whole}, (*channelSender).learn)
+	return s.dealPieces(ctx, spans, (*channelSender).learn)
 }
 
 func (c *channelSender) learn(piece memory.Span) error {

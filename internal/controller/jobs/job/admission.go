@@ -26,6 +26,8 @@ import (
 
 // An Admission is what has been found out about one new job so far.
 type Admission struct {
+	stopped stoppedDisks
+
 	// draft is a private copy of the job, so that no watcher sees a plan half made.
 	draft *Job
 
@@ -193,6 +195,7 @@ func (a *Admission) Conclude(t *Trial, now time.Time) {
 		Estimate: durationpb.New(j.age(j.Expected)), WireBound: durationpb.New(t.WireBound),
 		Bottleneck: t.Bottleneck, BottleneckRate: float64(t.BottleneckRate), Bytes: int64(t.Bytes),
 	}
+	a.showDisks()
 	if j.Pace > 0 {
 		j.Plan.RouteTime = durationpb.New(time.Duration(float64(time.Second) / j.Pace))
 	}

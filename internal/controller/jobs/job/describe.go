@@ -77,6 +77,7 @@ func (t *Task) Describe() *ferryv1.Task {
 		m.Rate = float64(a.Progress.Rate)
 		m.Started = timestamppb.New(a.Started)
 		m.InDoubt = t.InDoubt
+		m.AtDisks = t.Attempt != nil && t.Attempt.Progress.AtDrive
 	}
 	return m
 }
@@ -86,6 +87,7 @@ func (j *Job) progress(now time.Time) *ferryv1.Progress {
 	var done, all float64
 	for _, t := range j.Tasks {
 		bytes := float64(cmp.Or(t.forecast.GetBytes(), int64(t.VM.Memory)))
+		t.showDisks(p)
 		movedByAnother := j.Ahead && t.State == TaskCommitted
 		if t.State != TaskSkipped && !movedByAnother {
 			p.Vms++

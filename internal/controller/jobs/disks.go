@@ -1,0 +1,50 @@
+package jobs
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file tells an admission what the hosts say of local disks.
+
+func disksOf(said *agentv1.LocalDisks, host string) plan.Disks {
+	if said == nil {
+		return plan.Disks{}
+	}
+	return plan.Disks{Size: fleet.Bytes(said.Size), SpareAt: said.CameFrom, Drives: map[string]plan.Drive{host: driveOf(said.Drive)}}
+}
+
+func driveOf(d *agentv1.Drive) plan.Drive {
+	return plan.Drive{
+		Shared: d == nil, ID: d.GetId(), Free: fleet.Bytes(d.GetFree()), Needs: fleet.Bytes(d.GetNeeds()), Has: fleet.Bytes(d.GetHas()),
+		Read: fleet.Rate(d.GetReadRate()), Write: fleet.Rate(d.GetWriteRate()), Flush: time.Duration(d.GetFlushNs()),
+	}
+}
+
+// askOfStoppedDisks finds the local disks of the stopped VMs that a drain or a return will take along.
+func (r *Runner) askOfStoppedDisks(pending *job.Admission, draft *job.Job) {
+	var scope job.Scope
+	scope.Include(draft)
+	byHost := map[string][]string{}
+	for name, vm := range fleet.InOrder(r.fleet.View(scope).VMs) {
+		if vm.IsShutDown() && vm.DisksID() != "" && (draft.IsDrain() && draft.Has(vm.Host) || draft.IsReturn() && draft.ByVM[name] != nil) {
+			byHost[vm.Host] = append(byHost[vm.Host], name)
+		}
+	}
+	answers := askAll(r.term, agentCallTimeout, r.fleet, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.NeedsResponse], error) {
+		return agent.Needs(ctx, connect.NewRequest(&agentv1.NeedsRequest{Stopped: vms}))
+	})
+	for host, answer := range fleet.InOrder(answers) {
+		record, _ := r.fleet.Host(host)
+		for _, name := range byHost[host] {
+			pending.AddStoppedDisks(record.Host, disksOf(answer.Disks[name], host))
+		}
+	}
+}

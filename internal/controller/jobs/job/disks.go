@@ -1,0 +1,66 @@
+package job
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// This file shows the local disks' share of a job.
+
+// StoppedLinkShare is how much of a host's link the copy of a stopped VM's disks may take. It is a guess.
+const StoppedLinkShare = 0.8
+
+// stoppedDisks are copied after the running VMs have moved, one at a time from each host.
+type stoppedDisks struct {
+	size  fleet.Bytes
+	times map[string]time.Duration // by host
+}
+
+// AddStoppedDisks counts those of one VM. Their destination is chosen later, so this takes it to have no spare, and to be as fast as their host.
+func (a *Admission) AddStoppedDisks(host fleet.Host, disks plan.Disks) {
+	if disks.Size == 0 || host.Link <= 0 {
+		return
+	}
+	if a.stopped.times == nil {
+		a.stopped.times = map[string]time.Duration{}
+	}
+	link, drive := StoppedLinkShare*host.Link, disks.Drives[host.Name]
+	drive.Has = 0
+	disks.Drives = map[string]plan.Drive{host.Name: drive}
+	a.stopped.size += disks.Size
+	a.stopped.times[host.Name] = min(a.stopped.times[host.Name]+min(link.Time(disks.Size), fleet.Forever/4)+disks.TimeAtDrives(host.Name, host.Name, link), fleet.Forever/4)
+}
+
+// showDisks completes the draft's plan.
+func (a *Admission) showDisks() {
+	p := a.draft.Plan
+	for _, t := range a.draft.Tasks {
+		if t.To != "" {
+			p.DiskBytes += int64(t.DisksToSend())
+		}
+	}
+	p.DiskBytes = min(p.DiskBytes, p.Bytes)
+	var longest time.Duration
+	for _, takes := range a.stopped.times { // any order
+		longest = max(longest, takes)
+	}
+	if longest > 0 {
+		p.StoppedDiskBytes, p.StoppedDiskTime = int64(a.stopped.size), durationpb.New(longest)
+	}
+}
+
+// showDisks adds the task's disks to a job's progress. A move sends those before any memory.
+func (t *Task) showDisks(p *ferryv1.Progress) {
+	switch size := int64(t.DisksToSend()); {
+	case size == 0:
+	case t.State == TaskQueued, t.State == TaskCopying && t.Stage < plan.Copying:
+		p.DisksLeft += size
+	case t.State == TaskCopying && t.Attempt != nil && t.Attempt.Progress.AtDrive:
+		p.DisksLeft += max(size-int64(t.Sent), 0)
+	}
+}
