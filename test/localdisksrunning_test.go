@@ -173,13 +173,15 @@ faults:
   - {when: {phase: transferred}, do: crash, target: destination, for: 1s}
   - {when: {phase: committed}, do: crash, target: source, for: 1s}`,
 	} {
-		t.Run(name, func(t *testing.T) {
-			newLab(t, `
+		for prefix, hypervisor := range map[string]string{"": "qemu", "libvirt: ": "libvirt"} {
+			t.Run(prefix+name, func(t *testing.T) {
+				newLab(t, `
 name: local-disk-faults
 fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB}
-vms: [{group: db, at: [r0h0], memory: 192MiB, hypervisor: qemu, disk: local, disk_size: 16MiB, policy: {max_silence: 1s}}]
+vms: [{group: db, at: [r0h0], memory: 192MiB, hypervisor: `+hypervisor+`, disk: local, disk_size: 16MiB, policy: {max_silence: 1s}}]
 traffic: [{to: db, from: [r1h1], rate: 100}]`+story).run()
-		})
+			})
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 var (
@@ -34,10 +35,25 @@ type judge struct {
 
 var guestDisks = []string{"system", "data"}
 
-// runGuest writes to a few blocks, some of which were holes, and flushes.
-func (j *judge) runGuest(m *machine) {
+func newJudge(t *testing.T, owner *machine) *judge {
+	j := &judge{t: t, random: rand.New(rand.NewPCG(*seed, 0)), flushed: map[string][]byte{}}
 	for _, name := range guestDisks {
-		file := must.Get(os.OpenFile(m.at(name), os.O_WRONLY, 0))
+		j.flushed[name] = append(randomBytes(64*fleet.KiB), make([]byte, 448*fleet.KiB)...)
+		owner.write(name, j.flushed[name])
+	}
+	return j
+}
+
+// runGuest writes to a few blocks, some of which were holes, and flushes.
+func (j *judge) runGuest(m *machine) { j.runGuestLogged(m, make([][]int64, len(guestDisks))) }
+
+func (j *judge) runGuestLogged(m *machine, log [][]int64) {
+	for i, name := range guestDisks {
+		path := m.at(name)
+		if !mayExist(path) { // a guest that is moving has it open
+			path = disk.HiddenPath(path)
+		}
+		file := must.Get(os.OpenFile(path, os.O_WRONLY, 0))
 		for range 3 {
 			block, at := randomBytes(fleet.PageSize), j.random.IntN(len(j.flushed[name])/fleet.PageSize)*fleet.PageSize
 			if j.random.IntN(2) == 0 {
@@ -45,6 +61,7 @@ func (j *judge) runGuest(m *machine) {
 			}
 			must.Get(file.WriteAt(block, int64(at)))
 			copy(j.flushed[name][at:], block)
+			log[i] = append(log[i], int64(at/disk.LogBlockSize))
 		}
 		must.Do(j.t, file.Sync())
 		file.Close()
@@ -72,11 +89,7 @@ func (j *judge) bootable(m *machine) bool {
 // at a drawn request to the drive inside a step.
 func TestNoPowerCutLosesAFlushedWriteOrBootsAStaleCopy(t *testing.T) {
 	owner, _ := newMachines(t)
-	j := &judge{t: t, random: rand.New(rand.NewPCG(*seed, 0)), flushed: map[string][]byte{}}
-	for _, name := range guestDisks {
-		j.flushed[name] = append(randomBytes(64*fleet.KiB), make([]byte, 448*fleet.KiB)...)
-		owner.write(name, j.flushed[name])
-	}
+	j := newJudge(t, owner)
 	moved := 0
 	for round := range *cuts {
 		j.runGuest(owner)
@@ -98,23 +111,33 @@ func TestNoPowerCutLosesAFlushedWriteOrBootsAStaleCopy(t *testing.T) {
 			m.reboot(j.random.Uint64())
 		}
 
-		// The VM is started wherever it can be, before any controller has settled the labels.
-		for _, m := range []*machine{p.from, p.to} {
-			if j.bootable(m) && j.random.IntN(2) == 0 {
-				j.runGuest(m)
-			}
-		}
-		err := p.recover()
-		if j.bootable(p.to) {
-			owner = p.to
+		if owner = j.findOwner(p); owner == p.to {
 			moved++
-		} else if !j.bootable(p.from) {
-			t.Fatalf("%s neither host can boot the VM, %s: %v", verdict, j.story, err)
 		}
 	}
-	t.Logf("the disks moved in %d of %d rounds", moved, *cuts)
+	j.wantCutsOnBothSides(moved)
+}
+
+// findOwner follows a cut. The VM is first started wherever it can be, before any controller has settled the labels.
+func (j *judge) findOwner(p *trip) *machine {
+	for _, m := range []*machine{p.from, p.to} {
+		if j.bootable(m) && j.random.IntN(2) == 0 {
+			j.runGuest(m)
+		}
+	}
+	err := p.recover()
+	if j.bootable(p.to) {
+		return p.to
+	} else if !j.bootable(p.from) {
+		j.t.Fatalf("%s neither host can boot the VM, %s: %v", verdict, j.story, err)
+	}
+	return p.from
+}
+
+func (j *judge) wantCutsOnBothSides(moved int) {
+	j.t.Logf("the disks moved in %d of %d rounds", moved, *cuts)
 	if moved == 0 || moved == *cuts {
-		t.Error("the cuts fell on only one side of the handover")
+		j.t.Error("the cuts fell on only one side of the handover")
 	}
 }
 

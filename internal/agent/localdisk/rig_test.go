@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -38,6 +39,7 @@ type machine struct {
 	id       string // of every set, unless it is empty
 	identity *pki.Identity
 	peer     *machine
+	gate     atomic.Value // of its copy of the VM
 	stop     context.CancelFunc
 }
 
@@ -57,7 +59,10 @@ func (m *machine) startAgent() {
 	ctx, stop := context.WithCancel(m.t.Context())
 	m.stop, m.Host = stop, Open(ctx, Config{
 		GuestDirs: guestfile.Dirs{m.Dir}, NotesDir: m.at("notes"), Dial: m.dial, Compression: compress.NewBudget(1), Log: slog.New(slog.DiscardHandler),
-		GateOf:   func(string) fleet.Gate { return "" },
+		GateOf: func(string) fleet.Gate {
+			gate, _ := m.gate.Load().(fleet.Gate)
+			return gate
+		},
 		Conclude: func(handover.DiskLabel, json.RawMessage) error { return nil },
 	})
 }
@@ -85,7 +90,9 @@ func (m *machine) dial(ctx context.Context, to fleet.Host, hello stream.Hello) (
 				return
 			}
 			agent.Take(conn, from, hello, func(offered *Set) (Admit, error) {
-				offered.Files[0].Path = m.peer.at(filepath.Base(offered.Files[0].Path))
+				for i, f := range offered.Files {
+					offered.Files[i].Path = m.peer.at(filepath.Base(f.Path))
+				}
 				return func(context.Context, func(string) string) error { return nil }, nil
 			})
 		}

@@ -18,6 +18,7 @@ import (
 	"os/exec"
 	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -176,6 +177,12 @@ func attachLoop(backing int) (*os.File, error) {
 // request fails from then on. The caller must still call CutPower.
 func (d *Drive) FailAfter(requests int) error {
 	_, err := d.ask(order{FailAfter: &requests})
+	return err
+}
+
+// SlowSyncs has each sync take that long.
+func (d *Drive) SlowSyncs(takes time.Duration) error {
+	_, err := d.ask(order{SyncTakes: &takes})
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -32,12 +33,14 @@ const (
 type order struct {
 	Seed      *uint64
 	FailAfter *int
+	SyncTakes *time.Duration
 	Hold      bool // serve no request until the next order
 }
 
 // A Status is what a drive has seen since it was mounted.
 type Status struct {
-	Requests int    // writes and syncs
+	Requests int // writes and syncs
+	Syncs    int
 	Failed   bool   // the power has
 	Error    string // of the image's own storage, which makes the drive's behaviour no evidence
 }
@@ -85,11 +88,12 @@ type cache struct {
 	image *os.File
 	size  uint64
 
-	mu       sync.Mutex
-	status   Status
-	seed     uint64
-	failsAt  int              // a count of requests
-	unsynced map[int64][]byte // by offset, what each block held at the last sync
+	mu        sync.Mutex
+	status    Status
+	seed      uint64
+	syncTakes time.Duration
+	failsAt   int              // a count of requests
+	unsynced  map[int64][]byte // by offset, what each block held at the last sync
 }
 
 var zeros = make([]byte, blockSize)
@@ -97,6 +101,9 @@ var zeros = make([]byte, blockSize)
 func (c *cache) obey(o order) Status {
 	if o.Seed != nil {
 		c.seed = *o.Seed
+	}
+	if o.SyncTakes != nil {
+		c.syncTakes = *o.SyncTakes
 	}
 	if o.FailAfter != nil {
 		if c.failsAt = c.status.Requests + *o.FailAfter; *o.FailAfter == 0 {
@@ -185,6 +192,8 @@ func (c *cache) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
 	if !c.admit() {
 		return unix.EIO
 	}
+	c.status.Syncs++
+	time.Sleep(c.syncTakes)
 	clear(c.unsynced)
 	return 0
 }
