@@ -218,7 +218,7 @@ func wireBound(f Fleet, moves []*Transfer) (bound time.Duration) {
 				path[sourceUplink] = n.none
 			}
 		}
-		path.add(m.profile.NonZero)
+		path.add(max(m.profile.NonZero-m.Disks.Size, 0) + m.disksToSend)
 	}
 	for _, l := range n.links {
 		if l.wire > 0 {
