@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/software"
 	"github.com/tallowmere/ferry/internal/agent/source"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/location"
 	"github.com/tallowmere/ferry/internal/pki"
@@ -166,6 +167,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 	status.Run, status.AfterStop = a.run.id, a.run.afterStop
 	status.RefusedRack = a.registration.refusedRack()
 	status.LinkMtu = a.kernel.LinkMTU()
+	status.VectorCodecs = format.Known.Has(format.VectorCodecs)
 	a.addSoftware(status)
 	status.CutOff = a.routes.CutOff()
 	status.NoSession = a.routes.Sessions() == 0

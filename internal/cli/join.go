@@ -40,6 +40,8 @@ cordon it: the store accepts those changes only from a cordoned host.`,
 	flags.StringVar(&node.Link, "link", "", "the `rate` of the host's link (default 10Gbit)")
 	flags.StringSliceVar((*[]string)(&node.GuestDirs), "guest-dirs", nil, "the only `directories` from which the host opens guests' files (default /var/lib/ferry/guests)")
 	flags.StringVar(&node.Uplink, "uplink", "", "the `rate` of the rack's uplink, if that can be the bottleneck")
+	flags.StringVar(&node.Pod, "pod", "", "the `name` of the pod that the host's rack belongs to")
+	flags.StringVar(&node.PodUplink, "pod-uplink", "", "the `rate` between the pod and all other racks, if that can be the bottleneck")
 	dir := flags.String("dir", "", "the `directory` to write into (default: /etc/ferry, or for a person ~/.config/ferry)")
 	return asLocal(cmd, func(cmd *cobra.Command, c *console, args []string) error {
 		if args[0] == "-" {

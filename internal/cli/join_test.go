@@ -33,9 +33,9 @@ func TestJoiningAgainKeepsAHostsSettings(t *testing.T) {
 	t.Parallel()
 	r, dir := newRig(t), t.TempDir()
 	config := filepath.Join(dir, "agent.yaml")
-	expect(t, 0, "join "+r.token("")+" --name r2h0 --addr 10.0.2.1 --rack r2 --memory 480GiB --link 25Gbit --uplink 100Gbit --dir "+dir, "systemctl enable")
+	expect(t, 0, "join "+r.token("")+" --name r2h0 --addr 10.0.2.1 --rack r2 --memory 480GiB --link 25Gbit --uplink 100Gbit --pod p1 --pod-uplink 400Gbit --dir "+dir, "systemctl enable")
 	appendTo(config, "# until the flapping is understood\nlog-level: debug\n")
-	kept := []string{"addr: 10.0.2.1", "rack: r2", "link: 25Gbit", "uplink: 100Gbit", "# until the flapping is understood", "log-level: debug"}
+	kept := []string{"addr: 10.0.2.1", "rack: r2", "link: 25Gbit", "uplink: 100Gbit", "pod: p1", "pod-uplink: 400Gbit", "# until the flapping is understood", "log-level: debug"}
 
 	again := ferry(t, "join "+r.token("--name r2h0")+" --dir "+dir)
 	wantLines(t, config, append(kept, "memory: 480GiB")...)
@@ -53,9 +53,10 @@ func TestAReinstalledHostGetsItsSettingsFromTheCluster(t *testing.T) {
 	r, dir := newRig(t), t.TempDir()
 	host := must.Get(r.ledger.Host(t.Context(), "r0h0"))
 	host.Memory, host.Link, host.Uplink = 1000*fleet.GiB+fleet.MiB, 2550*fleet.Mbit, 40*fleet.Gbit
+	host.Pod, host.PodUplink = "p0", 400*fleet.Gbit
 	r.register(host)
 	expect(t, 0, "join "+r.token("--name r0h0")+" --uplink 100Gbit --dir "+dir)
-	wantLines(t, filepath.Join(dir, "agent.yaml"), "rack: r0", "memory: 1024001MiB", "link: 2550Mbit", "uplink: 100Gbit")
+	wantLines(t, filepath.Join(dir, "agent.yaml"), "rack: r0", "memory: 1024001MiB", "link: 2550Mbit", "uplink: 100Gbit", "pod: p0", "pod-uplink: 400000Mbit")
 }
 
 func TestJoiningNeverChangesWhoAMachineIs(t *testing.T) {

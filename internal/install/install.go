@@ -124,6 +124,9 @@ type Node struct {
 	Link   string `yaml:"link,omitempty"`
 	Uplink string `yaml:"uplink,omitempty"`
 
+	Pod       string `yaml:"pod,omitempty"`
+	PodUplink string `yaml:"pod-uplink,omitempty"`
+
 	GuestDirs guestfile.Dirs `yaml:"guest-dirs,flow,omitempty"`
 
 	// Only ReadHost sets these.

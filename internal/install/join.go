@@ -156,6 +156,8 @@ func (n *Node) readJoinSettings(file []byte) error {
 	flags.StringVar(&n.Memory, "memory", "", "")
 	flags.StringVar(&n.Link, "link", "", "")
 	flags.StringVar(&n.Uplink, "uplink", "", "")
+	flags.StringVar(&n.Pod, "pod", "", "")
+	flags.StringVar(&n.PodUplink, "pod-uplink", "", "")
 	flags.StringSliceVar((*[]string)(&n.GuestDirs), "guest-dirs", nil, "")
 	return daemon.ApplyKnown(flags, file)
 }
@@ -164,6 +166,7 @@ func (n *Node) readJoinSettings(file []byte) error {
 func (n *Node) fillFrom(other Node) {
 	n.Addr, n.Rack, n.Memory = cmp.Or(n.Addr, other.Addr), cmp.Or(n.Rack, other.Rack), cmp.Or(n.Memory, other.Memory)
 	n.Link, n.Uplink = cmp.Or(n.Link, other.Link), cmp.Or(n.Uplink, other.Uplink)
+	n.Pod, n.PodUplink = cmp.Or(n.Pod, other.Pod), cmp.Or(n.PodUplink, other.PodUplink)
 	if n.GuestDirs == nil {
 		n.GuestDirs = other.GuestDirs
 	}
@@ -180,6 +183,7 @@ func nodeOf(h fleet.Host) Node {
 	return Node{
 		Rack: h.Rack, Memory: exactly(float64(h.Memory)/float64(fleet.MiB), "MiB"),
 		Link: exactly(float64(h.Link/fleet.Mbit), "Mbit"), Uplink: exactly(float64(h.Uplink/fleet.Mbit), "Mbit"),
+		Pod: h.Pod, PodUplink: exactly(float64(h.PodUplink/fleet.Mbit), "Mbit"),
 	}
 }
 
@@ -196,13 +200,16 @@ func addressFacing(other netip.Addr) (netip.Addr, error) {
 
 func (n Node) check() error {
 	switch {
-	case n.Role != pki.Host && n.Rack+n.Memory+n.Link+n.Uplink+strings.Join(n.GuestDirs, "") != "":
-		return fmt.Errorf("the token is for a %s, and only a host takes --rack, --memory, --link, --uplink and --guest-dirs", n.Role)
+	case n.Role != pki.Host && n.Rack+n.Memory+n.Link+n.Uplink+n.Pod+n.PodUplink+strings.Join(n.GuestDirs, "") != "":
+		return fmt.Errorf("the token is for a %s, and only a host takes --rack, --memory, --link, --uplink, --pod, --pod-uplink and --guest-dirs", n.Role)
 	case (n.Memory == "") != (n.Rack == ""):
 		return errors.New("a host that runs VMs needs both --rack and --memory; a gateway, which runs none, needs neither, or --memory 0")
+	case n.PodUplink != "" && n.Pod == "":
+		return errors.New("--pod-uplink needs --pod, which names the pod that has that uplink")
 	}
 	_, memory := fleet.ParseBytes(cmp.Or(n.Memory, "0"))
 	_, link := fleet.ParseRate(cmp.Or(n.Link, "0"))
 	_, uplink := fleet.ParseRate(cmp.Or(n.Uplink, "0"))
-	return errors.Join(memory, link, uplink, n.GuestDirs.Check())
+	_, podUplink := fleet.ParseRate(cmp.Or(n.PodUplink, "0"))
+	return errors.Join(memory, link, uplink, podUplink, n.GuestDirs.Check())
 }

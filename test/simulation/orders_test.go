@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/move/control"
 )
@@ -127,6 +128,9 @@ func (w *world) submit(o *ferryv1.Order) (*ferryv1.Job, reply) {
 	if reason, refused := response.Refusal(); refused {
 		w.note("    -> refused: %s", reason)
 		w.count("refusals")
+		if job.GetPlan().GetEstimate().AsDuration() >= fleet.Forever && !slices.ContainsFunc(w.orders, func(o *order) bool { return o.paused }) && w.restored.IsZero() {
+			w.fail(ruleProgress, "%s is refused for a plan that would never end, and no job is paused", o.Id)
+		}
 	}
 	if r.refused() || r.once && (o.DryRun || job.GetOutcome() == ferryv1.Refused) {
 		for _, record := range w.changes {

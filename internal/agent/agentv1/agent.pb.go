@@ -2603,8 +2603,10 @@ type StatusResponse struct {
 	// The VMs that it has been told to start, and may be launching.
 	Starting []string `protobuf:"bytes,71,rep,name=starting,proto3" json:"starting,omitempty"`
 	// The MTU of the host's interface to other hosts, lately. Zero: not known.
-	LinkMtu  uint32    `protobuf:"varint,80,opt,name=link_mtu,json=linkMtu,proto3" json:"link_mtu,omitempty"`
-	Software *Software `protobuf:"bytes,110,opt,name=software,proto3" json:"software,omitempty"`
+	LinkMtu uint32 `protobuf:"varint,80,opt,name=link_mtu,json=linkMtu,proto3" json:"link_mtu,omitempty"`
+	// As in Profile.
+	VectorCodecs bool      `protobuf:"varint,81,opt,name=vector_codecs,json=vectorCodecs,proto3" json:"vector_codecs,omitempty"`
+	Software     *Software `protobuf:"bytes,110,opt,name=software,proto3" json:"software,omitempty"`
 	// The host has no libvirt, so only Ferry starts VMs there.
 	WithoutLibvirt bool `protobuf:"varint,111,opt,name=without_libvirt,json=withoutLibvirt,proto3" json:"without_libvirt,omitempty"`
 	// The domains whose definitions have changed since NoteDefinitionSaved.
@@ -2811,6 +2813,13 @@ func (x *StatusResponse) GetLinkMtu() uint32 {
 		return x.LinkMtu
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetVectorCodecs() bool {
+	if x != nil {
+		return x.VectorCodecs
+	}
+	return false
 }
 
 func (x *StatusResponse) GetSoftware() *Software {
@@ -6705,7 +6714,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd2\r\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf7\r\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -6736,7 +6745,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"after_stop\x18e \x01(\bR\tafterStop\x12*\n" +
 	"\frefused_rack\x18F \x01(\tB\a\xbaH\x04r\x02(@R\vrefusedRack\x12L\n" +
 	"\bstarting\x18G \x03(\tB0\xbaH-\x92\x01*\x10\x80 \"%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\bstarting\x12&\n" +
-	"\blink_mtu\x18P \x01(\rB\v\xbaH\b*\x06\x18\xff\xff\xff\xff\aR\alinkMtu\x124\n" +
+	"\blink_mtu\x18P \x01(\rB\v\xbaH\b*\x06\x18\xff\xff\xff\xff\aR\alinkMtu\x12#\n" +
+	"\rvector_codecs\x18Q \x01(\bR\fvectorCodecs\x124\n" +
 	"\bsoftware\x18n \x01(\v2\x18.ferry.agent.v1.SoftwareR\bsoftware\x12'\n" +
 	"\x0fwithout_libvirt\x18o \x01(\bR\x0ewithoutLibvirt\x12A\n" +
 	"\x13unsaved_definitions\x18\x8c\x01 \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80 \"\x04r\x02(?R\x12unsavedDefinitions\x12N\n" +

@@ -41,6 +41,7 @@ type Report struct {
 	LacksRoutes        time.Time // since when it has said so, or zero
 	RoutesSince        string    // the incarnation under which its table was first filled
 	RoutesToOldAddress bool
+	LacksVectorCodecs  bool
 	LinkMTU            int       // zero if it is not known
 	CutOff             bool      // from the reflectors
 	NoSession          bool      // with any of them, however briefly
@@ -259,7 +260,7 @@ func (inv *Inventory) ask(ctx context.Context, name string, timeout time.Duratio
 		h.report.Unmanaged = status.Unmanaged
 		h.report.RoutesSince = status.RoutesSince
 		h.report.RoutesToOldAddress = status.RoutesToOldAddress
-		h.report.LinkMTU = int(status.LinkMtu)
+		h.report.LinkMTU, h.report.LacksVectorCodecs = int(status.LinkMtu), !status.VectorCodecs
 		h.report.CutOff = status.CutOff
 		h.report.NoSession = status.NoSession
 		if h.report.HadSession = asked; status.NoSession {

@@ -164,7 +164,7 @@ func (inv *Inventory) showVMs(v *job.View, names []string, destinations map[stri
 func (inv *Inventory) show(h *host, v *job.View) {
 	shown := &plan.Host{Host: h.Host, Used: h.used, UsedVCPUs: h.usedVCPUs, Groups: h.groups, In: h.report.TenantIn, Out: h.report.TenantOut, CutOff: h.report.CutOff}
 	shown.LinkMTU, shown.Labels = h.report.LinkMTU, inv.labels[h.Name]
-	shown.Residents = h.residents
+	shown.Residents, shown.LacksVectorCodecs = h.residents, h.report.LacksVectorCodecs
 	v.Fleet[h.Name] = shown
 	if h.report.Silent() {
 		shown.Silent = true

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -31,10 +32,12 @@ type Verdict struct {
 // A new job never takes the room or the time that an earlier one was promised. A job that
 // copies ahead is promised neither, except against another such job.
 func Admit(f Fleet, booked, wanted []*Transfer) Verdict {
-	if len(wanted) == 0 {
-		return Verdict{Blockers: placeDisplaced(f, booked)}
+	before, job := displace(f, booked), &Job{}
+	if len(wanted) > 0 {
+		job = wanted[0].Job
+	} else if before == nil { // a job that moves nothing may still close hosts that earlier jobs count on
+		return Verdict{}
 	}
-	job := wanted[0].Job
 	blockers, wanted := dropClosedPlaces(f, wanted)
 	requeueTooHot(f, wanted)
 	promised := map[*Transfer]bool{}
@@ -64,29 +67,51 @@ func Admit(f Fleet, booked, wanted []*Transfer) Verdict {
 			blockers = append(blockers, lateBlocker(job, v, len(booked) > 0))
 		}
 	}
+	blockers = append(blockers, delaysEarlierJob(f, before, all)...)
 	v.Blockers = filter(blockers, func(b Blocker) bool { return b.Transfer == nil || !b.Transfer.MakesRoom })
 	v.Extra = placed(filter(extra, isOwn))
 	return v
 }
 
-// placeDisplaced is for a job that moves nothing, and may still have closed hosts that earlier jobs count on.
-func placeDisplaced(f Fleet, booked []*Transfer) (blockers []Blocker) {
-	displaced := map[*Transfer]bool{}
+// displace supposes that the moves to hosts which have been closed are cancelled. It returns copies of
+// all the moves as they were, or nil if it has displaced none that must finish.
+func displace(f Fleet, booked []*Transfer) (before []*Transfer) {
 	for _, m := range placed(booked) {
-		if mustFinish(m) && m.Stage != Paused && !f.MayGoTo(m, m.To) {
-			displaced[m] = true
+		if m.Stage == Paused || f.MayGoTo(m, m.To) {
+			continue
 		}
+		if before == nil && mustFinish(m) {
+			before = Clone(booked)
+		}
+		m.Requeue()
 	}
-	if len(displaced) == 0 {
+	return before
+}
+
+// delaysEarlierJob returns a blocker if closing hosts makes a job late that would have been on time.
+func delaysEarlierJob(f Fleet, before, after []*Transfer) []Blocker {
+	if before == nil {
 		return nil
 	}
-	_, unplaced := Unblock(f, booked, Place(f, booked))
-	for _, b := range unplaced {
-		if displaced[b.Transfer] {
-			blockers = append(blockers, blocksEarlierJob(b))
+	lateMoves := func(moves []*Transfer) map[*Job]int {
+		late := map[*Job]int{}
+		for i, end := range Simulate(f, moves) {
+			if m := moves[i]; end > m.Job.Deadline && end < fleet.Forever && mustFinish(m) {
+				late[m.Job]++
+			}
+		}
+		return late
+	}
+	late, wasLate := lateMoves(after), sync.OnceValue(func() map[*Job]int { return lateMoves(before) })
+	for i, m := range before {
+		if count := late[after[i].Job]; count > 0 && m.To != "" && !f.MayGoTo(m, m.To) && wasLate()[m.Job] == 0 {
+			return []Blocker{blocksEarlierJob(Blocker{
+				Kind: Deadline, Cure: "wait until that job has ended, or cancel it",
+				Reason: fmt.Sprintf("%s could no longer go to %s, and %d of that job's moves would miss its deadline", m.VM.Name, m.To, count),
+			})}
 		}
 	}
-	return blockers
+	return nil
 }
 
 // requeueTooHot has moves that were taken over placed anew, if their paths are too slow for

@@ -357,3 +357,16 @@ func TestAPartialJobThatLeavesOutAPreparedVMGivesUpItsCopy(t *testing.T) {
 		t.Errorf("the move is in stage %v, on its way to %q, with the blockers %+v", m.Stage, m.To, v.Blockers)
 	}
 }
+
+func TestClosingAnEmptyRackMayNotMakeAnEarlierJobLate(t *testing.T) {
+	for deadline, wantBlockers := range map[time.Duration]int{20 * time.Second: 1, time.Hour: 0, time.Second: 0} {
+		w := newWorld(3, 1, 64*gib, 10*fleet.Gbit)
+		w.Fleet["r2h0"].Link, w.job.Deadline = fleet.Gbit, deadline
+		w.drain(w.run(quiet("web", gib), 8, "r0h0"))
+		Place(w.Fleet, w.moves)
+		w.Fleet["r1h0"].Cordoned = true
+		if got := Admit(w.Fleet, w.moves, nil).Blockers; len(got) != wantBlockers {
+			t.Errorf("beside a job with a deadline of %v, the blockers are %v", deadline, got)
+		}
+	}
+}

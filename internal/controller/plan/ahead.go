@@ -133,9 +133,15 @@ func evictCopies(f Fleet, moves []*Transfer, blockers []Blocker) []Blocker {
 	for i, b := range fewer {
 		fewer[i].Transfer = urgent[slices.Index(trial, b.Transfer)]
 	}
+	evictCopiesInTheWay(f, moves)
+	return append(fewer, filter(blockers, func(b Blocker) bool { return copiesAhead(b.Transfer) })...)
+}
 
-	p := newNetwork(f).placer()
-	for _, m := range placed(urgent) {
+// evictCopiesInTheWay takes their room from the copies that do not fit beside the moves that must finish.
+func evictCopiesInTheWay(f Fleet, moves []*Transfer) {
+	p, spreading := newNetwork(f), map[string]bool{}
+	for _, m := range placed(filter(moves, mustFinish)) {
+		spreading[m.VM.Group] = m.VM.MustSpread()
 		p.node(m.To).book(&m.VM, 1)
 	}
 	// The copies that have cost the most are the first to keep their room.
@@ -146,7 +152,7 @@ func evictCopies(f Fleet, moves []*Transfer, blockers []Blocker) []Blocker {
 	for _, m := range ahead {
 		switch to := p.node(m.To); {
 		case m.Evicted:
-		case to.canBook(m):
+		case to.canBook(m) && !(m.joinsItsGroup() && spreading[m.VM.Group]):
 			to.book(&m.VM, 1)
 		case m.Stage == Queued:
 			m.Unplace()
@@ -154,7 +160,6 @@ func evictCopies(f Fleet, moves []*Transfer, blockers []Blocker) []Blocker {
 			m.Evicted = true
 		}
 	}
-	return append(fewer, filter(blockers, func(b Blocker) bool { return copiesAhead(b.Transfer) })...)
 }
 
 // shareAhead gives the flows that copy ahead what all other flows leave of the links. A fixed

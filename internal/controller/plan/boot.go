@@ -39,6 +39,7 @@ func (s Site) Place(b Boot) (string, *Blocker) {
 			trueFirst(x.Name == b.Home, y.Name == b.Home),
 			cmp.Compare(x.Health, y.Health),
 			trueFirst(!x.isLastResort(), !y.isLastResort()),
+			trueFirst(!s.p.spoilsHole(b.VM.Memory, x), !s.p.spoilsHole(b.VM.Memory, y)),
 			cmp.Compare(y.roomForMore(&b.VM), x.roomForMore(&b.VM)),
 		)
 	})

@@ -49,7 +49,9 @@ func compressSpeeds(sending []*run) {
 		wire[r.from] += r.speed
 	}
 	for _, r := range compressing {
-		r.speed *= fleet.Rate(r.profile.Compression.Gain(wire[r.from]))
+		compression := r.profile.Compression
+		compression.Vector = compression.Vector && !r.to.LacksVectorCodecs
+		r.speed *= fleet.Rate(compression.Gain(wire[r.from]))
 	}
 }
 

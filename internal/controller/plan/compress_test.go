@@ -107,3 +107,20 @@ func TestCopiesAreSweptJustBeforeTheirWindow(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEstimateCountsOnlyOnCodecsThatBothHostsHave(t *testing.T) {
+	estimate := func(source, destination bool) time.Duration {
+		w, moves := compressibleRack(1)
+		for _, m := range moves {
+			m.profile.Compression.Vector = source
+		}
+		for _, h := range w.Fleet {
+			h.LacksVectorCodecs = !destination
+		}
+		w.drain(moves)
+		return Admit(w.Fleet, nil, moves).Estimate
+	}
+	if both, one, neither := estimate(true, true), estimate(true, false), estimate(false, false); both >= one || one != neither {
+		t.Errorf("the estimate is %v if both hosts have the vector codecs, %v if one has, and %v if neither", both, one, neither)
+	}
+}

@@ -97,6 +97,7 @@ type placer struct {
 	inPod   map[*pod][]*node
 	leaving []*Transfer    // booked, and still counted at their sources
 	waves   map[string]int // by spread group: the first by which its VMs that are vacated have left
+	largest fleet.Bytes    // see spoilsHole
 	lastFit int            // see fitsSomewhere
 	sampled int            // how many hosts sample has drawn
 
@@ -426,6 +427,9 @@ func (p *placer) penalty(m *Transfer, from, to *node, busy float64, scarce bool)
 	}
 	if ranks := m.Job.Preferences; ranks != nil {
 		d += preferencePenalty * float64(ranks.of(to.Host)-Preferred)
+	}
+	if p.spoilsHole(m.VM.Memory, to) {
+		d += holePenalty
 	}
 	if p.waveAt(m, to) > 0 {
 		d += waitPenalty

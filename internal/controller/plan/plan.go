@@ -35,6 +35,8 @@ type Host struct {
 	LinkMTU int        // by its last report; zero if that did not say
 	Silent  bool       // its agent does not answer, or LacksRoutes
 
+	LacksVectorCodecs bool // so a source can send it only what the slower codecs compress
+
 	LacksRoutes bool // no reflector has sent it the routes, so no VM could run there
 	CutOff      bool // from the reflectors: it may lack new VMs' routes, so moves go there only for want of a better host
 

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -46,12 +47,19 @@ type Bystanders map[string]*Transfer
 func Unblock(f Fleet, moves []*Transfer, blockers []Blocker) (extra []*Transfer, remaining []Blocker) {
 	moves = filter(moves, func(m *Transfer) bool { return !m.Evicted })
 	given := len(moves)
+	stillBlocks := func(b Blocker) bool { return b.Transfer.To == "" && !b.Transfer.MakesRoom }
 	if overrideLimits(blockers) {
 		blockers = Place(f, moves)
 	}
 	for {
 		moves = append(moves, makeRoom(f, moves, blockers)...)
-		blockers = filter(blockers, func(b Blocker) bool { return b.Transfer.To == "" && !b.Transfer.MakesRoom })
+		if blockers = filter(blockers, stillBlocks); slices.ContainsFunc(moves, copiesAhead) {
+			urgent := filter(blockers, func(b Blocker) bool { return mustFinish(b.Transfer) })
+			if moves = append(moves, makeRoom(f, filter(moves, mustFinish), urgent)...); len(filter(urgent, stillBlocks)) < len(urgent) {
+				evictCopiesInTheWay(f, moves)
+				blockers = filter(blockers, stillBlocks)
+			}
+		}
 		if !overrideSpread(blockers) {
 			break
 		}
@@ -79,13 +87,30 @@ func makeRoom(f Fleet, moves []*Transfer, blockers []Blocker) (extra []*Transfer
 		return nil
 	}
 	slices.SortStableFunc(blocked, hardestFirst)
-	n := newNetwork(f)
-	mended := newRoomSearch(n, moves, blocked, func(m *Transfer) bool { return m.To == "" })
+	isBlocked := map[*Job]bool{}
 	for _, m := range blocked {
-		mended.solve([]*Transfer{m}, 1, leftOutCost+1, roomEffort/len(blocked))
+		isBlocked[m.Job] = true
 	}
-	anew := newRoomSearch(n.fork(), moves, blocked, func(m *Transfer) bool { return m.Stage == Queued && (mustFinish(m) || m.Job.Bystanders != nil) })
-	all := slices.Concat(anew.loose, blocked)
+	n, blockedJob := newNetwork(f), func(j *Job) bool { return isBlocked[j] }
+	best := newRoomSearch(n, moves, blocked, blockedJob, func(m *Transfer) bool { return m.To == "" })
+	for _, m := range blocked {
+		best.solve([]*Transfer{m}, 1, leftOutCost, roomEffort/len(blocked))
+	}
+	for i, mayAdd := range []func(*Job) bool{blockedJob, func(j *Job) bool { return j.Bystanders != nil }} {
+		if i > 0 && (best.cost < leftOutCost/2 || len(byJob(moves)) == len(isBlocked)) {
+			break // another job gets extra moves only as a last resort
+		}
+		anew := newRoomSearch(n.fork(), moves, blocked, mayAdd, func(m *Transfer) bool { return m.Stage == Queued && (mustFinish(m) || m.Job.Bystanders != nil) })
+		if anew.improveOn(best.cost, blocked) {
+			best = anew
+		}
+	}
+	return best.carryOut(n.fork().placer())
+}
+
+// improveOn places the loose and the blocked moves, and reports whether that costs less than mending the present plan does.
+func (s *roomSearch) improveOn(mending int, blocked []*Transfer) bool {
+	all := slices.Concat(s.loose, blocked)
 	slices.SortStableFunc(all, func(a, b *Transfer) int {
 		if a.Job.Homeward && b.Job.Homeward && a.MakesRoom == b.MakesRoom {
 			return 0 // those that have room go first, and leave room behind
@@ -93,20 +118,12 @@ func makeRoom(f Fleet, moves []*Transfer, blockers []Blocker) (extra []*Transfer
 		return cmp.Or(trueFirst(a.MakesRoom, b.MakesRoom), trueFirst(a.Job.Homeward, b.Job.Homeward), hardestFirst(a, b))
 	})
 	// Each VM that is larger than every hole needs an extra move, so no plan has fewer than that.
-	hole := anew.largestHole()
-	fewest := len(filter(all, func(m *Transfer) bool { return m.VM.Memory > hole && anew.mayAdd[m.Job] }))
-	kept := len(filter(placed(moves), func(m *Transfer) bool { return anew.optional[m.VM.Name] == m }))
-	if !anew.solve(all, fewest, mended.cost+kept, roomEffort) {
-		return mended.carryOut(n.fork().placer())
-	}
-	before := map[*Transfer]string{}
-	for _, m := range all {
-		before[m] = m.To
-	}
-	p := n.fork().placer()
-	extra = anew.carryOut(p)
-	p.rebalance(placed(all), before)
-	return extra
+	hole := s.largestHole()
+	fewest := len(filter(all, func(m *Transfer) bool { return m.VM.Memory > hole && s.mayAdd(m.Job) }))
+	earlier := len(placed(slices.Collect(maps.Values(s.optional)))) // any order
+	found := s.solve(all, fewest, mending+earlier, roomEffort)
+	s.cost -= earlier
+	return found
 }
 
 // carryOut gives the moves the destinations and waves of the search's steps, and returns the moves that are new.
@@ -115,14 +132,16 @@ func (s *roomSearch) carryOut(p *placer) (extra []*Transfer) {
 		m.Unplace()
 	}
 	p.bookInWaves(s.fixed)
+	before := map[*Transfer]string{}
 	for _, step := range s.steps {
 		m := step.move
-		if m.MakesRoom && m.To == "" && s.optional[m.VM.Name] == nil {
+		if before[m] = m.To; m.MakesRoom && m.To == "" && s.optional[m.VM.Name] == nil {
 			extra, m.Job.HasExtraMoves = append(extra, m), true
 		}
 		p.book(m, p.node(step.to.Name))
 		p.vacate()
 	}
+	p.rebalance(s.loose, before)
 	return extra
 }
 
@@ -168,35 +187,54 @@ func dropNeedless(f Fleet, moves []*Transfer, mayDrop func(*Transfer) bool) {
 		return
 	}
 	n := newNetwork(f)
-	waiting := map[*rack][]*Transfer{}
+	waiting, lastDeparture := map[*rack][]*Transfer{}, map[string]int{}
 	for _, m := range placed(moves) {
 		to := n.node(m.To)
-		to.book(&m.VM, 1)
+		n.apply(roomStep{m, to}, 1)
+		lastDeparture[m.From] = max(lastDeparture[m.From], m.Wave)
 		if m.Wave > 0 {
 			waiting[to.rack] = append(waiting[to.rack], m)
 		}
-		if mustFinish(m) || m.MakesRoom {
-			n.node(m.From).book(&m.VM, -1)
-		}
-	}
-	departures := map[string]int{}
-	for _, m := range placed(moves) {
-		departures[m.From] = max(departures[m.From], m.Wave)
 	}
 	for _, m := range slices.Backward(slices.Concat(inWaves(extra)...)) {
-		from := n.node(m.From)
+		from, step := n.node(m.From), roomStep{m, n.node(m.To)}
 		waitsForIt := func(other *Transfer) bool {
 			sameGroup := other.VM.MustSpread() && other.VM.Group == m.VM.Group
 			if other.To != m.From {
 				return other.To != "" && sameGroup && other.VM.Policy.SpreadRacks
 			}
 			// The host's room in the end says nothing of its room before the last VM has left.
-			return sameGroup || !from.hasRoomFor(m) || other.Wave <= departures[m.From]
+			return sameGroup || from.free < 0 || from.freeVCPUs < 0 || other.Wave <= lastDeparture[m.From]
 		}
-		if !slices.ContainsFunc(waiting[from.rack], waitsForIt) {
-			from.book(&m.VM, 1)
-			n.node(m.To).book(&m.VM, -1)
+		if n.apply(step, -1); slices.ContainsFunc(waiting[from.rack], waitsForIt) {
+			n.apply(step, 1)
+		} else {
 			m.Unplace()
 		}
 	}
+}
+
+// largestHole is the most memory that is free on any open host.
+func (p *placer) largestHole() (free fleet.Bytes) {
+	for _, n := range p.hosts {
+		if n.free > free && n.Open() {
+			free = n.free
+		}
+	}
+	return free
+}
+
+// spoilsHole reports whether a smaller VM would leave the host without room for one of the fleet's
+// largest. Sizes that no host has room for do not count.
+func (p *placer) spoilsHole(memory fleet.Bytes, to *node) bool {
+	if p.largest == 0 {
+		p.largest = 1
+		hole := p.largestHole()
+		for _, n := range p.hosts {
+			if i := slices.IndexFunc(n.Residents, func(r *Resident) bool { return r.Memory <= hole }); i >= 0 {
+				p.largest = max(p.largest, n.Residents[i].Memory)
+			}
+		}
+	}
+	return memory < p.largest && to.free >= p.largest && to.free-memory < p.largest
 }

@@ -167,3 +167,47 @@ func BenchmarkMakingRoom(b *testing.B) {
 		})
 	}
 }
+
+func TestSmallVMsLeaveTheHolesOfLargeOnes(t *testing.T) {
+	w := newWorld(2, 3, 16*gib, 10*fleet.Gbit)
+	w.house(quiet("large", 8*gib), 3, hostsOf("r1", 3)...)
+	w.house(quiet("medium", 4*gib), 2, "r1h1", "r1h2")
+	w.drain(w.house(quiet("small", gib), 6, "r0h0", "r0h1"))
+	if blockers := Place(w.Fleet, w.moves); len(blockers) > 0 || slices.ContainsFunc(w.moves, func(m *Transfer) bool { return m.To == "r1h0" }) {
+		t.Errorf("a small VM takes the only room for a large one, or is blocked: %v", blockers)
+	}
+}
+
+func TestOrdersFitOneAfterAnotherIfTheyFitTogether(t *testing.T) {
+	fitted := 0
+	for seed := range *tightFleets {
+		w, all := drawTightFleet(seed)
+		w.Fleet["r3h0"].Memory += 8 * gib
+		second := filter(all, func(m *Transfer) bool { return m.From == "r1h0" })
+		together := Clone(slices.Concat(w.moves, second))
+		first := append(w.moves, Admit(w.Fleet, nil, w.moves).Extra...)
+		w.Fleet["r1h0"].Cordoned = true
+		if len(Admit(w.Fleet, nil, together).Blockers) > 0 {
+			continue
+		}
+		fitted++
+		first = filter(first, func(m *Transfer) bool { return m.From != "r1h0" }) // the second order takes those over
+		if blockers := Admit(w.Fleet, first, Clone(second)).Blockers; len(blockers) > 0 {
+			t.Errorf("seed %d: the second order is refused: %s", seed, blockers[0].Reason)
+		}
+	}
+	if t.Log(fitted, "pairs of orders fit together"); fitted < 50 {
+		t.Error("the drawn fleets are too full")
+	}
+}
+
+func TestRoomIsMadeAtTheCostOfAnotherJobsCopy(t *testing.T) {
+	w := newWorld(4, 1, 8*gib, 10*fleet.Gbit)
+	w.house(quiet("other", 2*gib), 6, "r1h0", "r2h0")
+	ahead := w.run(quiet("later", 2*gib), 1, "r3h0")
+	ahead[0].Job, ahead[0].To, ahead[0].Stage, w.Fleet["r3h0"].Cordoned = &Job{Ahead: true}, "r1h0", Copying, true
+	w.drain(w.house(quiet("big", 4*gib), 1, "r0h0"))
+	if v := Admit(w.Fleet, ahead, w.moves); len(v.Blockers) > 0 || len(v.Extra) != 1 || !ahead[0].Evicted {
+		t.Errorf("the verdict is %+v, and the copy is evicted: %v", v, ahead[0].Evicted)
+	}
+}

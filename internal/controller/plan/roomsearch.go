@@ -18,17 +18,23 @@ const leftOutCost = 1 << 20
 // A move is booked only once its host has room, so the steps can be carried out in their order.
 type roomSearch struct {
 	*placer
-	fixed, loose []*Transfer          // that have a destination, and must keep it or need not
-	optional     map[string]*Transfer // by VM: earlier extra moves, which the search may use again
-	blocked      map[*Transfer]bool   // the moves that may be left out
-	mayAdd       map[*Job]bool        // the jobs that may get extra moves
-	moving       map[string]bool      // by VM
-	ranks        map[*Job][]int       // see rank
+	fixed, loose []*Transfer              // that have a destination, and must keep it or need not
+	optional     map[string]*Transfer     // by VM: earlier extra moves, which the search may use again
+	blocked      map[*Transfer]bool       // the moves that may be left out
+	mayAdd       func(*Job) bool          // the jobs that may get extra moves
+	moving       map[string]bool          // by VM
+	ranks        map[*Job][]int           // see rank
+	made         map[residentOf]*Transfer // by moveOf
 
 	steps, best    []roomStep
 	cost, bestCost int
 	enough         int // a cost at which the search stops
 	effortLeft     int
+}
+
+type residentOf struct {
+	*Resident
+	job *Job
 }
 
 type roomStep struct {
@@ -48,18 +54,18 @@ type agenda struct {
 }
 
 // newRoomSearch begins with the moves made that have a destination and may not change it.
-func newRoomSearch(n *network, moves, blocked []*Transfer, mayChange func(*Transfer) bool) *roomSearch {
+func newRoomSearch(n *network, moves, blocked []*Transfer, mayAdd func(*Job) bool, mayChange func(*Transfer) bool) *roomSearch {
 	s := &roomSearch{
-		placer: n.placer(), blocked: map[*Transfer]bool{}, mayAdd: map[*Job]bool{},
+		placer: n.placer(), blocked: map[*Transfer]bool{}, mayAdd: mayAdd, made: map[residentOf]*Transfer{},
 		moving: map[string]bool{}, optional: map[string]*Transfer{}, ranks: map[*Job][]int{},
 	}
 	for _, m := range blocked {
-		s.blocked[m], s.mayAdd[m.Job] = true, true
+		s.blocked[m] = true
 	}
 	for _, m := range moves {
 		s.moving[m.VM.Name] = true
 		switch {
-		case m.MakesRoom && s.mayAdd[m.Job] && mayChange(m):
+		case m.MakesRoom && s.mayAdd(m.Job) && mayChange(m):
 			s.moving[m.VM.Name], s.optional[m.VM.Name] = false, m
 		case m.To == "":
 		case mayChange(m):
@@ -73,11 +79,11 @@ func newRoomSearch(n *network, moves, blocked []*Transfer, mayChange func(*Trans
 }
 
 // apply books a step, or with a count of -1 takes it back.
-func (s *roomSearch) apply(step roomStep, count int) {
+func (n *network) apply(step roomStep, count int) {
 	m := step.move
 	step.to.book(&m.VM, count)
 	if m.freesRoom() {
-		s.node(m.From).book(&m.VM, -count)
+		n.node(m.From).book(&m.VM, -count)
 	}
 }
 
@@ -90,13 +96,31 @@ func (s *roomSearch) solve(moves []*Transfer, enough, bound, effort int) bool {
 	earlier, earlierCost := s.steps, s.cost
 	s.steps, s.best, s.cost, s.bestCost = nil, nil, 0, bound
 	s.enough, s.effortLeft = enough, effort+(len(moves)+roomScans*min(len(moves), len(s.blocked)))*len(s.hosts)
-	s.search(todo)
+	if s.fitInSum(moves) {
+		s.search(todo)
+	}
 	for _, step := range s.best {
 		s.apply(step, 1)
 		s.moving[step.move.VM.Name] = true
 	}
 	s.steps, s.cost = append(earlier, s.best...), earlierCost+s.bestCost
 	return s.bestCost < bound
+}
+
+// fitInSum reports whether the open hosts together have the memory for the moves that come from other hosts.
+func (s *roomSearch) fitInSum(moves []*Transfer) bool {
+	var free fleet.Bytes
+	for _, n := range s.hosts {
+		if n.Open() {
+			free += max(n.free, 0)
+		}
+	}
+	for _, m := range moves {
+		if !s.fleet[m.From].Open() && m.Within == "" {
+			free -= m.VM.Memory
+		}
+	}
+	return free >= 0
 }
 
 // canAfford reports whether a plan that costs so much more is still worth looking for.
@@ -141,8 +165,9 @@ func (s *roomSearch) chooseHost(todo *agenda) {
 	for _, to := range s.shortlist(todo, func(n *node) (int, fleet.Bytes, bool) { return ranks[n.index], n.free, n.canBook(m) }) {
 		s.goTo(to, todo)
 	}
-	if s.mayAdd[m.Job] && todo.depth < longestChain && s.canAfford(1) {
+	if s.mayAdd(m.Job) && todo.depth < longestChain && s.canAfford(1) {
 		hole := s.largestHole()
+		s.effortLeft -= len(s.hosts)
 		for _, to := range s.shortlist(todo, func(n *node) (int, fleet.Bytes, bool) {
 			count := n.departuresFor(m, hole)
 			return count*rankCount + ranks[n.index], -n.free, count > 0
@@ -196,16 +221,6 @@ func (s *roomSearch) shortlist(todo *agenda, score func(*node) (first int, then 
 	return hosts
 }
 
-func (s *roomSearch) largestHole() (free fleet.Bytes) {
-	s.effortLeft -= len(s.hosts)
-	for _, n := range s.hosts {
-		if n.free > free && n.Open() {
-			free = n.free
-		}
-	}
-	return free
-}
-
 // departuresFor guesses how many extra moves would make room on the host, if VMs up to that size have
 // somewhere to go. It is zero if the host has room already, or never can.
 func (n *node) departuresFor(m *Transfer, hole fleet.Bytes) (count int) {
@@ -247,7 +262,7 @@ func (s *roomSearch) chooseResident(todo *agenda) {
 	slices.SortStableFunc(order, func(a, b *Resident) int {
 		return cmp.Or(trueFirst(a.Memory <= hole, b.Memory <= hole), trueFirst(a.Memory >= short, b.Memory >= short), cmp.Compare(max(a.Memory, short), max(b.Memory, short)))
 	})
-	s.effortLeft -= roomStepEffort * len(order)
+	s.effortLeft -= len(s.hosts) + roomStepEffort*len(order)
 	var last *Transfer
 	for _, r := range order {
 		if extra := s.moveOf(r, to, m.Job); extra != nil && !extra.isLike(last) && s.canAfford(1) {
@@ -298,9 +313,11 @@ func (s *roomSearch) moveOf(r *Resident, from *node, job *Job) *Transfer {
 		return planned
 	case planned != nil || known && earlier == nil:
 		return nil
+	case s.made[residentOf{r, job}] != nil:
+		return s.made[residentOf{r, job}]
 	}
 	m := &Transfer{}
-	if known {
+	if s.made[residentOf{r, job}] = m; known {
 		*m = *earlier
 	} else {
 		m.VM = fleet.Spec{Name: r.Name, Group: r.Group, Memory: r.Memory, Guest: fleet.Guest{CPUs: r.VCPUs}, Policy: r.Policy, Hypervisor: r.Hypervisor}

@@ -117,7 +117,7 @@ func (f *flow) mayStart() bool {
 	}
 	comesFirst := func(other *flow) bool {
 		canWait := other.Job == f.Job && other.from.Cordoned && !other.VM.MustSpread() // no move waits for it in turn
-		return !other.started && other.Wave < f.Wave && !canWait
+		return !other.started && other.Wave < f.Wave && !canWait && (f.Job.Ahead || !other.Job.Ahead)
 	}
 	f.lacksRoom = f.to.Silent || !f.to.canBook(f.Transfer) || slices.ContainsFunc(f.to.arrivals, comesFirst) || f.awaitsItsGroup()
 	return !f.lacksRoom

@@ -175,6 +175,7 @@ const (
 	sharedPenalty    = 0.6 // another source sends to the host too
 	unclaimedPenalty = 0.3 // no source sends to the host yet, and hosts are scarce
 
+	holePenalty       = 1    // the host could take one of the largest VMs, and would no longer
 	waitPenalty       = 10   // other VMs have to leave the host first
 	preferencePenalty = 100  // for each rank by which the order likes the host less
 	movesAgainPenalty = 1000 // a drain of the host is being prepared, or it is cut off, so the VM would soon move again

@@ -330,6 +330,8 @@ func TestWireBound(t *testing.T) {
 		{"hosts drain side by side", "", "drain: r0", 2 * gib / 10},
 		{"unless the uplink is thinner", ", rack_uplink: 5Gbit", "drain: r0", 4 * gib / 5},
 		{"which a host's VMs can avoid", ", rack_uplink: 5Gbit", "drain: r0h0", 2 * gib / 10},
+		{"a pod's uplink", ", modelled: true, racks_per_pod: 2, pod_uplink: 1Gbit", "drain: [r0, r1]", 4 * gib},
+		{"which a rack's VMs can avoid", ", modelled: true, racks_per_pod: 2, pod_uplink: 1Gbit", "drain: r0", 2 * gib / 10},
 		{"one destination's link", "", "move: db, to: r1h0", 4 * gib / 10},
 		{"a VM that is there already", "", "move: db, to: r0h1", 2 * gib / 10},
 	}

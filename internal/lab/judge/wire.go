@@ -11,7 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 )
 
-// A link is one direction of a host's link, or of a rack's uplink.
+// A link is one direction of a host's link, or of a rack's or a pod's uplink.
 type link struct {
 	name string
 	out  bool
@@ -75,17 +75,19 @@ func (c *checker) mustCross(from, to string, leaving ...string) []link {
 	choices := slices.DeleteFunc(c.Scenario.Fleet.AllHosts(), func(host string) bool {
 		return host == from || inside(host, leaving...) || to != "" && !inside(host, to)
 	})
-	links, rack := []link{{from, true}}, scenario.RackOf(from)
+	links := []link{{from, true}}
 	if len(choices) == 0 {
 		return links
 	}
 	if len(choices) == 1 {
 		links = append(links, link{choices[0], false})
 	}
-	if !slices.ContainsFunc(choices, func(host string) bool { return inside(host, rack) }) {
-		links = append(links, link{rack, true})
-		if far := scenario.RackOf(choices[0]); inside(choices[len(choices)-1], far) {
-			links = append(links, link{far, false})
+	for _, partOf := range []func(host string) string{scenario.RackOf, c.Scenario.Fleet.PodOf} {
+		if near := partOf(from); !slices.ContainsFunc(choices, func(host string) bool { return partOf(host) == near }) {
+			links = append(links, link{near, true})
+			if far := partOf(choices[0]); partOf(choices[len(choices)-1]) == far {
+				links = append(links, link{far, false})
+			}
 		}
 	}
 	return links
@@ -104,7 +106,9 @@ func (l load) add(v *vm, links []link) load {
 func (c *checker) busiest(loads load) (longest time.Duration) {
 	for l, bytes := range loads {
 		rate := c.Scenario.Fleet.HostLink
-		if scenario.IsRack(l.name) {
+		if scenario.IsPod(l.name) {
+			rate = c.Scenario.Fleet.PodUplink
+		} else if scenario.IsRack(l.name) {
 			rate = c.Scenario.Fleet.RackUplink
 		}
 		longest = max(longest, rate.Time(bytes))

@@ -27,6 +27,9 @@ func RackOf(place string) string {
 // IsRack reports whether place, a rack or a host, is a rack.
 func IsRack(place string) bool { return RackOf(place) == place }
 
+// IsPod reports whether the name is one that PodOf gives.
+func IsPod(name string) bool { return strings.HasPrefix(name, "p") }
+
 // PodOf names the pod of a rack or a host, such as p0. It is empty if the fleet has no pods.
 func (f Fleet) PodOf(place string) string {
 	rack, err := strconv.Atoi(strings.TrimPrefix(RackOf(place), "r"))

@@ -63,7 +63,7 @@ func (l Ladder) Fastest(link fleet.Rate, threads int, slowness float64) Codec {
 type Compression struct {
 	Ratio  float64 // of a sample of its memory, under Zstd
 	Cores  float64 // that all the moves from its host may spend
-	Vector bool    // its host has the vector codecs; a plan assumes that the destination does too
+	Vector bool    // its host has the vector codecs
 }
 
 // Pays reports whether the VM's memory is worth spreading over its rack's cores.

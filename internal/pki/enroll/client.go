@@ -127,6 +127,7 @@ func Join(ctx context.Context, token Token, name string, addr netip.Addr, dir st
 	}
 	host := resp.Host
 	joined.Host = fleet.Host{Rack: host.GetRack(), Memory: fleet.Bytes(host.GetMemory()), Link: fleet.Rate(host.GetLink()), Uplink: fleet.Rate(host.GetUplink())}
+	joined.Host.Pod, joined.Host.PodUplink = host.GetPod(), fleet.Rate(host.GetPodUplink())
 	return joined, err
 }
 

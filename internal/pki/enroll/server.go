@@ -184,6 +184,7 @@ func (s Server) Join(ctx context.Context, req *enrollv1.JoinRequest) (*enrollv1.
 			return nil, unavailable(err)
 		}
 		resp.Host = &enrollv1.HostSettings{Rack: host.Rack, Memory: int64(host.Memory), Link: float64(host.Link), Uplink: float64(host.Uplink)}
+		resp.Host.Pod, resp.Host.PodUplink = host.Pod, float64(host.PodUplink)
 	}
 	return resp, nil
 }

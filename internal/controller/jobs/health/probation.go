@@ -222,6 +222,12 @@ func (r *record) outages() (n int) {
 	return n
 }
 
+// FailedSince reports whether the host has been away or late at any time since then.
+func (t *Tracker) FailedSince(host string, since time.Time) bool {
+	r := t.records[host]
+	return r.isAway() || r.last() != nil && r.last().ended.After(since)
+}
+
 // HasOnlyStalled reports whether nothing but late answers counts against the host.
 func (t *Tracker) HasOnlyStalled(host string) bool {
 	return t.records[host] != nil && t.records[host].outages() == 0 && !t.IsSlow(host)

@@ -354,6 +354,10 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 		t.ruleOut(a.To, report)
 		return
 	}
+	if s.excuseDestination(t, a, report) {
+		t.SpareAt, t.NotBefore = a.To, now.Add(firstRetryDelay)
+		return
+	}
 	t.Failures++
 	s.throttle.noteFailure(a.From, a.To)
 	path := health.Path{From: a.From, To: a.To}
@@ -387,6 +391,18 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 		s.out.add(ForgetProfile{t.VM.Name})
 	}
 	t.NotBefore = now.Add(delay)
+}
+
+// excuseDestination reports whether a source that has lost its destination was cut off itself. The next
+// attempt then adds to what that destination has kept, so even a source that flaps can be emptied. The
+// excuses end once they have cost far more than a copy, since both ends may be at fault.
+func (s *State) excuseDestination(t *Task, a *attempt.Attempt, report trace.Report) bool {
+	// The report can come before the news of the source's latest failure, so the one before the attempt counts too.
+	if !report.DestinationFailed || !s.health.FailedSince(a.From, a.Started.Add(-maxRetryDelay)) || s.health.FailedSince(a.To, a.Started) {
+		return false
+	}
+	t.excused += cmp.Or(report.Sent, t.VM.Memory)
+	return t.excused <= maxExcusedCopies*t.VM.Memory
 }
 
 // retryDelay doubles with each failure. A job that copies ahead may last for days, and should

@@ -175,6 +175,10 @@ func TestStories(t *testing.T) {
 		breaksLate = func(s *story) {
 			s.ends(trace.Report{Outcome: trace.Aborted, DestinationFailed: true, Sent: 8 * fleet.GiB})
 		}
+		flaps = func(s *story) {
+			s.health.NotePoll(health.Poll{Host: "r0h0", IsGap: true, Asked: s.now.Add(-2 * time.Second), Ended: s.now})
+			s.ends(trace.Report{Outcome: trace.Aborted, DestinationFailed: true, Sent: 200 * fleet.MiB})
+		}
 		crawls   = func(s *story) { s.sends(100*fleet.Mbit, 2*time.Second) }
 		runsFast = func(s *story) { s.sends(9*fleet.Gbit, 300*time.Millisecond) }
 		silent   = func(host string) func(*story) { return func(s *story) { s.hosts[host].Silent = true } }
@@ -223,6 +227,11 @@ func TestStories(t *testing.T) {
 		{"a failed destination is replaced at once", drain(), []step{starts, {change: breaks, want: "start to r2h0"}}},
 		{"unless it has kept much that was sent, and has not failed before", drain(), []step{
 			starts, {change: breaksLate}, {after: secondChanceDelay, want: "start to r1h0"}, {change: breaksLate, want: "start to r2h0"},
+		}},
+		{"a source that flaps keeps adding to one copy", drain(), []step{
+			starts, {change: flaps}, {after: firstRetryDelay, want: "start to r1h0"}, {change: flaps}, {after: firstRetryDelay, want: "start to r1h0"},
+			{change: flaps}, {after: firstRetryDelay, want: "start to r1h0"}, {change: breaksLate}, {after: secondChanceDelay, want: "start to r1h0"},
+			{change: breaksLate, want: "start to r2h0"},
 		}},
 		{"a move that failed for its VM's sake returns to its copy", drain(), []step{
 			starts, {change: func(s *story) { s.hosts["r2h0"].Memory *= 8 }}, {change: aborts}, {after: firstRetryDelay, want: "start to r1h0"},

@@ -130,7 +130,9 @@ func (o outage) risk(others, wanted []*plan.Transfer) *ferryv1.Blocker {
 	}
 	others = slices.DeleteFunc(plan.Clone(others), func(m *plan.Transfer) bool { return drained[m.VM.Name] })
 	wanted = plan.Clone(wanted)
-	requeueIfClosed(o.hosts, slices.Concat(others, wanted))
+	for _, m := range wanted {
+		m.Requeue()
+	}
 	blockers := plan.Admit(o.hosts, slices.Concat(others, plan.Clone(o.moves)), wanted).Blockers
 	if len(blockers) == 0 {
 		return nil

@@ -88,7 +88,7 @@ func (s *State) AddPreparedExtras(draft *Job) {
 			continue
 		}
 		for _, t := range j.Tasks {
-			if t.MakesRoom && t.Attempt != nil && draft.ByVM[t.VM.Name] == nil {
+			if t.MakesRoom && !t.Over() && draft.ByVM[t.VM.Name] == nil {
 				draft.addExtra(t.VM, t.From)
 			}
 		}

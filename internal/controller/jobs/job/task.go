@@ -43,6 +43,8 @@ type Task struct {
 	lastObstacle string // why the latest attempt that met an incompatible host failed
 	wastedCopies int    // how many such attempts had sent memory
 
+	excused fleet.Bytes // see excuseDestination
+
 	awaitsPlacement bool // a placement has wanted to give it another destination
 
 	toHealth plan.Health // the worst at which its destination has been accepted

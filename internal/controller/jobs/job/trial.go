@@ -206,7 +206,6 @@ func (s *State) waitsItsTurn(t *Task, v *View) bool {
 // second for a full rack. It touches no running job, so the caller need hold no lock.
 func (t *Trial) Plan() {
 	hosts := t.view.Fleet
-	requeueIfClosed(hosts, t.clones)
 	if t.draft.Scheduled() {
 		t.planSchedule()
 	} else {
@@ -284,15 +283,6 @@ func (t *Trial) riskOfLateness(e Experience) *ferryv1.Blocker {
 		return e.riskOfLateness(t.wanted, t.Estimate, window)
 	}
 	return nil
-}
-
-// requeueIfClosed supposes that the moves to hosts which have been closed are cancelled.
-func requeueIfClosed(hosts plan.Fleet, moves []*plan.Transfer) {
-	for _, m := range moves {
-		if m.Stage != plan.Paused && m.To != "" && !hosts.MayGoTo(m, m.To) {
-			m.Requeue()
-		}
-	}
 }
 
 func (t *Trial) forecastDrain() {

@@ -59,6 +59,9 @@ const (
 	worthSecondChance = 3 * time.Second
 	secondChanceDelay = 1500 * time.Millisecond
 
+	// A source that keeps failing may send a VM's memory so many times before its destination gets any of the blame.
+	maxExcusedCopies = 4
+
 	// blockedTimeout is how long a task waits for a host to come back, or for room. It
 	// should be enough for an agent to restart.
 	blockedTimeout = 10 * time.Second

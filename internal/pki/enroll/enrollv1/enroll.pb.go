@@ -302,6 +302,8 @@ type HostSettings struct {
 	Memory        int64                  `protobuf:"varint,2,opt,name=memory,proto3" json:"memory,omitempty"`
 	Link          float64                `protobuf:"fixed64,3,opt,name=link,proto3" json:"link,omitempty"`
 	Uplink        float64                `protobuf:"fixed64,4,opt,name=uplink,proto3" json:"uplink,omitempty"`
+	Pod           string                 `protobuf:"bytes,5,opt,name=pod,proto3" json:"pod,omitempty"`
+	PodUplink     float64                `protobuf:"fixed64,6,opt,name=pod_uplink,json=podUplink,proto3" json:"pod_uplink,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +362,20 @@ func (x *HostSettings) GetLink() float64 {
 func (x *HostSettings) GetUplink() float64 {
 	if x != nil {
 		return x.Uplink
+	}
+	return 0
+}
+
+func (x *HostSettings) GetPod() string {
+	if x != nil {
+		return x.Pod
+	}
+	return ""
+}
+
+func (x *HostSettings) GetPodUplink() float64 {
+	if x != nil {
+		return x.PodUplink
 	}
 	return 0
 }
@@ -775,12 +791,15 @@ const file_internal_pki_enroll_enrollv1_enroll_proto_rawDesc = "" +
 	"\rauthority_key\x18\x04 \x01(\fR\fauthorityKey\x121\n" +
 	"\x04host\x18\x05 \x01(\v2\x1d.ferry.enroll.v1.HostSettingsR\x04host\x12 \n" +
 	"\vauthorities\x18\x06 \x01(\fR\vauthorities\x12\x18\n" +
-	"\arevoked\x18\a \x01(\fR\arevoked\"f\n" +
+	"\arevoked\x18\a \x01(\fR\arevoked\"\x97\x01\n" +
 	"\fHostSettings\x12\x12\n" +
 	"\x04rack\x18\x01 \x01(\tR\x04rack\x12\x16\n" +
 	"\x06memory\x18\x02 \x01(\x03R\x06memory\x12\x12\n" +
 	"\x04link\x18\x03 \x01(\x01R\x04link\x12\x16\n" +
-	"\x06uplink\x18\x04 \x01(\x01R\x06uplink\"V\n" +
+	"\x06uplink\x18\x04 \x01(\x01R\x06uplink\x12\x10\n" +
+	"\x03pod\x18\x05 \x01(\tR\x03pod\x12\x1d\n" +
+	"\n" +
+	"pod_uplink\x18\x06 \x01(\x01R\tpodUplink\"V\n" +
 	"\fRenewRequest\x12'\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fB\b\xbaH\x05z\x03\x18\x80 R\tpublicKey\x12\x1d\n" +
