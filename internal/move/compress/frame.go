@@ -126,6 +126,23 @@ func (r *Reader) Read(into []byte) (int, error) {
 	return n, nil
 }
 
+// A lender can give out the bytes that it holds, as Reader.Lend does.
+type lender interface {
+	Lend(length int) ([]byte, error)
+}
+
+// Lend reads more of the frame that Read is in, without copying. The bytes are valid until the next
+// call. If they are not at hand in one piece, it reads nothing and returns nil.
+func (r *Reader) Lend(length int) (lent []byte, err error) {
+	if frames, lends := r.frames.(lender); lends && r.plainLeft >= length {
+		lent, err = frames.Lend(length)
+		r.plainLeft -= len(lent)
+	} else if len(r.decoded) >= length {
+		lent, r.decoded = r.decoded[:length], r.decoded[length:]
+	}
+	return lent, err
+}
+
 func (r *Reader) nextFrame() error {
 	if r.held != nil {
 		buffers.Put(r.held)

@@ -15,11 +15,10 @@ import (
 // is promoted from a trickle to the whole link would leave it idle meanwhile.
 // Its zero value holds nothing back.
 type Pacer struct {
-	turn sync.Mutex // held while waiting, or every channel would wake for each batch
-
 	mu      sync.Mutex
 	rate    fleet.Rate
-	credit  fleet.Bytes // below zero, senders wait
+	asked   fleet.Bytes // by all the calls of Wait so far
+	earned  fleet.Bytes // up to the time at; a call waits until this covers all the calls before it
 	at      time.Time
 	changed wait.News
 }
@@ -45,7 +44,10 @@ func (p *Pacer) Rate() fleet.Rate {
 
 func (p *Pacer) refill() {
 	now := time.Now()
-	p.credit = min(p.credit+p.rate.In(min(now.Sub(p.at), time.Hour)), p.rate.In(maxCredit))
+	p.earned = min(p.earned+p.rate.In(min(now.Sub(p.at), time.Hour)), p.asked+p.rate.In(maxCredit))
+	if p.rate == 0 {
+		p.earned = p.asked
+	}
 	p.at = now
 }
 
@@ -54,25 +56,25 @@ func (p *Pacer) Wait(ctx context.Context, bytes int) error {
 	if bytes <= unpacedBytes {
 		return ctx.Err()
 	}
-	p.turn.Lock()
-	defer p.turn.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.refill()
+	before := p.asked
+	p.asked += fleet.Bytes(bytes)
 	for ctx.Err() == nil {
-		p.mu.Lock()
-		p.refill()
-		if p.rate == 0 || p.credit >= 0 {
-			if p.rate > 0 {
-				p.credit -= fleet.Bytes(bytes)
-			}
-			p.mu.Unlock()
+		if p.earned >= before {
 			return nil
 		}
-		owed, changed := p.rate.Time(-p.credit), p.changed.Next()
+		owed, changed := p.rate.Time(before-p.earned), p.changed.Next()
 		p.mu.Unlock()
 		select {
 		case <-time.After(owed):
 		case <-changed:
 		case <-ctx.Done():
 		}
+		p.mu.Lock()
+		p.refill()
 	}
+	p.earned += fleet.Bytes(bytes)
 	return ctx.Err()
 }

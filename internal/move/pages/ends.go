@@ -62,6 +62,9 @@ type Conn interface {
 	Format() format.Format
 }
 
+// A gatherer is a Conn that can spare its reader some wake-ups. See stream.Conn.ExpectBulk.
+type gatherer interface{ ExpectBulk(bool) }
+
 func writeAndFlush(conn Conn, parts ...[]byte) error {
 	for _, part := range parts {
 		if _, err := conn.Write(part); err != nil {

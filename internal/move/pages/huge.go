@@ -17,8 +17,8 @@ import (
 // gives each a huge page just ahead of the channels. The copy then takes no more memory than its
 // source. Only speed depends on this file. See journal/load-each-byte-once.md.
 
-// announceFullBlocks leaves out a block that has a page of zeros. That page is never sent, and the
-// destination guards it most cheaply as a hole: see unsent.go.
+// announceFullBlocks prefers the blocks with the fewest pages of zeros. Those pages are never sent, and
+// the pause has to read them: see unsent.go.
 func (s *Sender) announceFullBlocks() error {
 	if s.mapped == nil || !s.channels[0].conn.Format().Has(format.HugePages) {
 		return nil
@@ -27,7 +27,7 @@ func (s *Sender) announceFullBlocks() error {
 	if err != nil {
 		return err
 	}
-	full := newPageSet(s.whole.End / memory.BlockPages)
+	found := make([][]fullBlock, len(s.channels))
 	began := time.Now()
 	err = s.eachChannel(func(c *channelSender) error {
 		return c.eachStripe(func(stripe memory.Span) error {
@@ -35,8 +35,8 @@ func (s *Sender) announceFullBlocks() error {
 				return nil
 			}
 			for block := range stripe.Pieces(memory.BlockPages) {
-				if block.Len() == memory.BlockPages && (allocated == s.region.Size || s.region.IsFull(block)) && c.holdsOnlyData(block) {
-					full.add(onePage(block.First / memory.BlockPages))
+				if block.Len() == memory.BlockPages && (allocated == s.region.Size || s.region.IsFull(block)) {
+					found[c.number] = append(found[c.number], fullBlock{block.First / memory.BlockPages, c.countZeros(block)})
 				}
 			}
 			return nil
@@ -44,6 +44,10 @@ func (s *Sender) announceFullBlocks() error {
 	})
 	if err != nil {
 		return err
+	}
+	full := newPageSet(s.whole.End / memory.BlockPages)
+	for _, block := range withFewestZeros(slices.Concat(found...), len(s.channels)*zerosPerChannel) {
+		full.add(onePage(block.number))
 	}
 	var bounds []uint32
 	for _, blocks := range full.take(memory.Span{End: s.whole.End / memory.BlockPages}, nil) {
@@ -57,11 +61,32 @@ func (s *Sender) announceFullBlocks() error {
 	return nil
 }
 
-// holdsOnlyData reads little of each page: a comparison ends at the first byte that is not zero.
-func (c *channelSender) holdsOnlyData(block memory.Span) bool {
-	only := true
-	err := readPages(c.source, block, func(_ int, data []byte) { only = only && !bytes.Equal(data, zeros[:]) })
-	return only && err == nil
+// A fullBlock is a block without holes, and how many of its pages are zeros.
+type fullBlock struct{ number, zeros int }
+
+// withFewestZeros returns as many blocks as have no more than so many pages of zeros together.
+func withFewestZeros(blocks []fullBlock, allowed int) []fullBlock {
+	slices.SortFunc(blocks, func(a, b fullBlock) int { return a.zeros - b.zeros })
+	for i, block := range blocks {
+		if allowed -= block.zeros; allowed < 0 || block.zeros > mostZerosPerBlock {
+			return blocks[:i]
+		}
+	}
+	return blocks
+}
+
+// countZeros stops once it has passed mostZerosPerBlock. It reads little of a page of data, since a
+// comparison ends at the first byte that is not zero.
+func (c *channelSender) countZeros(block memory.Span) (count int) {
+	err := readPages(c.source, block, func(_ int, data []byte) {
+		if count <= mostZerosPerBlock && bytes.Equal(data, zeros[:]) {
+			count++
+		}
+	})
+	if err != nil {
+		return block.Len()
+	}
+	return count
 }
 
 // expectFullBlocks takes a fullBlocksRequest's numbers.

@@ -79,7 +79,7 @@ func TestAStrayWriteToAnUnsentPageOfAHugePageIsFound(t *testing.T) {
 		},
 	}
 	for name, story := range stories {
-		for _, unsent := range []int{1, 300} {
+		for _, unsent := range []int{1, 300, 5000} {
 			for _, finder := range []string{"a pass", "the seal"} {
 				t.Run(fmt.Sprintf("%s, among %d, by %s", name, unsent, finder), func(t *testing.T) {
 					p := afterFirstPassWithout(t, memory.Span{First: 700, End: 700 + unsent})
@@ -104,7 +104,7 @@ func TestAPauseHasFewUnsentPagesToRead(t *testing.T) {
 	zeroed := []memory.Span{{First: 5, End: 6}, {First: 700, End: 5000}, {First: 6000, End: 6100}, {First: 6101, End: 6700}}
 	p := afterFirstPassWithout(t, zeroed...)
 	must.Do(t, p.hotPass(t))
-	if left := slices.Collect(memory.PagesOf(must.Get(p.receiver.staged.sink.Disturbed()))); len(left) > mostUnsentPages {
+	if left := slices.Collect(memory.PagesOf(p.receiver.staged.sink.(*MemorySink).unsentPages())); len(left) > usualChannels*zerosPerChannel+spareUnsentPages {
 		t.Errorf("the pause would read %d pages", len(left))
 	}
 	writeAsGuest(t, p.from.Memory(), 5, pageOf(1))
@@ -112,13 +112,34 @@ func TestAPauseHasFewUnsentPagesToRead(t *testing.T) {
 	p.finish(t)
 }
 
-func TestABlockWithAPageOfZerosGetsNoHugePage(t *testing.T) {
-	p := join(t, standin(64*fleet.MiB, fleet.Workload{}))
-	writeAsGuest(t, p.from.Memory(), 701, zeros[:])
-	must.Do(t, errors.Join(p.sender.Cold(t.Context(), func() {}), p.sender.WaitAcked(0)))
-	if !p.to.Memory().IsEmpty(onePage(701)) {
-		t.Error("the page of zeros is no hole in the copy")
+func TestTheBlocksWithTheFewestZerosKeepTheirHugePages(t *testing.T) {
+	const blocks, zerosPerNumber = 32, 16
+	p := join(t, standin(blocks*memory.HugePageSize, fleet.Workload{}))
+	zerosIn := func(block int) int { return min(1+block*zerosPerNumber, mostZerosPerBlock) }
+	for block := range blocks {
+		writeAsGuest(t, p.from.Memory(), block*memory.BlockPages+1, make([]byte, zerosIn(block)*page))
 	}
+	must.Do(t, errors.Join(p.sender.Cold(t.Context(), func() {}), p.hotPass(t), p.hotPass(t)))
+	held, mayHave := 0, memory.TestHugePages() == nil
+	for block := range blocks {
+		if p.to.Memory().IsFull(memory.Span{First: block * memory.BlockPages, End: (block + 1) * memory.BlockPages}) {
+			held += zerosIn(block)
+		}
+	}
+	if mayHave != (hugelyMapped(p.to.Memory()) > 0) || held > usualChannels*zerosPerChannel {
+		t.Errorf("%v is on huge pages, with %d pages of zeros", hugelyMapped(p.to.Memory()), held)
+	}
+	p.finish(t)
+}
+
+func TestAPreparedCopyKeepsTheHugePagesOfItsHotBlocks(t *testing.T) {
+	p := afterFirstPassWithout(t, memory.Span{First: 700, End: 9000})
+	before := must.Get(p.to.Memory().Allocated())
+	must.Get(p.sender.Resend(t.Context(), func(int) bool { return false }))
+	if after := must.Get(p.to.Memory().Allocated()); after != before {
+		t.Errorf("the copy took %v, and takes %v after a refresh", before, after)
+	}
+	p.finish(t)
 }
 
 func TestAMoveGoesOnWithoutHugePagesThatAreSlowOrScarce(t *testing.T) {

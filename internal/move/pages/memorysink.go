@@ -30,6 +30,9 @@ type MemorySink struct {
 	unsent    *pageSet // the present pages that began as zeros; unsentPages drops the stored ones
 	huge      *hugeAllocator
 	unmapping sync.Mutex
+
+	mu    sync.Mutex     // held to use views
+	views []*memory.View // of the stores that are open
 }
 
 // NewMemorySink returns the sink for a region that is all holes, unless Reuse is called.
@@ -74,7 +77,7 @@ func (m *MemorySink) Err() error {
 func (m *MemorySink) Disturbed() ([]memory.Span, error) {
 	m.huge.stop() // the first pass has ended
 	changed, err := m.changedHoles()
-	return append(changed, m.unsentPages()...), err
+	return append(changed, m.withData(m.unsentPages())...), err
 }
 
 // changedHoles lists every page that is a hole and should not be, or the other way round. Such a page
@@ -107,7 +110,11 @@ func (m *MemorySink) Open() (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return memoryStore{m, view}, nil
+	store := &memoryStore{m, view}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.views = append(m.views, &store.view)
+	return store, nil
 }
 
 type memoryStore struct {
@@ -116,7 +123,7 @@ type memoryStore struct {
 }
 
 // Put fills each run of holes in one step, and replaces the other pages.
-func (m memoryStore) Put(first int, data []byte) (memory.View, error) {
+func (m *memoryStore) Put(first int, data []byte) (memory.View, error) {
 	pages, count := memory.View(data), len(data)/page
 	m.huge.await(first)
 	m.huge.await(first + count - 1)
@@ -139,12 +146,15 @@ func (m memoryStore) Put(first int, data []byte) (memory.View, error) {
 	return m.view[first*page:][:len(data)], nil
 }
 
-func (m memoryStore) Get(index int) ([]byte, error) { return m.view.Page(index), nil }
+func (m *memoryStore) Get(index int) ([]byte, error) { return m.view.Page(index), nil }
 
 // Close unmaps the channels' views after a delay, and one at a time. The channels end just as the
 // VM resumes, and unmapping would take its cores.
-func (m memoryStore) Close() {
+func (m *memoryStore) Close() {
 	m.huge.stop() // another move may get the memory
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.views = slices.DeleteFunc(m.views, func(view *memory.View) bool { return view == &m.view })
 	time.AfterFunc(unmapDelay, func() {
 		m.unmapping.Lock()
 		defer m.unmapping.Unlock()

@@ -112,16 +112,24 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 		return err
 	}
 	defer store.Close()
-	b := batch{buf: make([]byte, maxBatch*page)}
+	var b batch
 	batches := compress.NewReader(conn)
 	check := r.staged.keys.Check.Hasher()
 	var bulk priority.Bulk
 	defer bulk.End()
+	sink, isMemory := r.staged.sink.(*MemorySink)
+	firstPass := isMemory && r.staged.adopted == nil
+	resending := false // this pass is a Sender's Resend
 	for {
 		if err := b.read(batches, store, r.staged.sink.Pages()); err != nil {
 			return &PeerError{err}
 		}
+		if gathering, ok := conn.(gatherer); ok && firstPass {
+			firstPass = len(b.index) > 0
+			gathering.ExpectBulk(firstPass && sink.Pages()-int(b.index[0]) > r.channels*scannedStripe(sink.Pages()))
+		}
 		if b.request != 0 {
+			resending = resending || b.request == blockHashesRequest
 			bulk.Begin() // as the source has: no pause asks for hashes
 			if err := r.answer(conn, batches, b.request, store); err != nil {
 				return err
@@ -137,10 +145,11 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 		// Sealing makes this check too. Checking after each pass as well means that a
 		// search for harmless changes is not left for the pause.
 		if r.endPass(channel) {
-			if err := r.staged.checkUndisturbed(); err != nil {
+			if err := r.staged.checkUndisturbed(resending); err != nil {
 				return err
 			}
 		}
+		resending = false
 		bulk.End() // the next pass may be the last
 		if err := sendAck(conn); err != nil {
 			return &PeerError{err}
@@ -150,7 +159,8 @@ func (r *Receiver) serve(conn Conn, channel int) error {
 
 type batch struct {
 	index []uint32
-	buf   []byte // the pages, decoded
+	buf   []byte // the pages, decoded: own, or lent by the connection until its next read
+	own   []byte
 
 	request request // unless zero, the source has sent a request in the place of a batch
 
@@ -162,7 +172,7 @@ type batch struct {
 func (b *batch) page(i int) []byte { return b.buf[i*page:][:page] }
 
 // read takes in one batch, and changes nothing in the sink.
-func (b *batch) read(r io.Reader, sink Store, pages int) error {
+func (b *batch) read(r *compress.Reader, sink Store, pages int) error {
 	b.index, b.request = b.index[:0], 0
 	if _, err := io.ReadFull(r, b.entries[:4]); err != nil {
 		return err
@@ -178,13 +188,40 @@ func (b *batch) read(r io.Reader, sink Store, pages int) error {
 	if _, err := io.ReadFull(r, b.entries[:count*entrySize]); err != nil {
 		return err
 	}
+	allRaw := true
 	for i := range count {
-		entry, into := b.entries[i*entrySize:], b.page(i)
-		index := binary.BigEndian.Uint32(entry)
+		index, encoding, size := b.entry(i)
 		if int(index) >= pages || i > 0 && index <= b.index[i-1] {
 			return fmt.Errorf("page %d is out of order, or outside a memory of %v", index, fleet.Bytes(pages)*page)
 		}
-		encoding, size := encoding(binary.BigEndian.Uint16(entry[4:])), int(binary.BigEndian.Uint16(entry[6:]))
+		b.index, allRaw = append(b.index, index), allRaw && encoding == raw && size == page
+	}
+	if count == 0 {
+		return nil
+	}
+	if allRaw {
+		var err error
+		if b.buf, err = r.Lend(count * page); b.buf != nil || err != nil {
+			return err
+		}
+	}
+	return b.decode(r, sink)
+}
+
+func (b *batch) entry(i int) (index uint32, how encoding, size int) {
+	entry := b.entries[i*entrySize:]
+	return binary.BigEndian.Uint32(entry), encoding(binary.BigEndian.Uint16(entry[4:])), int(binary.BigEndian.Uint16(entry[6:]))
+}
+
+// decode reads the pages that the entries describe into the batch's own buffer.
+func (b *batch) decode(r io.Reader, sink Store) error {
+	if b.own == nil {
+		b.own = make([]byte, maxBatch*page)
+	}
+	b.buf = b.own
+	for i := range b.index {
+		index, encoding, size := b.entry(i)
+		into := b.page(i)
 		var old []byte
 		if encoding != raw {
 			var err error
@@ -201,7 +238,6 @@ func (b *batch) read(r io.Reader, sink Store, pages int) error {
 		if encoding == delta {
 			subtle.XORBytes(into, into, old)
 		}
-		b.index = append(b.index, index)
 	}
 	return nil
 }

@@ -129,13 +129,14 @@ func (s *Sender) Digest() uint64 { return s.digest.value() }
 // VM writes before its turn: that one is likely to be written again, and stays
 // dirty for a later pass. It calls begun once, when it is under way.
 func (s *Sender) Cold(ctx context.Context, begun func()) error {
-	if err := s.announceFullBlocks(); err != nil {
-		return err
-	}
-	if err := s.protectAll(); err != nil {
+	var starting errgroup.Group
+	starting.Go(s.announceFullBlocks)
+	starting.Go(s.protectAll)
+	if err := starting.Wait(); err != nil {
 		return err
 	}
 	return s.pass(ctx, true, func(c *channelSender) error {
+		c.paceInTurns(ctx)
 		return c.eachStripe(func(stripe memory.Span) error {
 			if err := c.addUnwritten(stripe); err != nil {
 				return err
@@ -260,6 +261,19 @@ func (c *channelSender) beginPass(ctx context.Context, paced bool) {
 	}
 }
 
+// paceInTurns has the channel pay for several batches at once. Otherwise each would wake another channel's thread.
+func (c *channelSender) paceInTurns(ctx context.Context) {
+	paid := 0
+	c.wait = func(n int) error {
+		if paid -= n; paid >= 0 {
+			return ctx.Err()
+		}
+		turn := max(-paid, min(int(c.pace.Rate().In(turnTime)), mostBatchesPerTurn*n))
+		paid += turn
+		return c.pace.Wait(ctx, turn)
+	}
+}
+
 func (c *channelSender) stripesOf(span memory.Span) iter.Seq[memory.Span] {
 	return stripes(span, c.stripe, c.number, len(c.channels))
 }
@@ -276,13 +290,13 @@ func (c *channelSender) eachStripe(do func(memory.Span) error) error {
 // add reads pages into batches, and sends each batch that is full.
 func (c *channelSender) add(run memory.Span) error {
 	for run.Len() > 0 {
-		n := min(run.Len(), maxBatch-len(c.index))
+		n := min(run.Len(), fullBatch-len(c.index))
 		err := visitPages(c.source, memory.Span{First: run.First, End: run.First + n}, func(index int, data []byte) { c.addPage(uint32(index), data) })
 		if err != nil {
 			return err
 		}
 		run.First += n
-		if len(c.index) == maxBatch {
+		if len(c.index) == fullBatch {
 			if err := c.send(false); err != nil {
 				return err
 			}

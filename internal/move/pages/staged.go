@@ -77,7 +77,8 @@ func (m *stagedCopy) store(b *batch, into Store, check *keyed.Hasher) error {
 }
 
 // checkUndisturbed makes sure that nothing but the move has changed the sink, as far as the sink can tell.
-func (m *stagedCopy) checkUndisturbed() error {
+// It follows each pass, and is told whether that only resent some chosen pages.
+func (m *stagedCopy) checkUndisturbed(resentSome bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.sealed {
@@ -86,7 +87,7 @@ func (m *stagedCopy) checkUndisturbed() error {
 	if err := m.unlessFailed(m.readDisturbed); err != nil {
 		return err
 	}
-	if m.passes++; m.passes == 1 { // which has left the hot pages to the second
+	if m.passes++; m.passes == 1 || resentSome { // the hot pages are yet to come
 		return nil
 	}
 	return m.unlessFailed(m.limitUnsent)

@@ -29,6 +29,15 @@ const (
 	// call and 0.57ms in 512, so stripes grow with the memory to stay near this count.
 	stripesPerLargeMemory = 1024
 
+	// fullBatch is how many pages a source puts in a batch. With their framing they fill four of the
+	// kernel's packets of 64 KiB. A batch of maxBatch took a fifth packet for its last few kB.
+	fullBatch = 60
+
+	// In a first pass, a channel sends for turnTime of the move's rate before it waits again, but no
+	// more than mostBatchesPerTurn. Go's timers fire no more often, so the bursts grow no larger.
+	turnTime           = time.Millisecond
+	mostBatchesPerTurn = 8
+
 	// unmapDelay lets a resumed VM find its cores first. Without it, a VM of 32GiB
 	// wrote nothing for 85ms after it resumed.
 	unmapDelay = 50 * time.Millisecond
@@ -150,8 +159,13 @@ const (
 	// longestFullBlockSearch. It is a guess.
 	longestFullBlockSearch = 2 * time.Second
 
-	// A pause reads up to mostUnsentPages of the copy's huge pages, which is 1 MiB.
-	mostUnsentPages = 256
+	// The blocks that a source names have up to zerosPerChannel pages of zeros for each channel, which a
+	// thread of the pause reads in about 0.4 ms. The VM may zero spareUnsentPages more before any is made a hole.
+	zerosPerChannel  = 1024
+	spareUnsentPages = 256
+
+	// A block with over mostZerosPerBlock would gain little from a huge page.
+	mostZerosPerBlock = 256
 
 	// A move goes on with small pages after maxHugeFailures in a row, or once a channel has waited
 	// for longestHugeWait. The host's free memory is then fragmented, or its cores are held. Both are guesses.

@@ -1,6 +1,10 @@
 package pages
 
 import (
+	"bytes"
+	"slices"
+	"sync"
+
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
@@ -21,13 +25,62 @@ func (m *MemorySink) unsentPages() []memory.Span {
 	return m.unsent.runs(memory.Span{End: m.Pages()})
 }
 
-// limitUnsent must follow a check of the unsent pages, or it would erase a stray write unreported.
+// withData leaves out of some pages those that are seen to be zeros. It has up to a thread for each channel.
+func (m *MemorySink) withData(pages []memory.Span) []memory.Span {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(pages) == 0 || len(m.views) == 0 {
+		return pages
+	}
+	count := 0
+	for _, run := range pages {
+		count += run.Len()
+	}
+	found := make([][]memory.Span, min(len(m.views), 1+count/spareUnsentPages))
+	read := func(thread int) {
+		seen := 0
+		for index := range memory.PagesOf(pages) {
+			if seen*len(found)/count == thread && !bytes.Equal(m.views[0].Page(index), zeros[:]) {
+				found[thread] = appendPage(found[thread], index)
+			}
+			seen++
+		}
+	}
+	var reading sync.WaitGroup
+	for thread := 1; thread < len(found); thread++ {
+		reading.Go(func() { read(thread) })
+	}
+	read(0)
+	reading.Wait()
+	return slices.Concat(found...)
+}
+
+// hasTooManyUnsent reports whether a pause would take too long to read the unsent pages.
+func (m *MemorySink) hasTooManyUnsent() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return int(m.unsent.count.Load()) > len(m.views)*zerosPerChannel+spareUnsentPages
+}
+
+// limitUnsent begins with the blocks that have the most unsent pages. It must follow a check of those
+// pages, or it would erase a stray write unreported.
 func (m *stagedCopy) limitUnsent() error {
 	sink, isMemory := m.sink.(*MemorySink)
-	if !isMemory || sink.unsent.count.Load() <= mostUnsentPages {
+	if !isMemory || !sink.hasTooManyUnsent() {
 		return nil
 	}
-	for block := range (memory.Span{End: sink.Pages()}).Pieces(memory.BlockPages) {
+	blocks := make([]fullBlock, sink.Pages()/memory.BlockPages+1)
+	for index := range sink.unsent.within(memory.Span{End: sink.Pages()}) {
+		number := index / memory.BlockPages
+		blocks[number] = fullBlock{number, blocks[number].zeros + 1}
+	}
+	slices.SortFunc(blocks, func(a, b fullBlock) int { return b.zeros - a.zeros })
+	for _, worst := range blocks {
+		if worst.zeros == 0 || !sink.hasTooManyUnsent() {
+			break
+		}
+		first := worst.number * memory.BlockPages
+		block := memory.Span{First: first, End: min(first+memory.BlockPages, sink.Pages())}
 		var blank []memory.Span
 		for index := range sink.unsent.within(block) {
 			if m.digest.get(uint32(index)) == 0 { // otherwise FindRewritten has found data there

@@ -1,6 +1,6 @@
 // Package records encrypts one direction of a TLS connection, in the place of TLS's own records.
 //
-//	length      uint32, big-endian: from 1 to 128 KiB
+//	length      uint32, big-endian: from 1 to 256 KiB
 //	ciphertext  of that length, under AES-128-GCM
 //	tag         16 bytes, which cover the length too
 //
@@ -24,7 +24,7 @@ import (
 const (
 	label      = "EXPORTER-ferry-records-1"
 	headerSize = 4
-	maxRecord  = 128 << 10
+	maxRecord  = 256 << 10
 
 	// keyLimit is how many bytes one key seals, with their tags. TLS 1.3 allows 362 times as many.
 	keyLimit = 1 << 30
@@ -112,16 +112,35 @@ func NewReader(in io.Reader, export Exporter) *Reader {
 }
 
 func (r *Reader) Read(into []byte) (int, error) {
-	if len(r.opened) == 0 && len(into) > 0 && r.broken == nil {
+	if len(into) == 0 {
+		return 0, r.broken
+	}
+	err := r.openNext()
+	n := copy(into, r.opened)
+	r.opened = r.opened[n:]
+	return n, err
+}
+
+// Lend reads so many bytes without copying them. They are valid until the next call. If they do not
+// lie in one record, it reads nothing and returns nil.
+func (r *Reader) Lend(length int) (lent []byte, err error) {
+	if err := r.openNext(); err != nil || len(r.opened) < length {
+		return nil, err
+	}
+	lent, r.opened = r.opened[:length], r.opened[length:]
+	return lent, nil
+}
+
+// openNext opens another record, if all of the last has been given out.
+func (r *Reader) openNext() error {
+	if len(r.opened) == 0 && r.broken == nil {
 		record, err := r.next()
 		if err != nil {
-			return 0, err
+			return err
 		}
 		r.opened, r.broken = r.open(record)
 	}
-	n := copy(into, r.opened)
-	r.opened = r.opened[n:]
-	return n, r.broken
+	return r.broken
 }
 
 // next takes a record from the stream, and returns its ciphertext and tag.

@@ -30,6 +30,7 @@ func (c *Conn) Tune(class Class, rate fleet.Rate) {
 		c.window = window{path: rate, slack: hotSlack, target: hotQueueTarget}
 		timeout = hotRetransmitTimeout
 	}
+	c.sizedAt = time.Time{}
 	c.mark(class)
 	c.control(func(fd int) {
 		unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(timeout.Microseconds()))
@@ -76,12 +77,17 @@ func (c *Conn) adjustWindow() fleet.Bytes {
 	if c.window.path == 0 {
 		return 0
 	}
+	now := time.Now()
+	if now.Sub(c.sizedAt) < resizeWindowEvery {
+		return c.sendBuffer
+	}
+	c.sizedAt = now
 	c.control(func(fd int) {
 		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err != nil {
 			return
 		}
-		base := knownRoundTrips.shortest(c.Peer(), roundTrip{time.Duration(info.Min_rtt) * time.Microsecond, time.Now()})
+		base := knownRoundTrips.shortest(c.Peer(), roundTrip{time.Duration(info.Min_rtt) * time.Microsecond, now})
 		share := fleet.Rate(c.share.Load())
 		size := c.window.size(share, base, time.Duration(info.Rtt)*time.Microsecond)
 		if size == c.sendBuffer {

@@ -127,6 +127,7 @@ type Conn struct {
 	window     window
 	share      atomic.Int64 // a fleet.Rate
 	sendBuffer fleet.Bytes
+	sizedAt    time.Time // when sendBuffer was last worked out
 }
 
 // Dial connects to the host and says hello.
@@ -257,6 +258,7 @@ func (c *Conn) useFormat(hello Hello) error {
 		return fmt.Errorf("the channel's format is %q, and this agent knows only %q", hello.Format, format.Known)
 	}
 	c.format = hello.Format
+	c.socket.Conn = forPages(c.socket.Conn)
 	return nil
 }
 
@@ -275,6 +277,15 @@ func (c *Conn) ExpectDevices() { c.takesDevices.Store(true) }
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.reader.Read(p)
 	return n, c.explain(err)
+}
+
+// Lend is [records.Reader.Lend]. It returns nil on a connection that has no such records.
+func (c *Conn) Lend(length int) ([]byte, error) {
+	if reader, ok := c.reader.(*records.Reader); ok {
+		lent, err := reader.Lend(length)
+		return lent, c.explain(err)
+	}
+	return nil, nil
 }
 
 func (c *Conn) Write(p []byte) (int, error) {

@@ -60,6 +60,14 @@ const (
 	bulkRetransmitTimeout = 200 * time.Millisecond
 	hotRetransmitTimeout  = 8 * time.Millisecond
 
+	// resizeWindowEvery is about one round trip of a path with a queue. Before each write, it took 4% of a source's time.
+	resizeWindowEvery = time.Millisecond
+
+	// A reader that expects bulk sleeps until gatheredBytes have arrived, which is three batches, or
+	// for gatherTime. That is longer than a channel waits for its turn at the pacer, as one of four.
+	gatheredBytes = 720 << 10
+	gatherTime    = 8 * time.Millisecond
+
 	// readBufferSize saves a system call for seven of every eight TLS records.
 	readBufferSize = 128 << 10
 )
