@@ -43,7 +43,7 @@ func (a *api) SendMove(ctx context.Context, req *agentv1.SendRequest, sentAfter 
 	var shown source.Progress
 	for due := true; ; {
 		now, changed := move.Progress()
-		if due || now.Stage != shown.Stage || now.Bursting != shown.Bursting {
+		if due || now.Stage != shown.Stage || now.Bursting != shown.Bursting || now.NearlyCopied() && !shown.NearlyCopied() {
 			if err := report(describeProgress(now)); err != nil || now.Report != nil {
 				return err
 			}

@@ -144,6 +144,9 @@ func (c *copier) copyColdPages() error {
 	}
 	c.progress.enter(control.Copying)
 	_, err := c.round(func(ctx context.Context) error {
+		copying, copied := context.WithCancel(ctx)
+		defer copied()
+		go c.supervisor.tellWhenNearlyCopied(copying)
 		return c.sender.Cold(ctx, func() { c.reached(trace.Event{Phase: trace.Copying}) })
 	})
 	if err != nil {

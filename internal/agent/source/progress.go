@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
@@ -46,6 +47,11 @@ func (p Progress) preparing() bool { return p.Grant.Mode == control.Prepare }
 // to catch up since. It may stay so for hours.
 func (p Progress) aheadOfItsTurn() bool {
 	return p.preparing() || p.Ahead.Took > 0 && p.Stage <= control.Prepared
+}
+
+// NearlyCopied is news that the controller needs at once: see [precopy.NearlyCopied].
+func (p Progress) NearlyCopied() bool {
+	return p.Stage == control.Copying && precopy.NearlyCopied(p.Sent, p.Left, p.Grant.Rate)
 }
 
 // NewsEvery is how often the progress is measured.

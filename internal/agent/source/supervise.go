@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // A pacedSender is what a supervisor needs of whatever sends a VM's memory.
@@ -122,6 +123,22 @@ func (s *supervisor) run(vmGone <-chan struct{}) {
 		}
 		if err := stall.check(now, s.inHotPass.Load()); err != nil {
 			s.giveUp(err)
+		}
+	}
+}
+
+// tellWhenNearlyCopied updates the progress as soon as the first pass is nearly done, unless ctx ends first.
+func (s *supervisor) tellWhenNearlyCopied(ctx context.Context) {
+	for {
+		now, _ := s.progress.read()
+		sent := now.ofFiles + s.sender.Sent()
+		left := max(now.goal-sent, 0)
+		if precopy.NearlyCopied(sent, left, now.Grant.Rate) {
+			s.progress.update(func(p *Progress) { p.Sent, p.Left = max(p.Sent, sent), left })
+			return
+		}
+		if !wait.For(ctx, min(max(now.Grant.Rate.Time(left)-precopy.LeadTime, precopy.LeadTime/4), now.NewsEvery())) {
+			return
 		}
 	}
 }

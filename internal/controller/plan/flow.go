@@ -1,6 +1,9 @@
 package plan
 
-import "github.com/tallowmere/ferry/internal/fleet"
+import (
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/precopy"
+)
 
 // A flow is a move on its path.
 type flow struct {
@@ -38,8 +41,8 @@ type flow struct {
 
 // A situation is what must have changed about a flow for its lane to be decided again at once.
 type situation struct {
-	stage                                        Stage
-	held, prepared, bursting, lags, needsAllOfIt bool
+	stage                                                   Stage
+	held, prepared, bursting, lags, needsAllOfIt, windsDown bool
 }
 
 // forecast brings the flow's cost up to date. A forecast takes up to 0.2 ms, so one that is held
@@ -58,7 +61,7 @@ func (f *flow) refresh() {
 	left := f.toSend(f.cost)
 	f.path.add(left - f.backlog)
 	f.backlog = left
-	now := situation{f.Stage, f.Held, f.prepared, f.Bursting, f.LagRate > 0, f.WholePath}
+	now := situation{f.Stage, f.Held, f.prepared, f.Bursting, f.LagRate > 0, f.WholePath, f.windsDown()}
 	f.lane.due = f.lane.due || now != f.situation
 	f.situation = now
 	f.setStarted(f.Stage != Queued)
@@ -114,3 +117,8 @@ func (f *flow) demanding() bool { return f.need() > f.rate*demandingFraction }
 
 // begun reports whether the flow has sent pages, or has been told to.
 func (f *flow) begun() bool { return f.Stage >= Copying || f.Share.Rate > 0 }
+
+// windsDown reports whether the flow has only its hot passes left, or soon will.
+func (f *flow) windsDown() bool {
+	return f.Stage == Converging || f.Stage == Copying && !f.prepared && precopy.NearlyCopied(f.Sent, f.Left, f.Share.Rate)
+}

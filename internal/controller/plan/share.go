@@ -185,7 +185,7 @@ func classify(flows []*flow) {
 
 // urgency is the flow's claim to more than it needs.
 func urgency(f *flow) int {
-	return bits(f.next.Finish && f.demanding(), f.Stage == Converging, f.critical, f.begun(), f.Stage == Staged)
+	return bits(f.next.Finish && f.demanding(), f.windsDown(), f.critical, f.begun(), f.Stage == Staged)
 }
 
 // reserve makes the flow sure of what it needs.
@@ -230,7 +230,7 @@ func (f *flow) copiesAtHosts() int {
 func (f *flow) topUp(more fleet.Rate) {
 	offer := max(min(f.taken+max(more, 0), f.rate), f.next.Rate)
 	switch {
-	case f.next.Finish && f.Stage == Converging && !f.demanding():
+	case f.next.Finish && f.windsDown() && !f.demanding():
 		// Its last passes are a few megabytes between round trips. The next move
 		// begins beside them, so that the link does not idle through the handover.
 		f.next.Rate = offer

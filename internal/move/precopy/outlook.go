@@ -19,6 +19,12 @@ func (p Profile) CheckTime() time.Duration {
 // RereadTime is about how long a move that was not prepared takes to read the VM's memory again, before its hot passes.
 func (p Profile) RereadTime() time.Duration { return rereadRate.Time(p.NonZero) }
 
+// NearlyCopied reports whether a first pass has so little left that the next move should begin, since
+// that needs a while to send its first page.
+func NearlyCopied(sent, left fleet.Bytes, rate fleet.Rate) bool {
+	return left < sent && left <= rate.In(LeadTime)
+}
+
 // CatchUpTime is about how long a prepared move takes to send what its copy lacks, however fast its
 // path is. Both hosts hash the whole of each page that has changed in part.
 func (p Profile) CatchUpTime(lacks fleet.Bytes) time.Duration {

@@ -307,3 +307,7 @@ const (
 	// smallestPatchShare is the one block of a page that a patch carries at least.
 	smallestPatchShare = 1.0 / 16
 )
+
+// LeadTime is about how long it takes from a source's report until the next move sends at its full
+// rate. That move must first protect its memory, and get its first huge pages. It is a guess.
+const LeadTime = 25 * time.Millisecond
