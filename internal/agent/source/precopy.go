@@ -198,6 +198,9 @@ func (c *copier) planConvergence() {
 func (c *copier) convergeAndPause() (lastPass, error) {
 	c.reached(trace.Event{Phase: trace.Converging})
 	defer c.unthrottle()
+	if c.spec.Hypervisor == fleet.QEMU {
+		c.link.Send(stream.Message{DevicesFollow: true})
+	}
 	if err := c.checkBeforeHotPasses(); err != nil {
 		return lastPass{}, err
 	}

@@ -119,6 +119,7 @@ type Conn struct {
 	format format.Format
 
 	takesDevices atomic.Bool
+	room         []byte // for the next device state that is read; it may be nil
 
 	open context.Context // ends when the connection is closed, with the reason
 	end  context.CancelCauseFunc

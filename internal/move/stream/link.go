@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/peerclock"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 )
 
 // A Message is what one host of a move says to the other. An empty one is a
@@ -68,6 +69,9 @@ type Message struct {
 
 	// PauseIsNear means that the source's last pass was so short that its pause may come next.
 	PauseIsNear bool `json:"pause_is_near,omitzero"`
+
+	// DevicesFollow means that a pause is coming which has device state. Each end readies its buffer.
+	DevicesFollow bool `json:"devices_follow,omitzero"`
 
 	// Disk, unless nil, asks the destination to check its disk, or answers that. Reason is set
 	// if the check failed.
@@ -189,6 +193,9 @@ func (l *Link) write(c *Conn) {
 	defer beat.Stop()
 	var m Message                                // a heartbeat comes first, so that the other host soon knows this one's clock
 	for c.send(l.frameOf(m), m.Devices) == nil { // read sees a failure too, after whatever the peer said last
+		if m.DevicesFollow {
+			c.socket.out = hypervisor.NewStateBuffer()
+		}
 		m = Message{}
 		select {
 		case m = <-l.out:
@@ -225,6 +232,11 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 			return fmt.Errorf("the host at %v closed the connection", c.socket.RemoteAddr())
 		case err != nil:
 			return err
+		case m.DevicesFollow:
+			if c.room == nil && c.takesDevices.Load() {
+				c.room = hypervisor.NewStateBuffer()
+			}
+			continue
 		case m.Patient != nil:
 			l.retime(*m.Patient)
 			continue
@@ -312,7 +324,11 @@ func readFrame(r io.Reader, v any, takesRaw func() bool) (raw []byte, err error)
 	if textLen > maxJSON || rawLen > maxRaw || rawLen > 0 && !takesRaw() {
 		return nil, fmt.Errorf("a frame of %d and %d bytes is too long", textLen, rawLen)
 	}
-	frame := make([]byte, textLen+rawLen)
+	var frame []byte
+	if c, isConn := r.(*Conn); isConn && rawLen > 0 {
+		frame, c.room = c.room, nil
+	}
+	frame = slices.Grow(frame, int(textLen+rawLen))[:textLen+rawLen]
 	if _, err := io.ReadFull(r, frame); err != nil {
 		return nil, err
 	}

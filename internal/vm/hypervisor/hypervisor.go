@@ -184,5 +184,18 @@ func NewStateFile() (*os.File, error) {
 	return os.NewFile(uintptr(fd), "devices"), nil
 }
 
+// usualStateSize holds the device state of a guest with a few vCPUs, which takes about 330 kB.
+const usualStateSize = 512 << 10
+
+// NewStateBuffer returns an empty buffer for device state. It has been touched, since its page faults
+// would take half a millisecond of the pause.
+func NewStateBuffer() []byte {
+	buffer := make([]byte, usualStateSize)
+	for at := 0; at < len(buffer); at += fleet.PageSize {
+		buffer[at] = 1
+	}
+	return buffer[:0]
+}
+
 // AwaitAnswer waits for input on fd, and reports whether it came within AnswerTimeout.
 func AwaitAnswer(fd int) bool { return ipc.AwaitFor(fd, AnswerTimeout) }

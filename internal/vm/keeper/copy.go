@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,8 +58,9 @@ type Copy struct {
 	killed atomic.Bool // by this Copy
 	tooOld bool        // see CheckVersion
 
-	heldSince atomic.Pointer[time.Time] // nil unless the last PreparePause found a hold
-	guard     stallGuard
+	heldSince   atomic.Pointer[time.Time] // nil unless the last PreparePause found a hold
+	guard       stallGuard
+	stateBuffer atomic.Pointer[[]byte] // for the next SaveDevices
 
 	open  context.Context // ends with Close
 	letGo context.CancelFunc
@@ -109,6 +111,9 @@ func (c *Copy) WarmUp() (time.Duration, error) {
 // meanwhile, and its new disk requests and frames wait, for up to half of maxSilence at a time. An
 // error means that no such hold has got ready for too long.
 func (c *Copy) PreparePause(maxSilence time.Duration) (ready bool, err error) {
+	if c.spec.Hypervisor == fleet.QEMU && c.stateBuffer.Load() == nil {
+		c.stateBuffer.Store(new(hypervisor.NewStateBuffer()))
+	}
 	asked := time.Now()
 	r, _, err := c.call(request{Op: opPrepare, For: maxSilence})
 	c.heldSince.Store(nil)
@@ -186,12 +191,13 @@ func (c *Copy) SaveDevices() ([]byte, error) {
 	if len(files) == 0 {
 		return nil, fmt.Errorf("save %s: the keeper's file did not arrive (raise the agent's limit on open files)", c.spec.Name)
 	}
-	defer ipc.CloseAll(files)
+	defer freeLater(files...)
 	size, err := files[0].Seek(0, io.SeekEnd)
 	if err != nil || size > maxDevices {
 		return nil, fmt.Errorf("save %s: the device state takes %d bytes of at most %d: %v", c.spec.Name, size, maxDevices, err)
 	}
-	state := make([]byte, size)
+	state := *cmp.Or(c.stateBuffer.Swap(nil), new([]byte))
+	state = slices.Grow(state, int(size))[:size]
 	_, err = files[0].ReadAt(state, 0)
 	return state, err
 }
@@ -205,12 +211,15 @@ func (c *Copy) LoadDevices(state []byte) error {
 	if err != nil {
 		return err
 	}
-	defer file.Close()
+	defer freeLater(file)
 	if _, err := file.WriteAt(state, 0); err != nil {
 		return fmt.Errorf("load %s: %w", c.spec.Name, err)
 	}
 	return c.do(request{Op: opLoad}, file)
 }
+
+// freeLater keeps the freeing of a file's pages out of the pause.
+func freeLater(files ...*os.File) { go ipc.CloseAll(files) }
 
 // UnloadDevices readies a staged copy for another LoadDevices. That may take a new
 // hypervisor, so call Memory again afterwards. The memory's contents stay.
