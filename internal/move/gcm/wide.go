@@ -47,6 +47,19 @@ func newWide(key *[KeySize]byte, aes cipher.Block) *wide {
 	return w
 }
 
+// RoundKeys is an expanded key of AES-128.
+type RoundKeys = [11]block
+
+// ExpandForVAES is for other packages' assembly. It returns nil unless this host uses this package's.
+func ExpandForVAES(key [KeySize]byte) *RoundKeys {
+	if !usesWide {
+		return nil
+	}
+	keys := new(RoundKeys)
+	expandKey(keys, &key)
+	return keys
+}
+
 func (w *wide) takes(length int) bool {
 	return w != nil && shortestWide <= length && length <= longestWide
 }

@@ -22,6 +22,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+
+	"github.com/tallowmere/ferry/internal/move/gcm"
 )
 
 // Keys are the secrets of one move. Its source makes them, and tells only its destination.
@@ -64,19 +66,24 @@ func (k *Key) UnmarshalText(text []byte) error {
 
 // A Hasher hashes with one key. It is not safe for concurrent use.
 type Hasher struct {
-	nh  nhKey
-	mac cipher.Block
+	nh        nhKey
+	mac       cipher.Block
+	roundKeys *gcm.RoundKeys // of mac; nil unless this host uses VAES
 
 	value nhValue
 
-	// The three blocks of CBC-MAC's message, for each hash that has been begun. The first is then the state.
-	blocks [3][MaxBegun * aes.BlockSize]byte
+	blocks macBlocks
 	begun  int
 }
 
+const blocksPerMessage = 3
+
+// macBlocks has the blocks of CBC-MAC's message, for each hash that has been begun. The first is then the state.
+type macBlocks [blocksPerMessage][MaxBegun * aes.BlockSize]byte
+
 // Hasher takes a few microseconds.
 func (k Key) Hasher() *Hasher {
-	h := &Hasher{mac: newAES(k[aesKeySize:])}
+	h := &Hasher{mac: newAES(k[aesKeySize:]), roundKeys: gcm.ExpandForVAES([aesKeySize]byte(k[aesKeySize:]))}
 	h.nh.fill(newAES(k[:aesKeySize]))
 	return h
 }
@@ -125,6 +132,20 @@ func (h *Hasher) queue(place uint64, length int) {
 
 // Finish appends the hashes that have been begun, in order.
 func (h *Hasher) Finish(hashes []uint64) []uint64 {
+	if h.roundKeys != nil {
+		chainVAES(h.roundKeys, &h.blocks)
+	} else {
+		h.chainPortably()
+	}
+	for i := range h.begun {
+		hashes = append(hashes, binary.BigEndian.Uint64(h.blocks[0][i*aes.BlockSize:]))
+	}
+	h.begun = 0
+	return hashes
+}
+
+// chainPortably replaces the first block of each message by the message's CBC-MAC.
+func (h *Hasher) chainPortably() {
 	states := h.blocks[0][:h.begun*aes.BlockSize]
 	for i := range h.blocks {
 		if i > 0 {
@@ -134,11 +155,6 @@ func (h *Hasher) Finish(hashes []uint64) []uint64 {
 			h.mac.Encrypt(states[at:], states[at:])
 		}
 	}
-	for at := 0; at < len(states); at += aes.BlockSize {
-		hashes = append(hashes, binary.BigEndian.Uint64(states[at:]))
-	}
-	h.begun = 0
-	return hashes
 }
 
 func (h *Hasher) finishOne() uint64 {

@@ -114,3 +114,23 @@ func FuzzAReaderGivesOutOnlyWhatWasWritten(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyCheckedBytesOfOneRecordAreLent(t *testing.T) {
+	texts := [][]byte{random(5000), random(5000), random(5000)}
+	sealed := seal(connection("a"), keyLimit, texts...)
+	sealed[2][4000] ^= 1
+	r := NewReader(bytes.NewReader(slices.Concat(sealed...)), connection("a"))
+	for _, step := range []struct {
+		length int
+		want   []byte
+	}{{3000, texts[0][:3000]}, {3000, nil}, {2000, texts[0][3000:]}, {5000, texts[1]}} {
+		if got, err := r.Lend(step.length); err != nil || !bytes.Equal(got, step.want) {
+			t.Errorf("asking for %d bytes gave %d, and %v", step.length, len(got), err)
+		}
+	}
+	for range 2 {
+		if got, err := r.Lend(1); got != nil || err == nil {
+			t.Errorf("a damaged record gave %d bytes, and %v", len(got), err)
+		}
+	}
+}
