@@ -47,7 +47,7 @@ func (s *Sender) protectAll() error {
 	s.deferred.protecting.Lock()
 	defer s.deferred.protecting.Unlock()
 	s.deferred.take(s.whole, nil) // what a profile has deferred, the first pass sends anyway
-	return s.eachChannel(func(c *channelSender) error { return c.eachStripe(s.tracker.Protect) })
+	return s.tracker.Protect(s.whole)
 }
 
 // Profile is the package's Profile for a VM that is being sent: it defers the written

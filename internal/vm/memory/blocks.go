@@ -2,8 +2,10 @@ package memory
 
 import (
 	"fmt"
+	"runtime"
 	"unsafe"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -80,7 +82,12 @@ func (r Region) beginTracking(s Span, staysProtected bool) error {
 	if err := r.register(s); err != nil {
 		return err
 	}
-	if err := r.writeProtect(s, uffdProtect); err != nil || staysProtected {
+	var protecting errgroup.Group
+	protecting.SetLimit(max(runtime.NumCPU()/2, 1))
+	for piece := range s.Pieces(protectedAtOnce) {
+		protecting.Go(func() error { return r.writeProtect(piece, uffdProtect) })
+	}
+	if err := protecting.Wait(); err != nil || staysProtected {
 		return err
 	}
 	return r.writeProtect(s, uffdUnprotect)
