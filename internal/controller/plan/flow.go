@@ -120,5 +120,11 @@ func (f *flow) begun() bool { return f.Stage >= Copying || f.Share.Rate > 0 }
 
 // windsDown reports whether the flow has only its hot passes left, or soon will.
 func (f *flow) windsDown() bool {
-	return f.Stage == Converging || f.Stage == Copying && !f.prepared && precopy.NearlyCopied(f.Sent, f.Left, f.Share.Rate)
+	switch {
+	case f.Stage != Copying:
+		return f.Stage == Converging
+	case f.prepared: // a small catching up takes far longer than its bytes do
+		return f.stale < f.rate.In(precopy.LeadTime)
+	}
+	return precopy.NearlyCopied(f.Sent, f.Left, f.Share.Rate)
 }
