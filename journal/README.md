@@ -93,6 +93,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [The base round trip](base-round-trip.md) | A slow way back no longer passes for a thin link, and control traffic is marked. |
 | [The pace by batches](pace-by-batches.md) | Small sweeps no longer make a fast link seem slow. |
 | [Quiet runs after the engine](quiet-runs-of-the-engine.md) | Drains are a little quicker, routes seem slower, and tuned QEMU still pauses a tiny guest for less time. |
+| [What a whole drain costs](whole-drains.md) | Packets, wake-ups and fresh memory cost more than hashing and the cipher. Blocks with a few zeros keep their huge pages. |
 | [Catching up](catching-up.md) | An endpoint that reconnects compares checksums, and downloads only what differs. |
 | [Moving a VM under FRR](third-parties.md) | Other EVPN speakers get the old route's withdrawal a second after the new route. |
 
