@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -312,5 +313,17 @@ func TestAVMIsNotCalledRunningBeforeItsHostHasBootedIt(t *testing.T) {
 		r.wantState("db", "unknown")
 		r.SetBooted("db", true)
 		r.wantState("db", "running")
+	})
+}
+
+// Bug 320: a list looked a host up from within this loop, and a writer between the two read locks stopped the leader for good.
+func TestALoopOverTheVMsHoldsNoLock(t *testing.T) {
+	withRig(t, allHosts, []fleet.VM{vmOn("r0h0", "db")}, func(t *testing.T, r *rig) {
+		for range r.All() {
+			if synctest.Wait(); !r.Inventory.mu.TryLock() {
+				t.Fatal("the inventory is locked")
+			}
+			r.Inventory.mu.Unlock()
+		}
 	})
 }

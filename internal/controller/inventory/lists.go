@@ -147,7 +147,7 @@ func (inv *Inventory) records(names []string, keep func(fleet.VM) bool) (vms []f
 	return vms
 }
 
-// All yields every record as VMs does, with its VM's state. The loop's body may not call the inventory.
+// All yields every record as VMs does, with its VM's state. The loop's body runs without the lock.
 func (inv *Inventory) All() iter.Seq2[fleet.VM, string] { return inv.After("") }
 
 // After is All, for the VMs whose names come after that one.
@@ -155,7 +155,19 @@ func (inv *Inventory) After(name string) iter.Seq2[fleet.VM, string] {
 	return func(yield func(fleet.VM, string) bool) {
 		names := inv.sortedVMs()
 		first, _ := slices.BinarySearch(names, name+"\x00")
-		inv.walk(names[first:], func(vm *fleet.VM) bool { return yield(*vm, inv.talliedState(vm)) })
+		vms, states := make([]fleet.VM, 0, min(walkedAtOnce, len(names))), make([]string, 0, walkedAtOnce)
+		for some := range slices.Chunk(names[first:], walkedAtOnce) {
+			vms, states = vms[:0], states[:0]
+			inv.walk(some, func(vm *fleet.VM) bool {
+				vms, states = append(vms, *vm), append(states, inv.talliedState(vm))
+				return true
+			})
+			for i := range vms {
+				if !yield(vms[i], states[i]) {
+					return
+				}
+			}
+		}
 	}
 }
 
