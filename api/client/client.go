@@ -102,9 +102,12 @@ func mayHaveActed(err error) bool {
 // only at the job's deadline, since the job outlives any spell without a leader.
 func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, heard func(*ferryv1.Job)) error) error {
 	var failingSince, due time.Time
+	window, _ := ctx.Value(windowKey{}).(time.Time)
 	for {
 		leader, err := c.leaderAfter(ctx, max(0, time.Until(due)))
-		if err != nil {
+		if errors.Is(err, errStandingBy) && ctx.Err() == nil && time.Now().Before(window) {
+			continue
+		} else if err != nil {
 			return err
 		}
 		err = c.whileLeading(ctx, leader, func(ctx context.Context) error {
@@ -118,7 +121,7 @@ func (c *Client) atLeader(ctx context.Context, call func(ctx context.Context, he
 			return err
 		}
 		c.leader.Store(nil)
-		if failingSince.IsZero() {
+		if failingSince.IsZero() || connect.IsWireError(err) && time.Until(window) > c.config.LeaderTimeout {
 			failingSince = time.Now()
 		} else if c.config.LeaderTimeout > 0 && min(time.Since(failingSince), time.Since(due)) > c.config.LeaderTimeout {
 			return err
@@ -171,20 +174,25 @@ func (c *Client) leaderAfter(ctx context.Context, grace time.Duration) (netip.Ad
 	for _, addr := range c.config.Controllers {
 		go func() { answers <- answer{addr, c.awaitLead(ctx, addr)} }()
 	}
-	reasons, cure := "", "check that a controller is running; none leads without the store, so run `ferry store status` on a member"
+	reasons, cure := errors.New("found no leading controller"), "check that a controller is running; none leads without the store, so run `ferry store status` on a member"
 	for range c.config.Controllers {
 		a := <-answers
 		if a.err == nil {
 			c.leader.Store(&a.from)
 			return a.from, nil
 		}
-		reasons += fmt.Sprintf("\n  %s: %v", a.from, a.err)
 		if isRejected(a.err) {
 			cure = "check that " + c.config.Certs + " holds a valid certificate of this cluster, for a viewer or an operator"
 		}
+		if !errors.Is(a.err, errStandingBy) {
+			a.err = errors.New(a.err.Error()) // no caller is to take it for the leader's answer
+		}
+		reasons = fmt.Errorf("%w\n  %s: %w", reasons, a.from, a.err)
 	}
-	return netip.Addr{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("found no leading controller%s\n  try: %s", reasons, cure))
+	return netip.Addr{}, connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w\n  try: %s", reasons, cure))
 }
+
+var errStandingBy = errors.New("running, but not the leader")
 
 // awaitLead returns nil when the controller leads, or its last reason when ctx
 // ends or there is no point in waiting.
@@ -199,7 +207,7 @@ func (c *Client) awaitLead(ctx context.Context, controller netip.Addr) error {
 		case answer.GetLeading() || isRejected(err):
 			return err
 		case err == nil:
-			reason = errors.New("running, but not the leader")
+			reason = errStandingBy
 		case !timedOut:
 			reason = err
 		default:

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
@@ -198,6 +199,18 @@ func TestAJobIsFollowedWithoutALeaderUntilItsDeadline(t *testing.T) {
 		})
 		if ended := err == nil && job.Outcome == ferryv1.Drained; ended != ends {
 			t.Errorf("with %v left: got %v, %v", left, job, err)
+		}
+	}
+}
+
+func TestAnOrderWaitsForALeaderUntilItsDeadline(t *testing.T) {
+	const leaderTimeout = time.Second
+	for window, elects := range map[time.Duration]bool{time.Hour: true, 2 * leaderTimeout: false} {
+		c, _, second := twoControllers(t, leaderTimeout)
+		time.AfterFunc(3*leaderTimeout, func() { second.leading.Store(elects) })
+		_, err := c.Submit(t.Context(), &ferryv1.Order{Drain: "r0", Deadline: durationpb.New(window)})
+		if (err == nil) != elects {
+			t.Errorf("with a window of %v: got %v", window, err)
 		}
 	}
 }

@@ -34,6 +34,17 @@ func whenGiven(ctx context.Context) time.Time {
 	return time.Now()
 }
 
+type windowKey struct{}
+
+// WithinWindow has calls wait for a leader until the order's deadline, provided that some controller
+// answers. A dry run or a schedule is in no hurry, and can be given again.
+func WithinWindow(ctx context.Context, order *ferryv1.Order) context.Context {
+	if order.DryRun || order.At != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, windowKey{}, whenGiven(ctx).Add(order.WindowLength()))
+}
+
 // Run submits an order and follows its job until that has an outcome. Its deadline counts from
 // this call, however long a controller takes to answer. It calls progress,
 // unless that is nil, with the whole job after every change. If ctx ends the
@@ -44,7 +55,7 @@ func (c *Client) Run(ctx context.Context, order *ferryv1.Order, progress func(*f
 	f := follower{progress: progress, until: (*ferryv1.Job).Answered}
 	given, accepted := whenGiven(ctx), false
 	submitter := &submitter{client: c, order: order, given: given}
-	err := c.atLeader(ctx, func(ctx context.Context, heard func(*ferryv1.Job)) (err error) {
+	err := c.atLeader(WithinWindow(ctx, order), func(ctx context.Context, heard func(*ferryv1.Job)) (err error) {
 		var job *ferryv1.Job
 		if accepted {
 			job, err = c.resubmit(ctx, order, given)
@@ -76,7 +87,7 @@ func (c *Client) Submit(ctx context.Context, order *ferryv1.Order) (job *ferryv1
 	order = proto.CloneOf(order)
 	order.Id = cmp.Or(order.Id, NewJobID())
 	submitter := &submitter{client: c, order: order, given: whenGiven(ctx)}
-	err = c.atLeader(ctx, func(ctx context.Context, _ func(*ferryv1.Job)) (err error) {
+	err = c.atLeader(WithinWindow(ctx, order), func(ctx context.Context, _ func(*ferryv1.Job)) (err error) {
 		job, err = submitter.try(ctx)
 		return err
 	})

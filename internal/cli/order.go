@@ -126,7 +126,7 @@ func (o *orderForm) finish(now time.Time) error {
 
 // run submits an order and, unless it is to detach, follows its job to the end.
 func (c *console) run(ctx context.Context, o *orderForm) error {
-	ctx = client.GivenAt(ctx, time.Now())
+	ctx = client.WithinWindow(client.GivenAt(ctx, time.Now()), o.Order)
 	if o.Id == "" && len(o.Move) == 0 {
 		if err := c.reuseJobID(ctx, o.Order); err != nil {
 			return err
