@@ -68,3 +68,17 @@ func TestLabelsOutlastALeaderAndTheLossOfTheirRecordButNotTheirHost(t *testing.T
 	r.register(fleet.Host{Name: "r0h0", Rack: "r0", Addr: netip.MustParseAddr("10.0.0.1"), Memory: fleet.GiB, Link: fleet.Gbit})
 	r.expect(3, "vm create db --require gpu=new", "labelled gpu=new")
 }
+
+// Bug 389.
+func TestNoVMGetsAPolicyThatSomeAgentCouldNotRead(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.oldAgents.Store("r0h0", true)
+	r.expect(0, "vm create db --at r0h0")
+	r.expect(0, "vm start db") // which asks the host anew
+	r.expect(3, "vm policy db --require cpu=genoa", "too old")
+	r.expect(3, "vm policy db --if-stuck restart", "too old")
+	r.expect(0, "vm policy db --if-stuck block")
+	r.expect(0, "vm create web --at r1h0")
+	r.expect(3, "vm policy web --if-stuck restart", "r0h0 is too old")
+}

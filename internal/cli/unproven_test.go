@@ -401,3 +401,22 @@ func TestARotationWaitsForASilentHostThatTheStoreHasForgotten(t *testing.T) {
 		return got.code != 1 && !strings.Contains(got.stdout+got.stderr, contradictedHost)
 	})
 }
+
+func TestAHostThatIsListedIsNotCalledForgotten(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.createUnprovenVMs(func() {
+		r.setDead(contradictedHost, true)
+		r.cutOffSinceTheRestore()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.nextHops = []string{"127.0.0.99"}
+	})
+	r.expect(0, "host down "+contradictedHost)
+	r.await("the other hosts have reported", func() bool {
+		return !strings.Contains(ferry(t, "vm start reclaimed --fenced --config "+r.config).stderr, "has not reported since")
+	})
+	r.expect(3, "vm start reclaimed --fenced", "where returned has not answered", "ferry host down returned --fenced")
+	r.expect(0, "host down returned --fenced")
+	r.expect(0, "vm start reclaimed")
+}

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/leader"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/controller/proof"
@@ -46,11 +47,23 @@ func (e *Editor) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyRequest) (
 	if err := e.proof.CheckSettingsAreLatest(ctx, vms); err != nil {
 		return nil, err
 	}
-	response := &ferryv1.SetPolicyResponse{}
-	for _, vm := range vms {
-		if _, err := req.Policy.Apply(vm.Policy); err != nil { // before a prepared copy is thrown away for it
+	for _, vm := range vms { // before any is changed, or has a prepared copy thrown away
+		next, err := req.Policy.Apply(vm.Policy)
+		if err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
+		if next.Require != "" && next.Require != vm.Policy.Require || next.RestartIfStuck && !vm.Policy.RestartIfStuck {
+			// An agent of the last release, which names no software, could neither send nor receive such a VM.
+			isOld := func(h *inventory.Host) bool {
+				return h.Report.Addr.IsValid() && h.Report.Software == nil && (!h.Down || h.Name == vm.Host)
+			}
+			if old := e.Fleet.HostsWhere(isOld); len(old) > 0 {
+				return nil, outcome.Refusef("the agent of %s is too old for --require and --if-stuck restart\n  try: upgrade every agent first", old[0].Name)
+			}
+		}
+	}
+	response := &ferryv1.SetPolicyResponse{}
+	for _, vm := range vms {
 		defer e.Jobs.Unprepare(ctx, vm.Name, "the VM's policy is being changed")()
 		vm, err := e.changeSettings(ctx, vm, "policy", func(vm *fleet.VM) (err error) {
 			vm.Policy, err = req.Policy.Apply(vm.Policy)
