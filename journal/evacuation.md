@@ -26,7 +26,18 @@ The agent looks at the times of a domain's files every second, and its status na
 - **The TPM of a running domain is not.** A copy that is seconds old would roll its counters and keys back, and nobody would know. The evacuation refuses such a domain, and `--lose-state` overrides that.
 - Viewers could read every document, so the store now hides these from them.
 
-**What is left open:** an edit in the host's last seconds is lost. If that was an external snapshot, the domain boots from the older image. libvirt has no hook on a definition's change, so nothing can be saved ahead of it.
+**What is left open:** an edit in the host's last seconds is lost. libvirt has no hook on a definition's change, so nothing can be saved ahead of it. The new host looks
+in the images for a snapshot or a commit, but misses an overlay in another directory or on a block device, and a block copy. The domain then boots from the older image.
+
+## What a review found
+
+| Bug | What happened | The fix |
+| --- | --- | --- |
+| 368 | A domain was `stopped`, its agent died, and `virsh` started it. `ferry vm start` booted a second copy. | For a domain, the record is no proof. It takes `--fenced`. |
+| 369 | An evacuated host came back without its agent's data, and autostarted a second copy. | The hook's files are beside libvirt's definitions. |
+| 370 | A snapshot was taken just before the host died, and the domain booted from the base image. | The look at the images, above. |
+| 371 | A drain had told a guest to shut down, and its agent was away for 100 s. The restart gave up, and left the VM stopped. | It waits for that host. |
+| 320 | `ferry vm list` once hung for eight minutes in a test. It took the inventory's read lock twice, and a writer came between. | A loop over the VMs holds no lock. |
 
 ## Outliving a leader
 

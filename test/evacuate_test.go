@@ -2,6 +2,8 @@ package test
 
 import (
 	"bytes"
+	"compress/gzip"
+	"io"
 	"strings"
 	"testing"
 
@@ -36,15 +38,22 @@ func TestADeadHostsDomainsBootElsewhereAndNeverAgainThere(t *testing.T) {
 	here.adoptOther("uefi", "", "</os>", uefiXML, "'pc'", "'q35'")
 	const variables = "/var/lib/libvirt/qemu/nvram/uefi_VARS.fd"
 	here.sh("virsh suspend uefi; printf own-variable | dd of=%s bs=1 seek=200000 conv=notrunc", variables)
+	here.adoptOther("transient", "")
+	here.sh("virsh undefine transient")
+	l.awaitDefinition("transient", func(p libvirt.Portable) bool { return p.Transient })
 	here.adoptOther("sealed", tpmXML)
 	here.sh("cp %s /var/cache/local.raw", l.image("local.raw", 'A'))
 	here.adoptOther("local", diskXML("/var/cache/local.raw", "raw", "vda", ""))
 	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Autostart.Always && strings.Contains(p.Definition, "edited") })
-	l.awaitDefinition("uefi", func(p libvirt.Portable) bool { return bytes.Contains(p.NVRAM, []byte("own-variable")) })
+	l.awaitDefinition("uefi", func(p libvirt.Portable) bool {
+		saved, err := gzip.NewReader(bytes.NewReader(p.Firmware[variables]))
+		return err == nil && bytes.Contains(must.Get(io.ReadAll(saved)), []byte("own-variable"))
+	})
 
 	here.cutPower()
 	l.expect(1, "host evacuate r0h0 --fenced", "partial: 2 VMs", "would lose the state of its TPM", "its disks are on the drives of r0h0")
 	there.awaitTicks("db")
+	there.sh("virsh list --transient --name | grep transient")
 	there.sh("virsh desc db --title | grep edited; virsh list --autostart --name | grep db; grep -q own-variable %s", variables)
 	l.expect(0, "vm list db uefi --at r1h0", domainIP, "uefi")
 
@@ -100,4 +109,61 @@ func TestAnEvacuatedDomainGoesThroughTheMoveHookAndOutlastsAFailedBoot(t *testin
 	there.awaitTicks("db")
 	there.sh("virsh desc db --title | grep hooked")
 	l.eventually("the hook has been told of both boots", func() bool { return there.sh("xargs </run/calls") == "prepare commit leave prepare commit" })
+}
+
+// After a power cut of the whole site, every record is from an earlier incarnation of the store.
+func TestADomainAutostartsOnceTheControlPlaneIsBack(t *testing.T) {
+	l, here, _ := newLibvirtLab(t)
+	here.adoptOther("db", "")
+	store := l.kill("store0")
+	here.cutPower()
+	here.startLibvirt()
+	here.daemon("agent", here.agent...)
+	if said, _ := here.attempt("virsh start db"); !strings.Contains(said, "has yet to confirm") {
+		t.Errorf("without a control plane, virsh says %q", said)
+	}
+	store.start()
+	l.eventuallySays("vm list db", "running")
+	here.awaitTicks("db")
+}
+
+// Bugs 368 and 369. The disk has no lock that would stop a second copy.
+func TestAStoppedRecordAndAnEmptyDataDirectoryGiveNoSecondCopy(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>"))
+	here.sh("virsh autostart db; virsh destroy db")
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Autostart.Always })
+	l.eventuallySays("vm list db", "stopped")
+	here.kill(here.pids(l.bin)...)
+	here.sh("virsh start db")
+	l.eventuallyRuns("host", "down", "r0h0")
+	l.expect(3, "vm start db", "libvirt may have started db on r0h0")
+
+	here.cutPower()
+	l.expect(0, "vm start db --fenced")
+	there.awaitTicks("db")
+	here.sh("rm -r %s/*", here.data)
+	here.startLibvirt()
+	if said, _ := here.attempt("virsh start db"); !strings.Contains(said, "has yet to confirm") {
+		t.Errorf("without the agent's data, virsh says %q", said)
+	}
+	here.startAgent()
+	l.eventually("the old host has given the domain up", func() bool { return here.state("db") == "" })
+}
+
+// Bug 370.
+func TestNoDomainIsEvacuatedFromUnderASnapshot(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adoptOther("db", "")
+	here.adoptOther("merged", "")
+	here.sh("virsh snapshot-create-as merged top --disk-only --no-metadata")
+	l.awaitDefinition("db", func(libvirt.Portable) bool { return true })
+	l.awaitDefinition("merged", func(p libvirt.Portable) bool { return strings.Contains(p.Definition, "merged.top") })
+	here.kill(here.pids(l.bin)...)
+	here.sh("virsh snapshot-create-as db top --disk-only --no-metadata")
+	here.sh("virsh qemu-monitor-command merged --hmp 'qemu-io -d virtio-disk0/virtio-backend \"write 512 512\"'; virsh blockcommit merged vda --pivot")
+	here.cutPower()
+	l.expect(1, "host evacuate r0h0 --fenced", "db.top is a snapshot", "merged.raw has been written")
+	l.expect(0, "vm start db --fenced --lose-state")
+	there.awaitTicks("db")
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 const dyingHost = `
@@ -58,7 +59,7 @@ func TestADomainsRestartKeepsItsRoomAndOutlivesItsLeader(t *testing.T) {
 	}
 	here.sh("cp %s %s/", l.image("local.raw", 'B'), local)
 	here.adoptOther("local", diskXML(local+"/local.raw", "raw", "vda", ""))
-	l.expect(0, "vm policy local --if-stuck restart")
+	l.expect(0, "vm policy local --max-silence 1ms --if-stuck restart")
 	l.expect(3, "drain r0h0 --deadline 20s", "its restart needs 25s")
 
 	l.expect(0, "drain r0h0 --deadline 45s --detach --id dying")
@@ -74,4 +75,25 @@ func TestADomainsRestartKeepsItsRoomAndOutlivesItsLeader(t *testing.T) {
 	}
 	there.sh("virsh list --autostart --name | grep local")
 	l.eventually("the source has given the domains up", func() bool { return here.state("db")+here.state("local") == "" })
+}
+
+func TestARestartedGuestTakesItsLocalDiskAlong(t *testing.T) {
+	l := newLab(t, fleetWithLocalDisk("qemu")).up()
+	l.expect(0, "vm policy db --max-silence 1ms --if-stuck restart")
+	l.expect(0, "drain r0", "RESTARTED db-0 on r1h0", "safe to power off")
+	l.awaitLabel("r1h0", "live")
+	l.wantPing(l.vm("db-0"), "r1h0")
+}
+
+// Bug 371.
+func TestARestartWaitsForItsSourcesAgent(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""), "--max-silence", "1ms", "--if-stuck", "restart")
+	l.expect(0, "drain r0h0 --deadline 35s --detach")
+	l.eventually("the guest has been told", func() bool { return l.countInLogs("r0h0*", "has been told to shut down") > 0 })
+	here.kill(here.pids(l.bin)...)
+	here.sh("virsh destroy db")
+	time.Sleep(70 * time.Second) // for longer than a boot outlasts other obstacles
+	here.startAgent()
+	there.awaitTicks("db")
 }

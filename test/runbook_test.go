@@ -3,7 +3,9 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -48,4 +50,39 @@ func TestAnInDoubtGuestIsBootedFromItsDisk(t *testing.T) {
 	must.Do(t, err)
 	must.Do(t, os.WriteFile(filepath.Join(guests, "kernel"), must.Get(os.ReadFile(image.Kernel)), 0o644))
 	followRunbook(t, "indoubt.sh", fmt.Sprintf("GUESTS=%q CMDLINE=%q", guests, image.Guest("db", fleet.Workload{}).Cmdline))
+}
+
+// typeFromRunbook runs the first block of commands under a heading.
+func (l *lab) typeFromRunbook(heading, host string) string {
+	l.t.Helper()
+	_, section, _ := strings.Cut(string(must.Get(os.ReadFile("../docs/runbook.md"))), "\n## "+heading+"\n")
+	_, block, _ := strings.Cut(section, "```sh\n")
+	block, _, _ = strings.Cut(block, "```")
+	cmd := exec.CommandContext(l.t.Context(), "sh", "-ec", `ferry() { "$FERRY" "$@"; }`+"\n"+block)
+	cmd.Env = []string{"FERRY=" + l.bin, "FERRY_LAB=" + l.dir, "HOST=" + host}
+	said, err := cmd.CombinedOutput()
+	if err != nil {
+		l.t.Fatalf("%s: %v\n%s", block, err, said)
+	}
+	return string(said)
+}
+
+func TestTheRunbookClearsADyingHostAndADeadOne(t *testing.T) {
+	l := newLab(t, dyingHost).up()
+	l.expect(3, "drain r0h0", "max_silence")
+	if said := l.typeFromRunbook("A host is dying", "r0h0"); !strings.Contains(said, "is safe to power off") {
+		t.Fatal(said)
+	}
+
+	dead := l.vm("gw-0").Host
+	l.ferry("lab", "power", "off", dead)
+	l.expect(0, "undrain r0h0")
+	l.typeFromRunbook("A host has died", dead)
+	if vm := l.vm("gw-0"); vm.Host == dead || vm.State != "running" {
+		t.Fatalf("after the evacuation of %s, the VM is %+v", dead, vm)
+	}
+	l.wantPing(l.vm("gw-0"), "r0h0")
+	l.ferry("lab", "power", "on", dead)
+	l.eventuallyRuns("host", "up", dead)
+	l.eventuallyRuns("audit")
 }

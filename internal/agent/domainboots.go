@@ -33,7 +33,7 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 	}
 	d := &agentv1.Definition{
 		Domain: describeDomain(libvirt.Description{Definition: about.Definition, Status: libvirt.Running}), Packed: p.Pack(),
-		Obstacle: about.Obstacle, Loss: about.Loss, LocalDisks: len(p.LocalFiles) > 0, LocalTpm: about.LocalTPM, TpmIsPacked: p.TPM != nil,
+		Obstacle: about.Obstacle, Loss: about.Loss, LocalDisks: len(p.LocalFiles) > 0, LocalTpm: about.LocalTPM, TpmIsPacked: about.PackedTPM,
 	}
 	if len(d.Packed) > libvirt.MaxPortableBytes {
 		d.Packed, d.Obstacle = nil, fmt.Sprintf("the domain's definition and firmware state take over %d bytes", libvirt.MaxPortableBytes)

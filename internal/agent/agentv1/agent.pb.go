@@ -4955,7 +4955,9 @@ type AdmitRequest struct {
 	// What the hosts of domains have said that they need, by VM.
 	Needs map[string][]byte `protobuf:"bytes,2,rep,name=needs,proto3" json:"needs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The VMs are to boot here, and not to arrive by a move. Older agents ignore this.
-	ToBoot        bool `protobuf:"varint,3,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"`
+	ToBoot bool `protobuf:"varint,3,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"`
+	// The needs are definitions that a dead host has left. It may have changed the domains' disks since.
+	MayBeOutdated bool `protobuf:"varint,20,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5007,6 +5009,13 @@ func (x *AdmitRequest) GetNeeds() map[string][]byte {
 func (x *AdmitRequest) GetToBoot() bool {
 	if x != nil {
 		return x.ToBoot
+	}
+	return false
+}
+
+func (x *AdmitRequest) GetMayBeOutdated() bool {
+	if x != nil {
+		return x.MayBeOutdated
 	}
 	return false
 }
@@ -6943,11 +6952,12 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a<\n" +
 	"\x0eObstaclesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x01\n" +
 	"\fAdmitRequest\x12\x10\n" +
 	"\x03vms\x18\x01 \x03(\tR\x03vms\x12=\n" +
 	"\x05needs\x18\x02 \x03(\v2'.ferry.agent.v1.AdmitRequest.NeedsEntryR\x05needs\x12\x17\n" +
-	"\ato_boot\x18\x03 \x01(\bR\x06toBoot\x1a8\n" +
+	"\ato_boot\x18\x03 \x01(\bR\x06toBoot\x12&\n" +
+	"\x0fmay_be_outdated\x18\x14 \x01(\bR\rmayBeOutdated\x1a8\n" +
 	"\n" +
 	"NeedsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -148,8 +148,7 @@ func (d *Driver) storeDefinition(ctx context.Context, vm fleet.VM, definition *a
 // the domain from that, it says why.
 func (d *Driver) definitionOf(ctx context.Context, p *pursuit, holdBack bool) (definition *agentv1.Definition, mustStay string, err error) {
 	vm := p.vm.VM
-	owner, _ := d.Fleet.Host(vm.Host)
-	isGone := owner.Name == "" || owner.Down && owner.Report.Silent()
+	isGone := d.isGone(vm.Host)
 	if !isGone {
 		definition, err = d.saveDefinition(ctx, vm, holdBack)
 	}
@@ -157,8 +156,10 @@ func (d *Driver) definitionOf(ctx context.Context, p *pursuit, holdBack bool) (d
 	if err == nil && definition == nil {
 		definition, err = d.storedDefinition(ctx, vm)
 		switch loss = definition.GetLoss(); {
-		case definition.GetLocalTpm() && (!definition.TpmIsPacked || isGone && !vm.IsShutDown()):
+		case definition.GetLocalTpm() && !definition.TpmIsPacked:
 			loss = "the state of its TPM"
+		case definition.GetLocalTpm() && isGone:
+			loss = "any change to the state of its TPM since it was last seen shut off"
 		case isGone && d.Fleet.Recovery().Forgot && p.vm.Stale:
 			loss = "any change to its definition since the store's backup"
 		}
@@ -174,6 +175,11 @@ func (d *Driver) definitionOf(ctx context.Context, p *pursuit, holdBack bool) (d
 		return definition, fmt.Sprintf("it would lose %s, which only %s has; `ferry vm start %s --lose-state` accepts that", loss, vm.Host, vm.Name), nil
 	}
 	return definition, "", nil
+}
+
+func (d *Driver) isGone(name string) bool {
+	host, registered := d.Fleet.Host(name)
+	return !registered || host.Down && host.Report.Silent()
 }
 
 func (d *Driver) storedDefinition(ctx context.Context, vm fleet.VM) (*agentv1.Definition, error) {

@@ -254,7 +254,7 @@ func (d *Driver) pursue(call context.Context, p *pursuit) error {
 		return d.finish(p, call.Err())
 	}
 	err := d.try(ctx, p)
-	for err != nil && p.mayPass(err) && wait.For(ctx, retryInterval) {
+	for err != nil && (d.awaitsItsHost(p, err) || p.mayPass(err)) && wait.For(ctx, retryInterval) {
 		err = d.try(ctx, p)
 	}
 	switch {

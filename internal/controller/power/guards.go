@@ -73,7 +73,9 @@ func (d *Driver) checkNoCopyRuns(ctx context.Context, vm inventory.VM, goal life
 			return outcome.Refusef("%s still holds a copy of %s\n  try: wait a few seconds, and check `ferry vm list %[2]s`", name, vm.Name)
 		case registered && !host.Down:
 			return outcome.Refusef("%s belongs to %s, whose agent does not answer\n  try: %s; then repeat this command", vm.Name, name, inventory.Revive(name))
-		case vm.IsShutDown() || goal.Fenced || goal.Evacuates && d.Fleet.IsFenced(name):
+		case vm.IsShutDown() && vm.Hypervisor != fleet.Libvirt, goal.Fenced, (goal.Evacuates || goal.Job != "") && d.Fleet.IsFenced(name):
+		case vm.IsShutDown():
+			return outcome.Refusef("libvirt may have started %s on %s, which is declared down and does not answer\n  try: confirm that %[2]s is powered off, and then run ferry vm start %[1]s --fenced", vm.Name, name)
 		case goal.InPlace:
 			return outcome.Refusef("%s may be running on %s, which is declared down and does not answer\n  try: confirm that %[2]s is powered off, and then run ferry recover %[1]s --boot --fenced", vm.Name, name)
 		default:

@@ -2,6 +2,7 @@ package power
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"strings"
 	"time"
@@ -77,4 +78,15 @@ func (d *Driver) giveUpDestination(p *pursuit, failure error) {
 		slog.Warn("a restarted VM cannot boot on its destination, and may now go to any host", "vm", p.goal.VM, "host", p.goal.At, "error", outcome.MessageOf(failure))
 		p.goal.At, p.giveUpAt = "", time.Now().Add(persistFor)
 	}
+}
+
+// awaitsItsHost reports whether a restart is held up by the silent agent of a VM that it has told to shut down.
+// No operator asked for that, so the restart waits until the host answers or is declared down.
+func (d *Driver) awaitsItsHost(p *pursuit, failure error) bool {
+	host, _ := d.Fleet.Host(p.vm.Host)
+	if p.goal.Job == "" || !p.told || p.calledOff.Load() || errors.Is(failure, errFromBackup) || host.Down || !host.Report.Silent() {
+		return false
+	}
+	p.giveUpAt = time.Now().Add(persistFor)
+	return true
 }

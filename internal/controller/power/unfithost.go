@@ -81,7 +81,9 @@ func (d *Driver) keepToSharers(ctx context.Context, p *pursuit) error {
 // It returns "" if the host could boot the VM.
 func (d *Driver) obstacleToBoot(ctx context.Context, host string, p *pursuit) (string, error) {
 	vm := p.vm.Name
-	answer, err := d.Fleet.AgentOf(host).Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{Vms: []string{vm}, ToBoot: true, Needs: map[string][]byte{vm: p.definition.GetPacked()}}))
+	answer, err := d.Fleet.AgentOf(host).Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{
+		Vms: []string{vm}, ToBoot: true, Needs: map[string][]byte{vm: p.definition.GetPacked()}, MayBeOutdated: !p.goal.LoseState && d.isGone(p.definition.GetHost()),
+	}))
 	if err != nil {
 		return "", outcome.FromAgent("check that "+vm+" could boot", host, err)
 	}

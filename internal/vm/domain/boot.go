@@ -184,7 +184,7 @@ func (c Config) install(daemon *libvirt.Conn, vm fleet.Spec, text string, p libv
 		func() error { return definition.Is(vm) },
 		func() error { return c.keepDeparted(daemon, vm) },
 		func() error { return daemon.Undefine(domain) },
-		func() error { return daemon.InstallState(definition, p) },
+		func() error { return daemon.RestoreFirmware(text, p.Firmware) },
 		func() error { return errors.Join(c.noteJoined(vm), c.NoteAdopted(vm, false)) },
 	} {
 		if err := step(); err != nil {

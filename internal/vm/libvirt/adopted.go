@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // This file keeps a host that has been away from booting a domain which Ferry has since booted elsewhere.
@@ -18,7 +19,13 @@ func AdoptionsOf(d Daemon, m Markers) Adoptions {
 		return Adoptions{}
 	}
 	beside := func(path, name string) Markers { return Markers(filepath.Join(filepath.Dir(path), name)) }
-	return Adoptions{beside(string(m), "adopted"), beside(string(d), "ferry-confirmed"), beside(string(d), "ferry-deferred")}
+	// They must last as long as the definitions do, even if the agent loses its data. A daemon
+	// with another /run, as in the lab, has an /etc that the agent does not see.
+	adopted := beside(definitions, "ferry-adopted")
+	if dir := filepath.Dir(string(d)); strings.TrimPrefix(dir, "/var") != "/run/libvirt" && !isSameFile(dir, "/run/libvirt") {
+		adopted = beside(string(m), "adopted")
+	}
+	return Adoptions{adopted, beside(string(d), "ferry-confirmed"), beside(string(d), "ferry-deferred")}
 }
 
 // Add adopts and confirms a domain, and returns once that is on the disk.

@@ -30,7 +30,8 @@ refuse_if_moving() {
 # While this host was away, Ferry may have booted one of its domains on another. The agent confirms a
 # domain within seconds of its own start, so only the first refusal after a boot waits for that.
 refuse_unless_confirmed() {
-	adopted=${markers%/*}/adopted/$id confirmed=/run/libvirt/ferry-confirmed/$id deferred=/run/libvirt/ferry-deferred
+	adopted=/etc/libvirt/ferry-adopted/$id confirmed=/run/libvirt/ferry-confirmed/$id deferred=/run/libvirt/ferry-deferred
+	[ -f "$adopted" ] || adopted=${markers%/*}/adopted/$id
 	for _ in $(seq 50); do
 		[ -f "$adopted" ] && [ ! -f "$confirmed" ] || return 0
 		[ -d "$deferred" ] && break

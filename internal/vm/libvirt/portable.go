@@ -9,16 +9,14 @@ import (
 	"fmt"
 	"hash/fnv"
 	"io"
+	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
 	virt "github.com/digitalocean/go-libvirt"
-
-	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
 // This file takes a domain whose disks are shared to another host, without its memory.
@@ -36,10 +34,7 @@ type Portable struct {
 	Files      []File       `json:"files,omitzero"`       // the other host must have these very ones
 	LocalFiles []string     `json:"local_files,omitzero"` // those of Files that are on the host's own drives, if the domain writes any of them
 	Devices    []HostDevice `json:"devices,omitzero"`
-
-	NVRAM     []byte            `json:"nvram,omitzero"`      // unless it is on shared storage
-	TPM       map[string][]byte `json:"tpm,omitzero"`        // by path within TPMState; only while the domain is shut off
-	SharedTPM bool              `json:"shared_tpm,omitzero"` // its state is on shared storage
+	SharedTPM  bool         `json:"shared_tpm,omitzero"` // its state is on shared storage
 }
 
 // A Portability says what stands in the way of booting a domain on another host.
@@ -48,6 +43,7 @@ type Portability struct {
 	Obstacle  string // why no other host can
 	Loss      string // what would stay behind
 	LocalTPM  bool
+	PackedTPM bool   // which it is only while the domain is shut off
 	NVRAMPath string // if that is local
 }
 
@@ -79,9 +75,10 @@ func (c *Conn) DescribePortable(domain virt.Domain, agent netip.Addr) (p Portabl
 	if err != nil {
 		return p, about, err
 	}
-	var errDevices error
+	var errDevices, errFirmware error
+	p.Firmware, errFirmware = c.firmwareState(about.Definition)
 	p.Devices, errDevices = hostDevices.of(about.Definition)
-	obstacle := cmp.Or(errDevices, c.addFiles(user, &p, &about), addNVRAM(user, &p, &about), addTPM(user, &p, &about, active != 0))
+	obstacle := cmp.Or(errDevices, errFirmware, c.addFiles(user, &p, &about), addNVRAM(user, &p, &about), addTPM(user, &p, &about, active != 0))
 	if obstacle != nil {
 		about.Obstacle = obstacle.Error()
 		_, err = c.DomainIsActive(domain) // a daemon that has gone is no obstacle of the domain's
@@ -119,8 +116,8 @@ func (c *Conn) addFiles(user User, p *Portable, about *Portability) error {
 		return err
 	}
 	p.LocalFiles = append(p.LocalFiles, readOnly...)
-	if p.Transient || len(p.Devices)+len(devices.TPMs) > 0 || about.nvramPath() != "" {
-		return errors.New("its disks are local, and Ferry copies none of a domain that is transient, or has UEFI, a TPM or a passed-through device")
+	if p.Transient || len(p.Devices) > 0 {
+		return errors.New("its disks are local, and Ferry copies none of a domain that is transient or has a passed-through device")
 	}
 	return err
 }
@@ -144,15 +141,12 @@ func addNVRAM(user User, p *Portable, about *Portability) error {
 	shared, err := user.isShared(path)
 	if err == nil && !shared {
 		about.NVRAMPath = path
-		p.NVRAM, err = os.ReadFile(path)
-		return err
+		return nil
 	}
 	file, errFile := user.identify(path, false)
 	p.Files = append(p.Files, File{Path: path, Inode: file.Inode})
 	return cmp.Or(err, errFile)
 }
-
-var tpmFile = regexp.MustCompile(`^tpm(1\.2|2)/tpm2?-00\.permall$`)
 
 func addTPM(user User, p *Portable, about *Portability, active bool) (err error) {
 	if len(about.xml.Devices.TPMs) == 0 {
@@ -164,16 +158,9 @@ func addTPM(user User, p *Portable, about *Portability, active bool) (err error)
 		return fmt.Errorf("the domain has a TPM whose state libvirt does not keep in %s", dir)
 	}
 	p.SharedTPM, err = user.isShared(dir)
-	if about.LocalTPM = !p.SharedTPM; err != nil || p.SharedTPM || active {
-		return err
-	}
-	p.TPM = map[string][]byte{}
-	for _, path := range states {
-		if p.TPM[strings.TrimPrefix(path, dir+"/")], err = os.ReadFile(path); err != nil {
-			return err
-		}
-	}
-	return nil
+	about.LocalTPM, about.PackedTPM = !p.SharedTPM, !p.SharedTPM && !active
+	maps.DeleteFunc(p.Firmware, func(path string, _ []byte) bool { return active && strings.HasPrefix(path, dir+"/") })
+	return err
 }
 
 // Version changes whenever a domain's Portable is likely to. It asks no daemon, and no shared storage.
@@ -234,6 +221,11 @@ func (r *Reception) AdmitPortable(c *Conn, p Portable) (string, error) {
 	if err := cmp.Or(err, host.vetFiles(r.Rules, p.Files)); err != nil {
 		return "", err
 	}
+	if r.MayBeOutdated {
+		if err := host.checkImagesAreLatest(p.Files); err != nil {
+			return "", err
+		}
+	}
 	if _, err := c.CheckFiles(p.Files); err != nil {
 		return "", err
 	}
@@ -262,27 +254,4 @@ func (p Portable) Edited(definition string, provided []string) Portable {
 	p.Files = slices.DeleteFunc(files, func(f File) bool { return slices.Contains(provided, f.Path) })
 	p.ShutOff = p.ShutOff.Edited(definition, provided)
 	return p
-}
-
-// InstallState writes the UEFI variables and the TPM's state of a domain whose definition this host has admitted.
-func (c *Conn) InstallState(d *Definition, p Portable) error {
-	if path := d.nvramPath(); path != "" && p.NVRAM != nil {
-		user, err := c.QEMUUser()
-		if err != nil {
-			return err
-		}
-		if err := cmp.Or(durable.WriteFile(path, p.NVRAM), os.Lchown(path, user.UID, user.GID)); err != nil {
-			return err
-		}
-	}
-	for name, state := range p.TPM {
-		if !tpmFile.MatchString(name) {
-			return fmt.Errorf("%.100q is no file of a TPM", name)
-		}
-		path := filepath.Join(TPMState(d.UUID()), name) // libvirt gives it to swtpm's user
-		if err := cmp.Or(durable.MkdirAll(filepath.Dir(path), 0o711), durable.WriteFile(path, state)); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -25,6 +25,9 @@ type Reception struct {
 	// Coming lists, for a dry run, the images that the moves will copy here.
 	Coming []string
 
+	// MayBeOutdated means that the Portables are a dead host's, which may have changed its domains since.
+	MayBeOutdated bool
+
 	planned []claims // of the domains that have passed so far
 }
 
