@@ -41,5 +41,20 @@ and find no `lock_manager` there. `TestASentDomainRunsAgainWithoutLibvirtUnlessI
 while it takes its guest for suspended: `TestADomainThatRunsAgainWithoutLibvirtIsNotListedAsSuspended`. The tester also killed the source's libvirtd at random moments of 50 moves, and with the keeper while the domain was in doubt, and found no second copy and no lost guest.
 `ferry recover --resume` still reports a failure while libvirtd is away, although the guest then runs.
 
-**Open: any other libvirtd that dies or freezes in the pause.** One that is frozen holds QEMU's only monitor, so nobody else can command QEMU; the first half of that test expects the bug. One with a lock manager gives up a paused
-domain's leases in `virtlockd` or sanlock, and only libvirt takes them again. On the destination, the next libvirtd kills a QEMU whose job was open, so a guest that had been resumed without it would be lost.
+**Fixed on those hosts too: a destination's libvirtd that died after the commit.** We had held that the next libvirtd would kill a guest that was resumed without it. But a commit ends libvirt's job first,
+so the keeper now resumes the guest at the monitor. The last part of that test shows it.
+
+**Open: a libvirtd that freezes in the pause, or dies there with a lock manager.** The first part of that test expects the bug. No design removes either through the interfaces that QEMU and libvirt support:
+
+- A guest that waits at the switchover, or has been sent or loaded, runs only on a command at a monitor. A QEMU has just the monitors of its command line, each serves one client, and the frozen libvirtd is that client.
+  A second monitor would change the definition, and a running source could not get it.
+- A lock manager releases a paused domain's leases, and only libvirt takes them again. Running the guest without them gives up the exclusion that the operator has asked for.
+
+That is no proof against every design, so the bug stays open. These would get round a freeze, and none was tried:
+
+| Option | Why it was not built |
+| --- | --- |
+| Kill a libvirtd that does not answer | A pause allows it tens of milliseconds, in which a busy one looks frozen. Its death ends every job of the host, and on a destination the only copy that may run. |
+| Write into its connection to the monitor | QEMU's answers would reach libvirtd, which gives up a monitor that says what it has not asked for. |
+| Start QEMU's debugger stub before each pause, which passes on monitor commands | It opens a debugger on every tenant's guest, and takes the place of an operator's. The keeper also learns of a pause only from libvirtd. |
+| Start the migration at the monitor, without the wait at the switchover, and never let it complete | Closing the stream would then resume the source with no command. It is the most promising, but replaces the seal and libvirt's job, and does nothing for a destination. |

@@ -9,7 +9,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// This file is for a source whose libvirt dies in a move. The keeper resumes the guest at QEMU's monitor, if it may.
+// This file is for a host whose libvirt dies in a move. The keeper resumes the guest at QEMU's monitor, if it may.
 //
 // The next libvirt has no job to hold commands back, and QEMU aborts on some while its disks are inactive. QEMU's
 // monitor serves one client at a time, in order. So the keeper gets in ahead of that libvirt, and has the
@@ -23,7 +23,48 @@ func (k *domainKeeper) queueAtMonitor() {
 		return
 	}
 	// This does not wait. Without it, a command may come before the resume.
-	k.monitor, _ = net.Dial("unix", fmt.Sprintf("/proc/%d/root%s", n.QEMU.Pid, n.Config.Daemon.Monitor(n.Spec.Name)))
+	k.monitor, _ = n.dialMonitor()
+}
+
+func (n note) dialMonitor() (net.Conn, error) {
+	return net.Dial("unix", fmt.Sprintf("/proc/%d/root%s", n.QEMU.Pid, n.Config.Daemon.Monitor(n.Spec.Name)))
+}
+
+// greet returns a function that gives QEMU a command. The status is empty if there is none, or no answer in time.
+func greet(monitor net.Conn, patience time.Duration) (ask func(command string) (status string)) {
+	_ = monitor.SetDeadline(time.Now().Add(patience)) // fails only if it is closed
+	answers := json.NewDecoder(monitor)
+	ask = func(command string) string {
+		fmt.Fprintf(monitor, `{"execute": %q, "id": "ferry"}`, command)
+		for {
+			var answer struct {
+				ID     string
+				Return struct{ Status string }
+			}
+			if err := answers.Decode(&answer); err != nil || answer.ID == "ferry" {
+				return answer.Return.Status
+			}
+		}
+	}
+	ask("qmp_capabilities")
+	return ask
+}
+
+// resumeArrival runs a guest that has come here, and whose libvirt has died since the end of its job.
+func resumeArrival(n note) error {
+	if libvirt.MayTakeLeases() {
+		return libvirt.ErrNoAnswer
+	}
+	monitor, err := n.dialMonitor()
+	if err != nil {
+		return err
+	}
+	defer monitor.Close()
+	ask := greet(monitor, resumeWait) // the next libvirt may have the monitor already
+	if ask("cont"); ask("query-status") != string(libvirt.GuestRuns) {
+		return libvirt.ErrNoAnswer
+	}
+	return nil
 }
 
 // leaveMonitor is for a place that was taken just as the guest ran again.
@@ -51,21 +92,7 @@ func (k *domainKeeper) standInForLibvirt(n note) {
 		return
 	}
 	defer monitor.Close()
-	_ = monitor.SetDeadline(time.Now().Add(monitorWait)) // fails only if it is closed
-	answers := json.NewDecoder(monitor)
-	ask := func(command string) (status string) {
-		fmt.Fprintf(monitor, `{"execute": %q, "id": "ferry"}`, command)
-		for {
-			var answer struct {
-				ID     string
-				Return struct{ Status string }
-			}
-			if err := answers.Decode(&answer); err != nil || answer.ID == "ferry" {
-				return answer.Return.Status
-			}
-		}
-	}
-	ask("qmp_capabilities")
+	ask := greet(monitor, monitorWait)
 	mayRun := !libvirt.MayTakeLeases() && !n.Owed.Suspend
 	if mayRun && n.Disks.CheckUnchanged() == nil {
 		ask("migrate_cancel") // or QEMU may wait in its pause for libvirt's word; it resumes the guest if it has stopped it

@@ -128,7 +128,7 @@ func (k *domainKeeper) pay(now situation) error {
 		k.mu.Unlock()
 	}
 	switch {
-	case daemon == nil:
+	case daemon == nil && !now.arriving():
 		return libvirt.ErrNoAnswer
 	case now.Owed.Abort || now.Owed.Resume || now.Owed.Suspend:
 		if now.arriving() { // QEMU is about to open its disks again by their paths
@@ -177,6 +177,9 @@ func (k *domainKeeper) allowBoot(now situation) error {
 
 // makeRun ends what is left of Ferry's job, and resumes the guest if the move has paused it, unless an operator has too.
 func makeRun(daemon *libvirt.Conn, n note) error {
+	if daemon == nil {
+		return resumeArrival(n)
+	}
 	if n.Owed.Abort {
 		sending, err := daemon.IsSending(n.handle()) // any other job is an operator's, such as a backup
 		if err != nil {
