@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,6 +55,7 @@ type relayer struct {
 type relayedMigration struct {
 	*migration
 	*relay.Relay
+	open     func() (relay.Preamble, error) // is Open, once
 	began    time.Time
 	owedRest time.Duration // see restFor
 	suspects suspects
@@ -141,15 +143,62 @@ func (r *relayer) copyColdPages() error {
 		}
 		return r.explain(r.catchUp())
 	}
-	if err := r.negotiate(); err != nil {
-		return err
-	}
 	if err := r.learnSpare(); err != nil {
 		return err
 	}
-	return r.explain(r.round(func() error {
-		return r.followFirstPass(func() { r.reached(trace.Event{Phase: trace.Copying}) })
-	}))
+	return r.explain(r.round(r.copyUnprepared))
+}
+
+// copyUnprepared keeps the link busy while libvirt starts the destination's QEMU, and until QEMU's first
+// pass has caught up. Nothing logs writes at first, but that pass has every page compared again.
+func (r *relayer) copyUnprepared() error {
+	next, end := 0, r.whole[0].End
+	if r.memory.Layout.Preallocated { // its destination may have no room for a cache
+		end = 0
+	}
+	sendWhile := func(isAhead func() bool) (err error) {
+		for next < end && err == nil && isAhead() {
+			span := memory.Span{First: next, End: min(next+1+int(r.progress.grant().Rate.In(headStartPass)/fleet.PageSize), end)}
+			next = span.End
+			if err = r.pages.Sync(r.copying, []memory.Span{span}, true); err == nil {
+				err = r.pages.WaitAcked(1)
+			}
+		}
+		return err
+	}
+	var starting errgroup.Group
+	var started atomic.Bool
+	starting.Go(func() error {
+		defer started.Store(true)
+		return r.startMigration()
+	})
+	err := sendWhile(func() bool { return !started.Load() })
+	if err := cmp.Or(r.awaitIdle(starting.Wait), err); err != nil {
+		return err
+	}
+	r.reached(trace.Event{Phase: trace.Copying})
+	if err := r.pour(); err != nil {
+		return err
+	}
+	if err := sendWhile(func() bool { return r.qemu.HasYetToPass(next) }); err != nil {
+		return err
+	}
+	return r.followFirstPass()
+}
+
+// awaitIdle keeps a long wait, as for a move hook, from being taken for a path that is stuck.
+func (r *relayer) awaitIdle(await func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- await() }()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(longestIdleCopy):
+	}
+	now, _ := r.progress.read()
+	r.progress.enter(control.Staged)
+	defer r.progress.enter(now.Stage)
+	return <-result
 }
 
 // learnSpare begins the first pass. If the destination has kept an earlier move's copy, that pass sends
@@ -163,13 +212,14 @@ func (r *relayer) learnSpare() error {
 	return r.pages.Learn(r.copying)
 }
 
-// catchUp sends what has changed since it was copied ahead, while libvirt starts the destination's QEMU.
+// catchUp sends what has changed since it was copied ahead, while libvirt starts the destination's QEMU
+// and the source's makes its first pass.
 func (r *relayer) catchUp() error {
 	r.progress.enter(control.CatchingUp)
 	r.supervisor.applyGrant()
 	r.reached(trace.Event{Phase: trace.CatchingUp})
 	var starting errgroup.Group
-	starting.Go(r.negotiate)
+	starting.Go(r.startMigrationEarly)
 	err := r.round(func() error {
 		changed, err := r.pages.Changed(r.copying, r.whole, false)
 		if err != nil {
@@ -181,11 +231,52 @@ func (r *relayer) catchUp() error {
 	if err := cmp.Or(starting.Wait(), err); err != nil {
 		return err
 	}
-	return r.round(func() error { return r.followFirstPass(func() {}) })
+	return r.round(r.followFirstPass)
 }
 
-// negotiate opens libvirt's job here, and sees that the destination has a QEMU like the source's.
-func (r *relayer) negotiate() error {
+// startMigration sees that the destination has a QEMU like the source's, and has that begin its stream.
+func (r *relayer) startMigration() error {
+	if err := r.openJob(); err != nil {
+		return err
+	}
+	return r.offerAndStart()
+}
+
+func (r *relayer) offerAndStart() error {
+	if err := r.offerOnce(); err != nil {
+		return err
+	}
+	return r.startStream(r.cookie)
+}
+
+// startMigrationEarly also reads the stream while the destination's QEMU starts, if that needs no word of the destination's.
+func (r *relayer) startMigrationEarly() error {
+	if err := r.openJob(); err != nil {
+		return err
+	}
+	cookie := r.qemu.offer.OwnAnswer()
+	if cookie == nil {
+		return r.offerAndStart()
+	}
+	var offering errgroup.Group
+	offering.Go(r.offerOnce)
+	err := r.startStream(cookie)
+	if err == nil {
+		_, err = r.qemu.open()
+	}
+	return cmp.Or(offering.Wait(), err)
+}
+
+func (r *relayer) offerOnce() (err error) {
+	if r.accepted == nil {
+		r.accepted = &r.qemu.offer
+		r.cookie, err = r.offerDomain(r.pipe.Channel, r.qemu.migration)
+	}
+	return err
+}
+
+// openJob fails if the domain is no longer what the destination has been told.
+func (r *relayer) openJob() error {
 	g, err := r.beginMigration(r.memory.Layout)
 	if err != nil {
 		return err
@@ -197,31 +288,29 @@ func (r *relayer) negotiate() error {
 		return err
 	case !reflect.DeepEqual(layout, r.memory.Layout), r.accepted != nil && !r.accepted.DescribesSame(g.offer):
 		return fmt.Errorf("the domain %s was changed during its move", r.spec.Name)
-	case r.accepted == nil:
-		r.accepted = &g.offer
-		r.cookie, err = r.offerDomain(r.pipe.Channel, g)
 	}
-	return err
+	return nil
 }
 
-// followFirstPass starts QEMU's migration. It returns when every page that differs has been sent
-// once, and QEMU logs all later writes.
-func (r *relayer) followFirstPass(started func()) (err error) {
+func (r *relayer) startStream(cookie []byte) error {
 	q := r.qemu
-	source, err := q.StartRelayed(r.cookie, r.supervisor.awaitsStorage.Store)
+	source, err := q.StartRelayed(cookie, r.supervisor.awaitsStorage.Store)
 	if err != nil {
 		return err
 	}
+	source.ReadRate = mostReadSpeedUp * r.progress.grant().Path
 	q.began, q.Relay = time.Now(), relay.New(source, r.destination)
+	q.open = sync.OnceValues(q.Open)
 	q.followKeeper(r.copying)
-	started()
-	preamble, err := q.Open()
-	if err != nil {
+	return nil
+}
+
+// followFirstPass returns when every page that differs has been sent once, and QEMU logs all later writes.
+func (r *relayer) followFirstPass() (err error) {
+	if err := r.pour(); err != nil {
 		return err
 	}
-	if err := r.pour(preamble); err != nil {
-		return err
-	}
+	q := r.qemu
 	for done := false; !done; {
 		if done, err = q.AwaitFirstPass(); err != nil {
 			return err
@@ -236,10 +325,11 @@ func (r *relayer) followFirstPass(started func()) (err error) {
 	return r.pages.WaitAcked(0)
 }
 
-// pour has the destination move its copy into its QEMU, and then read it there.
-func (r *relayer) pour(preamble relay.Preamble) error {
-	if r.poured {
-		return nil
+// pour begins to read the stream. The first time, the destination moves its copy into its QEMU, and reads it there.
+func (r *relayer) pour() error {
+	preamble, err := r.qemu.open()
+	if err != nil || r.poured {
+		return err
 	}
 	if _, err := r.askDestination(r.pipe.Channel, preamble); err != nil {
 		return err
@@ -311,7 +401,7 @@ func (q *relayedMigration) followKeeper(ctx context.Context) {
 // explain gives the cause of a migration's failure, where that is known.
 func (r *relayer) explain(err error) error {
 	switch {
-	case err == nil || r.qemu == nil || r.qemu.Relay == nil:
+	case err == nil || r.qemu == nil || r.qemu.Relay == nil || errors.As(err, new(refusal)) && r.cookie == nil:
 		return err
 	case errors.Is(err, relay.ErrUnknown):
 		r.vm.Domain().NoteUnknownStream(err)

@@ -71,10 +71,10 @@ func (r *relayer) migrateAgain() error {
 		return err
 	}
 	r.progress.enter(control.Copied)
-	if err := r.negotiate(); err != nil {
+	if err := r.startMigration(); err != nil {
 		return err
 	}
-	return r.round(func() error { return r.followFirstPass(func() {}) })
+	return r.round(r.followFirstPass)
 }
 
 // A convergence is the hot passes of one migration.

@@ -154,6 +154,13 @@ const (
 	readAhead       = 2 * time.Millisecond
 	mostReadSpeedUp = 4
 
+	// headStartPass is how long a pass takes without compression, before QEMU names any page. Each ends with its
+	// channels waiting for the slowest.
+	headStartPass = 100 * time.Millisecond
+
+	// longestIdleCopy is how long a move that has sent all that it can still reports that it is copying.
+	longestIdleCopy = 300 * time.Millisecond
+
 	// shortestQEMUPass is on average. Each pass takes QEMU's main lock, and is an event for libvirt.
 	shortestQEMUPass = 500 * time.Microsecond
 

@@ -26,6 +26,9 @@ type Source struct {
 	// TakesLeave means that QEMU knows the message switchover-ack, and NeedsLeave that it does not pause without it.
 	TakesLeave, NeedsLeave bool
 
+	// ReadRate is the most at which the caller will read the stream once QEMU may pause.
+	ReadRate fleet.Rate
+
 	// NoteOwnStop is called once the stream shows that the migration has stopped the guest, before it may complete.
 	NoteOwnStop func() error
 }
@@ -254,7 +257,7 @@ func (r *Relay) read(into []byte) (n int, err error) {
 		buffer = shortPassBuffer
 	}
 	if rests {
-		if !r.source.NeedsLeave {
+		if !r.source.NeedsLeave && r.source.ReadRate < nearMemorysRate {
 			r.unlocked(func() { time.Sleep(rateWindow) })
 		}
 		if r.braked > 0 {
@@ -376,6 +379,13 @@ func (r *Relay) Advance(pages int) (read fleet.Bytes, passesEnded int, err error
 	r.credit, r.advanced, r.passes, r.waiting = cmp.Or(pages, math.MaxInt), 0, 0, false
 	err = r.await(func() bool { return r.waiting || r.paused || r.draining })
 	return r.advanced, r.passes, err
+}
+
+// HasYetToPass reports whether the relay is still reading the first pass by itself, and is short of so many pages.
+func (r *Relay) HasYetToPass(pages int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.err == nil && r.inFirstPhase && !r.waiting && r.place < pages
 }
 
 // MayHaveSynced reports whether QEMU can have cleared its log a second time, before it sent the latest page.

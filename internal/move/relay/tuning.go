@@ -1,6 +1,10 @@
 package relay
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
 
 // These bound what a stream can make an agent hold. Each is far more than any QEMU needs.
 const (
@@ -37,6 +41,10 @@ const (
 	rateWindow = 105 * time.Millisecond
 	brakePages = 5000
 	brakeBytes = 512 << 10
+
+	// QEMU writes 1 to 2.2 GB/s to a relay that does not hold it up. So a caller that reads at nearMemorysRate
+	// gains little from having QEMU forget that.
+	nearMemorysRate = 1000 * fleet.MBps
 
 	// QEMU's socket holds widestBuffer in most of its first pass, and lastBuffer after the hold. Near the hold it
 	// has between narrowestBuffer, which is the kernel's least, and widestHeldBuffer. A wider one costs fewer

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	virt "github.com/digitalocean/go-libvirt"
+	"github.com/google/uuid"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/domain/ram"
@@ -135,4 +136,18 @@ func hexadecimal(digits string) uint64 {
 // QEMU's. libvirt turns it on if both of a move's have.
 func OffersSwitchoverAck(cookies ...[]byte) bool {
 	return !slices.ContainsFunc(cookies, func(cookie []byte) bool { return !bytes.Contains(cookie, []byte("<cap name='switchover-ack'")) })
+}
+
+var (
+	hostInCookie   = regexp.MustCompile(`<hostname>[^<]*</hostname>\s*<hostuuid>[^<]*</hostuuid>`)
+	demandInCookie = regexp.MustCompile(`<feature name='[^']*'/>`) // which only a destination can meet
+)
+
+// OwnAnswer returns the cookie with which a daemon just like this one would take the offer. A QEMU that
+// speaks only to a relay needs no other. It is nil if the destination must say where SPICE's clients are to go.
+func (o Offer) OwnAnswer() []byte {
+	if strings.Contains(o.Running, "<graphics type='spice'") || !hostInCookie.Match(o.Cookie) {
+		return nil
+	}
+	return hostInCookie.ReplaceAllLiteral(demandInCookie.ReplaceAll(o.Cookie, nil), []byte("<hostname>ferry-relay</hostname><hostuuid>"+uuid.NewString()+"</hostuuid>"))
 }
