@@ -121,7 +121,7 @@ func TestADomainIsCopiedAheadWithNoJobInLibvirt(t *testing.T) {
 	}
 	here.writeUnlogged(data[:copy(data, randomBytes(fleet.MiB))])
 	moved := l.moveDomain("drain", here.name)
-	if last := moved.Attempts[len(moved.Attempts)-1]; last.Sent-last.Ahead.Sent > int64(unusedMemory/2) {
+	if last := moved.Attempts[len(moved.Attempts)-1]; len(moved.Attempts) > 1 || last.Sent-last.Ahead.Sent > int64(unusedMemory/2) {
 		t.Errorf("the drain gave %+v", moved)
 	}
 	there.awaitTicks("db")

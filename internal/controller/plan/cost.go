@@ -109,7 +109,11 @@ func (m *Transfer) doesAsWellAt(rate fleet.Rate, best Cost) bool {
 	if gain > bestGain {
 		f = precopy.Estimate(m.unsent(), unthrottled, rate*fleet.Rate(gain))
 	}
-	return float64(f.Cold+f.Hot)/gain <= maxExtraBytes*float64(best.Bytes())/bestGain && f.Pause <= scale(best.Pause, maxLongerPause)
+	var idle float64 // what its share leaves unsent during a domain's local pass
+	if m.Relayed && m.prepared {
+		idle = float64(best.Path.In(m.profile.LocalPassTime()))
+	}
+	return float64(f.Cold+f.Hot)/gain+idle <= maxExtraBytes*(float64(best.Bytes())/bestGain+idle) && f.Pause <= scale(best.Pause, maxLongerPause)
 }
 
 // SetVM gives the move its VM, under the move's overrides. A VM that cannot be throttled is planned

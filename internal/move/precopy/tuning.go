@@ -288,10 +288,10 @@ const longCurveFlattens = 2.0 / 3
 // minute, real guests had 1.1 to 1.7.
 const writtenPerChanged = 2
 
-// A domain's local pass. See journal/relay.md.
+// A domain's local pass, with the pouring and the checks that go with it. See journal/domain-speed.md.
 const (
-	domainStartTime = 500 * time.Millisecond
-	localPassRate   = 2000 * fleet.MBps
+	domainStartTime = 1200 * time.Millisecond
+	localPassRate   = 1200 * fleet.MBps
 	localZerosRate  = 8000 * fleet.MBps
 )
 
