@@ -361,6 +361,8 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 266: a rewound host passes for shared storage](bug-266-a-rewound-host-passes-for-shared-storage.md) | Fixed. |
 | [Bug 267: two labels for one domain](bug-267-two-labels-for-one-domain.md) | Fixed. |
 | [Bug 269: a host that is restored with the store boots an old local disk](bug-269-a-restored-store-and-drive.md) | Fixed: after the store begins again, a local disk waits until every host has shown its labels or is given up by name. |
+| [Bug 372: a domain that dies as its disks arrive stays in doubt](bug-372-a-domain-in-doubt-for-ever.md) | Fixed. |
+| [Bug 360: a copy takes its time by a disk's virtual size](bug-360-holes-cost-time.md) | Fixed. |
 | [Bug 330: a failed flush of a local disk can pass for a missed write](bug-330-a-failed-flush-passes-for-a-missed-write.md) | Fixed: the check ends before the VM runs again. |
 | [Bug 361: a copy of a template passes for a shared disk, and can boot when stale](bug-361-a-copied-image-passes-for-shared.md) | Fixed. |
 | [Bug 362: a host that has lost its notes is counted as having no local disks](bug-362-a-host-without-notes-has-no-disks.md) | Fixed. |

@@ -133,13 +133,21 @@ func TestARunningDomainKeepsEveryFlushedWriteAsItsLocalDisksMove(t *testing.T) {
 }
 
 func TestADomainThatDiesAsItArrivesBootsOnlyBesideItsNewDisks(t *testing.T) {
+	t.Parallel()
+	t.Run("the source keeps its power", func(t *testing.T) { loseAnArrivingDomain(t, false) })
+	t.Run("the source loses power", func(t *testing.T) { loseAnArrivingDomain(t, true) })
+}
+
+func loseAnArrivingDomain(t *testing.T, cutsSource bool) {
 	d := newFlushingDomain(t)
 	moved := d.cutDestinationAsTheDiskArrives("db-0")
 	if r := d.try("recover", "db-0", "--resume", "--fenced"); r.code == 0 {
 		t.Fatalf("the old memory was resumed without the host of the true disks: %v", r)
 	}
-	d.ferry("lab", "power", "off", "r0h0")
-	d.ferry("lab", "power", "on", "r0h0")
+	if cutsSource {
+		d.ferry("lab", "power", "off", "r0h0")
+		d.ferry("lab", "power", "on", "r0h0")
+	}
 	if _, err := d.virshOn("r0h0", "start", "db-0"); err == nil {
 		t.Fatal("the source has booted its old disks")
 	}

@@ -108,7 +108,10 @@ func (inv *Inventory) restarted(h *host) (vms []fleet.VM) {
 func (inv *Inventory) lostInMoves(h *host) (vms []fleet.VM) {
 	for _, leftover := range h.report.Leftovers {
 		vm := inv.vms[leftover.Name]
-		if vm.Hypervisor == fleet.Libvirt && vm.Host == h.Name && vm.Move.UnderWay() && inv.state(vm) == ferryv1.Lost {
+		if vm.Hypervisor != fleet.Libvirt || !vm.Move.UnderWay() {
+			continue
+		}
+		if state := inv.state(vm); vm.Host == h.Name && state == ferryv1.Lost || vm.Move.To == h.Name && state == ferryv1.InDoubt {
 			vms = append(vms, vm)
 		}
 	}

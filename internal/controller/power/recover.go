@@ -165,10 +165,14 @@ func (d *Driver) checkHasNotMovedOn(ctx context.Context, vm fleet.VM) error {
 }
 
 // CloseLostMove gives a domain that runs nowhere back to its source, where libvirt may then start it.
+// If its local disks have arrived, it goes to its destination instead. A paused copy could then never resume.
 func (d *Driver) CloseLostMove(ctx context.Context, record fleet.VM) error {
 	ctx, cancel := context.WithTimeout(ctx, leader.FollowRestartTimeout)
 	defer cancel()
 	vm, err := d.CurrentVM(ctx, record.Name)
+	if err == nil && vm.VM == record && vm.State == ferryv1.InDoubt {
+		return d.Disks.Locate(ctx, record)
+	}
 	if err != nil || vm.VM != record || vm.State != ferryv1.Lost || vm.Stale || !vm.Move.UnderWay() {
 		return errors.Join(outcome.ErrRecordChanged, err)
 	}
