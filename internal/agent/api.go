@@ -221,14 +221,18 @@ func (a *api) NextHops(_ context.Context, req *connect.Request[agentv1.NextHopsR
 		detailed[addr] = true
 	}
 	var last netip.Addr // a host's routes often lie together
+	var isDetailed bool
 	for route := range routes {
-		if detailed[route.Host] {
-			hops.Routes = append(hops.Routes, &agentv1.Route{Addr: route.Host.String(), Vni: route.VNI, Mac: route.MAC[:]})
+		if route.Host != last {
+			last, isDetailed = route.Host, detailed[route.Host]
+			if !seen[last] {
+				seen[last], hops.Addrs = true, append(hops.Addrs, last.String())
+			}
 		}
-		if route.Host != last && !seen[route.Host] {
-			seen[route.Host], hops.Addrs = true, append(hops.Addrs, route.Host.String())
+		if isDetailed {
+			mac := route.MAC // so that only these routes go to the heap
+			hops.Routes = append(hops.Routes, &agentv1.Route{Addr: last.String(), Vni: route.VNI, Mac: mac[:]})
 		}
-		last = route.Host
 	}
 	return reply(hops, err)
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/netip"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tallowmere/ferry/internal/agent"
@@ -55,8 +56,14 @@ func (k *kernel) countRoutes() int {
 	return 0
 }
 
+// readingTable lets one host of a rack read its whole table at a time. A real host has a core to
+// spare for that, but here forty at once would keep the rack's routes and pauses waiting.
+var readingTable sync.Mutex
+
 func (k *kernel) AllRoutes() (iter.Seq[location.Route], error) {
 	return func(yield func(location.Route) bool) {
+		readingTable.Lock()
+		defer readingTable.Unlock()
 		for route := range k.endpoint.Load().Table().All() {
 			if !route.Deleted() && !yield(route) {
 				return
