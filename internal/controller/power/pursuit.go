@@ -1,0 +1,266 @@
+package power
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/lifecycle"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
+	"github.com/tallowmere/ferry/internal/controller/plan"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// This file takes one VM to one goal, step by step, and decides when to try again.
+
+var (
+	errCalledOff  = errors.New("another command has stopped or deleted it")
+	errFromBackup = errors.New("the command is from a backup, and the VM may have been stopped or deleted since; if it should run, use `ferry vm start`")
+	errStillRuns  = errors.New("something else is starting or moving it; repeat this command")
+)
+
+// A pursuit is one leader's work on one goal.
+type pursuit struct {
+	order     lifecycle.Goal // as it was given
+	resumed   bool           // from an earlier leader
+	calledOff atomic.Bool
+	document  []byte        // its goal as it was last stored; the goalBook guards it
+	booting   chan struct{} // holds a token from the last look at calledOff until the boot has ended
+	ended     chan struct{} // err is set by then
+	err       error
+
+	// Only the goroutine that pursues the goal uses the rest.
+	goal            lifecycle.Goal
+	vm, before      inventory.VM // as last seen or written, and as this try found it
+	begun           bool         // it may have changed something
+	told, permitted bool         // see lifecycle.Facts
+	assigned        bool         // this try has placed the VM
+	detach          func() bool  // lets it go on without its caller
+	endBoot         func()       // nil until this try's guards have passed
+
+	definition *agentv1.Definition // of a domain that is to boot
+	pressBy    time.Time           // after which a restart might not end within its window
+	why        string              // a drain restarts the VM
+	turn       turn
+
+	besideDisk []string // if there are any, the only hosts that may have its true disk
+	fitHosts   []string // if there are any, the only hosts that may be chosen
+	refusedBy  string
+	refusal    error // of the first host that would not boot the VM
+
+	errShutDown         error
+	graceEnds, giveUpAt time.Time // see mayPass
+}
+
+func newPursuit(goal lifecycle.Goal) *pursuit {
+	return &pursuit{order: goal, goal: goal, booting: make(chan struct{}, 1), ended: make(chan struct{})}
+}
+
+// pursue tries until the goal is reached, or cannot be. A create or a reboot that has begun goes on
+// without its caller, who would otherwise leave a VM that should run and does not.
+func (d *Driver) pursue(call context.Context, p *pursuit) error {
+	timeout := p.goal.Grace + pursuitTimeout
+	if p.goal.Job != "" {
+		timeout += diskCopyTimeout
+	}
+	ctx, cancel := context.WithTimeout(d.Detach(call), timeout)
+	defer cancel()
+	p.detach = context.AfterFunc(call, cancel)
+	defer p.detach()
+	if call.Err() != nil {
+		return d.finish(p, call.Err())
+	}
+	err := d.try(ctx, p)
+	for err != nil && (d.awaitsItsHost(p, err) || p.mayPass(err)) && wait.For(ctx, retryInterval) {
+		err = d.try(ctx, p)
+	}
+	switch {
+	case errors.Is(err, errStillRuns) && p.errShutDown != nil:
+		err = p.errShutDown
+	case err != nil && p.told && p.goal.Running:
+		err = outcome.Failf("%s was told to shut down, and has not been started again: %s\n  Once that is mended, run: ferry vm start %[1]s", p.goal.VM, outcome.MessageOf(err))
+	case errors.Is(err, errCalledOff):
+		err = outcome.Failf("%s was not started, because %w", p.goal.VM, err)
+	}
+	return d.finish(p, err)
+}
+
+// finish ends the term if it cannot remove the goal, and so leaves that to the next term. This one
+// might call the VM's host safe to power off, and the next boot the VM there.
+func (d *Driver) finish(p *pursuit, err error) error {
+	p.err = err
+	if err := d.goals.leave(d.Ctx, p); err != nil {
+		d.Resign()
+		return err
+	}
+	return err
+}
+
+// allowForGrace has a pursuit outlast the shutdown of a guest whose power button may have been pressed.
+func (p *pursuit) allowForGrace() {
+	if p.graceEnds = time.Now(); !p.goal.Ended {
+		p.graceEnds = p.graceEnds.Add(p.goal.Grace + time.Second)
+	}
+	p.giveUpAt = p.graceEnds.Add(persistFor)
+}
+
+// mayPass reports whether to try again. A boot for which no caller can be asked outlasts short
+// obstacles, such as an agent that restarts, or hosts that have yet to report to a restarted store.
+func (p *pursuit) mayPass(err error) bool {
+	switch {
+	case !p.goal.Running, errors.Is(err, errCalledOff), errors.Is(err, errFromBackup), connect.CodeOf(err) == connect.CodeNotFound:
+		return false
+	case p.refusal != nil && !p.goal.Ends:
+		return false
+	case p.begun && p.goal.Ends && !p.goal.Ended && (errors.Is(err, errStillRuns) || ferryv1.Runs(p.vm.State)):
+		return time.Now().Before(p.graceEnds)
+	}
+	return time.Now().Before(p.giveUpAt)
+}
+
+func (d *Driver) try(ctx context.Context, p *pursuit) (err error) {
+	defer func() {
+		if err != nil {
+			d.giveUpDestination(p, err)
+		}
+	}()
+	if !p.permitted {
+		if err := d.locate(ctx, p); err != nil {
+			return err
+		}
+	}
+	if !p.begun {
+		if isDone, err := d.wasRebooted(ctx, p); err != nil || isDone {
+			return err // even if the VM has been stopped since
+		}
+		p.goal = p.order.For(p.vm.VM, p.vm.State, d.Fleet.Incarnation())
+	}
+	p.assigned, p.endBoot, p.fitHosts, p.refusal = false, nil, p.besideDisk, nil
+	err = d.afterBoot(ctx, p, d.advance(ctx, p))
+	if p.permitted = false; p.endBoot != nil {
+		p.endBoot()
+	}
+	return err
+}
+
+// locate is observe. A VM that is to boot is first given to the host that has its true local disks.
+func (d *Driver) locate(ctx context.Context, p *pursuit) error {
+	err := d.observe(ctx, p)
+	if err == nil && p.goal.Job != "" && !p.begun && (p.vm.Host != p.goal.From || !ferryv1.Runs(p.vm.State)) {
+		return outcome.Refusef("%s was not restarted, because it is %s on %s", p.vm.Name, p.vm.State, p.vm.Host)
+	} else if err == nil {
+		err = d.carryDisks(ctx, p)
+	}
+	source, _ := d.Fleet.Host(p.vm.Host)
+	mayRun := ferryv1.Runs(p.vm.State) || p.vm.State == ferryv1.Moving && !source.Report.Silent() || p.vm.State == ferryv1.InDoubt && !p.goal.Discards
+	if err != nil || !p.goal.Running || p.goal.NewDisk && p.vm.Guest.Disk != "" || p.vm.DisksID() == "" || mayRun || p.goal.Job != "" && !p.goal.Ended {
+		return err
+	}
+	if err := d.Disks.Locate(ctx, p.vm.VM); err != nil {
+		return err
+	}
+	if err := d.observe(ctx, p); err == nil && p.vm.Hypervisor == fleet.Libvirt {
+		return d.locateDomain(ctx, p)
+	} else if err != nil || p.vm.Guest.Disk == "" || p.goal.InPlace {
+		return err
+	}
+	if pinned, known := d.Disks.IsPinned(ctx, p.vm.VM); !known {
+		return d.keepToSharers(ctx, p)
+	} else if !pinned {
+		return nil
+	}
+	p.besideDisk = []string{p.vm.Host}
+	if host, _ := d.Fleet.Host(p.vm.Host); !plan.In(host.Host, p.goal.At) {
+		return outcome.Refusef("the disk of %s is on the drive of %s, so no other host can boot it\n  try: ferry vm start %[1]s, and then ferry move %[1]s --to %[3]s", p.vm.Name, host.Name, p.goal.At)
+	}
+	return nil
+}
+
+// observe asks the VM's hosts how it is now.
+func (d *Driver) observe(ctx context.Context, p *pursuit) (err error) {
+	p.vm, err = d.CurrentVM(ctx, p.goal.VM)
+	p.before = p.vm
+	switch state := d.Fleet.Recovery(); {
+	case p.resumed && state.Forgot && p.goal.Incarnation != state.Incarnation:
+		return errFromBackup
+	case err == nil && p.begun && p.vm.MAC != p.goal.MAC:
+		return errCalledOff
+	}
+	return err
+}
+
+// wasRebooted reports whether the VM has been rebooted since the first try of a call that is repeated.
+func (d *Driver) wasRebooted(ctx context.Context, p *pursuit) (bool, error) {
+	if !p.order.IsReboot() || !outcome.IsRepeated(ctx) || p.order.Sequence == 0 || p.vm.State == ferryv1.Lost {
+		return false, nil
+	}
+	document, err := d.Ledger.Document(ctx, rebootedPrefix+p.vm.Name)
+	last, errDecode := lifecycle.Decode(document)
+	return errDecode == nil && last.MAC == p.vm.MAC && last.Sequence >= p.order.Sequence, err
+}
+
+// advance takes steps until the goal is reached, or one fails.
+func (d *Driver) advance(ctx context.Context, p *pursuit) (err error) {
+	for name := p.goal.VM; err == nil; {
+		host, _ := d.Fleet.Host(p.vm.Host)
+		switch lifecycle.Next(p.goal, lifecycle.Facts{
+			VM: p.vm.VM, State: p.vm.State, Host: host.Host, Told: p.told, Permitted: p.permitted,
+			Silent: host.Report.Silent(), Runs: host.Report.Runs(name), Launching: host.Report.Answered() && slices.Contains(host.Report.Starting, name),
+		}) {
+		case lifecycle.ShutDown:
+			err = d.shutDown(ctx, p)
+		case lifecycle.NoteEnd:
+			if err = d.noteEnd(ctx, p); err == nil && p.goal.Job != "" {
+				err = d.locate(ctx, p)
+				p.fitHosts = p.besideDisk
+			}
+		case lifecycle.MarkStopped:
+			err = d.stopRecord(ctx, p)
+		case lifecycle.Assign:
+			err = d.assign(ctx, p)
+		case lifecycle.Reassign:
+			p.vm.VM, err = d.handOver(ctx, p.vm.VM, p.goal.At)
+		case lifecycle.Renew:
+			err = d.renewInPlace(ctx, p)
+		case lifecycle.Boot:
+			err = d.boot(ctx, p)
+		case lifecycle.AwaitCopy:
+			err = d.awaitCopy(ctx, p)
+		case lifecycle.Done:
+			return nil
+		case lifecycle.InDoubt:
+			err = outcome.StillInDoubt(name)
+		case lifecycle.Moving:
+			err = outcome.StillMoving(p.vm.VM)
+		case lifecycle.Silent:
+			err = d.OwnerSilent(p.vm.VM)
+		case lifecycle.RunsElsewhere:
+			err = outcome.Refusef("%s is already running, on %s\n  try: ferry move %[1]s --to %[3]s", name, p.vm.Host, p.goal.At)
+		case lifecycle.StillRuns:
+			err = outcome.Failf("%s is %s, and not stopped: %w", name, p.vm.State, errStillRuns)
+		case lifecycle.Unsettled:
+			err = outcome.Failf("%s is %s, and not stopped: %v", name, p.vm.State, errStillRuns)
+		}
+	}
+	return err
+}
+
+// storeGoal must succeed before a pursuit's first change, and before a reboot's boot.
+func (d *Driver) storeGoal(ctx context.Context, p *pursuit) error {
+	if p.goal.IsReboot() {
+		p.detach()
+	}
+	p.begun = true
+	if write := d.goals.store(p); write != nil {
+		return write.Wait(ctx)
+	}
+	return errCalledOff
+}
