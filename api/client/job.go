@@ -36,13 +36,17 @@ func whenGiven(ctx context.Context) time.Time {
 
 type windowKey struct{}
 
-// WithinWindow has calls wait for a leader until the order's deadline, provided that some controller
-// answers. A dry run or a schedule is in no hurry, and can be given again.
+// AwaitLeaderUntil has calls wait that long for a leader, provided that some controller answers.
+func AwaitLeaderUntil(ctx context.Context, until time.Time) context.Context {
+	return context.WithValue(ctx, windowKey{}, until)
+}
+
+// WithinWindow is AwaitLeaderUntil the order's deadline. A dry run or a schedule can be given again instead.
 func WithinWindow(ctx context.Context, order *ferryv1.Order) context.Context {
 	if order.DryRun || order.At != nil {
 		return ctx
 	}
-	return context.WithValue(ctx, windowKey{}, whenGiven(ctx).Add(order.WindowLength()))
+	return AwaitLeaderUntil(ctx, whenGiven(ctx).Add(order.WindowLength()))
 }
 
 // Run submits an order and follows its job until that has an outcome. Its deadline counts from

@@ -98,6 +98,9 @@ been replaced. Exit code 1 means that something old is left, which the command n
 // submitRollout takes an order that repeats the latest rollout's for a wish to follow that one. If that
 // has ended unseen, the operator may not know, and no rack must get its command again.
 func (c *console) submitRollout(ctx context.Context, order *ferryv1.RolloutOrder) (*ferryv1.Rollout, error) {
+	if !order.DryRun {
+		ctx = client.AwaitLeaderUntil(ctx, time.Now().Add(min(order.Deadline.AsDuration(), rolloutLeaderTimeout)))
+	}
 	list, err := c.rollouts(ctx)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,10 @@ const (
 	// guess that covers an election in the store followed by one among the controllers.
 	leaderTimeout = 15 * time.Second
 
+	// rolloutLeaderTimeout is leaderTimeout for a rollout's order. It is a guess, and is not the deadline
+	// because no reboots should begin hours after the command was typed.
+	rolloutLeaderTimeout = 5 * time.Minute
+
 	// completionTimeout is leaderTimeout for the shell's completion of names. It is a
 	// guess at how long a person will wait after pressing Tab.
 	completionTimeout = time.Second
