@@ -103,7 +103,7 @@ func (h *Hook) Check(ctx context.Context, move Move, offered Definitions) (edite
 	if err != nil {
 		return edited, nil, err
 	}
-	defer os.RemoveAll(dir)
+	defer func() { _ = os.RemoveAll(dir) }()
 	if err := offered.write(dir, func(path string, text []byte) error { return os.WriteFile(path, text, 0o600) }); err != nil {
 		return edited, nil, err
 	}
