@@ -85,6 +85,19 @@ func TestARestartedGuestTakesItsLocalDiskAlong(t *testing.T) {
 	l.wantPing(l.vm("db-0"), "r1h0")
 }
 
+func TestADomainThatObeysItsPowerButtonIsNotCutOff(t *testing.T) {
+	l := newLab(t, `
+fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}
+vms: [{group: db, count: 1, at: [r0], memory: 192MiB, hypervisor: libvirt}]
+`).up()
+	l.expect(0, "vm policy db --max-silence 1ms --if-stuck restart")
+	l.expect(0, "drain r0", "RESTARTED db-0 on r1h0", "safe to power off")
+	if l.countInLogs("r0h0*", "its power is cut") > 0 {
+		t.Error("the guest has not shut down cleanly")
+	}
+	l.wantPing(l.vm("db-0"), "r1h0")
+}
+
 // Bug 371.
 func TestARestartWaitsForItsSourcesAgent(t *testing.T) {
 	l, here, there := newLibvirtLab(t)

@@ -33,15 +33,16 @@ var modules = []string{
 }
 
 // initScript takes the modules, a recipe's script, and the runtime's settings.
-// The kernel passes the ip= that it does not understand as a variable. The only input
-// device is the power button. The other CPUs start only after the drivers (see oneCPU).
+// The kernel passes the ip= that it does not understand as a variable. A domain has a keyboard
+// besides the power button. The other CPUs start only after the drivers (see oneCPU).
 // The last is kept for interrupts and the service, so that no reply waits for a writer.
 const initScript = `#!/bin/busybox sh
 /bin/busybox --install -s /bin
 mkdir -p /proc /sys /dev /tmp
 mount -t proc proc /proc; mount -t sysfs sysfs /sys; mount -t devtmpfs devtmpfs /dev
 for module in %s; do insmod $module; done
-dd if=/dev/input/event0 of=/dev/null bs=24 count=1 2>/dev/null && poweroff -f &
+button=$(grep -l "^Power Button" /sys/class/input/event*/device/name | cut -d/ -f5)
+dd if=/dev/input/$button of=/dev/null bs=24 count=1 2>/dev/null && poweroff -f &
 ip link set lo up
 ifconfig eth0 $(echo $ip | cut -d: -f1) netmask $(echo $ip | cut -d: -f4) up
 for cpu in /sys/devices/system/cpu/cpu*/online; do echo 1 >$cpu; done

@@ -73,7 +73,7 @@ func newStory(order *ferryv1.Order) *story {
 }
 
 func (s *story) view() *View {
-	v := &View{Fleet: plan.Fleet{}, VMs: map[string]VM{"a": s.vm}, SilentSince: map[string]time.Time{}}
+	v := &View{Fleet: plan.Fleet{}, VMs: map[string]VM{"a": s.vm}, SilentSince: map[string]time.Time{}, Restarting: map[string]string{}}
 	if to := s.hosts[s.vm.Move.To]; to != nil && to.Silent {
 		v.Destinations = map[string]attempt.Destination{"a": {Silent: true, PolledAt: s.now}}
 	}
@@ -95,6 +95,8 @@ func (s *story) turn(after time.Duration) string {
 			s.vm.Move = a.Attempt.Move
 			s.vm.Move.State = fleet.Open
 			did = append(did, "start to "+a.Attempt.To)
+		case Restart:
+			did = append(did, "restart")
 		case AttachToMove:
 			did = append(did, "attach to "+a.Attempt.ID)
 		case InstructSource:

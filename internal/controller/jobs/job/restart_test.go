@@ -1,0 +1,31 @@
+package job
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+func TestAVMWhoseMovesDoNotConvergeIsRestartedOnlyIfItMayBe(t *testing.T) {
+	for _, wish := range []string{ferryv1.IfStuckRestart, ""} {
+		s := newStory(&ferryv1.Order{Drain: "r0", IfStuck: wish})
+		s.vm.Hypervisor, s.task.VM.Hypervisor = fleet.Standin, fleet.Standin
+		moves, did := 0, ""
+		for ; did != "restart" && !s.task.Over(); did = s.turn(100 * time.Millisecond) {
+			if strings.Contains(did, "start to") {
+				moves++
+				s.ends(trace.Report{Outcome: trace.Aborted, Sent: 1})
+			} else if did == "profile" {
+				s.task.Profiled = true
+				s.PlaceAgain()
+			}
+		}
+		if restarted := did == "restart"; restarted != (wish != "") || restarted && moves != maxSetbacks {
+			t.Errorf("with --if-stuck %q, %d failed moves led to %q", wish, moves, did)
+		}
+	}
+}
