@@ -34,8 +34,8 @@ That is 1.0975 for 100 racks, ten at once and 80% full, and 1.125 for `small-rol
 
 | Threat | Answer |
 | --- | --- |
-| The check is stale, because the terminal came hours later | The claim makes a new check, unless the last is under 2 s old. At first it always did, which cost each rack 3 to 4 s beside a dead rack. |
-| The terminal is frozen between the grant and the start | It starts nothing on an answer that took over half the lease, by either of its clocks. |
+| The check is stale, because the terminal came hours later | The claim makes a new check, unless the last is under 5 s old. At first it always did, which cost each rack 3 to 4 s beside a dead rack. |
+| The terminal is frozen between the grant and the start | It reads the claim back, and starts nothing if that took over half the lease, by either of its clocks. Timing the grant itself failed on a starved controller, whose checks took longer than that. |
 | Two terminals | The ledger has one claim for each rack, before the answer is sent. |
 | An operator undrains the rack under the command | That is refused. An operator who drains the rack takes its maintenance over, and the rollout then does not reopen it. |
 | The terminal is killed | Nobody knows how far the command has come, so the rack stays closed. Taking rebooted hosts for proof was rejected: firmware updates reboot twice. |

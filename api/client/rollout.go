@@ -135,18 +135,25 @@ func (a Attendant) releaseEnded(ctx context.Context, claims map[string]claim, re
 	return running
 }
 
-// runIfGranted starts the command only on a fresh grant. This process may have been frozen, or its machine
-// asleep, for longer than the claim has lasted. Only the wall clock shows the second.
+// runIfGranted claims a rack, and runs its command if the claim is granted and still holds.
 func (a Attendant) runIfGranted(ctx context.Context, request *ferryv1.ClaimRackRequest) (result, reason string) {
-	asked := time.Now()
-	asking, cancel := context.WithTimeout(ctx, ferryv1.ClaimLease/2)
+	asking, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
 	granted, err := a.API.ClaimRack(asking, request)
-	if err != nil || max(time.Since(asked), time.Since(asked.Round(0))) > ferryv1.ClaimLease/2 {
+	if err != nil || !a.stillHolds(asking, request) {
 		return ferryv1.CommandSkipped, ""
 	}
 	if err := a.Run(request.Rack, request.Claim, granted.Hosts); err != nil {
 		return ferryv1.CommandFailed, err.Error()
 	}
 	return ferryv1.CommandSucceeded, ""
+}
+
+// stillHolds takes only a quick answer. This process may have been frozen, or its machine asleep, for
+// longer than a claim lasts. Only the wall clock shows the second.
+func (a Attendant) stillHolds(ctx context.Context, claim *ferryv1.ClaimRackRequest) bool {
+	asked := time.Now()
+	found, _ := a.API.GetRollout(ctx, &ferryv1.GetRolloutRequest{Id: claim.Id, Claims: []string{claim.Claim}}) // no answer shows no claim
+	rack := found.GetRollout().Rack(claim.Rack)
+	return rack.GetStage() == ferryv1.RackRunning && rack.Claim == claim.Claim && max(time.Since(asked), time.Since(asked.Round(0))) < ferryv1.ClaimLease/2
 }

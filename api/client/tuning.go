@@ -23,4 +23,7 @@ const (
 	// rolloutCallTimeout. Both are guesses, well within a claim's lease.
 	rolloutPollInterval = 250 * time.Millisecond
 	rolloutCallTimeout  = 10 * time.Second
+
+	// claimTimeout leaves a busy controller ample time to check a rack. It is a guess.
+	claimTimeout = 2 * time.Minute
 )

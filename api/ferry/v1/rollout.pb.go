@@ -210,7 +210,9 @@ type Rollout struct {
 	// A VM has moved to a rack that is done, or the rollout has stopped once because none could.
 	Proven bool `protobuf:"varint,20,opt,name=proven,proto3" json:"proven,omitempty"`
 	// A terminal has shown an operator how it ended.
-	Acknowledged  bool `protobuf:"varint,21,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Acknowledged bool `protobuf:"varint,21,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	// How many hosts that were done had died when it was last resumed.
+	KnownDeaths   int32 `protobuf:"varint,22,opt,name=known_deaths,json=knownDeaths,proto3" json:"known_deaths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +392,13 @@ func (x *Rollout) GetAcknowledged() bool {
 		return x.Acknowledged
 	}
 	return false
+}
+
+func (x *Rollout) GetKnownDeaths() int32 {
+	if x != nil {
+		return x.KnownDeaths
+	}
+	return 0
 }
 
 // A RolloutRack is one rack's part in a rollout.
@@ -1435,7 +1444,7 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	" \x01(\v2\x19.google.protobuf.DurationR\freturnWithin\x12&\n" +
 	"\fmax_failures\x18\v \x01(\x05H\x00R\vmaxFailures\x88\x01\x01\x12#\n" +
 	"\rcontrol_plane\x18\f \x03(\tR\fcontrolPlaneB\x0f\n" +
-	"\r_max_failures\"\xbe\a\n" +
+	"\r_max_failures\"\xe1\a\n" +
 	"\aRollout\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.ferry.v1.RolloutOrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1459,7 +1468,8 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\vclock_ahead\x18\x13 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"clockAhead\x12\x16\n" +
 	"\x06proven\x18\x14 \x01(\bR\x06proven\x12\"\n" +
-	"\facknowledged\x18\x15 \x01(\bR\facknowledged\x1a:\n" +
+	"\facknowledged\x18\x15 \x01(\bR\facknowledged\x12!\n" +
+	"\fknown_deaths\x18\x16 \x01(\x05R\vknownDeaths\x1a:\n" +
 	"\fKernelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a8\n" +

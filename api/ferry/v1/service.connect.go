@@ -232,7 +232,7 @@ type FerryServiceClient interface {
 	// rollout is then paused until an operator resumes it.
 	RestoreRollout(context.Context, *RestoreRolloutRequest) (*RestoreRolloutResponse, error)
 	// ClaimRack checks that a rack is safe to power off, and gives one caller the right to run its
-	// command. Start the command only if the answer has come within 15 seconds; otherwise ask again.
+	// command. The answer may be late, so see that GetRollout still shows the claim before you start.
 	ClaimRack(context.Context, *ClaimRackRequest) (*ClaimRackResponse, error)
 	// ReleaseRack says how a rack's command has ended.
 	ReleaseRack(context.Context, *ReleaseRackRequest) (*ReleaseRackResponse, error)
@@ -1006,7 +1006,7 @@ type FerryServiceHandler interface {
 	// rollout is then paused until an operator resumes it.
 	RestoreRollout(context.Context, *RestoreRolloutRequest) (*RestoreRolloutResponse, error)
 	// ClaimRack checks that a rack is safe to power off, and gives one caller the right to run its
-	// command. Start the command only if the answer has come within 15 seconds; otherwise ask again.
+	// command. The answer may be late, so see that GetRollout still shows the claim before you start.
 	ClaimRack(context.Context, *ClaimRackRequest) (*ClaimRackResponse, error)
 	// ReleaseRack says how a rack's command has ended.
 	ReleaseRack(context.Context, *ReleaseRackRequest) (*ReleaseRackResponse, error)

@@ -55,6 +55,9 @@ func showHost(h *inventory.Host) rollout.Host {
 			shown.VMs--
 		}
 	}
+	if shown.Silent {
+		shown.SilentFor = time.Since(report.Failing)
+	}
 	if len(report.Unmanaged) > 0 {
 		shown.Unmanaged = report.Unmanaged[0].Name
 	}

@@ -13,7 +13,7 @@ import (
 
 // This file decides which rack is next, when it begins, and where its VMs go.
 
-// beginRacks begins at most one drain and one preparation. Each is planned beside those before it.
+// beginRacks begins at most one drain or preparation.
 func (s *State) beginRacks() {
 	if s.view.someHostIsUnasked() {
 		return
@@ -116,8 +116,8 @@ func (s *State) isOfControlPlane(h *Host) bool {
 // hasRoomFor reports whether the budget and the fleet allow one more drain. A rack joins others only
 // if its VMs need not go to the rack that is next, since those others will soon give room.
 func (s *State) hasRoomFor(rack *ferryv1.RolloutRack) bool {
-	unplanned := slices.ContainsFunc(s.RacksIn(ferryv1.RackDraining), func(other *ferryv1.RolloutRack) bool { return !other.JobAccepted })
-	if len(s.closedRacks()) >= s.budget() || unplanned || s.view.Submitting[rack.Preparation] {
+	unplanned := slices.DeleteFunc(s.RacksIn(ferryv1.RackDraining), (*ferryv1.RolloutRack).GetJobAccepted)
+	if len(s.closedRacks()) >= s.budget() || len(unplanned) >= admissionsAtOnce || s.view.Submitting[rack.Preparation] {
 		return false
 	}
 	_, fits := s.racksToAvoid(rack)

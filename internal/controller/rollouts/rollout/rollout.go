@@ -90,6 +90,7 @@ func (s *State) Step(v *View, now time.Time) []Action {
 		return nil
 	}
 	s.stopIfMemoryIsDamaged()
+	s.stopIfDoneHostsDie()
 	for _, rack := range s.Racks {
 		s.advance(rack)
 	}

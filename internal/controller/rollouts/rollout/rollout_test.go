@@ -324,3 +324,13 @@ func TestAHostThatCannotSayWhatItRunsIsNamed(t *testing.T) {
 	w.start(&order{}).reach(ferryv1.Partial)
 	w.expect("leftovers", w.leftovers(), "[r1h1]")
 }
+
+func TestACanaryThatDiesUnderItsVMsStopsTheRollout(t *testing.T) {
+	w := newWorld(t, 3, 2).start(&order{})
+	w.reachRack("r1", ferryv1.RackDraining)
+	w.each("r0", func(h *Host) { h.Silent, h.SilentFor = true, time.Minute })
+	w.pass(time.Hour)
+	w.expect("the stage and the commands", fmt.Sprint(w.Stage, w.ran), "stopped[r0]")
+	w.steer(ferryv1.SteerResume)
+	w.reachRack("r2", ferryv1.RackDone)
+}

@@ -74,6 +74,29 @@ func (s *State) stopIfDoneRacksTakeNoVMs(drain *ferryv1.Job) {
 	}
 }
 
+// stopIfDoneHostsDie is for a patch that kills hosts only once they have VMs.
+func (s *State) stopIfDoneHostsDie() {
+	dead, all := s.countDoneHosts()
+	if more := dead - s.KnownDeaths; more > 0 && s.Failures+more > s.Order.GetMaxFailures() || more > 1 && 2*more > all {
+		s.stop(fmt.Sprintf("%d of the %d hosts that were done have stopped answering", dead, all))
+	}
+}
+
+// countDoneHosts leaves out the hosts that are closed or declared down.
+func (s *State) countDoneHosts() (dead, all int32) {
+	for _, rack := range s.RacksIn(ferryv1.RackDone) {
+		for _, h := range s.view.hostsOf(rack.Name) {
+			if h.Cordoned || h.Down {
+				continue
+			}
+			if all++; h.SilentFor >= 2*deadAfter {
+				dead++
+			}
+		}
+	}
+	return dead, all
+}
+
 func (s *State) stopIfMemoryIsDamaged() {
 	for _, vm := range s.view.Damaged {
 		if !slices.Contains(s.Damaged, vm) {
@@ -125,6 +148,7 @@ func (s *State) resume(retry bool) {
 	}
 	if s.Stage == ferryv1.RolloutStopped || retry {
 		s.Failures, s.Damaged = 0, s.view.Damaged
+		s.KnownDeaths, _ = s.countDoneHosts()
 	}
 	s.Stage, s.Reason = ferryv1.Running, ""
 	if s.Incarnation != s.view.Incarnation {

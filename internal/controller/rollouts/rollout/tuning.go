@@ -13,7 +13,7 @@ const (
 
 	// checkIsFreshFor spares a terminal that claims a rack at once a second check. Beside a dead rack
 	// each check takes 3 s, and any host's flap can fail it.
-	checkIsFreshFor = 2 * time.Second
+	checkIsFreshFor = 5 * time.Second
 
 	// leastPatience is what a short deadline shortens a wait to.
 	leastPatience = 15 * time.Second
@@ -40,6 +40,9 @@ const (
 	// for its VMs and for 1/aheadSlack more.
 	worthCopyingAhead = 20 * time.Second
 	aheadSlack        = 10
+
+	// admissionsAtOnce is how many drains may wait to be accepted. Their VMs are profiled side by side.
+	admissionsAtOnce = 3
 
 	// trialsAtOnce is how many racks' VMs a dry run has profiled at one time.
 	trialsAtOnce = 8

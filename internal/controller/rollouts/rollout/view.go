@@ -32,6 +32,7 @@ type Host struct {
 
 	Asked      time.Time // zero if this leader has yet to ask
 	Silent     bool
+	SilentFor  time.Duration
 	Forwards   bool   // its kernel answers, although its agent is silent
 	Trouble    string // why it is unfit for VMs although it answers, in words that follow its name
 	KnownEmpty bool   // it runs no VM even if it is silent
