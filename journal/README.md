@@ -67,6 +67,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [A maintenance is one record](maintenance.md) | Holds, homes and a window that nothing shifts replace two jobs, two flags and the history. |
 | [The job runner's shape](job-runner.md) | Every decision about jobs is made in a pure package, and the runner only carries it out. |
 | [Work follows changes](work-follows-changes.md) | A turn reviews only what has changed, one rack at a time, and plans are made outside the lock. Fixes bug 179. |
+| [Making room](making-room.md) | A drain moves as few other VMs as it can find, and small VMs leave the holes of large ones. Fixes bug 390. |
 | [The control plane's delay](control-delay.md) | Wide links are given out beyond their rate by as much as grants are slow, and reflectors probe only as far as a job needs. |
 | [Rules for a noisy machine](noise-rules.md) | Each rule that a noisy test machine had prompted was taken out in turn, and four stayed out. |
 | [Sick hosts](sick-hosts.md) | Hosts that fail or are slow go on probation, and measured rates set the order of moves. Fixes bugs 165 and 172. |
@@ -371,6 +372,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 365: a raw disk that is grown under its prepared copy arrives at its old size](bug-365-a-disk-grows-under-its-copy.md) | Fixed. |
 | [Bug 270: a suspend just before a domain's pause can be undone](bug-270-a-suspend-just-before-the-pause.md) | Fixed. A migration completes only if its stream says that the guest was running. |
 | [Bug 279: a VM that has just moved is listed as lost](lists.md#bug-279) | Fixed. |
+| [Bug 381: a source that flaps is never emptied](bug-381-a-flapping-source.md) | Fixed. |
 | [Bug 350: the case `tiny` gave Ferry a Linux guest](bug-350-the-wrong-guest.md) | Fixed. |
 
 ## Writing an entry

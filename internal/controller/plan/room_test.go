@@ -211,3 +211,71 @@ func TestRoomIsMadeAtTheCostOfAnotherJobsCopy(t *testing.T) {
 		t.Errorf("the verdict is %+v, and the copy is evicted: %v", v, ahead[0].Evicted)
 	}
 }
+
+// drawFeasibleFleet fills about a hundred hosts, moves some of their VMs back to r0, and then scatters the
+// room that those have left. So r0 can be drained, although hardly any memory will then be free.
+func drawFeasibleFleet(seed uint64, percentFull int) *world {
+	d := rand.New(rand.NewPCG(seed, 1))
+	w := newWorld(8, 12, 16*gib, 8*fleet.Gbit)
+	p := newNetwork(w.Fleet).placer()
+	drained, others := p.hosts[:12], p.hosts[12:]
+	var vms []*Transfer
+	put := func(m *Transfer, hosts []*node, choose func([]*node) *node) bool {
+		if hosts = filter(hosts, func(n *node) bool { return n.Name != m.From && n.canBook(m) }); len(hosts) == 0 {
+			return false
+		}
+		if m.From != "" {
+			p.node(m.From).book(&m.VM, -1)
+		}
+		m.From = choose(hosts).Name
+		p.node(m.From).book(&m.VM, 1)
+		return true
+	}
+	anyOf := func(hosts []*node) *node { return hosts[d.IntN(len(hosts))] }
+	for left := 16 * gib * fleet.Bytes(len(others)*percentFull) / 100; left > 0; {
+		m := &Transfer{Job: w.job, VM: fleet.Spec{Name: fmt.Sprint("vm", len(vms)), Memory: gib << []int{3, 3, 2, 2, 1, 1, 0}[d.IntN(7)], Policy: fleet.DefaultPolicy}}
+		if len(vms) < 7 {
+			m.VM.Group, m.VM.Memory, m.VM.Policy.SpreadRacks = "byrack", 2*gib, true
+		} else if len(vms) < 6+len(others) {
+			m.VM.Group, m.VM.Memory, m.VM.Policy.Spread = "byhost", gib, true
+		}
+		if put(m, others, anyOf) {
+			vms, left = append(vms, m), left-m.VM.Memory
+		}
+	}
+	for _, i := range d.Perm(len(vms)) {
+		put(vms[i], filter(drained, func(n *node) bool { return n.free >= vms[i].VM.Memory+2*gib }), anyOf)
+	}
+	for _, i := range d.Perm(len(vms))[:200] {
+		if w.Fleet[vms[i].From].Rack != "r0" {
+			put(vms[i], others, func(hosts []*node) *node {
+				return slices.MaxFunc(hosts, func(a, b *node) int { return int(a.free - b.free) })
+			})
+		}
+	}
+	for _, m := range vms {
+		h := w.Fleet[m.From]
+		h.Used, h.Residents = h.Used+m.VM.Memory, h.Residents.With(m.VM)
+		h.Groups[m.VM.Group]++
+		m.SetProfile(quiet("", m.VM.Memory).profile())
+	}
+	w.job.Bystanders = Bystanders{}
+	w.drain(filter(vms, func(m *Transfer) bool { return w.Fleet[m.From].Rack == "r0" }))
+	return w
+}
+
+func TestRoomIsMadeInAnUnevenFleetThatWillBeAlmostFull(t *testing.T) {
+	for _, full := range []int{92, 96, 98} {
+		extra := 0
+		for seed := range *tightFleets / 80 {
+			w := drawFeasibleFleet(seed, full)
+			if v := Admit(w.Fleet, nil, w.moves); len(v.Blockers) > 0 {
+				t.Errorf("seed %d at %d%%: %d VMs are blocked", seed, full, len(v.Blockers))
+			} else {
+				extra += len(v.Extra)
+				checkPlan(t, w.Fleet, slices.Concat(w.moves, v.Extra))
+			}
+		}
+		t.Logf("%d extra moves at %d%%", extra, full)
+	}
+}

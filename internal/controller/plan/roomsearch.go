@@ -13,7 +13,7 @@ const leftOutCost = 1 << 20
 
 // A roomSearch looks for the fewest extra moves, by branch and bound. A move goes to a host that has
 // room, or else residents leave a host until it has, and each of those is placed in the same way.
-// The first descent is greedy, and in a large fleet is usually the only one.
+// A greedy pass comes first, and in a large fleet is usually the only one.
 //
 // A move is booked only once its host has room, so the steps can be carried out in their order.
 type roomSearch struct {
@@ -28,7 +28,9 @@ type roomSearch struct {
 
 	steps, best    []roomStep
 	cost, bestCost int
-	enough         int // a cost at which the search stops
+	enough         int  // a cost at which the search stops
+	isGreedy       bool // it trusts its guesses, and tries only one host that has room
+	furthest       int  // the most steps that the pass has had
 	effortLeft     int
 }
 
@@ -48,6 +50,8 @@ type agenda struct {
 	rest  *agenda
 	depth int   // how many moves wait for this one, each for the next
 	leave *rack // that the VM has to leave, or nil
+
+	least, most int // the plan's cost once the move is booked, if it needs extra moves
 
 	to   *node // once it has been chosen
 	next int   // the first resident of that host which may yet be moved
@@ -95,9 +99,11 @@ func (s *roomSearch) solve(moves []*Transfer, enough, bound, effort int) bool {
 	}
 	earlier, earlierCost := s.steps, s.cost
 	s.steps, s.best, s.cost, s.bestCost = nil, nil, 0, bound
-	s.enough, s.effortLeft = enough, effort+(len(moves)+roomScans*min(len(moves), len(s.blocked)))*len(s.hosts)
-	if s.fitInSum(moves) {
-		s.search(todo)
+	if s.enough = enough; s.fitInSum(moves) {
+		for _, s.isGreedy = range []bool{true, false} {
+			s.effortLeft, s.furthest = max(effort, roomScans*len(s.hosts)), 0
+			s.search(todo)
+		}
 	}
 	for _, step := range s.best {
 		s.apply(step, 1)
@@ -137,8 +143,10 @@ func (s *roomSearch) search(todo *agenda) {
 	case todo.to == nil:
 		s.chooseHost(todo)
 	case todo.to.canBook(todo.move):
-		s.goTo(todo.to, todo)
-	default:
+		if s.cost >= todo.least { // or else this plan has been tried
+			s.goTo(todo.to, todo)
+		}
+	case s.cost < todo.most && s.canAfford(1):
 		s.chooseResident(todo)
 	}
 }
@@ -153,7 +161,9 @@ func (s *roomSearch) pay(cost int, todo *agenda) {
 func (s *roomSearch) goTo(to *node, todo *agenda) {
 	step := roomStep{todo.move, to}
 	s.apply(step, 1)
-	s.steps = append(s.steps, step)
+	if s.steps = append(s.steps, step); len(s.steps) > s.furthest {
+		s.effortLeft, s.furthest = max(s.effortLeft, roomScans*len(s.hosts)), len(s.steps)
+	}
 	s.search(todo.rest)
 	s.steps = s.steps[:len(s.steps)-1]
 	s.apply(step, -1)
@@ -161,24 +171,55 @@ func (s *roomSearch) goTo(to *node, todo *agenda) {
 
 // chooseHost tries the fullest hosts that have room, then those where room is cheapest to make.
 func (s *roomSearch) chooseHost(todo *agenda) {
-	m, ranks := todo.move, s.rank(todo.move.Job)
-	for _, to := range s.shortlist(todo, func(n *node) (int, fleet.Bytes, bool) { return ranks[n.index], n.free, n.canBook(m) }) {
+	m, ranks, tried := todo.move, s.rank(todo.move.Job), hostsTried
+	if s.isGreedy {
+		tried = 1
+	}
+	for _, to := range s.shortlist(todo, tried, func(n *node, _ bool) (int, fleet.Bytes, bool) { return ranks[n.index], n.free, n.canBook(m) }) {
 		s.goTo(to, todo)
 	}
-	if s.mayAdd(m.Job) && todo.depth < longestChain && s.canAfford(1) {
-		hole := s.largestHole()
-		s.effortLeft -= len(s.hosts)
-		for _, to := range s.shortlist(todo, func(n *node) (int, fleet.Bytes, bool) {
-			count := n.departuresFor(m, hole)
-			return count*rankCount + ranks[n.index], -n.free, count > 0
-		}) {
-			chosen := *todo
-			chosen.to = to
-			s.search(&chosen)
-		}
+	if s.mayAdd(m.Job) && s.canAfford(1) && (todo.depth == 0 || todo.depth < longestChain && s.cost < todo.most) {
+		s.chooseHostToEmpty(*todo)
 	}
 	if s.blocked[m] {
 		s.pay(leftOutCost, todo.rest)
+	}
+}
+
+// chooseHostToEmpty tries every host with one extra move, before it tries any with two, and so on.
+func (s *roomSearch) chooseHostToEmpty(todo agenda) {
+	hole, ranks, prospects := s.largestHole(), s.rank(todo.move.Job), s.prospects(todo.move.Job)
+	departures := func(n *node, exact bool) int {
+		return n.departuresFor(todo.move, func(r *Resident) (mayMove, fits bool) {
+			if exact {
+				s.effortLeft -= roomStepEffort
+				return prospects(r, n)
+			}
+			return true, r.Memory <= hole
+		})
+	}
+	s.effortLeft -= 4 * len(s.hosts) // a guess takes about so much longer than a look
+	hosts := s.shortlist(&todo, hostsTried, func(n *node, exact bool) (int, fleet.Bytes, bool) {
+		count := departures(n, exact)
+		return count*rankCount + ranks[n.index], -n.free, count > 0
+	})
+	tryAll := func() {
+		for _, todo.to = range hosts {
+			if !s.isGreedy || todo.depth > 0 || s.cost+departures(todo.to, true) <= todo.most {
+				s.search(&todo)
+			}
+		}
+	}
+	if todo.depth > 0 {
+		tryAll()
+		return
+	}
+	todo.most = s.cost
+	for _, extra := range allowances {
+		todo.least, todo.most = todo.most+1, s.cost+extra
+		if s.canAfford(todo.least - s.cost) {
+			tryAll()
+		}
 	}
 }
 
@@ -199,70 +240,122 @@ func (s *roomSearch) rank(job *Job) []int {
 	return s.ranks[job]
 }
 
-// shortlist returns the few hosts with the least score that the move may go to.
-func (s *roomSearch) shortlist(todo *agenda, score func(*node) (first int, then fleet.Bytes, ok bool)) (hosts []*node) {
+// shortlist returns the few hosts with the least score that the move may go to. It asks for a host's
+// exact score only if a quick and hopeful one would put the host on the list.
+func (s *roomSearch) shortlist(todo *agenda, most int, score func(n *node, exact bool) (first int, then fleet.Bytes, ok bool)) (hosts []*node) {
 	type scored struct {
 		first int
 		then  fleet.Bytes
 	}
-	m, scores := todo.move, make([]scored, 0, hostsTried+1)
+	m, scores := todo.move, make([]scored, 0, most+1)
 	s.effortLeft -= len(s.candidates(m))
-	for _, n := range s.candidates(m) {
-		first, then, ok := score(n)
+	position := func(n *node, exact bool) (int, scored) {
+		first, then, ok := score(n, exact)
+		if !ok {
+			return most, scored{}
+		}
 		at := len(scores)
-		for ok && at > 0 && (first < scores[at-1].first || first == scores[at-1].first && then < scores[at-1].then) {
+		for at > 0 && (first < scores[at-1].first || first == scores[at-1].first && then < scores[at-1].then) {
 			at--
 		}
-		if ok && at < hostsTried && n.rack != todo.leave && s.allows(m, n) && s.fastEnough(m, n) {
-			kept := min(len(hosts)+1, hostsTried)
-			scores, hosts = slices.Insert(scores, at, scored{first, then})[:kept], slices.Insert(hosts, at, n)[:kept]
+		return at, scored{first, then}
+	}
+	for _, n := range s.candidates(m) {
+		if at, _ := position(n, false); at == most || n.rack == todo.leave || !s.allows(m, n) || !s.fastEnough(m, n) {
+			continue
+		}
+		if at, score := position(n, true); at < most {
+			kept := min(len(hosts)+1, most)
+			scores, hosts = slices.Insert(scores, at, score)[:kept], slices.Insert(hosts, at, n)[:kept]
 		}
 	}
 	return hosts
 }
 
-// departuresFor guesses how many extra moves would make room on the host, if VMs up to that size have
-// somewhere to go. It is zero if the host has room already, or never can.
-func (n *node) departuresFor(m *Transfer, hole fleet.Bytes) (count int) {
+// What it is guessed to cost, in extra moves, to move a resident away.
+const (
+	costIfItFits    = 1
+	costIfSmaller   = 3  // room has to be made for it in turn
+	costIfNoEasier  = 6  // to place than the VM that needs its room
+	costIfSameGroup = 12 // it needs a host of the very kind that is lacking
+)
+
+// departuresFor guesses how many extra moves would make room on the host, given whether each resident
+// may move, and has somewhere to go. It is zero if the host has room already, or never can.
+func (n *node) departuresFor(m *Transfer, prospects func(*Resident) (mayMove, fits bool)) (count int) {
 	if n.Memory < m.VM.Memory || n.canBook(m) {
 		return 0
 	}
+	costOf := func(r *Resident) int {
+		switch mayMove, fits := prospects(r); {
+		case !mayMove:
+			return 0
+		case fits:
+			return costIfItFits
+		case r.Memory < m.VM.Memory && !r.Policy.Spread && !r.Policy.SpreadRacks:
+			return costIfSmaller
+		}
+		return costIfNoEasier
+	}
 	short := m.VM.Memory - n.free
-	for _, r := range n.Residents {
-		if short <= 0 {
-			break
-		}
-		if r.Memory <= hole {
-			short -= r.Memory
-			count++
+	for _, cost := range [...]int{costIfItFits, costIfSmaller, costIfNoEasier} {
+		for i := 0; short > 0 && i < len(n.Residents); i++ {
+			if costOf(n.Residents[i]) == cost {
+				short, count = short-n.Residents[i].Memory, count+cost
+			}
 		}
 	}
-	if short > 0 {
-		count += 2 // a larger VM has to leave, and another to make room for that
+	switch {
+	case short > 0:
+		return 0
+	case !n.keepsApart(m):
+		return count + costIfSameGroup
 	}
-	if count == 0 || !n.keepsApart(m) {
-		count++
+	return max(count, 1)
+}
+
+// prospects returns a test of whether a resident may move, and has somewhere to go as things stand.
+func (s *roomSearch) prospects(job *Job) func(r *Resident, from *node) (mayMove, fits bool) {
+	type likeness struct {
+		room
+		fleet.Policy
 	}
-	return count
+	fitting := map[likeness]bool{}
+	return func(r *Resident, from *node) (bool, bool) {
+		m := s.moveOf(r, from, job)
+		if m == nil {
+			return false, false
+		}
+		like := likeness{roomFor(&m.VM), m.VM.Policy}
+		if len(m.profile.Curve) > 0 {
+			like.group = r.Name // it may be too hot to go where its like can
+		}
+		if _, known := fitting[like]; !known {
+			s.effortLeft -= len(s.hosts)
+			fitting[like] = s.fitsSomewhere(m)
+		}
+		return true, fitting[like]
+	}
 }
 
 // chooseResident tries each VM whose leaving brings the move nearer to fitting on its host.
 func (s *roomSearch) chooseResident(todo *agenda) {
 	m, to := todo.move, todo.to
-	if !s.canAfford(1) {
-		return
-	}
 	if !to.keepsApart(m) {
 		s.moveGroupAway(todo)
 		return
 	}
 	// Best is the smallest VM that is enough, or else the largest, of those that have somewhere to go.
-	hole, short := s.largestHole(), m.VM.Memory-to.free
+	prospects, short := s.prospects(m.Job), m.VM.Memory-to.free
+	fits := func(r *Resident) bool {
+		_, fits := prospects(r, to)
+		return fits
+	}
 	order := slices.Clone(to.Residents[todo.next:])
 	slices.SortStableFunc(order, func(a, b *Resident) int {
-		return cmp.Or(trueFirst(a.Memory <= hole, b.Memory <= hole), trueFirst(a.Memory >= short, b.Memory >= short), cmp.Compare(max(a.Memory, short), max(b.Memory, short)))
+		return cmp.Or(trueFirst(fits(a), fits(b)), trueFirst(a.Memory >= short, b.Memory >= short), cmp.Compare(max(a.Memory, short), max(b.Memory, short)))
 	})
-	s.effortLeft -= len(s.hosts) + roomStepEffort*len(order)
+	s.effortLeft -= roomStepEffort * len(order)
 	var last *Transfer
 	for _, r := range order {
 		if extra := s.moveOf(r, to, m.Job); extra != nil && !extra.isLike(last) && s.canAfford(1) {
@@ -298,8 +391,15 @@ func (s *roomSearch) moveGroupAway(todo *agenda) {
 }
 
 func (s *roomSearch) moveAway(extra *Transfer, leave *rack, then *agenda) {
+	most := then.most
+	if leave == nil && then.to.free+extra.VM.Memory < then.move.VM.Memory {
+		most-- // another VM will have to leave too
+	}
+	if s.cost >= most {
+		return
+	}
 	s.moving[extra.VM.Name] = true
-	s.pay(1, &agenda{move: extra, rest: then, depth: then.depth + 1, leave: leave})
+	s.pay(1, &agenda{move: extra, rest: then, depth: then.depth + 1, leave: leave, most: most})
 	delete(s.moving, extra.VM.Name)
 }
 

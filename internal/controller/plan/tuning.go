@@ -196,12 +196,15 @@ const (
 	hostsTried   = 8
 	longestChain = 3
 
-	// It may look at every host once for each move, roomScans times for each that is blocked, and at
-	// roomEffort hosts more, which takes about 50 ms. Each step counts as roomStepEffort hosts.
-	roomScans      = 12
+	// A pass may look at roomEffort hosts, which takes about 50 ms. Whenever it gets further than before, it may
+	// also look at every host roomScans times. Each step counts as roomStepEffort hosts.
+	roomScans      = 32
 	roomEffort     = 10_000_000
 	roomStepEffort = 40
 )
+
+// allowances are how many extra moves the search allows for one VM, in turn.
+var allowances = [...]int{1, 2, 3, 4, 6, 64}
 
 // Estimates and advice.
 const (
