@@ -60,7 +60,9 @@ func (s *simulation) step() bool {
 		r.Bursting = r.burstLeft(s.now) > 0 && r.burstsEnded < maxSimulatedBursts
 		r.refresh()
 	}
-	for _, l := range filter(s.lanes, func(l *lane) bool { return l.due }) {
+	// A lane may be waiting for a link that another has since let go. The controller's routine turns see to that.
+	isIdle := !slices.ContainsFunc(s.active, func(r *run) bool { return r.Stage != Staged && r.Stage != Copied && (r.Share.Rate > 0 || r.wait > 0) })
+	for _, l := range filter(s.lanes, func(l *lane) bool { return l.due || isIdle }) {
 		l.decide(math.MaxInt32)
 		for _, f := range l.started {
 			f.Share = f.next
