@@ -49,6 +49,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Disks](disks.md) | The keeper serves a guest's disk to QEMU during a move, so that no host caches it and no pause waits for it. |
 | [Disks between moves](disks-between-moves.md) | QEMU uses the image directly while a VM stays put, a destination proves that it has the same disk, and a guest waits out its storage's errors. |
 | [Local disks](local-disks.md) | A durable label on each host says which copy of a disk is true, and the lab's drives lose unsynced writes. |
+| [Local disks of running domains](local-disks-of-domains.md) | A dirty bitmap on the file's own node logs a domain's writes, and a hard link gives libvirt its real name. Compared with virsh. |
 | [A review of the storage](storage-review.md) | An independent review found that QEMU ruins a block that it has failed to read, and that a stopped VM can start from the wrong file. |
 | [A second review of the storage](lost-writes.md) | Full storage could cost a large qcow2 image a flushed write, a keeper's death could ruin a block, and a block device could be freed too early. |
 | [How the agent is divided](agent-structure.md) | Each side of a move has its own package, and both are tested together without root. |

@@ -66,7 +66,7 @@ need no FUSE. The drives found [bug 255](bug-255-removed-notes-come-back.md).
 
 A keeper already serves its guest's writes during a move, so it only has to log them. The guest never waits for the destination. A write is logged after it has ended, and each reading of the
 log is numbered, so a replaced keeper or a lost answer ends the move. The first pass runs before the keeper takes over, and a second pass of hashes finds what changed meanwhile.
-A domain's writes pass no keeper, so running domains are still refused. They need a log from QEMU's dirty bitmaps.
+A domain's writes pass no keeper, and are [logged by its QEMU](local-disks-of-domains.md).
 
 A copy has its real name only while its label is `live`. The source hides its file *before* it writes `leaving`: in the other order, a power cut between the two lets libvirt's autostart boot the file.
 
@@ -76,5 +76,5 @@ just the first went unnoticed for 1,000 cuts.
 
 The first drain under a power cut ended as "drained" within 0.4 s and moved nothing, because its only destination was silent. A drain now waits for such a host once a copy has begun.
 
-The silence of `scenarios/local-disk-guests.yaml` has been measured only on three busy cores, where it failed: 1.3 s at worst, against 0.6 s with shared disks. Writing each long run through
+On three busy cores, the guests of `scenarios/local-disks.yaml` broke their silence: 1.3 s at worst, against 0.6 s with shared disks. Writing each long run through
 and turning read-ahead off made no difference there. Both stay, since they bound what a copy queues in front of a guest's requests.
