@@ -70,9 +70,9 @@ func (h *Host) take(link *link, from string, hello stream.Hello, expect Expect) 
 	if err != nil || a == nil {
 		return cmp.Or(err, errEnded)
 	}
-	defer a.end(nil)
 	a.running.Store(true)
-	return h.converse(a, link.handTo(a.session), hello)
+	a.end(link.endWith(h.converse(a, link.handTo(a.session), hello))) // the end closes the link
+	return nil
 }
 
 func (h *Host) converse(a *arrival, link *link, hello stream.Hello) error {
