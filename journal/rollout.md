@@ -71,3 +71,19 @@ The first trial of the paths sent VXLAN from an ordinary socket, which Ferry's o
 
 `patch-night` never got past its canary at first. To pass over the dead rack, each of 44 probers offered each of 40 silent hosts 16 connections, and a rack of modelled hosts ran out of descriptors.
 A check's probers now share 4,000 connections. The probes that run without a break, which decide whether a host has been out of reach for 10 s, are unchanged.
+
+## Measured
+
+Each is one run. The last three had four cores of a shared machine, so their times say little.
+
+| Scenario | Hosts | Moves | Time | Verdict |
+| --- | --- | --- | --- | --- |
+| `small-rollout`, on a quiet machine | 16 real | 90 for 80 VMs | 53 s | passed |
+| `small-rollout` | 16 modelled | 90 | 50 s | passed |
+| `patch-night` as 30 racks of 8, three at once, with a deadline of 10 minutes | 240 modelled | 7,361 for the 6,720 VMs of 28 racks | 10 min | The last rack missed the deadline. Each rack was still checked twice then. |
+| `patch-night` as 100 racks of 4, ten at once, at a load average of over 100 | 400 modelled | 13,039, or 1.098 for each VM | 19 min | 99 racks done; seven routes took 500 to 573 ms, which fails the run |
+
+On four shared cores, `small-rollout` with real hosts did one rack in its three minutes: its probers and writers leave no CPU for moves.
+
+Copying ahead gained less than its bytes. In the run of 30 racks, an unprepared drain of 216 GiB took 39 to 43 s. With 40% copied during a reboot of 10 s, most took 31 to 41 s, at about 70% of the uplink's rate.
+With 80% copied they took 23 and 26 s. A real reboot leaves time to copy everything.
