@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -156,14 +157,23 @@ func TestNoDomainIsEvacuatedFromUnderASnapshot(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	here.adoptOther("db", "")
 	here.adoptOther("merged", "")
+	here.adoptOther("hidden", "")
+	l.awaitDefinition("hidden", func(libvirt.Portable) bool { return true })
 	here.sh("virsh snapshot-create-as merged top --disk-only --no-metadata")
 	l.awaitDefinition("db", func(libvirt.Portable) bool { return true })
 	l.awaitDefinition("merged", func(p libvirt.Portable) bool { return strings.Contains(p.Definition, "merged.top") })
 	here.kill(here.pids(l.bin)...)
 	here.sh("virsh snapshot-create-as db top --disk-only --no-metadata")
+	here.sh("mkdir %s/other; virsh snapshot-create-as hidden top --disk-only --no-metadata --diskspec vda,file=%[1]s/other/top", l.shared)
 	here.sh("virsh qemu-monitor-command merged --hmp 'qemu-io -d virtio-disk0/virtio-backend \"write 512 512\"'; virsh blockcommit merged vda --pivot")
 	here.cutPower()
 	l.expect(1, "host evacuate r0h0 --fenced", "db.top is a snapshot", "merged.raw has been written")
 	l.expect(0, "vm start db --fenced --lose-state")
 	there.awaitTicks("db")
+
+	bug := knownbug.Expect(t, 321, "older image")
+	defer bug.End()
+	if there.state("hidden") != "" {
+		bug.Error("the domain whose overlay is in another directory has booted from its older image")
+	}
 }
