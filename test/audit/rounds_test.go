@@ -39,14 +39,16 @@ type weather struct {
 }
 
 // playRounds has several operators work at once, while faults overlap. After each round the fleet must come to rest.
-func playRounds(s *shift) {
+func playRounds(s *shift) { s.playRoundsWith(s.startOperators) }
+
+func (s *shift) playRoundsWith(startOperators func() *sync.WaitGroup) {
 	s.require("P67", s.backUpStore().Exit == 0, "no backup can be taken")
 	hook := s.strikeAtPhase
 	s.onPhase.Store(&hook)
 	for round := range *rounds {
 		s.note("ROUND %d", round)
 		s.stormy.Store(true)
-		operators := s.startOperators()
+		operators := startOperators()
 		for until := now() + roundLasts; now() < until; sleep(s.between(0, 3)) {
 			s.strikeAnywhere()
 		}

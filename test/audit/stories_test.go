@@ -32,6 +32,10 @@ var stories = map[string]story{
 	"rounds-guests":   {play: playRounds, standIns: 1, guests: 2, faults: storeRestarts},
 	"rounds-upgrade":  {play: playRounds, standIns: 4, guests: 1, faults: minorFaults, older: true},
 
+	"rollout-minor":  {play: rollOutInAStorm, standIns: 8, faults: minorFaults},
+	"rollout-hosts":  {play: rollOutInAStorm, standIns: 8, faults: hostFaults},
+	"rollout-losses": {play: rollOutInAStorm, standIns: 8, faults: storeLosses},
+
 	"moves-cancelled-late":      {play: cancelWhileTheSourceIsCutOff, standIns: 1},
 	"moves-destination-dies":    {play: destinationDiesBeforeItSettles, standIns: 1},
 	"moves-both-die":            {play: bothCopiesDie, standIns: 1, steady: true},
@@ -106,6 +110,7 @@ var stories = map[string]story{
 	"limits-slowdown":   {play: throttleWithinPolicies, unheld: true},
 	"limits-silence":    {play: moveWithTheDefaultSilence, standIns: 2, unheld: true},
 	"limits-racks":      {play: crowdASpreadGroup},
+	"limits-labels":     {play: crowdALabel},
 	"limits-room":       {play: crowdASmallHost},
 	"limits-steering":   {play: pauseAndCapADrain},
 	"limits-low-cap":    {play: drainUnderALowCap},
