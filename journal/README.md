@@ -79,6 +79,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [A careless operator](careless-operator.md) | No answer rests on a setting that can be dropped, and the runbook's cures are tests. |
 | [A tired operator's review](tired-operator.md) | An independent review found wrong answers where two orders meet, so a maintenance keeps its exclusions, and schedules are tried together. |
 | [An independent review of the control plane](control-plane-review.md) | Concurrent operators, long lists and a stricter judge found two wrong answers and four other bugs. |
+| [An independent review of rollouts and sick fleets](rollout-review.md) | An operator's ordinary mistakes and standing faults found twelve bugs, and random faults none. |
 | [Dead hosts](dead-hosts.md) | A dead host is named in the status, an event and an alert, and a drain passes over a fenced host's VMs. |
 
 ## The network
@@ -376,6 +377,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 321: an evacuated domain boots from under a snapshot that Ferry has not seen](bug-321-an-unseen-snapshot.md) | Open. |
 | [Bug 381: a source that flaps is never emptied](bug-381-a-flapping-source.md) | Fixed. |
 | [Bug 350: the case `tiny` gave Ferry a Linux guest](bug-350-the-wrong-guest.md) | Fixed. |
+| [Bug 391: no large VM crosses a path that flaps](bug-391-a-path-that-flaps.md) | Open. |
 
 ## Writing an entry
 
