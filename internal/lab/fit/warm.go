@@ -21,16 +21,10 @@ import (
 // hands out the most recently freed pages first, so the copies get these.
 func Warm(ctx context.Context, s *scenario.Scenario) {
 	size := min(spare(doubled(s)), ThisMachine().Memory*2/3) / warmPiece * warmPiece
-	memory, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	memory, err := touch(size)
 	if err != nil {
 		return // there is next to nothing to move
 	}
-	unix.Madvise(memory, unix.MADV_HUGEPAGE)
-	var touching sync.WaitGroup
-	for part := range slices.Chunk(memory, len(memory)/warmThreads) {
-		touching.Go(func() { unix.Madvise(part, unix.MADV_POPULATE_WRITE) })
-	}
-	touching.Wait()
 
 	go func() {
 		defer unix.Munmap(memory)
@@ -51,3 +45,24 @@ func spare(b fleet.Bytes) fleet.Bytes { return b * 3 / 2 }
 
 // sharedMemory grows as copies of VMs do.
 func sharedMemory() fleet.Bytes { return field("/proc/meminfo", "Shmem:") * fleet.KiB }
+
+// WarmNow is Warm for one move of that size, which is about to begin.
+func WarmNow(size fleet.Bytes) {
+	if memory, err := touch(spare(size)); err == nil {
+		unix.Munmap(memory)
+	}
+}
+
+func touch(size fleet.Bytes) ([]byte, error) {
+	memory, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil, err
+	}
+	unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	var touching sync.WaitGroup
+	for part := range slices.Chunk(memory, len(memory)/warmThreads) {
+		touching.Go(func() { unix.Madvise(part, unix.MADV_POPULATE_WRITE) })
+	}
+	touching.Wait()
+	return memory, nil
+}

@@ -16,6 +16,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/fit"
 	"github.com/tallowmere/ferry/internal/lab/layout"
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/scenario"
@@ -218,6 +219,7 @@ func (c *comparison) watch(ctx context.Context, contender string, domain fleet.S
 	}
 	defer client.Close()
 	wait.For(ctx, c.config.Age)
+	fit.WarmNow(domain.Memory) // or the first contender would pay for memory that the last gets warm
 	before, beforeErr := c.sentSoFar()
 	move.Began = time.Now()
 	if err := do(); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/lab/guestbench/load"
 	"github.com/tallowmere/ferry/internal/lab/topology"
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
@@ -82,6 +83,7 @@ func startProber(from *topology.Namespace, guest netip.Addr, op service.Op) (*pr
 		return err
 	})
 	if err == nil {
+		load.Widen(p.UDPConn)
 		go p.ask(op)
 		go p.listen()
 	}

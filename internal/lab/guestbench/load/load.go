@@ -23,6 +23,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tallowmere/ferry/internal/vm/standin/service"
 )
 
@@ -94,6 +96,7 @@ func answerWith(count func() uint64) {
 	if err != nil {
 		log.Fatal(err)
 	}
+	Widen(conn.(*net.UDPConn))
 	message := make([]byte, service.MaxSize)
 	for {
 		length, client, _ := conn.ReadFrom(message)
@@ -198,5 +201,12 @@ func watchPostgres() error {
 			return err
 		}
 		commits.Store(count)
+	}
+}
+
+// Widen lets a socket hold all the datagrams of a pause, which come at once. It otherwise holds about 200.
+func Widen(conn *net.UDPConn) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, 4<<20) }) // root may
 	}
 }
