@@ -39,6 +39,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [Fast links](fast-links.md) | A fast path gets one channel for every 6 Gb/s. At 50 Gb/s, cores and the kernel's locks are the limit. |
 | [The relay](relay.md) | Ferry carries a domain's pages, and QEMU's stream is only their dirty log. |
 | [The move hook, and pinned vCPUs](move-hook.md) | The agent runs the operator's program, and the ledger says whether to commit or undo. |
+| [The speed of a domain's move](domain-speed.md) | A move copies while libvirt starts its QEMU. QEMU's local pass and libvirt's `Finish` are what is left. |
 | [libvirt's domains](libvirt.md) | QEMU copies a domain, and Ferry releases its source only once libvirt has forgotten the job. |
 | [A review of libvirt's domains](libvirt-review.md) | A power cut ran a domain twice, and two guests moved onto another disk, so Ferry syncs libvirt's definitions and compares what QEMU has open. |
 | [A review of the relay, the cipher and local disks](data-plane-review.md) | An independent review found nine bugs, no defect in the cipher, and no lost write. |

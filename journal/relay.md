@@ -92,5 +92,5 @@ The limit is a wire ratio of 0.3. Each run had five cores of a machine whose loa
 | Guests without `pti=on` | 0.35, 0.26 | kept, broken |
 | Fewer suspect pages in the pause | 0.29 | kept |
 
-The estimate was about 2.5 s each time, and the drains took 7.3 s or more: the planner does not know that local passes share cores. Pouring alone ran at 16 GB/s on four threads (`BenchmarkPour`).
-Not measured: a pause on a quiet host, how long a call-off takes, the stalls, and `virsh migrate` beside it.
+The estimate was about 2.5 s each time, and the drains took 7.3 s or more. Pouring alone ran at 16 GB/s on four threads (`BenchmarkPour`).
+[The later measurements](domain-speed.md) found the cause.
