@@ -25,7 +25,7 @@ These have no number:
 
 - **By reading:** a host that moved into a rack which was done was neither patched nor named. The end now names it.
 - **By reading:** one dead host that had VMs leaves its whole rack out, until an operator declares it down. That is by design.
-- **Reproduced:** probation runs out while a rack is off. A modelled host that crashed every 9 s got three VMs once its rack was done, and they died. Ferry could see only one of those crashes.
+- **Reproduced:** probation runs out while a rack is off. A modelled host that crashed every 9 s got three VMs once its rack was done, and they died. Ferry could see only one of those crashes. Fixed: the probation for a crash no longer runs out while its host is off.
 - **Reproduced:** a backup from the middle of an earlier rollout brings that one back, and the present one then cannot be put back. The terminal says so.
 - **Reproduced:** on these cores, sick-fleet.yaml moved 13 of its 20 VMs beside other labs, and 6 without them. None went to a sick host. The second run sent 1.5 GiB to move 0.75, and aborted 8 small VMs in its last second.
 - **Seen twice, cause unknown:** among 280 modelled hosts, routes took 1.3 and 2.0 s to reach a host of a flapping rack, which the judge did not excuse. Among 100, the worst of 160 moves took 93 ms.

@@ -87,6 +87,9 @@ func (t *Tracker) NotePoll(p Poll) {
 		r.last().ended = p.Ended
 		t.changed[p.Host] = true
 	}
+	if p.Held && !p.Answered {
+		t.suspendProbation(p.Host, p.Ended)
+	}
 
 	next := sighting{p.Rack, last.run, !p.Answered, last.heldAt}
 	if known && !last.silent {
@@ -102,6 +105,15 @@ func (t *Tracker) NotePoll(p Poll) {
 		next.heldAt = time.Time{}
 	}
 	t.sightings[p.Host], t.racks[p.Rack] = next, true
+}
+
+// suspendProbation is for a host that is switched off. That time does not show that it has stopped crashing.
+func (t *Tracker) suspendProbation(host string, now time.Time) {
+	r := t.records[host]
+	if r.isOnProbation(now) && r.last().kind == crash && now.Sub(r.last().ended) > suspensionStep {
+		r.last().ended = now
+		t.changed[host] = true
+	}
 }
 
 // NoteFailedMove is for a move that has lost its destination. One source's word counts only

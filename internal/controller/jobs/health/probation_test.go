@@ -53,6 +53,8 @@ func TestProbation(t *testing.T) {
 		{"the third counts fourfold", ".x..x..x" + calm(115), plan.Failing},
 		{"no probation lasts much over an hour", strings.Repeat(".x.", 100) + calm(65*60), plan.Sound},
 		{"old failures are forgotten", ".x..x" + calm(3*3600) + "x.", plan.Suspect},
+		{"time without power does not serve a crash's probation", ".c." + strings.Repeat("h", 100) + "H" + calm(20), plan.Suspect},
+		{"but time afterwards does", ".c." + strings.Repeat("h", 100) + "H" + calm(35), plan.Sound},
 		{"a crash between two polls", ".c...", plan.Suspect},
 		{"a crash and its absence are one failure", ".xxc...", plan.Suspect},
 		{"an upgrade", ".xxs..s...", plan.Sound},

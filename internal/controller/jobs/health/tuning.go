@@ -36,6 +36,9 @@ const (
 	longMemory     = 2 * time.Hour
 	keptFailures   = 8
 
+	// The record of a host that is switched off is saved every suspensionStep.
+	suspensionStep = 5 * time.Second
+
 	// A single late answer or failed move is remembered for shortMemory. For as long, up to
 	// maxWatched hosts that have failed once are polled ten times a second.
 	shortMemory = time.Minute
