@@ -105,3 +105,21 @@ In those 1,109 random fleets the simulated drain, less 0.3 s for its start and i
 times what the sources' links needed for all their bytes, and 1.03 at the 90th percentile. The worst, up to 1.48, are racks
 of nothing but hot VMs behind an uplink of one and a half links: the half stays empty, because a cold pass at that rate
 would be dirty again by its end. Splitting the uplink evenly might be quicker, but would lengthen every pause.
+
+## Each heuristic's gain
+
+Each heuristic was switched off by itself, and one drain was planned in each of 150 drawn fleets of 4 to 30 hosts. The figures are the simulator's estimate over the one with nothing
+switched off. No real drain was timed, and no fleet had sick hosts or a second job.
+
+| Switched off | Mean | Best | Worst | Verdict |
+| --- | --- | --- | --- | --- |
+| The largest VMs go first | 1.014 | 0.914 | 1.079 | Kept |
+| Critical links come first | 1.005 | 0.993 | 1.113 | Kept |
+| A critical move's uplink is not overbooked | 1.003 | 0.994 | 1.113 | Kept |
+| Demanding moves go first | 1.003 | 0.988 | 1.054 | Kept |
+| `sharedPenalty` | 1.001 | 0.998 | 1.123 | Kept |
+| That penalty grew with the destination's backlog | 1 | 1 | 1 | Deleted. It changed one plan of the 150. |
+| `unclaimedPenalty` | 1.000 | 0.958 | 1.050 | Kept for now, although it gains nothing on average |
+| `fullHostPenalty`, `busyRackPenalty` | 1 | 1 | 1 | Kept. They changed 144 and 72 plans, and are meant to spread memory and later jobs' traffic, which this does not measure. |
+| A source's moves count on its link from the start | 1 | 1 | 1 | Kept, because the choice between sick and busy hosts reads it |
+| A first pass waits if most of it would be dirty again | 1 | 1 | 1 | Kept. These VMs write to only 30% of their memory, so it never applied. |

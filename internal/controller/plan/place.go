@@ -438,7 +438,7 @@ func (p *placer) penalty(m *Transfer, from, to *node, busy float64, scarce bool)
 	case to.isLastResort():
 		d += movesAgainPenalty
 	case to.hasOtherSender(from):
-		d += sharedPenalty + to.in.busyFor(0)/busy
+		d += sharedPenalty
 	case to.sender == nil && scarce:
 		d += unclaimedPenalty // leave the host for a source that has none yet
 	}
