@@ -378,7 +378,7 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 321: an evacuated domain boots from under a snapshot that Ferry has not seen](bug-321-an-unseen-snapshot.md) | Open. |
 | [Bug 381: a source that flaps is never emptied](bug-381-a-flapping-source.md) | Fixed. |
 | [Bug 350: the case `tiny` gave Ferry a Linux guest](bug-350-the-wrong-guest.md) | Fixed. |
-| [Bug 391: no large VM crosses a path that flaps](bug-391-a-path-that-flaps.md) | Open. |
+| [Bug 391: no large VM crosses a path that flaps](bug-391-a-path-that-flaps.md) | Fixed. |
 
 ## Writing an entry
 

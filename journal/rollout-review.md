@@ -18,7 +18,7 @@ All runs had three cores of a machine whose load was between 30 and 200. They sh
 | 387 | One dead agent kept every rack unsafe. The dry run did not say so, and the rollout went on draining racks for nothing. | reproduced | fixed |
 | 389 | `--require` or `--if-stuck restart` made a VM on an old agent unmovable. | reproduced | fixed |
 | [381](bug-381-a-flapping-source.md) | A flapping host was never emptied of a VM whose copy outlasted one good spell. | reproduced | fixed |
-| [391](bug-391-a-path-that-flaps.md) | Nor is a host whose path to the other racks flaps. | reproduced | open |
+| [391](bug-391-a-path-that-flaps.md) | Nor is a host whose path to the other racks flaps. | reproduced | fixed |
 | 390 | Of 8 uneven fleets of 64 to 96 hosts that would end 96 to 98% full, none could be drained. A greedy plan solved 3 of the 4 on which it was tried. | reproduced, on modelled hosts | fixed; one of the 8 is still refused |
 
 These have no number:

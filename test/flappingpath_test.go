@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/lab/judge"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 // The copy needs 12 s of a path that works for 3.5 s at a time, so each attempt must add to the last.
@@ -16,12 +15,10 @@ fleet: {racks: 2, hosts_per_rack: 2, host_memory: 256MiB, host_link: 40Mbit}
 vms: [{group: web, count: 1, at: r0h0, memory: 56MiB, policy: {max_silence: 1s}}]
 steps: [{drain: r0, deadline: 60s, expect: any}]
 faults: [{when: {every: 6s}, do: cut, target: r0h0, from: r1, for: 2500ms}]`).run()
-	bug := knownbug.Expect(t, 391, "has not moved")
-	defer bug.End()
 	if len(report.Moves) == 0 {
 		t.Fatal("no move was tried")
 	}
 	if !slices.ContainsFunc(report.Moves, func(m judge.MoveReport) bool { return m.Outcome == "committed" }) {
-		bug.Errorf("the VM has not moved in %d attempts", len(report.Moves))
+		t.Errorf("the VM has not moved in %d attempts", len(report.Moves))
 	}
 }

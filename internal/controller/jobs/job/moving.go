@@ -393,12 +393,14 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 	t.NotBefore = now.Add(delay)
 }
 
-// excuseDestination reports whether a source that has lost its destination was cut off itself. The next
-// attempt then adds to what that destination has kept, so even a source that flaps can be emptied. The
-// excuses end once they have cost far more than a copy, since both ends may be at fault.
+// excuseDestination reports whether a move has lost its destination because the source or the path flaps. The
+// next attempt then adds to what that destination has kept, so that the copy ends at last. The excuses end
+// once they have cost far more than a copy, since the destination may be at fault too.
 func (s *State) excuseDestination(t *Task, a *attempt.Attempt, report trace.Report) bool {
 	// The report can come before the news of the source's latest failure, so the one before the attempt counts too.
-	if !report.DestinationFailed || !s.health.FailedSince(a.From, a.Started.Add(-maxRetryDelay)) || s.health.FailedSince(a.To, a.Started) {
+	sourceFlaps := s.health.FailedSince(a.From, a.Started.Add(-maxRetryDelay))
+	pathFlaps := t.Failures > 0 && t.Cost().Path.Time(report.Sent) > worthKeeping
+	if !report.DestinationFailed || !sourceFlaps && !pathFlaps || s.health.FailedSince(a.To, a.Started) {
 		return false
 	}
 	t.excused += cmp.Or(report.Sent, t.VM.Memory)

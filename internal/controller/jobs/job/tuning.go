@@ -59,8 +59,10 @@ const (
 	worthSecondChance = 3 * time.Second
 	secondChanceDelay = 1500 * time.Millisecond
 
-	// A source that keeps failing may send a VM's memory so many times before its destination gets any of the blame.
+	// A source that keeps failing, or whose path does, may send a VM's memory so many times before its destination
+	// gets any of the blame. A path is taken to flap if it has carried worthKeeping of a retry before it failed.
 	maxExcusedCopies = 4
+	worthKeeping     = 500 * time.Millisecond
 
 	// blockedTimeout is how long a task waits for a host to come back, or for room. It
 	// should be enough for an agent to restart.
