@@ -85,7 +85,7 @@ To make the check while the destination loads the devices would show which of th
 would have refused moves that can end in time. The hosts have a new message, which those of 0.1.0 ignore.
 
 A VM that is checked pauses for longer, up to half of its `max_silence`. Four cores read 64 MiB in 7 ms, 128 MiB in 13 ms and 256 MiB in 20 ms. So with the default policy, that concerns VMs that have touched less than about 250 MiB, which
-is most of the lab's. Those pauses used to take about 4 ms. On a quiet machine `rack-slice` still keeps its `silence_p99` of 20 ms, but `many-small` misses its 15 ms by more than before ([the results](../docs/results.md#what-the-fixes-since-010-cost)).
+is most of the lab's. Those pauses used to take about 4 ms. On a quiet machine `rack-slice` still keeps its `silence_p99` of 20 ms, but `many-small` misses its 15 ms by more than before ([the results](earlier-results.md#what-the-fixes-since-010-cost)).
 On three busy cores, a drain of 24 VMs of 32 to 128 MiB had a median silence of 11.0 and 11.9 ms, and 6.9 ms before this change. The worst was 23 and 32 ms, and 17 ms before. Each VM moved with its first pause.
 A prepared drain may be slower by the timed reading: `prepared-faults` took 1.8 to 3.0 s in three runs, and 1.4 and 2.8 s before.
 

@@ -305,3 +305,104 @@ For racks of real size, [capacity.md](../docs/capacity.md) has the planner's est
 - A destination that dies after reporting that it holds the whole VM counts as having committed.
 - The check for leaked memory takes an agent's word for the spare copies that it keeps.
 - If a source's agent is dead for good, no whole-memory check is made.
+
+## What the fixes since 0.1.0 cost
+
+These runs of 4cce483 and 0cf9636 alternated on one machine with 32 vCPUs. 0cf9636 has the first fixes of [the bugs](README.md#bugs), and not the later mends. The sections below are from before those fixes.
+
+| Scenario | | 4cce483 | 0cf9636 |
+| --- | --- | --- | --- |
+| `rack-slice` | Wire ratio (limit 1.25) | **1.33**, 1.24, 1.25 | **1.46, 1.35**, and a run that ended **`partial`** |
+| | Silence p99, ms (limit 20) | 12.7, 9.0, 15.9 | 18.9, 11.3 |
+| | Worst convergence, ms (limit 100) | **176**, 96, **116** | 91, 96 |
+| `sixteen-writers` | Wire ratio (limit 2.5) | **3.08, 2.51**, 2.38 | **2.84, 2.69, 2.59** |
+| `faster-than-the-link` | Outcomes as expected | 3 of 3, with one slowdown **beyond its policy** | 3 of 3 |
+
+**So a drain is about a tenth slower.** The likely cause is that each move now [reads its VM's memory once more](bug-15-missed-write-committed.md), but that was not measured by itself.
+In the run that ended `partial`, with 91 of 120 VMs moved and slowdowns beyond their policies, the machine's vCPUs waited 380 s for their host. In the others they waited 3 to 52 s. No run of 4cce483 met such a wait,
+so it is not known how that commit would have done. The runs that drained lost no request.
+
+These later runs of 4cce483 and 675ab46 alternated in the same way. 675ab46 has the second round of fixes, and not the mends that followed their reviews.
+
+| Scenario | | 4cce483 | 675ab46 |
+| --- | --- | --- | --- |
+| `rack-slice` | Wire ratio (limit 1.25) | **1.78**, 1.22, **1.27** | **1.40, 1.35, 1.95** |
+| | Silence p99, ms (limit 20) | **21.0**, 8.2, 8.9 | 10.0, 9.3, 16.5 |
+| | Worst convergence, ms (limit 100) | **105, 121, 107** | **105**, 89, **114** |
+| `thin-reflectors-killed` | Worst convergence, ms (limit 500) | 293, 286, 328 | 327, 284, 344 |
+| | The drain, s | 19.5, 20.3, 17.3 | 21.6, 20.1, 20.5 |
+| `very-thin-link` | Worst convergence, ms (limit 500) | **1,715, 2,350, 2,467** | **813, 590, 855** |
+| | The drain, s | 7.8, 9.1, 10.6 | 13.8, 14.8, 13.4 |
+
+In the runs with the ratios 1.78 and 1.95, the vCPUs waited 150 and 136 s for their host, and in the others 7 to 39 s. No request was lost.
+
+These runs of 4cce483 and bc55ff6 alternated too. bc55ff6 has the third round of fixes, and the mends that followed their reviews.
+
+| Scenario | | 4cce483 | bc55ff6 |
+| --- | --- | --- | --- |
+| `rack-slice` | Wire ratio (limit 1.25) | **1.28, 1.55, 1.33** | **1.49, 1.43, 1.44** |
+| | Silence p99, ms (limit 20) | 10.1, 13.8, 12.1 | 13.2, 9.8, 10.6 |
+| | Worst convergence, ms (limit 100) | 89, **114**, 95 | **110, 116, 108** |
+| `many-small` | Silence p99, ms (limit 15) | 13.1, **25.2, 18.1** | **22.8, 26.1, 28.7** |
+| | The drain, s | 22.6, 29.8, 22.3 | 27.0, 27.7, 26.6 |
+| `thin-reflectors` | Worst convergence, ms (limit 500) | 317, 252, 254 | 148, 166, 172 |
+| | The drain, s | 17.2, 17.5, 18.9 | 21.6, 20.9, 20.1 |
+| `very-thin-link` | Worst convergence, ms (limit 500) | **1,818, 4,691, 2,235** | 209, 198, 223 |
+| | The drain, s | 10.1, 7.8, 9.2 | 14.8, 14.6, 14.7 |
+
+**So drains on fast links are a tenth to a fifth slower, and small VMs are silent for longer,** probably because their pauses now [read their whole memory](bug-15-missed-write-committed.md).
+bc55ff6 kept every promise and lost no request in all twelve runs. In the second run of 4cce483 the vCPUs waited 138 s for their host, and in the others 13 to 72 s.
+
+The last runs alternated 4cce483 with 820178a, which lacks only a few small fixes of the controller.
+
+| Scenario | | 4cce483 | 820178a |
+| --- | --- | --- | --- |
+| `rack-slice` | Wire ratio (limit 1.25) | **`partial`**, 1.21, 1.23 | **`partial`, 1.35, 1.38** |
+| | Silence p99, ms (limit 20) | **109**, 9.7, 7.2 | **102**, 7.5, 18.8 |
+| | Worst convergence, ms (limit 100) | **274**, 97, **105** | **293**, 96, **105** |
+| `prepared-slice` | The drain, s | **`partial`**, 10.0, 10.2 | 12.4, 12.3, 12.1 |
+| | Silence p99, ms | 128, 13.1, 18.5 | 10.1, 18.2, 21.5 |
+| `rack-slice-faults` | Wire ratio | not finished, 1.27, 1.27 | 1.44, 1.42, 1.39 |
+| | Requests lost to its faults, in thousands | not finished, 51, 54 | 78, 97, 58 |
+
+**So all the fixes together make a drain about an eighth slower, and a prepared one a fifth.** In the first run of each commit the vCPUs waited 1,638 and 732 s for their host, and in the others 5 to 8 s.
+The drains that ended `partial` also broke their limits on silence and slowdown. No run without faults lost a request. The judge put the losses of `rack-slice-faults` down to its faults; why 820178a lost more was not studied.
+
+## One machine
+
+These runs had a quiet machine with 32 vCPUs to themselves, and fresh seeds. To repeat one, run `sudo ./ferry lab run scenarios/NAME.yaml`.
+
+`rack-slice` drains 120 VMs with 42 GiB among 4,000 endpoints, under 36,000 requests a second. No run lost a request. Each row of this round alternated with the row of 4f10028 above it.
+
+| Commit | Wire ratio (limit 1.25) | Silence p50, ms | p99 (limit 20) | The control's p99 | Worst convergence, ms (limit 100) |
+| --- | --- | --- | --- | --- | --- |
+| 4f10028 | 1.15, 1.14, 1.16 | 3.7, 3.5, 3.9 | 6.8, 5.9, 7.1 | 2.6, 3.3, 3.8 | 76, 99, 88 |
+| 257d961 | 1.20, 1.20, 1.23 | 3.9, 4.0, 4.0 | 7.7, 9.1, 7.4 | 5.3, 2.8, 3.1 | 96, **106**, **105** |
+| 4f10028 | 1.16, 1.16, 1.21 | 3.8, 3.8, 4.1 | 6.3, 11.9, 10.2 | 2.9, 63.2, 11.2 | 86, 79, 93 |
+| 0fc7617 | 1.24, 1.22, **1.29** | 4.3, 4.2, 4.6 | 10.0, 8.0, 16.1 | 3.5, 5.0, 3.3 | **132, 155, 157** |
+
+**So `rack-slice` is about 6% slower than at 4f10028, and its routes are later.** [Keyed hashes](keyed-hashes.md) cost processor time, which this machine lacks, and
+[the reflector's window](fabric-pace.md#what-the-window-costs-a-fast-link) costs convergence. The rule that made the last row's routes so late has since been narrowed.
+The final code has run only on a faster machine, a Xeon, where it passed twice, around one run of 4f10028: wire ratios of 1.11 and 1.12 against 1.08, and worst convergence of 55 and 53 ms against 48.
+Its silence p99 there was 17.7 and 13.0 ms against 4.7, and its worst 31 ms, beside controls of 10, 33 and 10 ms.
+On a slower or overloaded host the wire ratio was **1.26 to 1.49**. The baseline, commit 459ba98, was [not run again](earlier-runs.md#the-baseline-against-202095b).
+
+| What | Commit | Target | Measured |
+| --- | --- | --- | --- |
+| [`prepared-slice`](starved-vms.md) | 257d961 | wire ratio 0.3; each VM's policy | **0.38, 0.38, 0.39**, against an estimate of 0.15; slowdown 0.08 at worst; silence p99 12 to 16 ms |
+| [`thin-reflectors`](fabric-pace.md) | 0fc7617 | routes within 500 ms | 206, 210, 251 ms at worst |
+| `sixteen-writers`; `big-vm`, of 32 GiB | 0fc7617 | their limits | both pass, with silences of 6.5 and 6.4 ms at worst |
+| `rack-slice-faults` | 0fc7617 | its limits | passes, at a wire ratio of 1.31 |
+| [`fast-links`](keyed-hashes.md), 50 Gb/s | before 355ffb9 | wire ratio 1.2 | **1.45 to 1.50** |
+| [Four real guests](refreshing.md), 30 minutes after preparing: wire bytes over memory | before 355ffb9 | 0.18 | 0.157, 0.150, with guests that were short of CPU |
+| [The same, unprepared](encoding.md) | before 355ffb9 | 0.45 | **0.497, 0.501, 0.495** |
+
+These ran on smaller or busier machines.
+
+| What | Target | Measured |
+| --- | --- | --- |
+| A guest's disk between moves, against plain QEMU: four loads of `make bench-disk` | 95% | 100, 100, 95, 100%. While moving or prepared: 32, 36, 38, 104%. On 4 ms storage a switch between the two silenced the guest for **86 ms**. |
+| One TCP flow, against a Linux bridge with VXLAN: `make bench-network` | 90% | **79**, 102, 98%. In the first run the bridge itself ranged from 6.5 to 11.9 Gb/s. |
+| [The pause of an emulated guest](guest-pause.md) of 512 MiB, and of 32 GiB | 8 and 12 ms | medians of **12 to 14**, and **19 to 73**, on crowded cores |
+| An endpoint's memory with 120,000 routes, against 4f10028 | within 10% | 6% more, or **12%** with the program's own pages |
+| A preparation of a small rack that waits for two hours, under churn | no failure | The drain then took 0.9 s. No agent held more than 95 MiB. |

@@ -47,7 +47,7 @@ The controller goes by the second slowest reflector, since every endpoint has tw
 
 ## Results
 
-These are single runs of thin-reflectors, on 32 vCPUs that other work kept at a load of 50 to 150. [The results](../docs/results.md#one-machine) have runs on a quiet machine.
+These are single runs of thin-reflectors, on 32 vCPUs that other work kept at a load of 50 to 150. [The results](earlier-results.md#one-machine) have runs on a quiet machine.
 
 | Variant | Convergence, p50 and worst | Drain, and its estimate |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Loading each byte once
 
-**Decision.** The destination gives a huge page to each block that has no hole and no page of zeros on the source. The source reads through a mapping, and one loop copies and hashes. Nearly all the gain is from the huge pages.
+**Decision.** The destination gives a huge page to each block that has no hole and no page of zeros on the source. The source reads through a mapping, and one loop copies and hashes. Nearly all the gain is from the huge pages. [Blocks with a few zeros](whole-drains.md#huge-pages-for-blocks-with-zeros) have since got them too.
 
 ## The problem
 

@@ -67,7 +67,7 @@ func orderFlags(cmd *cobra.Command) *orderForm {
 // windowFlags adds the flags of a drain and of a return.
 func (o *orderForm) windowFlags(cmd *cobra.Command) {
 	// --prepare and --at shorten the drain itself: prepared-slice took 0.38 to 0.39 times its wire bound, and the
-	// unprepared rack-slice 1.20 to 1.23 (docs/results.md, commit 257d961). They are off because the copies take the
+	// unprepared rack-slice 1.20 to 1.23 (journal/earlier-results.md). They are off because the copies take the
 	// destinations' memory, and bandwidth to stay fresh. Turn one on if the window is short and known ahead. See
 	// journal/preparation.md.
 	o.flags.BoolVar(&o.Prepare, "prepare", false, "only copy the VMs' memory ahead, for the same command to use later, and move nothing")

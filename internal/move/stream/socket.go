@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A pageSocket is a TCP connection that wakes as few threads as it can. Waking threads took a sixth
+// A pageSocket is a TCP connection that wakes as few threads as it can. Waking threads took an eighth
 // of a drain's CPU time. See journal/whole-drains.md.
 //
 // Its system calls never wait, so it does not tell Go's scheduler of them. The scheduler would take a
