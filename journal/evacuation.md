@@ -38,6 +38,7 @@ in the images for a snapshot or a commit, but misses an overlay in another direc
 | 370 | A snapshot was taken just before the host died, and the domain booted from the base image. | The look at the images, above. |
 | 371 | A drain had told a guest to shut down, and its agent was away for 100 s. The restart gave up, and left the VM stopped. | It waits for that host. |
 | 320 | `ferry vm list` once hung for eight minutes in a test. It took the inventory's read lock twice, and a writer came between. | A loop over the VMs holds no lock. |
+| 322 | A host lost power in a move, and its agent started before libvirt. It made `/run/libvirt` for root alone, and no domain could then arrive. | That directory gets its usual mode. |
 
 ## Outliving a leader
 

@@ -59,6 +59,10 @@ func (a Adoptions) Confirm(domain Marker) error {
 	if a.IsConfirmed(domain.UUID) {
 		return nil
 	}
+	// libvirt may have yet to make its own directory, which QEMU's user must be able to enter.
+	if err := os.MkdirAll(filepath.Dir(string(a.confirmed)), 0o755); err != nil {
+		return err
+	}
 	return a.confirmed.Write(domain)
 }
 
