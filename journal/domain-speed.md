@@ -28,7 +28,9 @@ With the overlaps above, the drain took 3.1 s against an estimate of 4.0 s, in o
 
 **The benchmark favoured its last contender.** The machine is itself a VM, and memory that it has never touched is slow. The three unprepared moves of 1 GiB took 4.95, 4.38 and 3.15 s, against 5.15, 4.57 and 4.42 s for virsh.
 The first also had a pause of 346 ms, while another benchmark wrote to the disk, and lost 74 requests. That is about what the guest's own socket cannot hold after 472 ms, but we did not read its counters.
-The benchmark now warms memory before each move, and widens both sockets. The guide's figures are from before that.
+The benchmark now warms memory before each move, and widens both sockets. The next 12 moves lost no request, but none had so long a pause.
+
+**What is left unprepared.** 2 GiB on the wire took 9.8 s, where the link needs 6.9 s. About a second is fixed. We have not found why the link idles for the rest, or why the ratio was 2.1 there and 2.7 in the first run.
 
 ## The pause
 
@@ -45,4 +47,5 @@ One pause of about 50 ms, on a machine whose CPUs were taken away for a quarter 
 A prototype saved 7 to 10 ms by letting `Finish` resume the guest. It was not built, because it weakens the gate: today a commit that fails proves that the guest has not run, and the source takes it back.
 A libvirtd that died in such a `Finish` would leave the VM in doubt. Calling `Finish` before the release would let `virsh resume` run a second copy. Neither would reach 20 ms from here.
 
-**A call-off** with the source's agent frozen had the guest running 4 ms after the watchdog's limit, twice, and 8 ms on that machine. With the destination frozen it took 17 and 18 ms there. The mark is 12 ms.
+**A call-off** had the guest running 3 and 6 ms after the watchdog's limit when the source's agent was frozen, and 10 and 15 ms when the destination was, by QEMU's own trace. The mark is 12 ms.
+On the machine of the table above it took 8, 9, 17 and 18 ms.
