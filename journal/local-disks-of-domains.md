@@ -37,3 +37,18 @@ A copy that is not `live` must have a hidden name. But libvirt needs the real on
   the flush now overlaps the load of the devices. The same test's commits took 33 to 36 ms, and its pauses 98 to 139 ms instead of 142 to 237 ms. Those are three moves each, on a shared machine.
 - The first estimate was below the wire bound, 3.8 s against 5.9 s. The plan had applied the memory's compression ratio to the disk.
 - The two hosts first verified one after the other. They now read their drives at once. That gain was not measured by itself.
+
+## Faults
+
+| Test | Result |
+| --- | --- |
+| 1,000 power cuts at drawn requests to the drives, in the moves of a modelled guest or domain with two disks (`TestNoPowerCutLosesAFlushedWriteOfARunningVM -cuts 1000 -seed 2`) | No write was lost. The disks moved in 294 rounds. No QEMU takes part. |
+| 375 aborts of Ferry's own guests (`TestLocalDisksOutlastManyAbortsUnderLoad`) | Every flushed record was there. |
+| The same test's 625 aborts of domains | A time limit ended the run after 502. No QEMU had crashed, but the final reading of the disks was not reached. A run of ten aborts passed it. |
+
+## Open
+
+[The figures against virsh](../docs/local-disks.md#against-virsh) are of two runs. A time limit ended a third, and the only one with text, so the gain from compression is not measured.
+An emulated guest's silence varies by 60 ms from move to move, which hides a target of 5 ms. The pauses were 61 to 106 ms with a local disk, and 62 to 69 ms with a shared one.
+
+`scenarios/local-disks.yaml` failed its one run on 32 quiet cores. Each of its domains was twice silent outside a pause, for 271 to 501 ms, and Ferry's own guests never were.

@@ -40,7 +40,7 @@ Each run moves it with Ferry: unprepared, back and forth after 1% of its data ha
 changed, and prepared. It then moves it with virsh migrate --live --tls
 --copy-storage-all. A like domain on shared storage shows what the disk adds to a silence.
 
-It takes root, and for each run about a minute and twice the disk's size.`,
+It takes root, and for each run about three minutes and twice the disk's size.`,
 		Example: "  ferry bench local-disks --runs 1 --text",
 		Args:    cobra.NoArgs,
 	}
