@@ -52,3 +52,5 @@ A copy that is not `live` must have a hidden name. But libvirt needs the real on
 An emulated guest's silence varies by 60 ms from move to move, which hides a target of 5 ms. The pauses were 61 to 106 ms with a local disk, and 62 to 69 ms with a shared one.
 
 `scenarios/local-disks.yaml` failed its one run on 32 quiet cores. Each of its domains was twice silent outside a pause, for 271 to 501 ms, and Ferry's own guests never were.
+On four cores, one domain alone was silent for 335 ms about a second after its QEMU began to migrate, while the lab was cutting its destination's power. With a *shared* disk it was silent for
+250 ms just before that cut. So the copy of the disk is probably not the cause. That is one run of each.
