@@ -28,7 +28,8 @@ These have no number:
 - **Reproduced:** probation runs out while a rack is off. A modelled host that crashed every 9 s got three VMs once its rack was done, and they died. Ferry could see only one of those crashes. Fixed: the probation for a crash no longer runs out while its host is off.
 - **Reproduced:** a backup from the middle of an earlier rollout brings that one back, and the present one then cannot be put back. The terminal says so.
 - **Reproduced:** on these cores, sick-fleet.yaml moved 13 of its 20 VMs beside other labs, and 6 without them. None went to a sick host. The second run sent 1.5 GiB to move 0.75, and aborted 8 small VMs in its last second.
-- **Seen twice, cause unknown:** among 280 modelled hosts, routes took 1.3 and 2.0 s to reach a host of a flapping rack, which the judge did not excuse. Among 100, the worst of 160 moves took 93 ms.
+- **Reproduced, cause unknown:** with the reflectors' links at 10 Mbit/s and 560 modelled hosts, the worst route took 0.88 to 0.96 s in four runs of four. One route to all hosts needs 0.1 s of that link. No quiet machine has repeated this.
+- **Seen three times, cause unknown:** among 280 modelled hosts, routes took 1.0 to 2.0 s to reach a host of a flapping rack, which the judge did not excuse. Among 100, the worst of 160 moves took 93 ms.
 
 Every bug of the rollout came from an operator's ordinary mistake or from one standing fault. Random faults found none.
 
@@ -58,6 +59,7 @@ Each host now has its own reader, which opens a table only after that host's own
 | --- | --- |
 | Making room, with spread groups, labels, preparations, orders one after another and a leader's death | 35 modelled fleets of up to 28 hosts that end 88 to 96% full. All drained, and no move broke a policy. Nine even fleets of up to 400 hosts were planned. |
 | Rollouts of odd fleets, under faults | 7 modelled fleets, 59 to 80% full. All were done, two of them only once drains made room. |
+| A rollout of 128 modelled hosts, 80% full, with a dead rack, cuts and failing leaders | It left out only the dead rack, with 1.17 moves for each VM. |
 | Labels | Removed in a copy and after a preparation; with returns, starts, stopped VMs and overrides. They outlast a wipe of the store. A wipe of the controllers too loses them, and moves are then refused. |
 | Overrides | Only the VM that needed one got it, and the return did not inherit it. |
 | Sick fleets | Probation through a crash of both controllers, a slow rack, a slow source, one-way cuts, and "safe" while the leader died every 9 s. hot-blocks-quiet.yaml moved all 24 quiet VMs. |
@@ -75,4 +77,4 @@ The control plane's changed tests ask for as much as before. Their only new allo
 
 ## Not attacked
 
-Rollouts of over 24 hosts, or with Linux guests or domains, and so the count of QEMUs. Racks that hold the control plane. The reflector's probes on a thin link. Whether every step of a move has a limit.
+Rollouts of over 128 hosts, or with Linux guests or domains, and so the count of QEMUs. Racks that hold the control plane. Whether every step of a move has a limit.
