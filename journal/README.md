@@ -43,6 +43,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [libvirt's domains](libvirt.md) | QEMU copies a domain, and Ferry releases its source only once libvirt has forgotten the job. |
 | [A review of libvirt's domains](libvirt-review.md) | A power cut ran a domain twice, and two guests moved onto another disk, so Ferry syncs libvirt's definitions and compares what QEMU has open. |
 | [A review of the relay, the cipher and local disks](data-plane-review.md) | An independent review found nine bugs, no defect in the cipher, and no lost write. |
+| [A review of local disks, the move hook and evacuation](disks-and-boots-review.md) | An independent review found thirteen bugs. Two lost flushed writes, and two ran a domain twice. |
 | [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and QEMU carries only the devices. |
 | [A guest's TAP](guest-tap.md) | QEMU has a TAP of its own, with vhost-net and offloads, and frames wait in front of it during a pause. |
 | [A guest's pause](guest-pause.md) | QEMU sets its migration up before the pause, and each kind of guest's allowance is learnt from its moves. |
