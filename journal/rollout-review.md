@@ -28,7 +28,7 @@ These have no number:
 - **Reproduced:** probation runs out while a rack is off. A modelled host that crashed every 9 s got three VMs once its rack was done, and they died. Ferry could see only one of those crashes. Fixed: the probation for a crash no longer runs out while its host is off.
 - **Reproduced:** a backup from the middle of an earlier rollout brings that one back, and the present one then cannot be put back. The terminal says so.
 - **Reproduced:** on these cores, sick-fleet.yaml moved 13 of its 20 VMs beside other labs, and 6 without them. None went to a sick host. The second run sent 1.5 GiB to move 0.75, and aborted 8 small VMs in its last second.
-- **Reproduced, cause unknown:** with the reflectors' links at 10 Mbit/s and 560 modelled hosts, the worst route took 0.88 to 0.96 s in four runs of four. One route to all hosts needs 0.1 s of that link. No quiet machine has repeated this.
+- **Reproduced, and fixed as [bug 392](bug-392-a-pace-from-downloads.md) where the endpoints are simulated:** with the reflectors' links at 10 Mbit/s and 560 modelled hosts, the worst route took 0.88 to 0.96 s in four runs of four. One route to all hosts needs 0.1 s of that link. No quiet machine has repeated this.
 - **Seen three times, cause unknown:** among 280 modelled hosts, routes took 1.0 to 2.0 s to reach a host of a flapping rack, which the judge did not excuse. Among 100, the worst of 160 moves took 93 ms.
 
 Every bug of the rollout came from an operator's ordinary mistake or from one standing fault. Random faults found none.

@@ -93,6 +93,8 @@ type downloadPiece struct {
 	sent            atomic.Bool
 }
 
+func (*downloadPiece) isDownload() {}
+
 // Delivered is also true of a piece that waits for its peer to read, and so is not on the link.
 func (d *downloadPiece) Delivered() bool {
 	return d.sent.Load() && d.to.Delivered() || d.to.WaitedForReader() > d.waitedForReader

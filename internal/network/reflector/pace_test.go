@@ -360,3 +360,21 @@ func TestProbesGrowOnlyAsFarAsAJobNeeds(t *testing.T) {
 		}
 	}
 }
+
+type tablePiece struct{ arrival }
+
+func (tablePiece) isDownload() {}
+
+func TestEarlierDownloadsDoNotHideThatTheLinkHasSlowed(t *testing.T) {
+	const one, thin = writeOverhead + updateSize, 50 * fleet.Mbit
+	var w window
+	now := time.Unix(1e9, 0)
+	for range 4000 {
+		w.add(tablePiece{arrival{now, &now}}, maxWrite, now)
+		now = now.Add(300 * time.Microsecond)
+		w.hasTail(now)
+	}
+	if pace, want := w.sweep(&now, one, thin.Time(one)), movesPerSecond(thin, 4000); pace > 1.1*want {
+		t.Errorf("a thin link has a pace of %.1f, want %.1f", pace, want)
+	}
+}

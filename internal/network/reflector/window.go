@@ -37,7 +37,12 @@ type write struct {
 	bytes fleet.Bytes
 	at    time.Time
 	took  time.Duration // to make, as far as is known
+
+	isDownload bool // or, in a sum, includes one
 }
+
+// A download is a write of the table, and not of a sweep.
+type download interface{ isDownload() }
 
 // add takes in a write by when it began. Its worker may have been held up since, and a write
 // that was put behind later ones would vouch for all of them as soon as it had arrived.
@@ -51,7 +56,8 @@ func (w *window) add(to interface{ Delivered() bool }, bytes fleet.Bytes, began 
 		place--
 	}
 	took := min(max(began.Sub(w.lastWrite), 0), maxWriteTime)
-	w.inFlight = slices.Insert(w.inFlight, place, write{to, bytes, began, took})
+	_, isDownload := to.(download)
+	w.inFlight = slices.Insert(w.inFlight, place, write{to, bytes, began, took, isDownload})
 	w.inFlightBytes += bytes
 	w.backlog = min(w.backlogAt(began)+bytes, w.inFlightBytes)
 	if began.After(w.lastWrite) {
@@ -135,7 +141,9 @@ func (w *window) measure(arrived write, writes int, now time.Time) {
 		w.lastQueued = now
 	}
 	w.speed.add(arrived.bytes, arrived.took, queued, now)
-	w.batches.add(arrived.bytes, writes, w.speed.rate(), now)
+	if !arrived.isDownload { // which is so large that a far slower link would carry a route in the same time
+		w.batches.add(arrived.bytes, writes, w.speed.rate(), now)
+	}
 	w.limit.add(arrived.bytes, arrived.took, queued, now)
 }
 
@@ -170,6 +178,7 @@ func (w *window) retire(writes int, now time.Time) write {
 	for _, write := range w.inFlight[:writes] {
 		sum.bytes += write.bytes
 		sum.took += write.took
+		sum.isDownload = sum.isDownload || write.isDownload
 	}
 	w.inFlight = slices.Delete(w.inFlight, 0, writes)
 	w.inFlightBytes -= sum.bytes
