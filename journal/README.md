@@ -377,9 +377,11 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 270: a suspend just before a domain's pause can be undone](bug-270-a-suspend-just-before-the-pause.md) | Fixed. A migration completes only if its stream says that the guest was running. |
 | [Bug 279: a VM that has just moved is listed as lost](lists.md#bug-279) | Fixed. |
 | [Bug 321: an evacuated domain boots from under a snapshot that Ferry has not seen](bug-321-an-unseen-snapshot.md) | Open. |
+| [Bug 331: a domain is silent outside its pause](bug-331-a-silence-outside-the-pause.md) | Open. |
 | [Bug 381: a source that flaps is never emptied](bug-381-a-flapping-source.md) | Fixed. |
 | [Bug 350: the case `tiny` gave Ferry a Linux guest](bug-350-the-wrong-guest.md) | Fixed. |
 | [Bug 391: no large VM crosses a path that flaps](bug-391-a-path-that-flaps.md) | Fixed. |
+| [Bug 392: a reflector takes its pace from old downloads](bug-392-a-pace-from-downloads.md) | Fixed. |
 
 ## Writing an entry
 
