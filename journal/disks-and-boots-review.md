@@ -29,6 +29,21 @@ Two smaller findings have no number:
 - **By reading, and fixed:** one VM's move could delete another's incoming copy at the same path, even after its commit. Ferry refuses two such guests, so only domains could have met that.
 - **Reproduced, and left:** the move hook can change the MAC or the memory in `persistent.xml`. The manual forbids that, and Ferry does not check it.
 
+## The new promises, and their stories
+
+The audit has four more stories. A client is served throughout each, and the judge reads QEMU's own trace for a second copy.
+
+| Promise | Story |
+| --- | --- |
+| **P137.** A move of a local disk loses no write. **P138.** Its source keeps no copy that could boot. (local-disks.md) | `domains-local-disk` |
+| **P139.** Every `prepare` of the move hook is followed by a `commit` or an `undo`, whichever is true, and a source that the domain has left hears `leave`. (move-hook.md) | `domains-move-hook` |
+| **P140.** An evacuation needs `--fenced` and a silent host, and boots that host's domains elsewhere. The host boots no second copy when it is back, even with an old or empty disk. (runbook.md) | `domains-evacuated` |
+| **P141.** A restart gives notice first, and is finished although its leader or its destination's agent dies. (maintenance.md) | `domains-restarted` |
+
+Three of the four failed their first full run, in which five labs shared three cores at a load of 140. The evacuation's story had not told the judge of a stand-in's boot, and was corrected.
+In the other two, a stand-in that did not move was silent for up to 1.5 s, and one command answered 12 s after its deadline. Its job had ended 1.4 s after that deadline, and every agent of the lab fell silent just then.
+We put those down to starvation. All three then passed, one lab at a time. No run broke a promise of safety.
+
 ## What held
 
 For local disks, the guest flushed numbered records with nonces, and the test kept each confirmed record outside the hosts. Power cuts dropped unsynced writes.

@@ -149,21 +149,46 @@ func (s *shift) addDomain() {
 	v.vm = &vm{name: "db", mac: "52:54:00:00:00:60", client: s.client}
 	files, shared, first := filepath.Join(home, "server"), filepath.Join(home, "shared"), v.domain.hosts[0]
 	serve(files, shared)
-	disk := make([]byte, 1<<20)
-	copy(disk, counter)
-	disk[510], disk[511] = 0x55, 0xaa
-	must(os.WriteFile(filepath.Join(files, "db.raw"), disk, 0o644))
-	must(os.WriteFile(filepath.Join(home, "db.xml"), fmt.Appendf(nil, domainXML, v.name, v.mac, filepath.Join(shared, "db.raw")), 0o644))
+	definition := fmt.Sprintf(domainXML, v.name, v.mac, filepath.Join(shared, "db.raw"))
+	disk := bootDisk(filepath.Join(files, "db.raw"), counter, 1<<20)
+	readCount := func() uint32 {
+		sector := make([]byte, 4)
+		get(disk.ReadAt(sector, 512))
+		return binary.LittleEndian.Uint32(sector)
+	}
+	if s.plan.localDisk {
+		definition = strings.Replace(fmt.Sprintf(domainXML, v.name, v.mac, localImage), "<shareable/>", "", 1)
+		bootDisk(first.localImage(), logger, 8<<20).Close()
+		var highest uint32 // so far, since the disk may leave one host as the other is read
+		readCount = func() uint32 {
+			for _, n := range v.domain.hosts {
+				last, _ := n.logged()
+				highest = max(highest, last)
+			}
+			return highest
+		}
+	}
+	must(os.WriteFile(filepath.Join(home, "db.xml"), []byte(definition), 0o644))
 	for _, n := range v.domain.hosts {
 		n.installLibvirt()
 	}
 	s.defineDomain(v, first)
-	s.followCount(v, get(os.Open(filepath.Join(files, "db.raw"))))
+	s.followCount(v, readCount)
 	s.adopt(v, first)
 	s.write(func(r *record.Record) {
 		s.vms = append(s.vms, v)
 		r.VMs = append(r.VMs, record.VM{Name: v.name, Guest: true, MaxSilence: v.maxSilence})
 	})
+}
+
+// bootDisk makes an image that boots a program.
+func bootDisk(path string, program []byte, size int) *os.File {
+	disk := make([]byte, size)
+	copy(disk, program)
+	disk[510], disk[511] = 0x55, 0xaa
+	must(os.MkdirAll(filepath.Dir(path), 0o755))
+	must(os.WriteFile(path, disk, 0o644))
+	return get(os.Open(path))
 }
 
 // defineDomain also starts it.
@@ -180,7 +205,7 @@ func (s *shift) adopt(v *tenantVM, at *node, flags ...string) {
 }
 
 // followCount takes each new count on the disk for an answer, and requires that none is lower than the last.
-func (s *shift) followCount(v *tenantVM, disk *os.File) {
+func (s *shift) followCount(v *tenantVM, readCount func() uint32) {
 	var last uint32
 	s.repeat(40*time.Millisecond, func() {
 		for _, p := range processes() {
@@ -188,9 +213,8 @@ func (s *shift) followCount(v *tenantVM, disk *os.File) {
 				v.domain.seenLately.Store(fmt.Sprint(p.pid), now()-0.05)
 			}
 		}
-		asked, sector := time.Now(), make([]byte, 4)
-		get(disk.ReadAt(sector, 512))
-		count := binary.LittleEndian.Uint32(sector)
+		asked := time.Now()
+		count := readCount()
 		if count == last {
 			return
 		}
@@ -202,8 +226,11 @@ func (s *shift) followCount(v *tenantVM, disk *os.File) {
 }
 
 // startByHand records that libvirt may boot a domain while f runs.
-func (s *shift) startByHand(v *tenantVM, f func()) {
-	c := &record.Command{Span: record.Span{From: now(), To: record.Never}, Args: []string{"virsh", "start", v.name}}
+func (s *shift) startByHand(v *tenantVM, f func()) { s.asksFor(v, "virsh start", f) }
+
+// asksFor records that whatever f does stands for a command, which names the domain.
+func (s *shift) asksFor(v *tenantVM, verb string, f func()) {
+	c := &record.Command{Span: record.Span{From: now(), To: record.Never}, Args: append(strings.Fields(verb), v.name)}
 	s.write(func(r *record.Record) { c.ID, r.Commands = len(r.Commands), append(r.Commands, c) })
 	v.domain.mayGoBack.Store(true)
 	f()

@@ -32,25 +32,28 @@ func (s *shift) hasOneDefinition(after string) {
 
 // strikeADomainsMoves lands one of some blows on each end at each phase. The judge looks for a second copy.
 func strikeADomainsMoves(kinds ...string) func(*shift) {
-	return func(s *shift) {
-		for _, phase := range phases[:len(phases)-1] {
-			for _, end := range []string{"source", "destination"} {
-				v, _, there := s.ends()
-				b := blow{kind: pick(s, kinds...), vm: v.name}
-				play := func() {
-					s.moveUnder(b, end, phase, pick(s, 0.1, 1, 4), "--to", there.name)
-					if !s.comesToRest() {
-						s.t.FailNow()
-					}
+	return func(s *shift) { s.strikeEachPhase(kinds, s.hasOneDefinition) }
+}
+
+// strikeEachPhase moves the domain under one of some blows, on each end at each phase. It calls check after each.
+func (s *shift) strikeEachPhase(kinds []string, check func(after string)) {
+	for _, phase := range phases[:len(phases)-1] {
+		for _, end := range []string{"source", "destination"} {
+			v, _, there := s.ends()
+			b := blow{kind: pick(s, kinds...), vm: v.name}
+			play := func() {
+				s.moveUnder(b, end, phase, pick(s, 0.1, 1, 4), "--to", there.name)
+				if !s.comesToRest() {
+					s.t.FailNow()
 				}
-				if b.kind == "crash" {
-					s.startByHand(v, play) // by its autostart flag
-				} else {
-					play()
-				}
-				s.count("checks of P108")
-				s.hasOneDefinition("a " + b.kind + " at the " + end + ", when " + phase)
 			}
+			if b.kind == "crash" {
+				s.startByHand(v, play) // by its autostart flag
+			} else {
+				play()
+			}
+			s.count("checks of P108")
+			check("a " + b.kind + " at the " + end + ", when " + phase)
 		}
 	}
 }

@@ -15,6 +15,7 @@ type story struct {
 	play             func(*shift)
 	standIns, guests int
 	domain           bool     // it has one of libvirt's too, named db
+	localDisk        bool     // that domain's disk is its host's own
 	faults           severity // that its rounds draw
 	older            bool     // the fleet begins with the binary of an earlier commit
 	fleet            string   // as in a labPlan
@@ -82,6 +83,10 @@ var stories = map[string]story{
 	"domains-resumed":    {play: resumeADomainsDestination, standIns: 1, domain: true},
 	"domains-suspended":  {play: suspendADomainInItsMove, standIns: 1, domain: true},
 	"domains-resized":    {play: resizeADomainsDisk, standIns: 1, domain: true},
+	"domains-local-disk": {play: strikeALocalDisksMoves, standIns: 1, domain: true, localDisk: true},
+	"domains-move-hook":  {play: strikeAHooksMoves, standIns: 1, domain: true},
+	"domains-evacuated":  {play: evacuateADomain("crash", "rewind", "wipe"), standIns: 1, domain: true},
+	"domains-restarted":  {play: restartAStuckDomain, standIns: 1, domain: true},
 
 	"moves-write-missed":        {play: writeBehindTheTracking},
 	"moves-source-unheard":      {play: loseTheSourceAndKillTheNewCopy, standIns: 1},
