@@ -82,6 +82,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [A tired operator's review](tired-operator.md) | An independent review found wrong answers where two orders meet, so a maintenance keeps its exclusions, and schedules are tried together. |
 | [An independent review of the control plane](control-plane-review.md) | Concurrent operators, long lists and a stricter judge found two wrong answers and four other bugs. |
 | [An independent review of rollouts and sick fleets](rollout-review.md) | An operator's ordinary mistakes and standing faults found twelve bugs, and random faults none. |
+| [Two unexplained failures](two-unexplained-failures.md) | A domain's retry can miss its spare, and one story of the audit has failed. |
 | [Dead hosts](dead-hosts.md) | A dead host is named in the status, an event and an alert, and a drain passes over a fenced host's VMs. |
 
 ## The network

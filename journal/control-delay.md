@@ -29,10 +29,28 @@ Each figure is one run of `ten-racks.yaml` on 32 quiet cores, stopped about 30 s
 A gained nothing that one run could show. It stays because it removes work that grows with overload. The last row was left out, because forty agents that boot together
 would share one thread. The fourth and fifth rows change the lab and not the product: real hosts do not compete with the controller for cores.
 
+## The survey
+
+The first whole run broke the promise on routes: the worst took 1,728 ms, and the late hosts that were listed were all in the drained racks. Near a drain's end, each of those reads its whole table.
+That allocated memory for every route, and forty modelled hosts did it at once on two threads. We removed the allocation, and let a modelled rack read one table at a time. The two were not timed apart.
+
+## Whole runs
+
+Each is one run on 32 quiet cores, with modelled hosts. No move was aborted.
+
+| Scenario | Times the wire bound | Handovers a second | Routes: median, worst |
+| --- | --- | --- | --- |
+| `ten-racks` | 1.13 | 128 | 146, 288 ms |
+| `ten-jobs` | 1.07 to 1.16 | about 130 | 114, 235 ms |
+| `ten-racks-prepared` | 1.39 to copy ahead, then 0.70 | 207 | 126, 323 ms |
+
+The prepared drain took 58 s, against an estimate of 30. Before these changes, in a run of `ten-racks-failover` that was stopped early, no move began for 2.1 s, and 15 orders died with the leader.
+Eight minutes of `patch-night` finished 15 racks, in waves of about 145 s. It has not been played to its end.
+
 ## The pace
 
 An idle link seems slow, because a probe of two routes takes as many packets as one of fifty. The reflectors used to send larger probes whenever they were idle, for 300 ms.
-That was wrong both ways. Ten racks were planned at 45 moves a second, or refused after a preparation, although the link carried 500. A drain of 120 VMs had its routes wait behind probes that it did not need.
+That was wrong both ways. Ten racks were planned at 45 moves a second, or refused after a preparation, although the link carried 500. A drain of 120 VMs got probes that it did not need.
 
 Now the controller says what pace a new job could use, and the probes grow only that far.
 
@@ -40,3 +58,4 @@ Now the controller says what pace a new job could use, and the probes grow only 
 
 - **That `overbooking = 2.0` would do.** It changed nothing. A link that carries a heavy writer is not overbooked, and one nearly always did.
 - **That the machine was out of CPU.** The work that grows with the moves was about a fifth of the hosts' time. Most of the rest is the waking of 4,000 agents for routes, pings and pulses.
+- **That those probes made rack-slice's routes late.** Without them, its routes still took up to 137 ms.
