@@ -92,13 +92,17 @@ func (s storedFleet) wantSameAnswer(command string) {
 	}
 }
 
+// reportedByAgents are the fields of a host that are not stored.
+var reportedByAgents = []string{"booted", "cpu", "kernel", "qemu"}
+
 // hasAllOf compares JSON values, and lets got have more fields.
 func hasAllOf(got, want any) bool {
 	switch want := want.(type) {
 	case map[string]any:
 		got, same := got.(map[string]any)
+		_, isHost := want["booted"]
 		for key := range want {
-			same = same && hasAllOf(got[key], want[key])
+			same = same && (isHost && slices.Contains(reportedByAgents, key) || hasAllOf(got[key], want[key]))
 		}
 		return same
 	case []any:
@@ -110,7 +114,7 @@ func hasAllOf(got, want any) bool {
 
 func TestTheStoredDataOfEarlierReleasesOpensWhole(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{"4cce483", "85a756e2"} {
+	for _, commit := range []string{"4cce483", "85a756e2", "8d6a4501"} {
 		for _, source := range []string{"data directory", "backup"} {
 			t.Run(commit+" "+source, func(t *testing.T) {
 				t.Parallel()
