@@ -4,143 +4,153 @@ The journal records why Ferry is built as it is. Each entry covers one decision:
 that turned out wrong. An entry describes the code at the commits that it names. For the present state, read [the architecture](../docs/architecture.md)
 and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defines the terms.
 
-If you read only three entries, read [the handover](handover.md), [the bottlenecks](bottlenecks.md) and [the audit](audit.md).
-
-## Moving one VM
+## Start here: the key decisions
 
 | Entry | Decision |
 | --- | --- |
 | [The handover](handover.md) | The two hosts pass ownership directly, and write the ledger afterwards. |
+| [The gate](gate.md) | A separate process for each copy of a VM decides whether that copy may run. |
+| [Dirty page tracking](dirty-tracking.md) | Asynchronous userfaultfd write-protection finds the written pages, under any hypervisor. |
+| [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and QEMU carries only the devices. |
+| [The relay](relay.md) | Ferry carries a domain's pages, and QEMU's stream is only their dirty log. |
+| [Local disks](local-disks.md) | A durable label on each host says which copy of a disk is true, and the lab's drives lose unsynced writes. |
+| [The schedule](schedule.md) | Moves share links according to the bandwidth that each needs to converge. |
+| [Preparing a drain](preparation.md) | A preparation is a job whose moves may not finish, and its drain takes the heaviest writers last. |
+| [Jobs are goals](controller.md) | The controller stores what was asked for, and works out the next step afresh each time. |
+| [Where the controller's lines are](controller-size.md) | It grew by 14,000 lines, none of them dead or repeated. |
+| [Rollouts](rollout.md) | One record above maintenances sends VMs to racks that are done, and grants each rack's command to one claim. |
+| [The forwarder](forwarder.md) | Forwarding state lives in the kernel, and a paused VM's frames wait in its TAP device. |
+| [The reflector](reflector.md) | Ferry has its own route reflector, which checks each route against the ledger. |
+| [Store recovery](store-recovery.md) | A restarted member never votes with the disk that it finds. |
+| [One recovery](recovery.md) | Checkpoints show whether a store is intact. If it is not, the store holds every command to the recovery. |
+| [What a host may write](permits.md) | Controllers sign permits, and the store holds hosts to the handover's own steps. |
+| [The judge](judge.md) | The lab records evidence from outside the agents, and judges it afterwards. |
+| [The audits](audit.md) | A second set of checks shares no client, fault or judge with the lab. |
+| [The bottlenecks](bottlenecks.md) | What limited a drain, one cause after another. |
+
+## The handover and the pause
+
+| Entry | Decision |
+| --- | --- |
 | [A late handover](late-handover.md) | Pauses are numbered, so that a handover that runs late costs one pause and not the whole copy. |
 | [A copy outlives its attempt](spares.md) | A destination keeps the memory of an aborted move, and the next attempt sends only the pages whose hashes differ. |
 | [Every pause ends](every-pause-ends.md) | A destination keeps its copy until the ledger knows of its abort, and the exploration proves that a pause can end by the link or by the store. |
-| [Starved VMs](starved-vms.md) | Catching up and checking give way to the VMs on the host; first and hot passes do not. |
-| [Busy VMs](busy-vms.md) | A move measures its VM's port and keeps off busy guests' cores, and the lab's shapers do too. |
-| [The slowest moves](slowest-moves.md) | Four causes of long pauses were removed, but the longest silences lie outside the pause. |
-| [The gate](gate.md) | A separate process for each copy of a VM decides whether that copy may run. |
-| [How VMs outlive their agent](outliving-the-agent.md) | Each keeper has a systemd scope, and one that is stuck holds up only its own VM. |
-| [Dirty page tracking](dirty-tracking.md) | Asynchronous userfaultfd write-protection finds the written pages, under any hypervisor. |
-| [Huge pages](huge-pages.md) | Memory is registered for tracking only where it is being watched, and guests get huge pages if a self-test passes. |
-| [The destination's digest](destination-digest.md) | The destination hashes each page where it has stored it, and aborts the move at the first difference. |
-| [Keyed hashes](keyed-hashes.md) | Memory is hashed as in UMAC, with secret keys for each move, so that no tenant can make hashes collide. |
-| [Checking memory in a pause](mapped-hash.md) | A pause hashes the whole memory in place with AVX-512, or else the most recently written pages. |
-| [Loading each byte once](load-each-byte-once.md) | A copy gets huge pages where its source has no holes, and the source reads through a mapping. |
-| [One engine](one-engine.md) | Memfds, domains and disks share one copy engine, and two hosts agree on its format as they meet. |
 | [The stop rule](stop-rule.md) | The duration of the latest passes decides when to pause, and when to throttle. |
 | [One throttle for every VM](one-throttle.md) | A VM is stalled past its policy's share only on evidence that holds for any pattern of writes. |
 | [VMs that write in bursts](bursts.md) | A cheap history finds a VM's rhythm, and its move waits for a quiet spell without holding the link. |
+| [Starved VMs](starved-vms.md) | Catching up and checking give way to the VMs on the host; first and hot passes do not. |
+| [Busy VMs](busy-vms.md) | A move measures its VM's port and keeps off busy guests' cores, and the lab's shapers do too. |
+| [The slowest moves](slowest-moves.md) | Four causes of long pauses were removed, but the longest silences lie outside the pause. |
 | [Which heuristics earn their place](heuristics.md) | Rules were taken out one at a time, and three were deleted. |
-| [The seam for hypervisors](hypervisor-seam.md) | A keeper knows a VM only through a driver, of which one part depends on who copies the memory. |
+
+## Copying and checking memory
+
+| Entry | Decision |
+| --- | --- |
+| [One engine](one-engine.md) | Memfds, domains and disks share one copy engine, and two hosts agree on its format as they meet. |
+| [Huge pages](huge-pages.md) | Memory is registered for tracking only where it is being watched, and guests get huge pages if a self-test passes. |
+| [Loading each byte once](load-each-byte-once.md) | A copy gets huge pages where its source has no holes, and the source reads through a mapping. |
+| [The destination's digest](destination-digest.md) | The destination hashes each page where it has stored it, and aborts the move at the first difference. |
+| [Keyed hashes](keyed-hashes.md) | Memory is hashed as in UMAC, with secret keys for each move, so that no tenant can make hashes collide. |
+| [Checking memory in a pause](mapped-hash.md) | A pause hashes the whole memory in place with AVX-512, or else the most recently written pages. |
 | [The cipher of a move's pages](cipher.md) | Pages travel in records of standard AES-GCM under keys from TLS, sealed by one loop of AVX-512. |
 | [Compression and deltas](encoding.md) | Whole frames get zstd, S2 or nothing, by whether the link or the CPU is short, and every source's cores take part. |
 | [A ladder of vector codecs](codecs.md) | Hosts with AVX-512 choose among four codecs of Ferry's own, by the bytes that each saves for a CPU second. |
 | [Keeping a prepared copy fresh](refreshing.md) | The least-written pages are resent as patches, within a budget, and both memories are compared meanwhile. |
 | [Large VMs](large-vms.md) | A large VM gets one channel for every 2 GiB. |
 | [Fast links](fast-links.md) | A fast path gets one channel for every 6 Gb/s. At 50 Gb/s, cores and the kernel's locks are the limit. |
-| [The relay](relay.md) | Ferry carries a domain's pages, and QEMU's stream is only their dirty log. |
-| [The move hook, and pinned vCPUs](move-hook.md) | The agent runs the operator's program, and the ledger says whether to commit or undo. |
-| [The speed of a domain's move](domain-speed.md) | A move copies while libvirt starts its QEMU. QEMU's local pass and libvirt's `Finish` are what is left. |
-| [libvirt's domains](libvirt.md) | QEMU copies a domain, and Ferry releases its source only once libvirt has forgotten the job. |
-| [A review of libvirt's domains](libvirt-review.md) | A power cut ran a domain twice, and two guests moved onto another disk, so Ferry syncs libvirt's definitions and compares what QEMU has open. |
-| [A review of the relay, the cipher and local disks](data-plane-review.md) | An independent review found nine bugs, no defect in the cipher, and no lost write. |
-| [A review of local disks, the move hook and evacuation](disks-and-boots-review.md) | An independent review found thirteen bugs. Two lost flushed writes, and two ran a domain twice. |
-| [Driving QEMU](qemu.md) | Ferry copies an unmodified QEMU's memory from outside, and QEMU carries only the devices. |
+
+## Ferry's own guests, and their disks
+
+| Entry | Decision |
+| --- | --- |
+| [How VMs outlive their agent](outliving-the-agent.md) | Each keeper has a systemd scope, and one that is stuck holds up only its own VM. |
+| [The seam for hypervisors](hypervisor-seam.md) | A keeper knows a VM only through a driver, of which one part depends on who copies the memory. |
+| [How the agent is divided](agent-structure.md) | Each side of a move has its own package, and both are tested together without root. |
 | [A guest's TAP](guest-tap.md) | QEMU has a TAP of its own, with vhost-net and offloads, and frames wait in front of it during a pause. |
 | [A guest's pause](guest-pause.md) | QEMU sets its migration up before the pause, and each kind of guest's allowance is learnt from its moves. |
 | [Stopped VMs](stopped-vms.md) | A keeper leaves a note when its guest shuts down, and the VM changes hosts only after its host has confirmed that. |
 | [Disks](disks.md) | The keeper serves a guest's disk to QEMU during a move, so that no host caches it and no pause waits for it. |
 | [Disks between moves](disks-between-moves.md) | QEMU uses the image directly while a VM stays put, a destination proves that it has the same disk, and a guest waits out its storage's errors. |
-| [Local disks](local-disks.md) | A durable label on each host says which copy of a disk is true, and the lab's drives lose unsynced writes. |
-| [Local disks of running domains](local-disks-of-domains.md) | A dirty bitmap on the file's own node logs a domain's writes, and a hard link gives libvirt its real name. Compared with virsh. |
-| [A review of the storage](storage-review.md) | An independent review found that QEMU ruins a block that it has failed to read, and that a stopped VM can start from the wrong file. |
-| [A second review of the storage](lost-writes.md) | Full storage could cost a large qcow2 image a flushed write, a keeper's death could ruin a block, and a block device could be freed too early. |
-| [How the agent is divided](agent-structure.md) | Each side of a move has its own package, and both are tested together without root. |
 
-## Draining a rack
+## libvirt's domains
 
 | Entry | Decision |
 | --- | --- |
-| [The schedule](schedule.md) | Moves share links according to the bandwidth that each needs to converge. |
+| [libvirt's domains](libvirt.md) | QEMU copies a domain, and Ferry releases its source only once libvirt has forgotten the job. |
+| [The move hook, and pinned vCPUs](move-hook.md) | The agent runs the operator's program, and the ledger says whether to commit or undo. |
+| [The speed of a domain's move](domain-speed.md) | A move copies while libvirt starts its QEMU. QEMU's local pass and libvirt's `Finish` are what is left. |
+| [Local disks of running domains](local-disks-of-domains.md) | A dirty bitmap on the file's own node logs a domain's writes, and a hard link gives libvirt its real name. Compared with virsh. |
+| [Evacuating a dead host](evacuation.md) | The ledger keeps domains' definitions, and a host that has rebooted starts none until the leader confirms it. |
+
+## Planning a drain
+
+| Entry | Decision |
+| --- | --- |
+| [Forecasting a prepared drain](forecasts.md) | A sample of each VM's contents shows how fast its copy goes stale, and how well it compresses. |
+| [Making room](making-room.md) | A drain moves as few other VMs as it can find, and small VMs leave the holes of large ones. Fixes bug 390. |
 | [Hundreds of small VMs](small-vms.md) | Rules that helped only VMs smaller than any real one were deleted. |
 | [Plain switches](plain-switches.md) | A channel's window closes as the queue on its path grows, so switches need no priorities. |
-| [Preparing a drain](preparation.md) | A preparation is a job whose moves may not finish, and its drain takes the heaviest writers last. |
-| [Forecasting a prepared drain](forecasts.md) | A sample of each VM's contents shows how fast its copy goes stale, and how well it compresses. |
-| [Jobs are goals](controller.md) | The controller stores what was asked for, and works out the next step afresh each time. |
-| [Rollouts](rollout.md) | One record above maintenances sends VMs to racks that are done, and grants each rack's command to one claim. |
-| [A maintenance is one record](maintenance.md) | Holds, homes and a window that nothing shifts replace two jobs, two flags and the history. |
-| [The job runner's shape](job-runner.md) | Every decision about jobs is made in a pure package, and the runner only carries it out. |
-| [Work follows changes](work-follows-changes.md) | A turn reviews only what has changed, one rack at a time, and plans are made outside the lock. Fixes bug 179. |
-| [Making room](making-room.md) | A drain moves as few other VMs as it can find, and small VMs leave the holes of large ones. Fixes bug 390. |
 | [The control plane's delay](control-delay.md) | Wide links are given out beyond their rate by as much as grants are slow, and reflectors probe only as far as a job needs. |
+| [Work follows changes](work-follows-changes.md) | A turn reviews only what has changed, one rack at a time, and plans are made outside the lock. Fixes bug 179. |
 | [Rules for a noisy machine](noise-rules.md) | Each rule that a noisy test machine had prompted was taken out in turn, and four stayed out. |
 | [Sick hosts](sick-hosts.md) | Hosts that fail or are slow go on probation, and measured rates set the order of moves. Fixes bugs 165 and 172. |
-| [Safe to power off](safe-to-power-off.md) | Confirmations are remembered, and a silent host is passed over if no probe finds its kernel (bug 174). |
 | [Cuts that never heal](cuts.md) | A host reaches the store through a relay, and a leader yields to a standby that reaches more hosts. |
-| [The operator's API](operator-api.md) | Every call can safely be repeated. |
-| [Events](events.md) | One interceptor records every command, and a draft in the ledger lets the next leader finish the record. |
-| [A careless operator](careless-operator.md) | No answer rests on a setting that can be dropped, and the runbook's cures are tests. |
-| [A tired operator's review](tired-operator.md) | An independent review found wrong answers where two orders meet, so a maintenance keeps its exclusions, and schedules are tried together. |
-| [An independent review of the control plane](control-plane-review.md) | Concurrent operators, long lists and a stricter judge found two wrong answers and four other bugs. |
-| [An independent review of rollouts and sick fleets](rollout-review.md) | An operator's ordinary mistakes and standing faults found twelve bugs, and random faults none. |
-| [Two unexplained failures](two-unexplained-failures.md) | A domain's retry can miss its spare, and one story of the audit has failed. |
+| [Labels](labels.md) | One document has the hosts' labels, and boots choose a host by the planner's rules. |
+| [Stuck VMs](stuck-vms.md) | A restart is planned as a move of one page, and carried out as a goal that holds its room. |
+
+## Operating the fleet
+
+| Entry | Decision |
+| --- | --- |
+| [A maintenance is one record](maintenance.md) | Holds, homes and a window that nothing shifts replace two jobs, two flags and the history. |
+| [Safe to power off](safe-to-power-off.md) | Confirmations are remembered, and a silent host is passed over if no probe finds its kernel (bug 174). |
 | [Dead hosts](dead-hosts.md) | A dead host is named in the status, an event and an alert, and a drain passes over a fenced host's VMs. |
+| [The job runner's shape](job-runner.md) | Every decision about jobs is made in a pure package, and the runner only carries it out. |
+| [One stored goal](goals.md) | Every boot, stop and reassignment is a goal, which any leader can finish. |
+| [The operator's API](operator-api.md) | Every call can safely be repeated. |
+| [Lists and an idle leader](lists.md) | Lists come in pages, and nothing periodic sorts the hosts or walks the VMs. |
+| [Events](events.md) | One interceptor records every command, and a draft in the ledger lets the next leader finish the record. |
 
 ## The network
 
 | Entry | Decision |
 | --- | --- |
-| [The forwarder](forwarder.md) | Forwarding state lives in the kernel, and a paused VM's frames wait in its TAP device. |
 | [Tenants' networks](tenant-networks.md) | Each VM's record holds its network, so its own host answers DHCP with no lease, and IPv6 costs little until it is used. |
 | [Flooding](flooding.md) | A broadcast is copied once for each VM, and not for each host, so that a move can neither lose nor double it. |
 | [Virtual IPs and routers](virtual-ips.md) | Ferry says who may hold an address, and the guests decide who does. |
-| [An adversary's review of networks](network-adversary.md) | A guest forged DHCP through segmentation offload, so the forwarder limits how a frame may be cut up. |
-| [The reflector](reflector.md) | Ferry has its own route reflector, which checks each route against the ledger. |
 | [The fabric's pace](fabric-pace.md) | Reflectors keep the network's queue short and measure its speed, and VMs are handed over no faster. |
 | [The base round trip](base-round-trip.md) | A slow way back no longer passes for a thin link, and control traffic is marked. |
 | [The pace by batches](pace-by-batches.md) | Small sweeps no longer make a fast link seem slow. |
-| [Quiet runs after the engine](quiet-runs-of-the-engine.md) | Drains are a little quicker, routes seem slower, and tuned QEMU still pauses a tiny guest for less time. |
-| [What a whole drain costs](whole-drains.md) | Packets, wake-ups and fresh memory cost more than hashing and the cipher. Blocks with a few zeros keep their huge pages. |
 | [Catching up](catching-up.md) | An endpoint that reconnects compares checksums, and downloads only what differs. |
 | [Moving a VM under FRR](third-parties.md) | Other EVPN speakers get the old route's withdrawal a second after the new route. |
 
-## The store, and security
+## The store, security and upgrades
 
 | Entry | Decision |
 | --- | --- |
-| [Store recovery](store-recovery.md) | A restarted member never votes with the disk that it finds. |
-| [One stored goal](goals.md) | Every boot, stop and reassignment is a goal, which any leader can finish. |
-| [Labels](labels.md) | One document has the hosts' labels, and boots choose a host by the planner's rules. |
-| [Evacuating a dead host](evacuation.md) | The ledger keeps domains' definitions, and a host that has rebooted starts none until the leader confirms it. |
-| [Stuck VMs](stuck-vms.md) | A restart is planned as a move of one page, and carried out as a goal that holds its room. |
-| [Lists and an idle leader](lists.md) | Lists come in pages, and nothing periodic sorts the hosts or walks the VMs. |
-| [One recovery](recovery.md) | Checkpoints show whether a store is intact. If it is not, the store holds every command to the recovery. |
-| [Ending the upgrade from 0.1.0](ending-the-upgrade.md) | The leader migrates old records by itself, and the version lists the hosts that have taken them. |
 | [The cost of a ledger write](store-swap.md) | Ferry puts its own protocol in front of etcd, and keeps etcd's flush setting. |
+| [Timing release 0.2](timing-of-0.2.md) | The runs that failed on noisy machines, and the comparison with the baseline. |
+| [Routes on separate machines](routes-on-separate-machines.md) | Several racks drain among 4,000 real agents, over a real network. |
+| [The whole fleet](whole-fleet.md) | Hosts hear of each other from the reflectors, and the store queues what they all do at once. |
 | [Certificates](certificates.md) | Controllers issue certificates, and revoke them by generation. |
 | [Rotating the certificate authority](rotation.md) | The operator carries the new authority to each machine, and a handshake shows what each daemon trusts. |
-| [The whole fleet](whole-fleet.md) | Hosts hear of each other from the reflectors, and the store queues what they all do at once. |
 | [What a host may say](boundary.md) | Every field that a host fills in has a declared rule, every caller a quota, and a leader yields only on lasting evidence. |
-| [An adversary's review](adversary.md) | An independent review of those fixes found one way to run a VM twice, and that nothing bounded what one host says to another. |
-| [What a host may write](permits.md) | Controllers sign permits, and the store holds hosts to the handover's own steps. |
+| [A release that can be upgraded](releases.md) | Ferry ships as a package, and a record of the last release guards what running guests and older daemons rely on. |
+| [What the fixes after 0.1.0 changed](changes-after-0.1.md) | Safety came before compatibility, at these costs in formats, exit codes and availability. |
+| [Ending the upgrade from 0.1.0](ending-the-upgrade.md) | The leader migrates old records by itself, and the version lists the hosts that have taken them. |
 
 ## The lab, and testing
 
 | Entry | Decision |
 | --- | --- |
-| [The judge](judge.md) | The lab records evidence from outside the agents, and judges it afterwards. |
+| [Fault testing](fault-testing.md) | Agents hold a move at a phase, so that a fault lands exactly there. |
 | [Excuses that never ended](endless-excuses.md) | Every excuse has an end, and every VM must answer at the end of a run. |
 | [Simulating the controller](simulation.md) | The real controller runs on a virtual clock and a repeatable runtime, and is judged by what operators asked for. |
-| [Fault testing](fault-testing.md) | Agents hold a move at a phase, so that a fault lands exactly there. |
-| [The audits](audit.md) | A second set of checks shares no client, fault or judge with the lab. |
-| [What Ferry promised at 4cce483](promise-list.md) | The audit checks this list, whose promises are never edited. |
-| [The audit's results](audit-results.md) | Each of those promises is held, broken or not checked. |
-| [The last checks before 0.1](release-checks.md) | A soak, two audits and the simulation, with the six runs that failed. |
-| [The long checks, after the reviews' fixes](later-long-checks.md) | Twelve runs of the simulation failed, and two rounds of a soak. |
 | [Blind spots](blind-spots.md) | The soaks and audits shared four assumptions, and so missed thirteen defects. |
 | [Tests that failed by chance](chance-failures.md) | Tests must pass on a machine that stalls. |
 | [Three sets of tests](test-sets.md) | `make check`, `make test` and `make test-all` divide the tests by two lists, and CI runs all but those on real hosts. |
 | [Real hosts](real-hosts.md) | Tests run on emulated Debian hosts with systemd, KVM and NFS, and two commands check an operator's own. |
-| [A release that can be upgraded](releases.md) | Ferry ships as a package, and a record of the last release guards what running guests and older daemons rely on. |
 | [The stand-in](stand-in.md) | The lab's VM is a process whose threads avoid Go's scheduler. |
 | [Domains in the lab](lab-domains.md) | The judge learns when a domain ran from QEMU's own trace. |
 | [Modelled hosts](modelled-hosts.md) | A large fleet is played by real agents whose VMs have no memory. |
@@ -148,12 +158,39 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 | [One interface to every machine](lab-machines.md) | The lab does the same things to this computer and to any other. |
 | [The lab's switches](lab-switches.md) | Switches route, and shape each link with `htb`. |
 
+## Reviews and audits
+
+| Entry | Finding |
+| --- | --- |
+| [What Ferry promised at 4cce483](promise-list.md) | The audit checks this list, whose promises are never edited. |
+| [The promises of 8d6a4501](promises-at-8d6a4501.md) | What independent reviews check Ferry against, kept unchanged. |
+| [The audit's results](audit-results.md) | Each of those promises is held, broken or not checked. |
+| [The audit of release 0.2](audit-of-0.2.md) | The soak, the stories, the upgrade and the simulation, with every failure and its cause. |
+| [The last checks before 0.1](release-checks.md) | A soak, two audits and the simulation, with the six runs that failed. |
+| [The long checks, after the reviews' fixes](later-long-checks.md) | Twelve runs of the simulation failed, and two rounds of a soak. |
+| [An adversary's review](adversary.md) | An independent review of those fixes found one way to run a VM twice, and that nothing bounded what one host says to another. |
+| [An adversary's review of networks](network-adversary.md) | A guest forged DHCP through segmentation offload, so the forwarder limits how a frame may be cut up. |
+| [A review of the storage](storage-review.md) | An independent review found that QEMU ruins a block that it has failed to read, and that a stopped VM can start from the wrong file. |
+| [A second review of the storage](lost-writes.md) | Full storage could cost a large qcow2 image a flushed write, a keeper's death could ruin a block, and a block device could be freed too early. |
+| [A review of libvirt's domains](libvirt-review.md) | A power cut ran a domain twice, and two guests moved onto another disk, so Ferry syncs libvirt's definitions and compares what QEMU has open. |
+| [A careless operator](careless-operator.md) | No answer rests on a setting that can be dropped, and the runbook's cures are tests. |
+| [A tired operator's review](tired-operator.md) | An independent review found wrong answers where two orders meet, so a maintenance keeps its exclusions, and schedules are tried together. |
+| [An independent review of the control plane](control-plane-review.md) | Concurrent operators, long lists and a stricter judge found two wrong answers and four other bugs. |
+| [A review of the relay, the cipher and local disks](data-plane-review.md) | An independent review found nine bugs, no defect in the cipher, and no lost write. |
+| [An independent review of rollouts and sick fleets](rollout-review.md) | An operator's ordinary mistakes and standing faults found twelve bugs, and random faults none. |
+| [An independent review of 0.2](release-review.md) | Three paths to a boot skipped a new proof, and scenarios that mixed features found four bugs in the lab. |
+| [A review of local disks, the move hook and evacuation](disks-and-boots-review.md) | An independent review found thirteen bugs. Two lost flushed writes, and two ran a domain twice. |
+| [A first trial from the guides](first-trial.md) | A model that had not seen the project finished four tasks from the guides alone, and found misleading advice and a package without the demo. |
+| [Two unexplained failures](two-unexplained-failures.md) | A domain's retry can miss its spare, and one story of the audit has failed. |
+
 ## Measurements
 
-| Entry | Subject |
+| Entry | Finding |
 | --- | --- |
 | [The baseline](baseline.md) | Commit 459ba98, against which later work is measured. |
-| [The bottlenecks](bottlenecks.md) | What limited a drain, one cause after another. |
+| [What a whole drain costs](whole-drains.md) | Packets, wake-ups and fresh memory cost more than hashing and the cipher. Blocks with a few zeros keep their huge pages. |
+| [The slowest pauses and routes of a drain](tails.md) | They waited for the kernel's table of files and for the reflectors' collector, and not in the links' queues. |
+| [Quiet runs after the engine](quiet-runs-of-the-engine.md) | Drains are a little quicker, routes seem slower, and tuned QEMU still pauses a tiny guest for less time. |
 | [The results before 0.1](earlier-results.md) | Every run of commits 355ffb9 and 4f10028. |
 | [Earlier runs](earlier-runs.md) | The history behind the results, bad runs included. |
 | [Separate machines](separate-machines.md) | A full rack on 106 machines, and real power cuts. |
@@ -162,7 +199,7 @@ If you read only three entries, read [the handover](handover.md), [the bottlenec
 ## Bugs
 
 Independent reviews of commit 4cce483 found bugs 1 to 68, and later reviews found the rest. Each entry says how the bug showed, what caused it,
-how it was fixed, what that cost, and which test shows it. [The README](../README.md#known-issues) lists those that are still open.
+how it was fixed, what that cost, and which test shows it. [The known issues](../docs/known-issues.md) list those that are still open. The table is in order of number.
 
 | Entry | State |
 | --- | --- |
@@ -327,18 +364,18 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 159: a move's deadline starts late after a wipe or a restore](bug-159-a-deadline-that-starts-late.md) | Fixed. |
 | [Bug 160: a VM comes to a rack that its maintenance has called safe, once a cordon is lifted](bug-160-a-cordon-passes-for-a-seal.md) | Fixed. |
 | [Bug 161: after a wipe, a host is called safe before the store has its hold again](bug-161-safe-before-the-hold-is-back.md) | Fixed. |
-| [Bug 168: input is dropped or misread in silence](bug-168-one-strict-reader.md) | Fixed. |
-| [Bug 178: a move with a generous `max_silence` wastes passes, and misses its deadline](bug-178-passes-that-gain-nothing.md) | Fixed. |
 | [Bug 162: a destination's copy of a guest never finishes starting](bug-162-a-copy-that-never-starts.md) | Fixed. |
-| [Bug 164: a mistaken `libvirt` setting makes a host with domains safe to power off](bug-164-a-setting-hides-domains.md) | Fixed. |
-| [Bug 169: a dry run passes domains that cannot start, and one of them holds up the others](bug-169-what-a-domain-takes-from-its-host.md) | Fixed. |
 | [Bugs 163, 166, 167 and 177: guests on other QEMUs, and under KVM](other-qemus.md) | Fixed. |
-| [Bug 188: SIGCONT overwrites QEMU's errno](bug-188-sigcont-overwrites-errno.md) | Fixed. |
+| [Bug 164: a mistaken `libvirt` setting makes a host with domains safe to power off](bug-164-a-setting-hides-domains.md) | Fixed. |
+| [Bug 168: input is dropped or misread in silence](bug-168-one-strict-reader.md) | Fixed. |
+| [Bug 169: a dry run passes domains that cannot start, and one of them holds up the others](bug-169-what-a-domain-takes-from-its-host.md) | Fixed. |
 | [Bug 173: a control plane that is short of CPU loses its leader for good](bug-173-a-slow-control-plane.md) | Fixed. |
 | [Bug 176: after a plain restart of the store, one dead host blocks every start](recovery.md#bug-176) | Fixed. |
-| [Bug 180: route 524,289 cannot be installed](bug-180-half-a-million-routes.md) | Fixed. |
+| [Bug 178: a move with a generous `max_silence` wastes passes, and misses its deadline](bug-178-passes-that-gain-nothing.md) | Fixed. |
 | [Bug 179: ten racks stall the controller](bug-179-ten-racks-stall.md) | Fixed. |
+| [Bug 180: route 524,289 cannot be installed](bug-180-half-a-million-routes.md) | Fixed. |
 | [Bug 181: a move begins after it was cancelled](recovery.md#bug-181) | Fixed. |
+| [Bug 188: SIGCONT overwrites QEMU's errno](bug-188-sigcont-overwrites-errno.md) | Fixed. |
 | [Bug 191: a dry run passes a domain that no host has checked](bug-191-a-late-host-passes-the-dry-run.md) | Fixed. |
 | [Bug 216: a damaged VM is not marked if its new host is away for 5 s](bug-216-an-unmarked-damaged-vm.md) | Fixed. |
 | [Bug 217: uncounted frames are reported as none dropped](bug-217-uncounted-frames.md) | Fixed. |
@@ -351,38 +388,55 @@ how it was fixed, what that cost, and which test shows it. [The README](../READM
 | [Bug 240: a new leader gives a move to another job](bug-240-a-new-leader-gives-a-move-away.md) | Fixed. |
 | [Bug 241: a task that takes over a copy forgets its VM's group](bug-241-a-task-forgets-its-group.md) | Fixed. |
 | [Bug 255: a power cut brings back removed notes](bug-255-removed-notes-come-back.md) | Fixed. |
+| [Bug 256: a rewound host can boot an old local disk](bug-256-a-rewound-host-boots-an-old-disk.md) | Fixed. |
 | [Bug 260: a domain without vhost-net loses a frame in its move](bug-260-a-domain-swallows-two-frames.md) | Fixed. |
 | [Bug 261: the dry run passes a destination whose network, secret or disk cannot be used](bug-261-a-dry-run-passes-unusable-things.md) | Fixed. |
 | [Bug 262: a domain moves to a host that has an old saved image of it](bug-262-an-old-saved-image.md) | Fixed. |
+| [Bug 263: a damaged VM passes the dry run](bug-263-a-damaged-vm-passes-the-dry-run.md) | Fixed. |
+| [Bug 264: a domain that is restarted as it is offered ends its drain](bug-264-a-refusal-of-a-domain-that-has-ended.md) | Fixed. |
+| [Bug 266: a rewound host passes for shared storage](bug-266-a-rewound-host-passes-for-shared-storage.md) | Fixed. |
+| [Bug 267: two labels for one domain](bug-267-two-labels-for-one-domain.md) | Fixed. |
+| [Bug 268: a preparation waits for an agent that cannot copy a domain ahead](bug-268-a-profile-from-another-host.md) | Fixed. |
+| [Bug 269: a host that is restored with the store boots an old local disk](bug-269-a-restored-store-and-drive.md) | Fixed: after the store begins again, a local disk waits until every host has shown its labels or is given up by name. |
+| [Bug 270: a suspend just before a domain's pause can be undone](bug-270-a-suspend-just-before-the-pause.md) | Fixed. A migration completes only if its stream says that the guest was running. |
 | [Bug 275: a host that was passed over comes back without its agent](bug-275-a-link-returns-without-its-agent.md) | Open. |
 | [Bug 276: a host that flaps briefly is never on probation](bug-276-short-flaps.md) | Fixed. |
 | [Bug 277: one dead host keeps its own rack unsafe](bug-277-a-dead-host-in-the-rack.md) | Fixed: a silent host that is known to be empty is passed over. |
 | [Bug 278: a move is called aborted after its VM has died](bug-278-aborted-and-then-lost.md) | Fixed. |
+| [Bug 279: a VM that has just moved is listed as lost](lists.md#bug-279) | Fixed. |
 | [Bug 280: a drain of an empty rack takes room that was promised](bug-280-an-empty-rack-takes-promised-room.md) | Fixed. |
-| [Bug 380: racks that fail together are pardoned](bug-380-racks-that-fail-together.md) | Fixed. |
-| [Bug 263: a damaged VM passes the dry run](bug-263-a-damaged-vm-passes-the-dry-run.md) | Fixed. |
-| [Bug 264: a domain that is restarted as it is offered ends its drain](bug-264-a-refusal-of-a-domain-that-has-ended.md) | Fixed. |
-| [Bug 268: a preparation waits for an agent that cannot copy a domain ahead](bug-268-a-profile-from-another-host.md) | Fixed. |
-| [Bug 256: a rewound host can boot an old local disk](bug-256-a-rewound-host-boots-an-old-disk.md) | Fixed. |
-| [Bug 266: a rewound host passes for shared storage](bug-266-a-rewound-host-passes-for-shared-storage.md) | Fixed. |
-| [Bug 267: two labels for one domain](bug-267-two-labels-for-one-domain.md) | Fixed. |
-| [Bug 269: a host that is restored with the store boots an old local disk](bug-269-a-restored-store-and-drive.md) | Fixed: after the store begins again, a local disk waits until every host has shown its labels or is given up by name. |
-| [Bug 372: a domain that dies as its disks arrive stays in doubt](bug-372-a-domain-in-doubt-for-ever.md) | Fixed. |
-| [Bug 360: a copy takes its time by a disk's virtual size](bug-360-holes-cost-time.md) | Fixed. |
+| [Bug 321: an evacuated domain boots from under a snapshot that Ferry has not seen](bug-321-an-unseen-snapshot.md) | Fixed. |
 | [Bug 330: a failed flush of a local disk can pass for a missed write](bug-330-a-failed-flush-passes-for-a-missed-write.md) | Fixed: the check ends before the VM runs again. |
+| [Bug 331: a domain is silent outside its pause](bug-331-a-silence-outside-the-pause.md) | Fixed. The lab's padding of small domains caused it. |
+| [Bug 410: a guest resumes on a copy that another program has written](bug-410-a-waiting-copy-is-written.md) | Fixed. |
+| [Bug 411: a local disk's path is misread, and its directory loses its owner](bug-411-a-local-disks-path-and-directory.md) | Fixed. |
+| [Bug 412: a move blocks the labels that it waits for](bug-412-a-move-blocks-what-it-waits-for.md) | Fixed. |
+| [Bug 489: a VM cannot move on, and is not told why](bug-489-a-disk-whose-source-is-lost.md) | Fixed. |
+| [Bug 494: the judge expects a VM that has made room to go back](bug-494-the-judge-expects-a-first-home.md) | Fixed. |
+| [Bug 350: the case `tiny` gave Ferry a Linux guest](bug-350-the-wrong-guest.md) | Fixed. |
+| [Bug 360: a copy takes its time by a disk's virtual size](bug-360-holes-cost-time.md) | Fixed. |
 | [Bug 361: a copy of a template passes for a shared disk, and can boot when stale](bug-361-a-copied-image-passes-for-shared.md) | Fixed. |
 | [Bug 362: a host that has lost its notes is counted as having no local disks](bug-362-a-host-without-notes-has-no-disks.md) | Fixed. |
 | [Bug 363: removing a host gives up its local disks without a word](bug-363-a-removed-host-is-given-up.md) | Fixed. |
 | [Bug 364: a copy that is replaced on the destination loses flushed writes](bug-364-a-replaced-copy-arrives.md) | Fixed. |
 | [Bug 365: a raw disk that is grown under its prepared copy arrives at its old size](bug-365-a-disk-grows-under-its-copy.md) | Fixed. |
-| [Bug 270: a suspend just before a domain's pause can be undone](bug-270-a-suspend-just-before-the-pause.md) | Fixed. A migration completes only if its stream says that the guest was running. |
-| [Bug 279: a VM that has just moved is listed as lost](lists.md#bug-279) | Fixed. |
-| [Bug 321: an evacuated domain boots from under a snapshot that Ferry has not seen](bug-321-an-unseen-snapshot.md) | Open. |
-| [Bug 331: a domain is silent outside its pause](bug-331-a-silence-outside-the-pause.md) | Open. |
+| [Bug 372: a domain that dies as its disks arrive stays in doubt](bug-372-a-domain-in-doubt-for-ever.md) | Fixed. |
+| [Bug 380: racks that fail together are pardoned](bug-380-racks-that-fail-together.md) | Fixed. |
 | [Bug 381: a source that flaps is never emptied](bug-381-a-flapping-source.md) | Fixed. |
-| [Bug 350: the case `tiny` gave Ferry a Linux guest](bug-350-the-wrong-guest.md) | Fixed. |
 | [Bug 391: no large VM crosses a path that flaps](bug-391-a-path-that-flaps.md) | Fixed. |
 | [Bug 392: a reflector takes its pace from old downloads](bug-392-a-pace-from-downloads.md) | Fixed. |
+| [Bug 395: rebooted hosts wait behind repairs](bug-395-empty-tables-behind-repairs.md) | Fixed. |
+| [Bug 396: two lookups that are both wrong](bug-396-two-lookups-that-are-both-wrong.md) | Narrowed. |
+| [Bug 397: a drain prefers a host that refuses](bug-397-a-refusing-host-is-preferred.md) | Open. |
+| [Bug 400: a guest stays paused because QEMU refused one resume](bug-400-one-try-at-the-monitor.md) | Fixed. |
+| [Bug 401: a domain's retry does not find its spare](bug-401-a-spare-lost-in-clearing-up.md) | Fixed. |
+| [Bug 402: a move waits until its deadline for a profile](bug-402-a-move-waits-for-its-profile.md) | Fixed. |
+| [Bug 423: a host's probation runs out while it flaps in a maintenance](bug-423-flaps-in-a-maintenance.md) | Fixed. |
+| [Bug 481: `vm stop` and `vm reboot` refuse a domain](bug-481-no-stop-for-a-domain.md) | Fixed. |
+| [Bug 491: a suspended domain passes the dry run](bug-491-a-suspended-domain-passes-the-dry-run.md) | Fixed. |
+| [Bug 440: the comparison with QEMU cut QEMU's network](bug-440-a-collected-network.md) | Fixed. |
+| [Bug 441: a reflector's garbage delays routes](bug-441-a-reflectors-garbage.md) | Fixed. |
+| [Bug 442: a pause waits while the agent's table of files grows](bug-442-a-growing-table-of-files.md) | Fixed. |
 
 ## Writing an entry
 

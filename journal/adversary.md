@@ -115,3 +115,53 @@ Each was reproduced by a test that failed first, and each is fixed.
   cannot tell the two apart, so any bound has this edge. The threat model lists it, and a test shows the history. The exploration leaves out only that: after a lie at the whole drift, the next fault is a host's.
 - A forgotten host is found only by routes. If every host that is asked has rebooted since the restore, or does not answer, nothing shows that it exists.
 - `vm list` calls such a VM lost, because only the commands that would boot it read the routes.
+
+## The attacks that tests attempt
+
+These tests stand behind [the threat model](../docs/threat-model.md#what-is-covered), as of release 0.2.0.
+
+| Attacker | Attack | Test |
+| --- | --- | --- |
+| Anybody on the network | Calls a daemon with no certificate or with another cluster's, or poses as a daemon. | `daemon.TestBreakingIn`, `controller.TestBreakingIn` |
+| | Speaks Raft to the store. | `store.TestOnlyMembersReachRaft` |
+| | Peers with a reflector. | `reflector.TestOnlyRegisteredHostsMayPeer` |
+| | Sends VXLAN from an address that belongs to no host. | `forwarder.TestVXLANFromAnUnknownHostIsDropped` |
+| | Poses as a controller to capture a token. | `enroll.TestSecretIsNotShownToAnImpostor` |
+| | Floods the store by asking a controller to join. | `enroll.TestAStrangerCannotFloodTheStoreThroughAController` |
+| A guest | Forges another VM's MAC or IP address, or reaches another tenant. | `forwarder.TestAVMCannotBreakIn`, `TestAnotherTenantCannotReachAVM`, `TestReplacingEntriesSendsNoFrameToAnotherTenant` |
+| | Poses as a DHCP server, an IPv6 router or a neighbour, or claims another's virtual IP. | `forwarder.TestAGuestCannotPoseAsAServerOrANeighbor`, `forwarder.TestWhoMayUseWhichAddress`, `autoconf.TestDHCPGivesAGuestOnlyItsOwnAddress` |
+| | Floods its tenant with broadcasts, or its agent with DHCP. | `forwarder.TestAPortThatFloodsTooMuchHarmsOnlyItself`, `forwarder.TestAGuestThatFloodsRequestsHarmsOnlyItself` |
+| | Has its offloaded checksum overwrite an address or a port after they were checked. | `forwarder.TestAChecksumCannotOverwriteWhatWasChecked` |
+| | Has its frame cut into a forgery, or into thousands of frames, or fills its host's memory with oversized ones. | `forwarder.TestCuttingUpAFrameMakesNothingThatAGuestMayNotSend`, `forwarder.TestAFloodIsChargedForEachSegment`, `forwarder.TestAFrameIsNoLargerThanAnyNetworkCarries` |
+| | Writes bytes whose hashes collide, to be resumed with old memory or to abort its move. | `pages.TestATenantCannotHideARewrite`, `keyed.TestHashesAreNotLinear` |
+| | Breaks out of its hypervisor, hoping to be root. | `keeper.TestGuestsDoNotRunAsRoot` |
+| Any process on a host, or a guest that the host masquerades | Sends VXLAN in the host's name. | `forwarder.TestAProcessWithoutPrivilegesCannotSendIntoATenantsNetwork`, `forwarder.TestAMasqueradedGuestCannotSendIntoATenantsNetwork` |
+| A user on a host | Connects to the QEMU of an arriving domain. | `TestALocalUserCannotReachAnArrivingQEMU` |
+| A viewer | Changes anything. | `controller.TestEachRoleGetsOnlyItsOwnCalls`, `rules.TestWhoMayWriteTheRest`, `enroll.TestOnlyAnOperatorInvitesAndRevokes` |
+| A host | Takes a VM, gives one away, changes what a VM is, or uses a permit twice. | `handover.TestWhatAHostMayWrite`, `rules.TestAHostCannotForgeAPermit` |
+| | Pushes a VM to another host, in a move that no controller permitted. | `TestAHostCannotTakeOrPushAVM` |
+| | Makes another host open a file, by inventing a VM or by planting a link on shared storage. | `TestAHostCannotMakeAnotherOpenAFile`, `keeper.TestQEMUGetsNoFileFromOutsideTheGuestDirectories` |
+| | Sends a domain whose definition runs a program on the destination, or opens a file there. | `TestASourceCannotRunAProgramOnItsDestination`, `TestASourceCannotReadAFileOfItsDestination`, `TestASourceCannotReadAnotherGuestsMemory`, `vet.TestWhatAnotherHostMayNotSend` |
+| | Uses a relay to write as the controller, or to reach something other than the store. | `relay.TestAHostThatIsCutOffWritesAsItselfThroughARelay`, `relay.TestARelayServesOnlyHostsAndLeadsOnlyToTheStore` |
+| | Draws another VM's traffic with forged ARP, neighbour discovery, DHCP or router advertisements. | `forwarder.TestAHostCannotClaimAnotherVMsAddress`, `forwarder.TestOnlyAThirdPartyOrAVMsLastHostMayPoseAsItsRouter` |
+| | Writes a decoy record with another VM's addresses. | `TestAHostCannotTakeAnotherVMsTraffic` |
+| | Claims a VM that it once had, or a deleted one, after the store is restored. | `store.TestAfterAWipeTheNewestPermitWins`, `handover.TestEveryHistory` |
+| | Locks the true host out of such a VM, or has the VM booted a second time. | `handover.TestNoWritesOfAFormerHostLockTheTrueHostOut`, `cli.TestAnAuditDoesNotVouchForAFormerHost`, `cli.TestNoCommandBootsOrStopsAVMThatMayRunOnAnUnheardHost`, `cli.TestAFormerHostGetsNoNewPermitByClaimingToHoldACopy` |
+| | Exhausts a controller's memory, or writes to an operator's terminal, through its agent's answers. | `boundary.TestAnAgentCannotFillAControllersMemory`, `boundary.TestAnAgentCannotWriteToAnOperatorsTerminal` |
+| | Stops or hangs other hosts' drains with an impossible number, or answers for their VMs. | `boundary.TestWhichAnswersAreRefused`, `boundary.TestNoLieThatPassesStopsAnotherHostsDrain`, `plan.TestASimulationOfAHostsLiesEndsSoon`, `boundary.TestEveryFieldThatAHostFillsInHasARule` |
+| | Makes a job's record too large to write. | `jobs.TestWhatHostsSayCannotMakeARecordTooLarge`, `jobs.TestAWriteThatCanNeverSucceedHoldsUpNoOther` |
+| | Fills a store member's memory, or takes all of the store or of a relay. | `store.TestAHostCannotPadTheLog`, `store.TestAHostThatIsOverItsQuotaStopsNoOther`, `relay.TestOneHostCannotTakeAllOfARelay`, `daemon.TestAHostCannotHoldConnectionsWithoutEnd` |
+| | Fills another agent's memory, spends its quota at the store, or makes its answers seem false. | `agent.TestAStrangerCannotFillAnAgentsMemory`, `agent.TestAStrangerCannotSpendAnAgentsCallsToTheStore`, `agent.TestAHostCannotMakeItsPeerSeemToLie` |
+| | Takes turn after turn to pause, or downloads a reflector's table again and again. | `turns.TestAMoveThatNeverUsesItsTurnsCannotStarveItsGroup`, `turns.TestAMoveUsesUpThePaceOnlyOnce`, `reflector.TestAnEndpointCannotDownloadTheTableWithoutEnd` |
+| | Names its rack after another host, to receive that host's VMs. | `store.TestNoRackIsGivenAHostsName`, `inventory.TestAHostWhoseRackHasAHostsNameTakesNoVMs` |
+| | Registers the address of a host that a wiped store has forgotten, to hide it. | `inventory.TestAHostWithVMsOfItsOwnCannotHideAForgottenOne` |
+| | Ignores whichever controller leads, so that the lead keeps changing. | `reach.TestOneHostChangesTheLeaderOnlyOnce` |
+| | Lifts its own cordon, inflates its memory, or registers an address that would crash other agents. | `rules.TestWhatAHostMaySayOfItself` |
+| | Lies to `ferry audit`, to use up a VM's sequences, or to hide another endpoint's wrong route. | `audit.TestALyingEndpointCannotUseUpSequences`, `reflector.TestAnEndpointCannotCrowdAnothersWrongRouteOutOfAnAudit` |
+| | Advertises another host's VM, or poisons that VM's sequence. | `reflector.TestWhichRoutesTheLedgerBearsOut` |
+| The holder of a token | Uses the token after it expires, twice, for another role or under an existing host's name. | `enroll.TestJoining`, `enroll.TestARestoreLetsNoTokenTakeTheNameOfAHostThatJoinedLater`, `cli.TestATokenForNewHostsDoesNotGiveAwayAForgottenHostsName` |
+| | Uses it after being revoked, after its maker was revoked or after a rotation, or plants one in the store. | `enroll.TestARevokedHolderCannotJoinAgainWithAnOldToken`, `enroll.TestWhatEndsAToken`, `enroll.TestNoTokenOutlastsARotation` |
+| The holder of a stolen key | Keeps access after revocation, by renewing the certificate or through a connection that is already open. | `enroll.TestThiefCannotRenewHisWayOut`, `daemon.TestRevokingEndsAStream`, `daemon.TestAClientHangsUpOnARevokedServer` |
+| | Waits for the store to be wiped or restored. | `enroll.TestARevocationOutlastsTheStoresDisks`, `enroll.TestAMemberRemembersARevocationThroughAWipeWithNoController`, `enroll.TestRevokeHoldsThoughEverybodyHasForgottenAnEarlierOne` |
+| | Receives a VM in a move that began before the revocation. | `agent.TestNoVMIsHandedToARevokedHost`, `agent.TestARevocationEndsAPreparedMove` |
+| | Goes on speaking Raft with a revoked store member's key. | `store.TestRaftTurnsAwayARevokedMember`, `store.TestTheStoreGoesOnWithoutARevokedMember`, `replica.TestAReplicaObeysNoRevokedKeyThatItHasDialled` |

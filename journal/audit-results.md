@@ -50,7 +50,7 @@ The seven stories of the last four rows were each played once more, with the sam
 
 ## Each promise
 
-"Held" means only that these runs found no case against it, and a note says how little of it was tried. A promise that is held here may have a test elsewhere, or a bug in [the known issues](../README.md#known-issues)
+"Held" means only that these runs found no case against it, and a note says how little of it was tried. A promise that is held here may have a test elsewhere, or a bug in [the known issues](../docs/known-issues.md)
 that no story provokes. Of those, bugs 27, 47, 68, 69, 106, 113 and 116 were not tried, nor what is left of 16, 26, 33, 71 and 100, nor those that other reviews found from 128 on.
 
 | Promise | Result | Note |

@@ -1,13 +1,22 @@
 # Bug 275: a host that was passed over comes back without its agent
 
-Open. "Safe to power off" passes over a host that has been silent and out of reach for 10 s, and counts on its agent to catch up. If only the link returns, the kernel forwards by its old routes.
+Open, and stated under [promise 5](../docs/promises.md#5-packets-are-redirected-not-dropped). "Safe to power off" passes over a host that has been silent and out of reach for 10 s, and counts on its agent to catch up. If only the link returns, the kernel forwards by its old routes.
 
 ## The problem
 
 An independent review killed a host's agent, cut its link, and drained another host. `ferry host check` exited 0 and named the silent host. The drained host was powered off, and the link repaired.
 A client on the silent host then could not reach the VM that had moved, until the agent was started. Had the drained host stayed on, it would have redirected those packets.
 
-`TestAHostThatWasPassedOverCatchesUpWhenOnlyItsLinkReturns` shows it.
+`TestAHostThatWasPassedOverCatchesUpWhenOnlyItsLinkReturns` shows it. `TestAHostThatWasPassedOverIsNamedAndCatchesUpWithItsAgent` checks the bounds of the loss: the host is named, the check fails again once its link is back, and its agent repairs its routes.
+
+## Why no check can close it
+
+Take two runs. In the first, host H loses power for good. In the second, H's agent dies and its link is cut at the same instant, and the link returns just after the rack is powered off.
+Until that power-off, H sends and answers nothing in either run, so every other node sees the same events, and the check gives the same answer in both.
+"Not safe" blocks the first run for ever, and one host in a hundred is like that. "Safe" loses packets in the second.
+
+So a cure has to act after the link returns. The old host is off then, and H's table has no other address for the VM. Either something on H that outlives its agent takes authenticated routes, or the underlay
+sends the old host's packets elsewhere. Those are the options below. The third would work, so this is a limit of Ferry's design, and not of every design.
 
 ## Options, all only considered
 

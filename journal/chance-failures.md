@@ -164,3 +164,11 @@ No test's limits, workload or seed changed. The one other failure of that run wa
 
 `TestPowerCuts` once passed all its checks, and then could not unmount a member's disk, although that member had been killed and reaped. The kernel frees a process's mappings only when the last reader
 of its entries in `/proc` lets go. That this was the holder is inferred. The test now waits for the disk to be free, and still unmounts it fully between cuts.
+
+## Twelve labs that filled their memory at once
+
+Eleven of the twelve rows of `TestDrains` failed in the same two minutes, on an idle machine. In each, agents did not answer for seconds, and VMs took 5 to 12 s to boot in place of 1 or 2.
+At first we read only the last failure, and suspected the planner.
+
+The parent test lacked `t.Parallel`, so its rows ran together and by themselves, ten at a time. Most fill a GiB as they boot, and another on the destinations. The test machine is a VM that gives
+free pages back to its host, so each first touch is a fault there. That is the likely cause; it was not shown by an experiment. Now the rows mix with the other labs, and a lab reserves seven cores for each GiB that it fills.

@@ -52,8 +52,8 @@ The full rack and the 4,000 agents have not been run again.
 | The same: silence and slowdown | each VM's policy | median 11.6 ms; worst 2,012 ms; 14 VMs slowed too much | **missed** |
 | [4,000 real agents](#the-whole-fleet-on-separate-machines) start at once | 60 s beyond the wire | 41 to 50 s in all | met |
 | The same: drains go on after each part of the fleet restarts | 30 s; every promise | 16 s at worst, and safety held; some routes were late, and up to 0.08% of requests were lost | **missed in part** |
-| [1,200 routes at once](../docs/evpn.md#measured) reach 4,000 endpoints | 400 ms | 357 to 452 ms | **missed in three runs of six** |
-| [Emulated QEMU guests](../docs/qemu.md#against-qemus-own-migration): worst silence | under 50 ms | 47 ms for one guest; 67 ms for eight | **missed for eight** |
+| [1,200 routes at once](reflector.md#measured) reach 4,000 endpoints | 400 ms | 357 to 452 ms | **missed in three runs of six** |
+| [Emulated QEMU guests](qemu.md#against-qemus-own-migration): worst silence | under 50 ms | 47 ms for one guest; 67 ms for eight | **missed for eight** |
 | Real hardware | | | **[untested](#missed-emulated-or-untested)** |
 
 ## How it was measured
@@ -255,9 +255,9 @@ as real ones would be, **that took 62 s, and routes lagged by up to 209 s**.
 
 ## Against others
 
-- **[FRR](../docs/evpn.md#measured)**, as the route reflector of 4,000 endpoints, took 4.7 to 5.2 s to spread a burst of 1,200 moves.
+- **[FRR](reflector.md#measured)**, as the route reflector of 4,000 endpoints, took 4.7 to 5.2 s to spread a burst of 1,200 moves.
   Ferry took 0.41 to 0.50 s.
-- **[QEMU's own migration](../docs/qemu.md#against-qemus-own-migration)**, under emulation, lost requests in every tuning that moved
+- **[QEMU's own migration](qemu.md#against-qemus-own-migration)**, under emulation, lost requests in every tuning that moved
   a guest. Ferry lost none. Ferry's median silence was 39 to 43 ms, against 49 to 70 ms for QEMU's best tuning. Ferry moved
   eight guests in 6.6 s. QEMU took 7.7 s with its downtime limited, and 3.8 s with silences of 330 ms.
 
@@ -372,7 +372,7 @@ The drains that ended `partial` also broke their limits on silence and slowdown.
 
 These runs had a quiet machine with 32 vCPUs to themselves, and fresh seeds. To repeat one, run `sudo ./ferry lab run scenarios/NAME.yaml`.
 
-`rack-slice` drains 120 VMs with 42 GiB among 4,000 endpoints, under 36,000 requests a second. No run lost a request. Each row of this round alternated with the row of 4f10028 above it.
+`rack-slice` drains 120 VMs with 42 GiB among 4,000 endpoints, under 36,000 requests a second. No run lost a request. Each row of a newer commit alternated with the row of 4f10028 above it.
 
 | Commit | Wire ratio (limit 1.25) | Silence p50, ms | p99 (limit 20) | The control's p99 | Worst convergence, ms (limit 100) |
 | --- | --- | --- | --- | --- | --- |
@@ -406,3 +406,69 @@ These ran on smaller or busier machines.
 | [The pause of an emulated guest](guest-pause.md) of 512 MiB, and of 32 GiB | 8 and 12 ms | medians of **12 to 14**, and **19 to 73**, on crowded cores |
 | An endpoint's memory with 120,000 routes, against 4f10028 | within 10% | 6% more, or **12%** with the program's own pages |
 | A preparation of a small rack that waits for two hours, under churn | no failure | The drain then took 0.9 s. No agent held more than 95 MiB. |
+
+## The page as it stood before 0.2
+
+### Earlier figures
+
+These have not been measured since. The first table is from a quiet machine with 32 vCPUs.
+
+| What | Commit | Target | Measured |
+| --- | --- | --- | --- |
+| [`thin-reflectors`](fabric-pace.md) | 0fc7617 | routes within 500 ms | 206, 210, 251 ms at worst |
+| `sixteen-writers`; `big-vm`, of 32 GiB | 0fc7617 | their limits | both pass, with silences of 6.5 and 6.4 ms at worst |
+| `rack-slice-faults` | 0fc7617 | its limits | passes, at a wire ratio of 1.31 |
+| [Four real guests](refreshing.md), 30 minutes after preparing: wire bytes over memory | before 355ffb9 | 0.18 | 0.157, 0.150, with guests that were short of CPU |
+| [The same, unprepared](encoding.md) | before 355ffb9 | 0.45 | **0.497, 0.501, 0.495** |
+
+These ran on smaller or busier machines.
+
+| What | Target | Measured |
+| --- | --- | --- |
+| A guest's disk between moves, against plain QEMU: four loads of `make bench-disk` | 95% | 100, 100, 95, 100%. While moving or prepared: 32, 36, 38, 104%. On 4 ms storage a switch between the two silenced the guest for **86 ms**. |
+| One TCP flow, against a Linux bridge with VXLAN: `make bench-network` | 90% | **79**, 102, 98%. In the first run the bridge itself ranged from 6.5 to 11.9 Gb/s. |
+| [The pause of an emulated guest](guest-pause.md) of 512 MiB, and of 32 GiB | 8 and 12 ms | medians of **12 to 14**, and **19 to 73**, on crowded cores |
+| An endpoint's memory with 120,000 routes, against 4f10028 | within 10% | 6% more, or **12%** with the program's own pages |
+| A preparation of a small rack that waits for two hours, under churn | no failure | The drain then took 0.9 s. No agent held more than 95 MiB. |
+
+### A whole maintenance, on 110 machines
+
+A rack of 1,200 VMs was scheduled, prepared, drained through a power cut and the loss of the store's leader, powered off and brought home, among 4,000 real agents.
+The VMs had half their memory, and links ran at 0.06 of their rates. [The journal](rack-maintenance.md) has both runs in full.
+
+| | Target | First run | Second run |
+| --- | --- | --- | --- |
+| One copy, identical memory, never lost; requests lost | held; none | held; none | held; none |
+| Wire ratio; seconds, and their estimate | 0.4; within 25% | 0.33; 73.5, 75.7 | 0.34; 76.5, **187** |
+| Worst convergence | 500 ms | **47 s**, from a defect that was then fixed | **880 ms** |
+| Worst silence of a move, and the control's | 50 ms | **133**, 102 | **185**, 118 |
+| Slowdowns beyond a VM's policy | none | **73** | **109** |
+| Slowest dry run | 3 s | **3.4 s** | 2.9 s |
+| Moves go on after the whole store restarts | 30 s | 20 s | 26 s |
+| VMs brought home | 1,200 | 1,200 | **1,199** |
+
+These machines' network stalls by itself, but a plain probe explained only about two thirds of the long gaps.
+
+### Safety
+
+| Check, at commit 1cb0e79 | Result |
+| --- | --- |
+| [The controller's simulation](../docs/simulation.md) | A million steps, with no wrong answer. |
+| [A soak](release-checks.md#the-soak): 23,477 moves under 3,040 faults | No second copy, wrong memory or lost VM. **Five of 166 rounds failed** on lost requests or on an answer. The lab was at fault in one, and its judge in four, [whose guests were late for a reason that is not proved](bug-67-failed-soak-rounds.md). |
+| [The independent audit](release-checks.md#the-audit): 851 moves under 717 faults | No second copy, wrong memory or lost write. **One QEMU guest stopped answering for good** after its host was frozen, and the cause is not known. |
+
+On [hosts that are emulated](real-hosts.md), with systemd, KVM and NFS, three libvirt domains were drained and brought home ten times, with no ping lost and no byte wrong.
+
+Independent reviews of 4cce483 then found [68 groups of bugs](README.md#bugs), among them lost VMs, lost writes and second copies. [The README](../README.md#known-issues) lists those that are
+still open, and [the audit's results](audit-results.md) say which promises have been checked since. [The long checks were run again](later-long-checks.md) at 47fa017a. **Twelve of the simulation's 10,000 runs failed,** which showed three bugs and two wrong rules, all since fixed. The first 1,000 runs then passed; the rest were not repeated.
+A soak of 5,168 moves under 665 faults found no second copy or wrong memory, and **two of its 37 rounds failed** on lost replies.
+
+### Against others
+
+These are from earlier commits.
+
+- **[FRR](reflector.md#measured)**, as the route reflector of 4,000 endpoints, took 4.7 to 5.2 s to spread a burst of 1,200 moves. Ferry took 0.41 to 0.50 s.
+- **[QEMU's own migration](qemu.md#against-qemus-own-migration)**, under emulation, lost requests in every tuning that moved a guest, and Ferry lost none. Ferry's median silence was
+  39 to 43 ms, against 49 to 70 ms for QEMU's best tuning. Ferry moved eight guests in 6.6 s. QEMU took 7.7 s with its downtime limited, and 3.8 s with silences of 330 ms.
+- **[`virsh migrate`](libvirt.md#when-to-choose-each-engine)** has not been compared properly, because that needs a machine with KVM.
+

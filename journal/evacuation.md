@@ -26,8 +26,8 @@ The agent looks at the times of a domain's files every second, and its status na
 - **The TPM of a running domain is not.** A copy that is seconds old would roll its counters and keys back, and nobody would know. The evacuation refuses such a domain, and `--lose-state` overrides that.
 - Viewers could read every document, so the store now hides these from them.
 
-**What is left open:** an edit in the host's last seconds is lost. libvirt has no hook on a definition's change, so nothing can be saved ahead of it. The new host looks
-in the images for a snapshot or a commit, but misses an overlay in another directory or on a block device, and a block copy. The domain then boots from the older image.
+**What is left open:** an edit in the host's last seconds is lost. libvirt has no hook on a definition's change, so nothing can be saved ahead of it.
+A change of images is the one edit that would lose writes, and [QEMU's image log](bug-321-an-unseen-snapshot.md) reveals that.
 
 ## What a review found
 
@@ -35,7 +35,7 @@ in the images for a snapshot or a commit, but misses an overlay in another direc
 | --- | --- | --- |
 | 368 | A domain was `stopped`, its agent died, and `virsh` started it. `ferry vm start` booted a second copy. | For a domain, the record is no proof. It takes `--fenced`. |
 | 369 | An evacuated host came back without its agent's data, and autostarted a second copy. | The hook's files are beside libvirt's definitions. |
-| 370 | A snapshot was taken just before the host died, and the domain booted from the base image. | The look at the images, above. |
+| 370 | A snapshot was taken just before the host died, and the domain booted from the base image. | A search for overlays, and later the image log. |
 | 371 | A drain had told a guest to shut down, and its agent was away for 100 s. The restart gave up, and left the VM stopped. | It waits for that host. |
 | 320 | `ferry vm list` once hung for eight minutes in a test. It took the inventory's read lock twice, and a writer came between. | A loop over the VMs holds no lock. |
 | 322 | A host lost power in a move, and its agent started before libvirt. It made `/run/libvirt` for root alone, and no domain could then arrive. | That directory gets its usual mode. |

@@ -44,7 +44,7 @@ Only the last was built.
 
 ## The services
 
-`Controller` now stands for election and checks callers. Each term makes its own services, one package for each job: see [the folders](../docs/architecture.md#the-folders).
+`Controller` now stands for election and checks callers. Each term makes its own services, one package for each job, under `internal/controller`.
 Fencing a call's writes, and bringing the inventory up to date for it, are done once, in an interceptor.
 
 ## Cost

@@ -97,7 +97,7 @@ The fault test has not been seen to fail: nobody has run it without the seal. No
 | Copied ahead of a drain | yes | no: all of it crosses in the window |
 | Throttled if it writes too fast | yes | no: the move is refused |
 | A pause that runs late | costs one more pass | costs the whole copy |
-| Silence of a quiet 1 GiB emulated guest | 39 ms ([median of three](../docs/qemu.md#against-qemus-own-migration)) | 37 ms in the trial; 39 and 59 ms below |
+| Silence of a quiet 1 GiB emulated guest | 39 ms ([median of three](qemu.md#against-qemus-own-migration)) | 37 ms in the trial; 39 and 59 ms below |
 | Time to move it | 1.5 s, on a quiet machine | 2.4 to 5.0 s, on an overloaded one |
 
 Adopt the domains that you have: it needs no reboot, and gives them the plan, the maintenance and the network. Boot a VM under Ferry if its rack's memory cannot cross the uplink inside the window,

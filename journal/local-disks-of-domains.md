@@ -43,14 +43,57 @@ A copy that is not `live` must have a hidden name. But libvirt needs the real on
 | Test | Result |
 | --- | --- |
 | 1,000 power cuts at drawn requests to the drives, in the moves of a modelled guest or domain with two disks (`TestNoPowerCutLosesAFlushedWriteOfARunningVM -cuts 1000 -seed 2`) | No write was lost. The disks moved in 294 rounds. No QEMU takes part. |
-| 375 aborts of Ferry's own guests (`TestLocalDisksOutlastManyAbortsUnderLoad`) | Every flushed record was there. |
-| The same test's 625 aborts of domains | A time limit ended the run after 502. No QEMU had crashed, but the final reading of the disks was not reached. A run of ten aborts passed it. |
+| 1,000 aborts under writes, 375 of guests and 625 of domains (`TestLocalDisksOutlastManyAbortsUnderLoad`), on QEMU 7.2 | No QEMU crashed, and every flushed record was there after a power cut of both hosts. |
+| The same on QEMU 10 | 875 aborts passed. A time limit ended the rest before their disks were read. |
 
-## Open
+Four of the five domains failed the first run of that test, with three labs on five cores. The test took the state `unknown` for a crash, and a host has that state once it misses one poll of a second.
+Separate labs had missed polls in the same second. The test now waits for a known state, and also requires new flushes after every abort. Those four were then run again.
 
-[The figures against virsh](../docs/local-disks.md#against-virsh) are of two runs. A time limit ended a third, and the only one with text, so the gain from compression is not measured.
-An emulated guest's silence varies by 60 ms from move to move, which hides a target of 5 ms. The pauses were 61 to 106 ms with a local disk, and 62 to 69 ms with a shared one.
+The fault tests of the handover showed [bug 412](bug-412-a-move-blocks-what-it-waits-for.md), by passing slowly.
 
-`scenarios/local-disks.yaml` failed its one run on 32 quiet cores. Each of its domains was twice silent outside a pause, for 271 to 501 ms, and Ferry's own guests never were.
-On four cores, one domain alone was silent for 335 ms about a second after its QEMU began to migrate, while the lab was cutting its destination's power. With a *shared* disk it was silent for
-250 ms just before that cut. So the copy of the disk is probably not the cause. That is one run of each.
+## Traps, and their tests
+
+A prototype that used a mirror job met these traps. Ferry runs no job, so the first two are tested in the form that its design has.
+
+| Trap | Test |
+| --- | --- |
+| An abort while writes are followed | `TestLocalDisksOutlastManyAbortsUnderLoad` |
+| A connection to an export while a job ends | `TestADomainOutlastsTheTroublesOfItsDisksCopy`, which commits a snapshot while a preparation runs |
+| A write to a block while it is copied | `TestNoPowerCutInAPauseLosesAFlushedWrite` |
+| A power cut of the destination, before and after its label | `TestLocalDisksUnderFaultsInTheHandover`, `TestAGuestThatDiesAsItArrivesBootsOnlyBesideItsNewDisk` |
+| A full drive, or a lost log, just before the pause | `TestNoDiskArrivesOnADriveThatFillsOrFailsJustBeforeThePause`, `TestAGapInTheLogOfWritesEndsTheCopy` |
+| A frozen agent, a cut link, a killed keeper, a restart of libvirtd | `TestADomainOutlastsTheTroublesOfItsDisksCopy`, `TestAGuestOutlastsTheTroublesOfItsDisksCopy` |
+| A write as the log begins | `TestDiscardsAndWritesOfEveryStageArrive`, `TestNoPowerCutInAPauseLosesAFlushedWrite` |
+| New clusters on a slow drive | `TestTheLastFlushDoesNotGrowWithTheClustersOnASlowDrive` |
+| Discards and zeros in every stage, and over a spare's data | `TestDiscardsAndWritesOfEveryStageArrive` |
+| A restored store | `TestARestoredStoreCannotBootTheSpareOfALocalDisk`, `TestAHostThatIsRestoredWithTheStoreBootsNoOldDisk` |
+| Mixed disks, and a stranger's file | `TestARunningDomainKeepsEveryFlushedWriteAsItsLocalDisksMove`, `TestNoFileIsOverwrittenUnlessItIsASpare` |
+| A raw disk with a qcow2 header | `TestADomainOutlastsTheTroublesOfItsDisksCopy`, `TestAReturnSendsOnlyWhatHasChangedAndHolesReplaceOldData` |
+| A resize, a snapshot or a restart while a copy waits | `TestARunningDomainKeepsEveryFlushedWriteAsItsLocalDisksMove`, `TestADomainOutlastsTheTroublesOfItsDisksCopy` |
+| A damaged spare, and a flush that fails | `TestAReturnSendsOnlyWhatHasChangedAndHolesReplaceOldData`, `TestNoDiskArrivesOnADriveThatFillsOrFailsJustBeforeThePause` |
+
+## Against virsh
+
+We ran `ferry bench local-disks --runs 1 --trips 2` three times at a08e3d76, with and without `--text`. It moves an emulated domain with 2 GiB of data over 1 Gb/s, on QEMU 7.2.
+Both kinds ran at once, each on 16 cores of an AMD EPYC, and shared its drive. In the second and third runs the machine's own host took about 5% of its CPU time.
+
+| | Random data | Text | Target |
+| --- | --- | --- | --- |
+| `virsh migrate --copy-storage-all`, s | 20.5, 21.3, 20.9 | 20.4, 21.2, 21.1 | |
+| Unprepared, of virsh's time | 1.07, 1.02, 1.09 | 0.60, **1.24**, 0.73 | 1.25, and under 1 for text |
+| Prepared, with 1% changed | 0.06, 0.08, 0.08 | 0.06, 0.08, 0.07 | 0.1 |
+| A return sends, of what changed | 1.01 in each | 1.01 in each | 1.1 |
+| Median silence of four moves, ms, local / shared disk | 119 / 118, **125 / 111**, 134 / 132 | **127 / 121**, **112 / 96**, 114 / 146 | within 5 ms |
+| Requests lost by Ferry; by virsh | 0; 26 to 1,168 | 0; 26 to 1,266 | none |
+| Flushed writes a second while a copy waits, % of before | **67**, 116, 101 | **85**, 96, 103 | 95 |
+
+The benchmark cannot resolve the silence to 5 ms. Over all 24 moves of each, both medians are 121.5 ms, and the median pauses are 61 ms and 60 ms. But the median difference between neighbouring moves is 8 ms.
+Two moves with a local disk were silent for 229 and 390 ms, although their last pauses took about 60 ms. We did not find out why.
+
+The rates of writes are of five seconds each, while the other benchmark may be copying on the same drive. So we also counted the flushed writes of two like domains at once, and prepared each one's drain in turn, on five busy cores.
+In eight such pairs the prepared domain made 93 to 113% of the other's writes, with a median of 100%. That method misses any cost which falls on both domains.
+
+A domain's last round of writes first began after its last pages, and waited for any round that had begun in the pause. It now begins once QEMU has sent its devices, and runs beside the last pages.
+We did not time that change by itself. Before it, and before [bug 331](bug-331-a-silence-outside-the-pause.md) was fixed, the silences were 173 and 178 ms, against 149 and 178 ms with a shared disk.
+
+The estimate of the prepared drain is 3.3 s, twice what it takes.

@@ -43,6 +43,10 @@ An independent review found that the first version refused such uneven fleets (b
 | Rank a host lowest if it has a VM of the newcomer's spread group | 22 of 90 |
 | Count only the residents that really have somewhere to go | 0 of 90 |
 
+One of the review's eight fleets was still refused. It ends 98% full, and three VMs of 8 GiB were left beside 55 GiB of holes, nearly all of 1 GiB. Each needs about five more moves, in chains.
+The search spent its effort on proving that one to six moves would not do, and on swaps of equal VMs. If both passes fail, a third now allows 64 moves at once, and moves only VMs that are smaller than the one that waits.
+That fleet then needs 40 extra moves (`TestRoomIsGatheredFromScraps`). It was the only one refused among 40 from the review's generator. Our own generator showed no such fleet in 30 at 99%.
+
 `-bench MakingRoom` plans among 4,000 evenly filled hosts. These are single runs on three cores of a busy machine. An admission plans twice if it adds extra moves.
 
 | Drain | 80% full | 88% | 90% |

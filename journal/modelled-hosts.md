@@ -30,7 +30,7 @@ These are single runs of `ten-racks.yaml`, on 32 cores that were busy with other
 | A rack's hosts share one, and copy a chunk when they change it | 41, 44 and 53 s | 18 to 19 GiB |
 
 A stalled drain took the second to 30 GiB. An idle rack of 40 hosts took 0.04 cores.
-A host whose agent restarts gets a whole table of its own. We have not run 16,000 hosts, which by the same measure would need about 80 GiB.
+A host whose agent restarts gets a whole table of its own.
 
 ## What failed
 
@@ -63,3 +63,8 @@ The machine stalled for seconds just after the third modelled run, which may exp
 
 Our first slice had 31 VMs and an uplink of 2 Gb/s, and did not fit the cores, which the probers and the kernel kept full. Real agents then moved 8, 13 and 14 VMs by the deadline of 80 s, and modelled hosts moved all in 24 s.
 A modelled time is therefore a lower bound, for hosts that can fill their links.
+
+## 16,000 hosts
+
+`scenarios/twenty-racks.yaml` was played once at 640d4e8c, on an idle machine with 32 vCPUs and 128 GiB. **It moved nothing.** The fleet took 277 s to start, the idle lab then used about 22 cores,
+and the lead changed hands four times. The order for 24,000 VMs was refused in 6 s, because one job's record cannot hold so many. The file now gives two orders.

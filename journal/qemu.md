@@ -101,7 +101,7 @@ With `pti=off`, guests that QEMU's own migration had moved fell silent for good,
 silence to compare, so the comparison turns isolation on for both sides. That made it rarer, and did not end it. Ferry's own
 tests keep page table isolation off.
 
-The table is in [docs/qemu.md](../docs/qemu.md). We had expected to win the eight-guest case on time, from the design's
+The table is [below](#against-qemus-own-migration). We had expected to win the eight-guest case on time, from the design's
 figures for all at once. But an operator would move them one at a time, and at first that was 12% faster than Ferry. On the
 second machine it was not, even before the changes above (6.9 s), so we cannot say that those changes made the difference.
 One thing that adds time is a pause that runs past 25 ms and is called off, which cost 0.3 s each. Otherwise the link is
@@ -167,7 +167,95 @@ Linux's warm-up under emulation hides the move's own silence, and QEMU had alway
 
 In those runs the guest's data shared a page with its code, so the emulator checked every store, and booting could take minutes. With that fixed, Ferry's silences were 437 and 132 ms, and QEMU's with multifd and TLS 12 to 55.
 
-In 2 of about 25 runs of QEMU 10 with multifd and TLS, the guest was silent from the request on, and never moved. We did not find out why. The lab's test therefore uses TLS without multifd.
+In 2 of about 25 runs of QEMU 10 with multifd and TLS, the guest was silent from the request on, and never moved. That was [the benchmark's own fault](bug-440-a-collected-network.md), and not QEMU's.
 
 We read the log of Ferry's last run. Its final pause took 26 ms, after at least four pauses had been called off for running late. So the pauses do not explain a silence of 383 ms. We suspect that the guest or its client
 waited for a core: the guest polls, and Ferry's whole lab shares the three cores, where QEMU's side has no daemons. The comparison needs a quiet machine before it says anything about either.
+
+## Against QEMU's own migration
+
+This section is about guests that Ferry boots. The same benchmark also moves [libvirt's domains](libvirt.md#when-to-choose-each-engine).
+
+`ferry bench qemu` compares Ferry with several tunings of QEMU's own live migration. It boots the same guests afresh for each
+contender, and moves them over the same 10 Gb/s link. The same client probes them every millisecond, and a program in the guest answers.
+
+- Both use the QEMU on the `PATH`. To compare with QEMU 10, run the command through `test/debian13/run`.
+- QEMU runs with no bandwidth cap, and in clear unless its tuning says `tls`. Its destination is started, and has its memory, before the clock starts.
+- Ferry runs with TLS, and its time includes planning and starting the destination.
+- The CPU seconds for each GiB sent are those of Ferry's two agents, or of the two QEMUs without their vCPU threads.
+- The `tiny` guest has no operating system, so the emulator adds next to nothing to its silence. It has been [timed only on crowded cores](whole-drains.md#a-guests-pause), which showed no clear winner.
+- All Linux guests have `pti=on`, which QEMU's migration needs. They also handle the network on a CPU without timer ticks (`nohz_full`).
+  That shortens every contender's silence, and Ferry's by about 10 ms.
+
+The table shows three rounds of `ferry bench qemu --runs 1 --limit 40s` at commit 1a9f3d8. They ran under emulation on 32 Intel
+vCPUs, a few of which had other work. In the third round a guest hung while booting for QEMU, before any move, so the last four
+rows were run again separately. A tuning such as "20 ms" is QEMU's downtime limit.
+
+| Case | Contender | Moved | Seconds, each run | Silence in ms: median | worst | Requests lost | Worst slowdown |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 GiB, quiet | **Ferry** | 3/3 | 1.5, 1.5, 1.4 | 39 | 47 | 0 | 0.00 |
+| | QEMU, defaults | 3/3 | 0.9, 0.9, 0.9 | 388 | 389 | 894 | 0.00 |
+| | 20 ms, auto-converge | 3/3 | 0.9, 0.9, 0.9 | 80 | 92 | 17 | 0.00 |
+| | 5 ms, auto-converge | 3/3 | 0.9, 0.9, 0.9 | 49 | 88 | 16 | 0.00 |
+| | 5 ms, auto-converge, multifd | 3/3 | 0.9, 0.9, 0.9 | 83 | 99 | 35 | 0.00 |
+| 1 GiB at 900 MB/s | **Ferry** | 3/3 | 2.2, 2.3, 2.2 | 41 | 44 | 0 | 0.03 |
+| | QEMU, defaults | 3/3 | 1.2, 1.3, 1.3 | 380 | 415 | 881 | 0.04 |
+| | 20 ms, auto-converge | 3/3 | 2.1, 2.1, 2.1 | 76 | 100 | 67 | 0.04 |
+| | 5 ms, auto-converge | 3/3 | 4.4, 2.7, 8.3 | 53 | 73 | 24 | 0.06 |
+| | 5 ms, auto-converge, multifd | 3/3 | 2.2, 2.2, 2.3 | 109 | 150 | 52 | 0.01 |
+| 8 × 512 MiB at 900 MB/s | **Ferry** | 24/24 | 6.5, 6.7, 6.6 | 43 | 67 | 0 | 0.07 |
+| all at once | QEMU, defaults | 0/24 | given up at 40, 40, 40 | 108 | 128 | 0 | 0.06 |
+| | 20 ms, auto-converge | 0/24 | given up at 40, 40, 40 | 99 | 992 | 42,818 † | 0.99 |
+| | 20 ms, auto-converge, multifd | 0/24 | given up at 40, 40, 40 | 144 | 503 | 52,955 † | 0.91 |
+| one at a time | QEMU, defaults | 24/24 | 3.8, 4.0, 3.8 | 330 | 387 | 6,593 | 0.05 |
+| | 20 ms, auto-converge | 24/24 | 7.8, 8.0, 8.1 | 77 | 141 | 528 | 0.05 |
+| | 5 ms, auto-converge | 24/24 | 8.4, 9.5, 8.7 | 70 | 9,382 ‡ | 2,082 | 0.04 |
+| | 20 ms, auto-converge, multifd | 24/24 | 7.7, 7.7, 7.7 | 88 | 143 | 686 | 0.05 |
+
+† Lost by guests that were still being throttled when the run ended.
+
+‡ This was one guest, once; the next worst was 101 ms. QEMU 7.2's migration can corrupt an emulated guest, but we did not confirm
+that it did so here.
+
+| Ferry's target | Result |
+| --- | --- |
+| No request lost | **Met**, in every case. Every QEMU tuning that moved a guest lost some. |
+| Worst silence under 50 ms | **Met** for one guest, narrowly: 47 and 44 ms. **Missed** for eight: 67 ms, with 7 of 24 moves over 50. About 15 ms is the pause, and the emulator causes the rest ([above](#most-of-the-silence-is-the-emulators)). |
+| Median silence below QEMU's best | **Met**: 39 against 49 ms, 41 against 53, and 43 against 70. |
+| Eight guests twice as fast as QEMU's all at once | **Met**: 6.6 s, while QEMU had moved none after 40 s. |
+| Eight guests as fast as QEMU's best | **Missed**: 6.6 s, against 3.8 s for QEMU's defaults with one guest at a time, which have eight times the silence. Every tuning that limits QEMU's downtime is slower than Ferry, at 7.7 s or more. |
+
+For a single guest, QEMU's quickest tuning finishes sooner than Ferry. In an earlier comparison on another machine (commit ba09416),
+Ferry's worst silences were 57, 91 and 109 ms, and it took 8.8 s for eight guests against QEMU's 7.7 s.
+
+## How guests are tested
+
+In a [scenario](../docs/scenarios.md), `hypervisor: qemu` makes a group of real Linux guests. Each boots Debian's cloud kernel, with an
+initramfs of BusyBox and Ferry that the lab builds when it starts. The guest runs the stand-in's memory writer and service in the
+memory that Linux leaves free, so the lab judges it in the same way. You need the packages `qemu-system-x86`, `busybox-static`
+and `linux-image-cloud-amd64`, which `.ci/install` installs. For an example, run `scenarios/linux.yaml`.
+
+| What the test shows, over 20 moves unless stated | Test, in `test/` |
+| --- | --- |
+| One TCP connection echoes checked data, and every ping is answered once | `TestTCPAndPingSurviveTwentyMovesOfLinux` |
+| A guest whose receive ring is full gets every frame once, through 24 pauses and 4 moves | `TestAGuestWithAFullRingGetsEveryFrameOnce` |
+| Under KVM, with vhost-net and two queues, iperf3 and a hashed stream lose no byte and memory is identical, through 6 moves | `hosts/vhost_test.go` |
+| Debian's Redis counts exactly, with no error and no reconnection | `TestRedisCountsExactlyThroughTwentyMoves` |
+| Every byte of RAM matches, with `pti=off` and the writer set to 900 MB/s. Each copy lasts until the guest has overwritten twice its memory, and logs the rate | `TestEveryByteOfALinuxGuestMatchesTwentyTimes` |
+| A guest reboots and powers off after one move, after several, and after a pause that was called off | `TestAMovedGuestRebootsAndPowersOff` |
+| A guest that keeps checking its raw or qcow2 disk finds nothing wrong, through 8 moves and 4 pauses that are called off | `TestABusyDiskLosesNothingThroughMovesAndCalledOffPauses` |
+| Storage that stalls, has a stale cache or checks its users does no harm, in one move each | the rest of `linuxdisk_test.go` |
+| Storage that is full, fails, or is not the source's loses nothing | `diskfaults_test.go` |
+| A large qcow2 image on full storage, an image that grows as its path changes, and a keeper that is killed lose nothing | `lostwrites_test.go` |
+| On Debian hosts, a disk survives an NFS server that restarts, is cut off or is full | `hosts/nfs_test.go` |
+| On Debian hosts, PostgreSQL on NFS keeps every connection and every committed row | `hosts/postgres_test.go` |
+| Every fault of the source or the destination, at every phase, keeps the promises, with the clients' writes on a disk | `TestFaultsWithLinuxGuests` |
+
+## Smaller rules
+
+- QEMU before 8.1 leaves out an emulated guest's memory barriers if the machine can have only one vCPU. So such a guest has an empty second socket.
+  A guest that Ferry 0.1.0 created lacks that socket, and can lose a kick of a virtio queue until its next pause.
+- A QEMU process loads device state only once. If a pause is called off after that, the destination starts another QEMU on the same memory,
+  and copies again only the pages that the first QEMU changed.
+- A host learns the pause of a *kind* of guest: one tenant's guests with the same platform, devices, vCPUs and disk format, and about the same memory.
+  After three moves it goes by their upper quartile, and the whole fleet does once two hosts have. A warm-up is measured only for a guest that is answering clients.

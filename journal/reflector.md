@@ -25,7 +25,7 @@ An update is encoded once, into a log in which every peer has a position. Eight 
 with non-blocking writes. A peer that cannot take its bytes is handed to a goroutine of its own.
 
 First figures (d01ee62, one run, busy machine; 4,000 endpoints, 120,000 routes, TLS, 10 Gb/s): cold sync 20.7 s, p99 26 ms
-at 20 moves a second, 721 ms for a burst of 1,200, 487 MiB a reflector. The latest figures are in [evpn.md](../docs/evpn.md#measured).
+at 20 moves a second, 721 ms for a burst of 1,200, 487 MiB a reflector. The latest figures are [below](#measured).
 
 - **TLS, not TCP-MD5, between Ferry's own nodes.** We feared that encrypting for each peer would cancel the gain from
   encoding once. In the CPU profile of a burst, the cipher takes only 4 to 5%. The catch is that a TLS write cannot stop half
@@ -56,3 +56,71 @@ at about 10%. Whether 400 ms holds when endpoints have machines of their own has
 
 One burst on the busy machine took 4.8 s. In that run's bursts a quarter of all CPU time sat on one store into a table
 entry, with no fault that our kernel could see. We believe that the machine's own hypervisor was tracking writes, but did not prove it.
+
+## Measured
+
+`ferry bench fabric` runs the real store and reflectors. Its endpoints run the agent's own code, each with its own
+certificate, TLS sessions and full table; only the kernel's map is left out. Each time is measured from the order to
+advertise a route until the last endpoint has it.
+
+The table gives three runs of each case. Everything ran on one quiet 32-vCPU AMD EPYC VM. Unless stated, there were 4,000
+endpoints, 120,000 routes, 20 moves a second, and one pair of reflectors on 10 Gb/s links. *Unshaped* means that the links
+had no rate limit.
+
+| `ferry bench fabric …` | Target | Measured | Result |
+| --- | --- | --- | --- |
+| `pair`: steady, p99 † | 50 ms | 26, 26, 27 ms | met |
+| `pair`: 1,200 moves at once, unshaped, until the last route | 400 ms | 513, 352, 396 ms | **missed in one run** |
+| `pair`: 1,200 moves at once, until the last route | | 644, 514, 488 ms | |
+| `pairs`: the same with two pairs | 400 ms | 455, 539, 474 ms | **missed** |
+| `frr`: 1,200 moves at once, unshaped, through FRR 8.4.4 † | 8 times Ferry's | 4,744, 5,015, 5,159 ms, beside Ferry's 503, 438, 406: 9.4, 11.4, 12.7 times | met |
+| `faults`: a reflector is killed and returns empty, worst | 500 ms | 132, 96, 89 ms | met |
+| a reflector is frozen | 500 ms | 33, 87, 80 ms | met |
+| 400 endpoints reconnect | 500 ms | 351, 187, 197 ms | met |
+| 400 endpoints reboot, and download whole tables (the others are timed) | 500 ms | 115, 85, 105 ms | met |
+| 40 endpoints stop reading (the others are timed) | 500 ms | 40, 36, 30 ms | met |
+| both reflectors are down; timed from starting one | converges | 3.6, 3.5, 3.3 s | met |
+| cold sync: every endpoint downloads the whole table | 60 s | 23, 20, 12 s (FRR †: 98, 60, 68 s) | met |
+| a reflector's peak memory | 500 MiB | 414, 402, 404 MiB (FRR †: 7.7, 6.5, 16 GiB) | met |
+| an endpoint's table | 5 MiB | 3.0 MiB; 3.3 MiB with its sessions | met |
+| `scale`: 16,000 endpoints, four pairs, 80 moves a second, worst | 500 ms | 408, 346, 426 ms | met |
+
+† Measured at commit 70c8a4b. The other rows are from e6d5125, in which a reflector waits 2 ms before each *sweep* (one round
+of sending to all its endpoints). Knocks were added later. FRR used plain TCP, and Ferry used TLS.
+
+The runs were repeated at 202095b, on a quiet Xeon machine of the same size. The steady p99 was 25, 22 and 17 ms. The burst
+of 1,200 moves took **430**, **428** and 357 ms unshaped, and 389, 379 and **452** ms with two pairs. In one run of `faults`
+the worst time was 78 ms, and the fabric converged 2.9 s after an outage.
+
+Three things limit what these figures show.
+
+- The burst is 9.6 million deliveries, and costs 11 to 17 core-seconds. Three quarters of that is in the endpoints, which share 32
+  cores here but would have 4,000 machines in a fleet. That is why a second pair of reflectors gains little here.
+- The routes pack well, ten to an update. If no two VMs of a host shared a tenant and a sequence, a cold sync would carry 2.7
+  times as many bytes.
+- Twelve seconds of moves do not fill the buffers of an endpoint that has stopped reading.
+  `TestAStuckPeerDelaysNobodyAndThenGetsOnlyTheLatest` covers that case.
+
+The reflectors' CPU cost grows in proportion to the number of endpoints. The chart shows one run for each size, on four cores
+of a busy machine, with 12,000 routes (`ferry bench fabric pair --trials steady --rate 5 --routes 12000 --endpoints N`):
+
+```mermaid
+xychart-beta
+    title "CPU time of a pair of reflectors for one move"
+    x-axis "endpoints" [250, 500, 1000, 2000]
+    y-axis "ms" 0 --> 100
+    bar [19.5, 31.5, 48.7, 97.5]
+```
+
+On the quiet machine a move cost the pair 222 to 237 ms at 4,000 endpoints. At 16,000 and 80 moves a second it cost four
+pairs 164 ms, because several moves then share each sweep.
+
+## Beyond that size
+
+**On paper, 100,000 hosts** with 3 million VMs and 500 moves a second would need 50 pairs in a full mesh. Each reflector
+would send 1 Gb/s and hold about 4 GiB. A table would be about 80 MiB, and a cold sync would take two minutes. Before that
+size, the ledger would have to be split, and it would pay to send each host only its own tenants' routes (RFC 4684), which
+Ferry does not do.
+
+A reflector keeps a 3 MiB table for each third-party speaker, so that it never sends one an older route, and about 300 kB for an endpoint that has stopped reading.
+FRR took about 50 ms to install its routes, and "safe to power off" allows it a second.

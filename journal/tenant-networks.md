@@ -48,3 +48,13 @@ If all 120,000 VMs have IPv6 addresses, the kernel's tables take 41.8 MiB, and i
 ## What is not solved
 
 The hosts do not report their links' MTUs, so `ferry network create` accepts any, and a plan may choose a host that then [refuses the VM](network-adversary.md#a-networks-mtu).
+
+## How this is tested
+
+| Test | What it shows |
+| --- | --- |
+| `TestDebianGuestsLiveOnATenantsNetwork`, on [real hosts](../CONTRIBUTING.md#real-hosts) | Two Debian guests under KVM, with dhclient and keepalived. The holder moves 20 times, under a TCP connection from outside, and pings of both families and to the broadcast address. Then the control plane stops, leases renew, and the virtual IPs fail over. |
+| `TestAClientOutsideReachesAVMThroughFRR` | FRR uses, and tshark reads, the IPv6 type-2 routes and the type-3 routes. |
+| `TestJumboPingsOfBothFamiliesFollowAVM` | Two tenants with the same addresses, at an MTU of 8950. |
+| `forwarder.TestTwoRoutersFailOverTheGateway` | Two Linux routers share both gateway addresses with keepalived, and the first fails. |
+| `TestDHClientRenewsWithTheControlPlaneDown` | DHCP and DHCPv6. |

@@ -42,6 +42,7 @@ func (l *lab) flood(from, ip string, datagrams int) {
 // A VM stands still during a dry run. It does so again while its move is prepared, and is
 // sent more frames than its port holds.
 func TestAMoveReportsTheFramesThatItsVMLost(t *testing.T) {
+	t.Parallel()
 	const sent, portFrames, stall = 40_000, 32767, 200 * time.Millisecond
 	for _, hypervisor := range []string{"standin", "qemu"} {
 		t.Run(hypervisor, func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 // These fleets are unlike the public ones. Their files say what each must show.
 // Only outcomes are judged here: `ferry lab run` also holds them to their times.
 func TestDrains(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{
 		"lopsided-hosts", "thin-uplink", "exact-fit", "musical-chairs", "drift", "bursts",
 		"maintenance", "overlapping-drains", "hot-and-cold", "busy-links", "swarm", "bad-destinations",
@@ -29,6 +30,7 @@ faults: [{when: {vm: any, phase: copying}, do: slow, target: r0, rate: 2Gbit}]`)
 
 // Each fault lands while some moves copy, some are staged and some are queued.
 func TestADrainIsCarriedThroughFaults(t *testing.T) {
+	t.Parallel()
 	const fleet = `
 fleet: {racks: 3, hosts_per_rack: 2, host_memory: 512MiB, host_link: 1Gbit, rack_uplink: 800Mbit}
 vms: [{group: web, count: 10, at: [r0], memory: 32MiB, dirty: {rate: 2MB/s, pattern: zipf, working_set: 0.3}}]
@@ -49,4 +51,14 @@ faults: [{when: {vm: any, phase: copying, nth: 3}, %s}]`
 			}
 		})
 	}
+}
+
+// Bugs 482 and 487: the traffic is for several tenants, and a rack that was drained host by host is reopened whole.
+func TestAScenarioWithSeveralTenantsDrainsARackByItsHosts(t *testing.T) {
+	newLab(t, `
+seed: 1
+fleet: {racks: 2, hosts_per_rack: 2, host_memory: 128MiB, store_members: 1, reflectors: 1}
+vms: [{group: a, count: 6, at: [r0], memory: 16MiB, tenants: 3}]
+traffic: [{to: a, from: [all], rate: 200, skew: 1.1}]
+steps: [{drain: [r0h0, r0h1]}, {power_off: r0}, {undrain: r0, return: true}]`).run()
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
@@ -128,6 +127,26 @@ func TestADomainAutostartsOnceTheControlPlaneIsBack(t *testing.T) {
 	here.awaitTicks("db")
 }
 
+// Bug 481. No other host could boot this domain, since it has a snapshot. The guest ignores its power button.
+func TestADomainIsRebootedStoppedAndStarted(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(here.qcow2("db", 'A'), "qcow2", "vda", ""), onATenantsNetwork...)
+	first := here.sh("virsh snapshot-create-as db top --disk-only >/dev/null; virsh domid db")
+	l.expect(0, "vm reboot db --timeout 1s")
+	if here.awaitTicks("db"); here.sh("virsh domid db") == first {
+		t.Error("the domain still has its first QEMU")
+	}
+	here.sh("virsh suspend db")
+	there.awaitRefusal("db is suspended") // bug 491
+	l.expect(0, "vm stop db --force")
+	if state := here.state("db"); !strings.HasPrefix(state, "shut off") || l.vm("db").State != "stopped" {
+		t.Errorf("libvirt has the domain as %q, and Ferry as %q", state, l.vm("db").State)
+	}
+	l.expect(0, "vm start db")
+	here.awaitTicks("db")
+	here.sh("virsh snapshot-list db | grep top")
+}
+
 // Bugs 368 and 369. The disk has no lock that would stop a second copy.
 func TestAStoppedRecordAndAnEmptyDataDirectoryGiveNoSecondCopy(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
@@ -152,28 +171,109 @@ func TestAStoppedRecordAndAnEmptyDataDirectoryGiveNoSecondCopy(t *testing.T) {
 	l.eventually("the old host has given the domain up", func() bool { return here.state("db") == "" })
 }
 
-// Bug 370.
+// Bugs 321 and 370. No process of Ferry's is alive on the host while its domains change.
 func TestNoDomainIsEvacuatedFromUnderASnapshot(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
-	here.adoptOther("db", "")
-	here.adoptOther("merged", "")
-	here.adoptOther("hidden", "")
-	l.awaitDefinition("hidden", func(libvirt.Portable) bool { return true })
-	here.sh("virsh snapshot-create-as merged top --disk-only --no-metadata")
-	l.awaitDefinition("db", func(libvirt.Portable) bool { return true })
+	const snapshot = "virsh snapshot-create-as %s top --disk-only --no-metadata"
+	const farSnapshot = snapshot + " --diskspec vda,file=%s/other/%[1]s"
+	const blockCopy = "virsh blockcopy %s vda %s/other/%[1]s --transient-job --wait"
+	here.sh("mkdir %s/other", l.shared)
+	changed := []string{"db", "merged", "hidden", "copied", "pivoted", "restarted"}
+	for _, name := range append(changed, "saved") {
+		here.adoptOther(name, "")
+	}
+	var first libvirt.ImageLog
+	l.awaitDefinition("pivoted", func(p libvirt.Portable) bool { first = p.Log; return true })
+	here.sh(blockCopy, "pivoted", l.shared)
+	here.sh(snapshot, "merged")
+	here.sh(farSnapshot, "saved", l.shared)
+	l.awaitDefinition("pivoted", func(p libvirt.Portable) bool { return p.Log.Mark != first.Mark && p.Log.Mark != "" })
 	l.awaitDefinition("merged", func(p libvirt.Portable) bool { return strings.Contains(p.Definition, "merged.top") })
-	here.kill(here.pids(l.bin)...)
-	here.sh("virsh snapshot-create-as db top --disk-only --no-metadata")
-	here.sh("mkdir %s/other; virsh snapshot-create-as hidden top --disk-only --no-metadata --diskspec vda,file=%[1]s/other/top", l.shared)
+	l.awaitDefinition("saved", func(p libvirt.Portable) bool {
+		return strings.Contains(p.Definition, "other/saved") && here.succeeds("tail -n 1 '%s' | grep mark-%s", p.Log.Path, p.Log.Mark)
+	})
+
+	here.kill(here.pids(l.bin, "ferry-")...)
+	here.sh(snapshot, "db")
+	here.sh(farSnapshot, "hidden", l.shared)
+	here.sh(blockCopy+" --pivot", "copied", l.shared)
+	here.sh("virsh blockjob pivoted vda --pivot")
+	here.sh("virsh destroy restarted; virsh start restarted; "+farSnapshot, "restarted", l.shared)
 	here.sh("virsh qemu-monitor-command merged --hmp 'qemu-io -d virtio-disk0/virtio-backend \"write 512 512\"'; virsh blockcommit merged vda --pivot")
 	here.cutPower()
-	l.expect(1, "host evacuate r0h0 --fenced", "db.top is a snapshot", "merged.raw has been written")
-	l.expect(0, "vm start db --fenced --lose-state")
+	l.expect(1, "host evacuate r0h0 --fenced", "switched to another image", "may have been started again", "merged.raw has been written")
+	for _, name := range changed {
+		if there.state(name) != "" {
+			t.Errorf("the domain %s has booted from its older image", name)
+		}
+	}
+	there.awaitTicks("saved")
+	there.sh("virsh domblklist saved | grep other/saved")
+	l.expect(3, "vm start db --fenced --lose-state", "switched to another image") // bug 484
+	l.expect(0, "vm start db --fenced --new-disk")
 	there.awaitTicks("db")
 
-	bug := knownbug.Expect(t, 321, "older image")
-	defer bug.End()
-	if there.state("hidden") != "" {
-		bug.Error("the domain whose overlay is in another directory has booted from its older image")
+	here.sh("rm -rf %s/* /etc/libvirt/qemu/* /etc/libvirt/ferry-adopted", here.data) // bug 483
+	here.boot()
+	l.try("host", "up", "r0h0")
+	l.eventuallySays("vm start hidden", "switched to another image")
+	if here.state("hidden")+there.state("hidden") != "" {
+		t.Error("the domain of a reinstalled host has booted from its older image")
+	}
+}
+
+// The ledger still has the definition that the source showed, and the source's log is as it was.
+func TestNoDomainIsEvacuatedByTheDefinitionOfItsEarlierHost(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adoptOther("db", "")
+	var saved []byte
+	store, _ := l.openLedger()
+	l.awaitDefinition("db", func(p libvirt.Portable) bool {
+		saved = must.Get(store.Document(t.Context(), ledgerv1.DefinitionPrefix+"db"))
+		return here.succeeds("cp %s /run", p.Log.Path)
+	})
+	l.expect(0, "move db --to r1h0")
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return !here.succeeds("grep mark-%s /run/.ferry-*", p.Log.Mark) })
+	l.eventually("the source has deleted its log", func() bool { return here.sh("ls %s/.ferry-* | wc -l", l.shared) == "1" })
+	there.cutPower()
+	here.sh("cp /run/.ferry-* %s", l.shared)
+	must.Do(t, store.PutDocument(t.Context(), ledgerv1.DefinitionPrefix+"db", saved))
+	l.expect(1, "host evacuate r1h0 --fenced", "from before it came to its last host")
+}
+
+// Bugs 485 and 486.
+func TestADomainIsEvacuatedStraightAfterItsMove(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adoptOther("db", "")
+	var first libvirt.ImageLog
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { first = p.Log; return true })
+	here.sh("rm %s", first.Path)
+	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Log.Mark != first.Mark && p.Log.Mark != "" })
+
+	l.expect(0, "move db --to r1h0")
+	there.cutPower()
+	l.expect(0, "host evacuate r1h0 --fenced")
+	here.awaitTicks("db")
+}
+
+// Bug 490. A transient domain has no definition but the ledger's once it has shut down.
+func TestARebootTakesNoTransientDomainBackToAnOlderImage(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adoptOther("db", "")
+	here.sh("virsh undefine db")
+	l.expect(0, "vm reboot db --timeout 1s")
+	here.awaitTicks("db")
+
+	here.sh("virsh blockcopy db vda %s/copy --wait", l.shared)
+	here.daemon("events", "sh", "-c", "stdbuf -oL virsh qemu-monitor-event db --loop >/run/events")
+	l.eventually("QEMU's events are heard", func() bool { return here.succeeds("virsh suspend db; virsh resume db; grep RESUME /run/events") })
+	here.daemon("pivot", "sh", "-c", "until grep -q POWERDOWN /run/events; do sleep 0.05; done; virsh blockjob db vda --pivot; virsh destroy db")
+	l.awaitDefinition("db", func(p libvirt.Portable) bool {
+		return here.succeeds("sleep 1; tail -n 1 '%s' | grep mark-%s", p.Log.Path, p.Log.Mark)
+	})
+	rebooted := l.try("vm", "reboot", "db", "--timeout", "30s")
+	const hasOldImage = "virsh domblklist db | grep db.raw"
+	if here.succeeds(hasOldImage) || there.succeeds(hasOldImage) {
+		t.Errorf("the domain runs on its older image: %v", rebooted)
 	}
 }

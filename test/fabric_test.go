@@ -11,6 +11,7 @@ import (
 // The benchmark fails by itself if a table misses a move or goes back. Its times
 // are not judged here.
 func TestEveryTableGetsEveryMove(t *testing.T) {
+	t.Parallel()
 	for suite, trials := range map[string]string{"faults": "kill,reboot,outage", "pairs": "freeze,stick,burst", "frr": "burst"} {
 		t.Run(suite, func(t *testing.T) {
 			l := newLab(t, smallFabric) // only for its room and its directory

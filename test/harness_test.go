@@ -49,14 +49,14 @@ func TestMain(m *testing.M) {
 
 var builds sync.Map // by flags: a func() (path string, err error) that builds once
 
-// binary builds ferry with the given flags, once for all the tests.
+// binary builds ferry with the given flags, once for all the tests. It gives way to running labs.
 func binary(t testing.TB, flags ...string) string {
 	t.Helper()
 	key := strings.Join(flags, "")
 	build, _ := builds.LoadOrStore(key, sync.OnceValues(func() (string, error) {
 		path := filepath.Join(workDir, "bin", fmt.Sprintf("%x", sha256.Sum256([]byte(key))), "ferry")
 		args := append(append([]string{"build", "-o", path}, flags...), "../cmd/ferry")
-		if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
+		if out, err := exec.Command("nice", append([]string{"go"}, args...)...).CombinedOutput(); err != nil {
 			return "", fmt.Errorf("go %s: %w\n%s", strings.Join(args, " "), err, out)
 		}
 		return path, nil
@@ -155,6 +155,10 @@ type lab struct {
 	file string // the scenario
 }
 
+// Stand-ins fill their memory as they boot, and again on each destination. A virtual machine stalls
+// if many labs do that at once, because its host must first supply the pages. The figure is a guess.
+const coresPerFilledGiB = 7
+
 // newLab makes t parallel, and returns when the machine has room for the scenario.
 func newLab(t *testing.T, text string) *lab {
 	t.Helper()
@@ -166,12 +170,15 @@ func newLab(t *testing.T, text string) *lab {
 	// several times over, to be copied as they write.
 	need := fit.Needs(s, true)
 	cores := 3 + 8*need.Cores + float64(s.Fleet.Endpoints)/500
+	var filled fleet.Bytes
 	for _, vm := range s.VMs() {
 		if vm.Group.Hypervisor.Abilities().Machine {
 			cores += 1.0 / 3 // an emulated guest that falls far behind drops requests
+		} else if !s.Fleet.Modelled {
+			filled += vm.Group.Memory
 		}
 	}
-	reserve(t, cores, need.Memory)
+	reserve(t, max(cores, coresPerFilledGiB*float64(filled)/float64(fleet.GiB)), need.Memory)
 
 	home, err := os.MkdirTemp(workDir, strings.ReplaceAll(t.Name(), "/", "-")+"-")
 	if err != nil {

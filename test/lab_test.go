@@ -118,6 +118,7 @@ func TestAVMThatIsCreatedDuringALabExecLeavesTheNextOneAnAddress(t *testing.T) {
 }
 
 func TestNothingIsLeftBehind(t *testing.T) {
+	t.Parallel()
 	for _, sig := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		t.Run(sig.String(), func(t *testing.T) {
 			l := newLab(t, twoTenants+"steps: [{wait: 10m}]")

@@ -17,6 +17,7 @@ import (
 
 // The destination loses power after the commit. Its guest writes at every tick, if it has run.
 func TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten(t *testing.T) {
+	t.Parallel()
 	for _, phase := range []trace.Phase{trace.Committed, trace.Resumed} {
 		t.Run(string(phase), func(t *testing.T) {
 			l, here, there := newLibvirtLab(t)

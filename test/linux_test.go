@@ -194,7 +194,6 @@ func TestTheComparisonWithQEMURuns(t *testing.T) {
 	}
 }
 
-// QEMU runs without multifd, with which it sometimes hangs under TLS (journal/qemu.md).
 func TestFerryAndQEMUWithTLSBothMoveTheTinyGuest(t *testing.T) {
 	table := newLab(t, "fleet: {racks: 1, hosts_per_rack: 1, host_memory: 1GiB}").ferry("bench", "qemu", "tiny", "--runs", "1", "--json", "--only", "^ferry$|^qemu tls")
 	if strings.Count(table, `"moved":1`) != 2 || strings.Count(table, "cpu_per_gib") != 2 {

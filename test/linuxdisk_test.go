@@ -394,6 +394,7 @@ func TestAGuestIsNotPausedWhileItsStorageIsStalled(t *testing.T) {
 
 // The source waits in two places: as a move begins, and just before its pause.
 func TestASourceWaitsTenSecondsForItsOwnStorageWithTheGuestRunning(t *testing.T) {
+	t.Parallel()
 	for _, step := range []string{"tracking", "pause"} {
 		t.Run(step, func(t *testing.T) {
 			g := newDiskGuest(t, "raw", checkDisk, 0o600)

@@ -27,6 +27,7 @@ import (
 // Each pause comes while the guest's receive ring is full, and is freeing. Every request adds
 // one to a register, so a reply shows at once whether a frame was lost or came twice.
 func TestAGuestWithAFullRingGetsEveryFrameOnce(t *testing.T) {
+	t.Parallel()
 	const pauses, movesEvery, burst = 24, 6, 1500 // the ring takes 1,024
 	for _, queues := range []int{0, 2} {          // the NIC of an earlier Ferry, and one with several queues
 		t.Run(fmt.Sprint("queues=", queues), func(t *testing.T) {

@@ -51,11 +51,17 @@ func (g *flushingGuest) abortMoves(vm string, count int, random *rand.Rand) (hos
 		time.Sleep(time.Duration(random.Float64() * float64(whole)))
 		g.try("cancel", job)
 		<-ended
-		if now := g.vm(vm); now.State != "running" && now.State != "moving" {
+		var now listedVM
+		g.eventually("the VM's host answers a poll", func() bool {
+			now = g.vm(vm)
+			return now.State != "unknown"
+		})
+		if now.State != "running" && now.State != "moving" {
 			g.t.Fatalf("after %s the VM is %+v", job, now)
 		} else if now.Host == other {
 			host, other, moves = other, host, moves+1
 		}
+		g.awaitNewFlushes()
 		if n > 10*count {
 			g.t.Fatalf("only %d of %d moves were aborted", g.count(`"outcome":"aborted"`), n)
 		}

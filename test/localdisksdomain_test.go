@@ -27,12 +27,17 @@ wait`
 
 // A flushingDomain is the domain db-0. It writes a shared disk, a local raw one through the host's page
 // cache, and a local qcow2 overlay of a local base image.
-type flushingDomain struct{ *flushingGuest }
+type flushingDomain struct {
+	*flushingGuest
+	reports string // the path of the shared disk
+}
+
+const reportsSize = 4 * 512
 
 var imagesOfDomain = []string{"log.raw", "log.qcow2"}
 
 func newFlushingDomain(t *testing.T) flushingDomain {
-	d := flushingDomain{&flushingGuest{lab: newLab(t, `
+	d := flushingDomain{flushingGuest: &flushingGuest{lab: newLab(t, `
 name: flushing-domain
 fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB, drives: true}
 vms: [{group: db, at: [r0], memory: 192MiB, hypervisor: libvirt, disk: true, disk_size: 16MiB, policy: {max_silence: 2s}}]
@@ -47,7 +52,7 @@ vms: [{group: db, at: [r0], memory: 192MiB, hypervisor: libvirt, disk: true, dis
 		for i, cache := range []string{"writeback", "none"} {
 			definition.Devices.Disks = append(definition.Devices.Disks, libvirtxml.DomainDisk{
 				Driver: &libvirtxml.DomainDiskDriver{Name: "qemu", Type: filepath.Ext(imagesOfDomain[i])[1:], Cache: cache},
-				Source: &libvirtxml.DomainDiskSource{File: &libvirtxml.DomainDiskSourceFile{File: filepath.Join(d.dir, "nodes/local", imagesOfDomain[i])}},
+				Source: &libvirtxml.DomainDiskSource{File: &libvirtxml.DomainDiskSourceFile{File: d.dir + "/nodes/local/./" + imagesOfDomain[i]}}, // as a script may spell it
 				Target: &libvirtxml.DomainDiskTarget{Dev: "vd" + "bc"[i:i+1], Bus: "virtio"},
 			})
 		}
@@ -55,12 +60,19 @@ vms: [{group: db, at: [r0], memory: 192MiB, hypervisor: libvirt, disk: true, dis
 	must.Get(d.virshOn("r0h0", "destroy", "db-0"))
 	d.awaitState("stopped")
 	d.start("r0h0")
-	d.said = func() string {
-		return string(must.Get(os.ReadFile(d.inSandbox(definition.Devices.Disks[0].Source.File.File)))[:4*512])
-	}
+	d.reports = d.inSandbox(definition.Devices.Disks[0].Source.File.File)
+	d.said = func() string { return string(must.Get(os.ReadFile(d.reports))[:reportsSize]) }
 	d.image = definition.UUID
 	d.awaitFlushes()
 	return d
+}
+
+// forgetFlushes is for a domain that does not run. Its next boot counts from one again.
+func (d flushingDomain) forgetFlushes() {
+	reports := must.Get(os.OpenFile(d.reports, os.O_WRONLY, 0))
+	defer reports.Close()
+	must.Get(reports.Write(make([]byte, reportsSize)))
+	clear(d.flushed[:])
 }
 
 func (d flushingDomain) awaitState(state string) {

@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -73,6 +74,13 @@ func (g *flushingGuest) awaitFlushes() {
 	}) {
 		g.t.Fatalf("the guest has stopped flushing, at %v", g.flushed)
 	}
+}
+
+// awaitNewFlushes does not count the flushes that came before the call.
+func (g *flushingGuest) awaitNewFlushes() {
+	g.t.Helper()
+	g.awaitFlushes()
+	g.awaitFlushes()
 }
 
 // wantEveryRecord reads the disk of a guest that does not run.
@@ -175,13 +183,30 @@ faults:
 	} {
 		for prefix, hypervisor := range map[string]string{"": "qemu", "libvirt: ": "libvirt"} {
 			t.Run(prefix+name, func(t *testing.T) {
-				newLab(t, `
+				report := newLab(t, `
 name: local-disk-faults
 fleet: {racks: 2, hosts_per_rack: 2, host_memory: 1GiB}
 vms: [{group: db, at: [r0h0], memory: 192MiB, hypervisor: `+hypervisor+`, disk: local, disk_size: 16MiB, policy: {max_silence: 1s}}]
 traffic: [{to: db, from: [r1h1], rate: 100}]`+story).run()
+				for _, m := range report.Moves {
+					if strings.Contains(m.Reason, "has not confirmed") {
+						t.Errorf("a move waited in vain for the labels of the one before (bug 412): %+v", m)
+					}
+				}
 			})
 		}
+	}
+}
+
+// Bug 489.
+func TestAVMWhoseDisksSourceIsWipedIsToldHowToMoveOn(t *testing.T) {
+	_, r := newLab(t, `
+fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB}
+vms: [{group: db, at: [r0], memory: 192MiB, hypervisor: qemu, disk: local, disk_size: 16MiB, policy: {max_silence: 1s}}]
+steps: [{move: db, to: r1h0, deadline: 2m}, {wait: 21s}, {drain: r1, deadline: 1m, expect: refused}]
+faults: [{when: {phase: resumed}, do: wipe, target: source, for: 1s}]`).judged()
+	if r.code != 0 || !strings.Contains(r.String(), "ferry recover db-0 --lose-writes r0h0") || strings.Contains(r.String(), "vm reboot") {
+		t.Error(r)
 	}
 }
 
@@ -192,8 +217,11 @@ fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB, drives: true}
 vms: [{group: db, at: [r0], memory: 192MiB, hypervisor: libvirt, policy: {max_silence: 10s}}]
 `).up()
 	config := []byte(strings.Repeat("a config drive, ", 1024))
-	must.Do(t, os.WriteFile(l.onDrive("r0h0", "config.iso"), config, 0o644))
-	must.Get(l.virshOn("r0h0", "attach-disk", "db-0", filepath.Join(l.dir, "nodes/local/config.iso"), "vdb", "--mode", "readonly", "--sourcetype", "file", "--config"))
+	const manager = 123 // a user, who owns the domain's directory
+	dir := l.onDrive("r0h0", "db")
+	must.Do(t, errors.Join(os.Mkdir(dir, 0o750), os.Chown(dir, manager, manager), os.WriteFile(dir+"/config.iso", config, 0o644)))
+	// A script that joins paths can leave two slashes.
+	must.Get(l.virshOn("r0h0", "attach-disk", "db-0", l.dir+"/nodes/local/db//config.iso", "vdb", "--mode", "readonly", "--sourcetype", "file", "--config"))
 	for _, step := range [][2]string{{"destroy", "stopped"}, {"start", "running"}} {
 		must.Get(l.virshOn("r0h0", step[0], "db-0"))
 		if !soon(func() bool { return l.vm("db-0").State == step[1] }) {
@@ -202,8 +230,11 @@ vms: [{group: db, at: [r0], memory: 192MiB, hypervisor: libvirt, policy: {max_si
 	}
 	l.ferry("move", "db-0", "--to", "r1h0", "--dry-run")
 	l.ferry("move", "db-0", "--to", "r1h0")
-	if found, err := os.ReadFile(l.onDrive("r1h0", "config.iso")); !bytes.Equal(found, config) {
+	if found, err := os.ReadFile(l.onDrive("r1h0", "db/config.iso")); !bytes.Equal(found, config) {
 		t.Errorf("the image has not arrived: %v", err)
+	}
+	if made := must.Get(os.Stat(l.onDrive("r1h0", "db"))).Sys().(*syscall.Stat_t); made.Uid != manager || made.Gid != manager || made.Mode&0o777 != 0o750 {
+		t.Errorf("its directory belongs to %d:%d, with the mode %o", made.Uid, made.Gid, made.Mode)
 	}
 }
 
@@ -277,14 +308,24 @@ func TestAGuestOutlastsTheTroublesOfItsDisksCopy(t *testing.T) {
 }
 
 func (g *flushingGuest) keeperOn(host string) int {
+	return g.findProcess(host, func(command string) bool {
+		return strings.Contains(command, "keeper") && !strings.Contains(command, "qemu")
+	})
+}
+
+func (g *flushingGuest) processOn(host, argument string) int {
+	return g.findProcess(host, func(command string) bool { return strings.Contains(command, argument) })
+}
+
+func (g *flushingGuest) findProcess(host string, matches func(command string) bool) int {
 	network := must.Get(os.Readlink(fmt.Sprintf("/proc/%d/ns/net", g.pid(host))))
-	for _, process := range g.processes() {
+	for _, process := range must.Get(filepath.Glob("/proc/[0-9]*")) { // libvirt gives QEMU an environment of its own
 		command, _ := os.ReadFile(process + "/cmdline") // the process may have ended
-		if found, _ := os.Readlink(process + "/ns/net"); found == network && bytes.Contains(command, []byte("keeper")) && !bytes.Contains(command, []byte("qemu")) {
+		if found, _ := os.Readlink(process + "/ns/net"); found == network && matches(string(command)) {
 			return must.Get(strconv.Atoi(filepath.Base(process)))
 		}
 	}
-	g.t.Fatal("no keeper runs on", host)
+	g.t.Fatal("no such process runs on", host)
 	return 0
 }
 

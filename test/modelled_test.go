@@ -95,4 +95,18 @@ vms: [{group: db, count: 2, at: r0, memory: 64MiB, policy: {max_silence: 500ms}}
 	if said := l.ferry("drain", "r0"); strings.Contains(said, "pending") || !strings.HasPrefix(l.vm("extra").Host, "r1") {
 		t.Error(said)
 	}
+	l.ferry("lab", "power", "cycle", "r0h0", "--for", "100ms")
+}
+
+// Bug 492: the extra move begins in the preparation, and pauses its VM in the drain.
+func TestAPreparedDrainMakesRoom(t *testing.T) {
+	report := newLab(t, `
+fleet: {racks: 3, hosts_per_rack: 1, modelled: true, host_memory: 256MiB}
+vms:
+  - {group: large, count: 1, at: r0, memory: 192MiB}
+  - {group: small, count: 2, at: [r1, r2], memory: 128MiB}
+steps: [{prepare: r0}, {drain: r0}, {undrain: r0, return: true}]`).run()
+	if len(report.Moves) < 3 {
+		t.Errorf("no VM made room: %+v", report.Moves)
+	}
 }

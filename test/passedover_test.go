@@ -13,6 +13,35 @@ import (
 )
 
 // r1h1 has a client of idle-0. Its agent dies and its link is cut, so the drain of r0h0 passes it over.
+// Until its agent is back, its client depends on r0h0: see journal/bug-275-a-link-returns-without-its-agent.md.
+func TestAHostThatWasPassedOverIsNamedAndCatchesUpWithItsAgent(t *testing.T) {
+	l := newLab(t, fourHosts).up()
+	client := l.command("lab", "exec", "--tenant", "default", "--host", "r1h1", "--",
+		"sh", "-c", "while read s; do ping -c1 -w$s $0 >/dev/null 2>&1; echo $?; done", l.vm("idle-0").IP)
+	orders, answers := must.Get(client.StdinPipe()), bufio.NewReader(must.Get(client.StdoutPipe()))
+	must.Do(t, client.Start())
+	reachesWithin := func(seconds int) bool {
+		must.Get(io.WriteString(orders, fmt.Sprintln(seconds)))
+		return must.Get(answers.ReadString('\n')) == "0\n"
+	}
+	l.eventually("the client reaches idle-0", func() bool { return reachesWithin(1) })
+
+	agent := l.kill("r1h1")
+	agent.sh("nft 'add table ip cut; add chain ip cut out { type filter hook postrouting priority 0; policy drop; }'")
+	l.ferry("drain", "r0h0", "--exclude", "r1h1", "--detach")
+	l.expect(0, "host check r0h0 --wait 2m", "is safe", "did not wait for r1h1")
+
+	agent.sh("nft delete table ip cut")
+	l.eventually("r0h0 redirects the client's packets", func() bool { return reachesWithin(1) })
+	if r := l.try("host", "check", "r0h0"); r.code == 0 {
+		t.Errorf("r0h0 is still called safe, although r1h1 sends to it again: %v", r)
+	}
+	l.kill("r0h0").sh("ip link delete ferry0")
+	agent.start()
+	l.eventually("the client reaches idle-0 again", func() bool { return reachesWithin(1) })
+}
+
+// r1h1 has a client of idle-0. Its agent dies and its link is cut, so the drain of r0h0 passes it over.
 func TestAHostThatWasPassedOverCatchesUpWhenOnlyItsLinkReturns(t *testing.T) {
 	l := newLab(t, fourHosts).up()
 	bug := knownbug.Expect(t, 275, "no longer reaches idle-0")

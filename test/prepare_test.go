@@ -8,6 +8,7 @@ import (
 
 // Each of these files tries to spoil a preparation, and says what it must show.
 func TestPreparedDrains(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"prepared-drift", "prepared-full", "prepared-two-racks", "prepared-faults", "prepared-churn"} {
 		t.Run(name, func(t *testing.T) {
 			// A step may expect any outcome, because on a slow machine its drain takes over early.

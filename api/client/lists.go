@@ -11,7 +11,8 @@ import (
 // pageSize keeps an answer to a megabyte or two. It is a guess.
 const pageSize = 10000
 
-// ListVMs returns the whole list, which it reads in pages. If the request has a PageSize, it returns that one page.
+// ListVMs returns the whole list, which it reads in pages. If the request sets PageSize, ListVMs
+// returns only one page.
 func (c *Client) ListVMs(ctx context.Context, req *ferryv1.ListVMsRequest) (*ferryv1.ListVMsResponse, error) {
 	if req.PageSize > 0 {
 		return c.FerryServiceClient.ListVMs(ctx, req)

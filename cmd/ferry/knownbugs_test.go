@@ -5,43 +5,49 @@ import (
 	"io/fs"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
 var (
 	bugMark = regexp.MustCompile(`knownbug\.Expect\(\w+, (\d+),`)
-	bugLine = regexp.MustCompile(`(?m)^- \*\*Bug (\d+)\.\*\* `)
+	// bugRow matches a row of the known issues: a severity, then the bug's number as a link.
+	bugRow     = regexp.MustCompile(`(?m)^\|[^|]+\| \[(\d+)\]\(\.\./([^)]+)\) \|`)
+	bugMention = regexp.MustCompile(`[Bb]ug (\d+)`)
 )
+
+const knownIssues = "docs/known-issues.md"
 
 func TestTheKnownIssuesAreTheBugsThatTestsExpect(t *testing.T) {
 	repo := os.DirFS("../..")
-	_, section, found := strings.Cut(readFile(t, repo, "README.md"), "\n## Known issues\n")
-	if !found {
-		t.Fatal(`README.md has no "Known issues"`)
-	}
-	section, _, _ = strings.Cut(section, "\n## ")
 	listed := map[string]bool{}
-	for _, line := range bugLine.FindAllStringSubmatch(section, -1) {
-		bug := line[1]
+	for _, row := range bugRow.FindAllStringSubmatch(readFile(t, repo, knownIssues), -1) {
+		bug, link := row[1], row[2]
 		if listed[bug] {
-			t.Errorf("README.md lists bug %s twice", bug)
+			t.Errorf("%s lists bug %s twice", knownIssues, bug)
 		}
 		listed[bug] = true
-		if entries, _ := fs.Glob(repo, fmt.Sprintf("journal/bug-%02s-*.md", bug)); len(entries) != 1 {
-			t.Errorf("bug %s must have one entry in the journal, and has %q", bug, entries)
+		entries, _ := fs.Glob(repo, fmt.Sprintf("journal/bug-%02s-*.md", bug))
+		if !slices.Equal(entries, []string{link}) {
+			t.Errorf("bug %s links to %s, which must be its only journal entry of %q", bug, link, entries)
 		}
 	}
 
 	marked := markedBugs(t, repo)
 	for bug, file := range marked {
 		if !listed[bug] {
-			t.Errorf("%s expects bug %s, which README.md does not list under its known issues", file, bug)
+			t.Errorf("%s expects bug %s, which %s does not list", file, bug, knownIssues)
 		}
 	}
 	for bug := range listed {
 		if marked[bug] == "" {
-			t.Errorf("README.md lists bug %s, which no test expects; see package knownbug", bug)
+			t.Errorf("%s lists bug %s, which no test expects; see package knownbug", knownIssues, bug)
+		}
+	}
+	for _, mention := range bugMention.FindAllStringSubmatch(readFile(t, repo, "README.md"), -1) {
+		if !listed[mention[1]] {
+			t.Errorf("README.md names bug %s, which %s does not list", mention[1], knownIssues)
 		}
 	}
 }

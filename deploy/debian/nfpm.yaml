@@ -28,5 +28,8 @@ contents:
   - {src: deploy/alerts.yaml, dst: /usr/share/ferry/alerts.yaml}
   - {src: deploy/dashboard.json, dst: /usr/share/ferry/dashboard.json}
   - {src: deploy/examples/move-hook, dst: /usr/share/ferry/examples/move-hook, file_info: {mode: 0755}}
+  - {src: scenarios/*.yaml, dst: /usr/share/ferry/scenarios/}
+  - {src: docs, dst: /usr/share/doc/ferry/docs, type: tree}
+  - {src: README.md, dst: /usr/share/doc/ferry/README.md}
   - {src: CHANGELOG.md, dst: /usr/share/doc/ferry/CHANGELOG.md}
   - {src: LICENSE, dst: /usr/share/doc/ferry/copyright}

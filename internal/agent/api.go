@@ -298,7 +298,8 @@ func (a *api) Profile(ctx context.Context, req *connect.Request[agentv1.ProfileR
 func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitRequest]) (*connect.Response[agentv1.AdmitResponse], error) {
 	obstacles := a.askMoveHook(ctx, req.Msg.Needs)
 	reception := a.domains.NewReception()
-	reception.MayBeOutdated = req.Msg.MayBeOutdated
+	reception.MayBeOutdated, reception.FromEarlierHost = req.Msg.MayBeOutdated, req.Msg.FromEarlierHost
+	reception.SavedAtShutdown = req.Msg.SavedAtShutdown
 	for _, name := range req.Msg.Vms {
 		if obstacles[name] != "" {
 			continue

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/agent/localdisk"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -57,14 +59,22 @@ func (a *api) Needs(ctx context.Context, req *connect.Request[agentv1.NeedsReque
 			if vm.Domain() != nil {
 				needs, err = a.domains.NeedsOf(ctx, vm.Spec())
 			}
+			if vm.State().Suspended { // which lags, so the keeper is asked too
+				if still, _ := vm.Domain().Suspended(); still {
+					err = fmt.Errorf("the domain %s is suspended, and Ferry moves only one that runs; run `virsh resume %[1]s` on its host", name)
+				}
+			}
 			if vm.State().Unplugged {
 				err = fmt.Errorf("an interface of %s that was on a tenant's network has been unplugged, or has lost Ferry's tc filter; run `ferry vm release %[1]s`, and adopt it again", name)
 			}
 			var answer any
 			var disks *agentv1.LocalDisks
-			if err == nil {
+			if err = cmp.Or(err, a.disks.CheckNotStranded(vm.Spec().DisksID())); err == nil {
 				var files localdisk.Set
 				files, err = a.files().ofRunning(ctx, vm)
+				if known, _ := a.disks.Find(vm.Spec().DisksID()); !files.HasDisk() && known.Label.State == handover.DiskArrived {
+					files = localdisk.Set{VM: name, ID: known.ID, Files: known.Files, Beside: known.Label} // they are about to get their real names
+				}
 				disks = a.localDisksOf(files)
 				if answer, files.OnLive = files, nil; vm.Domain() != nil {
 					needs.Sends, _ = json.Marshal(files) // of plain fields, so it cannot fail

@@ -15,13 +15,13 @@ import (
 	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
-// This file is what the agent contributes to the controller's record of hosts' health.
+// This file gives the controller the facts from which it judges a host's health.
 
 // An agentRun lets the controller notice that the agent has restarted, and tell a crash from an upgrade.
 type agentRun struct {
 	id        uint64
 	afterStop bool   // the last run was stopped on purpose
-	stopNote  string // the path of the file that says so
+	stopNote  string // the path of the file that records a deliberate stop
 }
 
 func beginRun(stopNote string) agentRun {
@@ -29,7 +29,7 @@ func beginRun(stopNote string) agentRun {
 	return agentRun{rand.Uint64() | 1, err == nil && durable.Remove(stopNote) == nil, stopNote}
 }
 
-// end leaves the note for the next run, if this one was told to stop.
+// end writes the stop note for the next run, if this run was told to stop.
 func (r agentRun) end(ctx context.Context, log *slog.Logger) {
 	if ctx.Err() == nil {
 		return

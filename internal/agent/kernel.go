@@ -36,8 +36,8 @@ type Platform struct {
 	PathRate func(to string) fleet.Rate
 }
 
-// openKernel takes over the host's forwarding as the last agent left it. It also returns the
-// endpoint that gives the kernel its routes.
+// openKernel takes over the host's forwarder in the state in which the previous agent left it. It
+// also returns the endpoint that installs routes in the kernel.
 func openKernel(config endpoint.Config) (Kernel, *endpoint.Endpoint, error) {
 	kernel, err := forwarder.Open(config.Addr)
 	if err != nil {

@@ -106,7 +106,7 @@ func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.Acce
 	if vm.Host != req.Msg.From || vm.DisksID() != offered.ID || len(offered.Files) == 0 {
 		return reply[agentv1.AcceptDisksResponse](nil, fmt.Errorf("the ledger does not give those disks of %s to %s", req.Msg.Vm, req.Msg.From))
 	}
-	set := localdisk.Set{VM: vm.Name, ID: offered.ID, Files: offered.Files}
+	set := localdisk.Set{VM: vm.Name, ID: offered.ID, Files: offered.Files, Dirs: offered.Dirs}
 	var admit localdisk.Admit
 	if vm.Hypervisor == fleet.Libvirt {
 		set.OnLive, admit, err = a.expectDomain(ctx, vm, req.Msg.Label.Handover().Move, offered)

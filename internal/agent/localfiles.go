@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
@@ -67,13 +68,25 @@ func (l localFiles) ofRunning(ctx context.Context, vm *localvm.Copy) (localdisk.
 	case vm.Domain() != nil:
 		return l.ofDomain(ctx, spec)
 	case vm.Keeper() != nil && spec.Guest.DiskID != "":
-		if status, _ := vm.Keeper().DiskStatus(); status.MayBeCopied {
-			if set, _, err := l.ofGuest(spec); err == nil {
-				return set, nil
-			}
+		if status, err := vm.Keeper().DiskStatus(); err == nil {
+			return l.ofRunningGuest(spec, status), nil
 		}
 	}
 	return localdisk.Set{}, nil
+}
+
+func (l localFiles) ofRunningGuest(vm fleet.Spec, status hypervisor.DiskStatus) localdisk.Set {
+	switch {
+	case status.NotLocal:
+		return localdisk.Set{}
+	case !status.MayBeCopied:
+		return localdisk.Set{Obstacle: fmt.Sprintf("its keeper is of an older Ferry; if the disk is local, run `ferry vm reboot %s`, and do not copy it by hand", vm.Name)}
+	}
+	set, _, err := l.ofGuest(vm)
+	if err != nil && set.HasDisk() {
+		return localdisk.Set{Obstacle: err.Error()}
+	}
+	return set
 }
 
 // expectRunning is the localdisk.Expect of a VM whose move is open.
@@ -146,7 +159,11 @@ func (a *api) admitGuest(vm fleet.VM, needs []byte) error {
 	var offered localdisk.Set
 	_ = json.Unmarshal(needs, &offered) // most guests have no such files
 	if len(offered.Files) == 0 {
-		return keeper.Admit(vm.Spec, a.guestDirs)
+		err := keeper.Admit(vm.Spec, a.guestDirs)
+		if missing, is := errors.AsType[*os.PathError](err); is && os.IsNotExist(missing) && missing.Path == vm.Guest.Disk && offered.Obstacle != "" {
+			return fmt.Errorf("%s is not here, and cannot be copied while %s runs: %.400s", vm.Guest.Disk, vm.Name, offered.Obstacle)
+		}
+		return err
 	}
 	admit, err := a.files().expectRunning(vm, &offered)
 	if err != nil || admit == nil {

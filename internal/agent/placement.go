@@ -9,8 +9,9 @@ import (
 	"github.com/tallowmere/ferry/internal/system/cores"
 )
 
-// keepOffGuestsCores confines the agent while any move is under way, until ctx ends. It surveys the
-// guests between moves too, so that a move knows their cores from its start.
+// keepOffGuestsCores keeps the agent's threads off the guests' cores while any move is under way.
+// It also surveys the guests between moves, so that their cores are known when a move starts. It
+// returns when ctx ends.
 func keepOffGuestsCores(ctx context.Context, vms *localvm.Host, moveBegins <-chan struct{}) {
 	var survey cores.Survey
 	for surveyed := (time.Time{}); ctx.Err() == nil; {

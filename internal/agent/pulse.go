@@ -16,7 +16,7 @@ import (
 
 func (a *api) Pulse(ctx context.Context, req *connect.Request[agentv1.PulseRequest], out *connect.ServerStream[agentv1.PulseResponse]) error {
 	var digest atomic.Uint64
-	go func() { // apart from the beats, since a status can be slow while the host is sound
+	go func() { // a slow Status must not delay the beats of a healthy host
 		for ok := true; ok; ok = wait.For(ctx, digestInterval) {
 			if status, err := a.Status(ctx, connect.NewRequest(&agentv1.StatusRequest{})); err == nil {
 				digest.Store(digestOf(status.Msg))
@@ -31,7 +31,7 @@ func (a *api) Pulse(ctx context.Context, req *connect.Request[agentv1.PulseReque
 	return ctx.Err()
 }
 
-// digestOf sums up a status, without the parts that change all the time. It changes the status.
+// digestOf hashes a status, without the parts that change all the time. It modifies status.
 func digestOf(status *agentv1.StatusResponse) uint64 {
 	coarse := func(rate float64) float64 { return math.Round(math.Log2(max(rate, float64(notableTraffic)))) }
 	status.Packets, status.LedgerTimeNs = nil, 0

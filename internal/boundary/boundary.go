@@ -1,10 +1,10 @@
-// Package boundary checks all that a host says to a controller or to the store, before
-// anything acts on it. Any host may have been broken into.
+// Package boundary validates every message from a host to a controller or to the store, because any
+// host may be compromised.
 //
-// The rule for each field is declared in its .proto file, for protovalidate. This package
-// enforces those rules, bounds how much each caller may ask, and logs what it refuses with
-// the host's name. What passes is plausible, and may still be untrue. Which records a host
-// may write is for package store to say, and which routes for package reflector.
+// The rule for each field is declared in its .proto file, for protovalidate. This package enforces
+// those rules, applies a quota to each caller, and logs each refusal with the host's name. A
+// message that passes is plausible, but may still be false. Package store decides which records a
+// host may write, and package reflector decides which routes it may advertise.
 package boundary
 
 import (

@@ -31,7 +31,7 @@ func authorityCommand() *cobra.Command {
            then renew their certificates by themselves. People run "ferry renew".
   retired  Run "retire" on every machine, and restart its daemons.
 
-"check" says whether a stage is finished. The installation guide has the whole procedure.`,
+"check" says whether a stage is finished. docs/rotation.md has the whole procedure.`,
 	}
 	cmd.AddCommand(authorityNewCommand(), authorityTrustCommand(), authoritySwitchCommand(), authorityRetireCommand(), authorityCheckCommand())
 	return cmd

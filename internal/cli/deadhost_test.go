@@ -19,9 +19,12 @@ func TestADeadHostAndItsVMsAreInStatusAndInAnEvent(t *testing.T) {
 		t.Errorf("no event names the host and its VM:\n%s", events)
 	}
 	r.expect(0, "status", "r0h0 is unreachable, and was running db")
+	r.expect(0, "status", "ferry host evacuate r0h0 --fenced")
 	r.setDead("r0h0", false)
 	r.await("an event says that r0h0 is back", hasEvent("host.reachable"))
 	r.expectNot(0, "status", "unreachable")
+	r.expect(0, "host down r1h0")
+	r.expect(0, "status", "r1h0 answers, but is declared down")
 }
 
 // Bugs 171 and 175.

@@ -59,7 +59,8 @@ It passes over hosts that cannot run the VM, unless that is the own host of a VM
 A VM that already runs is left alone. A domain takes its definition along.
 
 A VM boots only from the very disk that it had before. After you have restored that disk from
-a backup, copied it to other storage or changed its backing files, pass --new-disk.
+a backup, copied it to other storage or changed its backing files, pass --new-disk. A domain
+needs that too if Ferry cannot prove that its saved definition names its latest images.
 
 If the VM's host does not answer, first declare it down with "ferry host down". A VM that
 was running there also needs --fenced.

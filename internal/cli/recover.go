@@ -24,6 +24,7 @@ paused copy. There are two ways to bring the VM back on the source:
   --boot    Discard the paused memory, and boot the VM again. The guest finds its
             disk as after a power cut. This is the safe choice for a VM with a
             disk, and the only one for a lost VM, of which no copy is left.
+            It is refused for a libvirt domain: boot a lost one with "ferry vm start".
   --resume  Resume the paused memory. Whatever the VM did in memory on the
             destination is lost. This is the default for a VM without a disk.
 

@@ -33,7 +33,7 @@ func (c *Controller) LedgerIsWhole(ctx context.Context) bool {
 	return err == nil && !current.Recovering()
 }
 
-// IsPoweredOff reports whether an operator has fenced a host, and it has stayed down since.
+// IsPoweredOff reports whether an operator has fenced a host, and the host has stayed down since.
 func (c *Controller) IsPoweredOff(host string) bool {
 	poweredOff, _ := c.fleet.Fenced(host)
 	return poweredOff

@@ -33,8 +33,8 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// A term has the services of one spell of leading, which together answer the API. A standby's has
-// none, and guard sends its callers away.
+// A term has the services that answer the API during one term as the leader. A standby's term has
+// no services, and guard sends its callers away.
 type term struct {
 	*leader.Term
 	*hosts.Registry
@@ -134,14 +134,15 @@ func (c *Controller) takeOver(t *term, background *sync.WaitGroup) error {
 	if c.lastRunner != nil {
 		t.Jobs.InheritRefusals(c.lastRunner)
 	}
-	c.lastRunner, t.Jobs.Restart = t.Jobs, t.Restart
+	c.lastRunner, t.Jobs.Restart, t.Jobs.Arrived = t.Jobs, t.Restart, t.SaveArrival
 	if err := t.ResumeRollouts(); err != nil {
 		return err
 	}
 	return t.Driver.Resume(background)
 }
 
-// reconnect is for a VM that a poll has found without its copy. If the term is not ready, a later poll calls it again.
+// reconnect is called when a poll finds a domain or an external VM without its copy. If the term is
+// not ready, it does nothing, and a later poll calls it again.
 func (c *Controller) reconnect(ctx context.Context, vm fleet.VM) {
 	switch t, err := c.leading(); {
 	case err != nil:

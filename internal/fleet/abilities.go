@@ -9,8 +9,8 @@ type Abilities struct {
 	// Boots means that Ferry starts and stops the VM. Otherwise Ferry only follows what its owner does.
 	Boots bool
 
-	// Machine means that the VM has a CPU model and devices. So not every host can run it, and
-	// they add to the silence of its moves.
+	// Machine means that the VM has a CPU model and devices. Not every host can run such a VM, and
+	// saving its devices adds to the silence of a move.
 	Machine bool
 }
 
@@ -21,7 +21,8 @@ const (
 	// PageEngine is Ferry's own, which reads and tracks the VM's memory from outside its hypervisor.
 	PageEngine Engine = "ferry"
 
-	// StreamEngine needs QEMU's migration stream. That is Ferry's dirty log, or else Ferry carries it as it is.
+	// StreamEngine uses QEMU's migration stream. Ferry reads the stream as a dirty log if it can,
+	// and otherwise carries the stream unchanged.
 	StreamEngine Engine = "qemu"
 )
 

@@ -87,8 +87,8 @@ func (s Spec) NICs() (nics []NIC) {
 	return nics
 }
 
-// Identities returns the NICs whose tombstones the VM leaves when it is deleted, and must be
-// above when it is created.
+// Identities returns the NICs for which the VM leaves tombstones when it is deleted. A new VM's
+// sequence must be above any tombstones of these NICs.
 func (s Spec) Identities() []NIC {
 	if !s.Attached() {
 		return []NIC{s.NIC}
@@ -99,5 +99,6 @@ func (s Spec) Identities() []NIC {
 // MayHaveDisk reports whether the VM may write to storage that outlasts it. A domain can be given a disk at any time.
 func (s Spec) MayHaveDisk() bool { return s.Guest.Disk != "" || s.Hypervisor == Libvirt }
 
-// DisksID names a VM's disks in their labels, if they are local. It is empty unless the VM has run with a disk, or may have.
+// DisksID returns the id by which the labels of local disks refer to this VM's disks. It is empty
+// unless the VM has run with a disk, or may have.
 func (s Spec) DisksID() string { return string(s.Guest.DiskID) + s.Domain.UUID }

@@ -1,6 +1,7 @@
 package fleet
 
-// An Edition tells the lists of hosts that the controllers have given out apart. It is zero for no list.
+// An Edition is the version of a list of hosts that the controllers have given out. The zero
+// Edition means no list.
 type Edition struct {
 	Founded int64 `json:"founded"` // when the first of the series was made, in microseconds
 	Number  int64 `json:"number"`

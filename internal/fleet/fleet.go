@@ -26,14 +26,14 @@ const (
 	MetricsPort    = 7409
 )
 
-// A Host is a tunnel endpoint. Its Memory says only whether it can take more VMs:
-// any host with an agent may be running some, whatever it has declared.
+// A Host is a VXLAN tunnel endpoint. Memory says only whether the host can take more VMs: any host
+// with an agent may be running VMs, even if its Memory is zero.
 type Host struct {
 	Name   string     `json:"name"`
 	Rack   string     `json:"rack"`
 	Addr   netip.Addr `json:"addr"`
-	Memory Bytes      `json:"memory,omitzero"` // what VMs may take
-	VCPUs  int        `json:"vcpus,omitzero"`  // what guests may have in all; zero for no limit
+	Memory Bytes      `json:"memory,omitzero"` // the total offered to VMs
+	VCPUs  int        `json:"vcpus,omitzero"`  // the limit for all guests together; zero for no limit
 	Link   Rate       `json:"link,omitzero"`   // wire rate, each way
 	Uplink Rate       `json:"uplink,omitzero"` // of its rack; zero if never the bottleneck
 
@@ -52,7 +52,7 @@ type Host struct {
 
 	// The operator sets these. An agent that registers again leaves them alone.
 	Holds    []Hold `json:"holds,omitzero"`    // change them with SetHolds
-	Cordoned bool   `json:"cordoned,omitzero"` // takes no more VMs, because something holds it
+	Cordoned bool   `json:"cordoned,omitzero"` // closed to new VMs by a hold
 	Down     bool   `json:"down,omitzero"`     // declared powered off: nobody waits for it
 }
 
@@ -71,8 +71,8 @@ type VM struct {
 	// route. It starts at 1 or above, and rises whenever Host changes.
 	Sequence uint32 `json:"sequence"`
 
-	// Incarnation is the store's, as it was when the record was last known to
-	// be true. Under any other, the record may be old: the store was restored.
+	// Incarnation is the store's incarnation when the record was last known to be true. Under any
+	// other incarnation the record may be stale, because the store may have lost writes.
 	Incarnation string `json:"incarnation"`
 
 	// Move is the move under way, or else the last one.
@@ -89,16 +89,17 @@ type VM struct {
 	// only the source's word that it was aborted. The destination may overrule that.
 	AbortPresumed bool `json:"abort_presumed,omitzero"`
 
-	// Stopped means that the VM has been shut down. Host may not boot it, and keeps no room
-	// for it. Before the VM goes to another host, Host must still confirm that it holds no copy.
+	// Stopped means that the VM has been shut down. Host may not boot the VM, and reserves no
+	// memory for it. Before the VM goes to another host, Host must still confirm that it holds no
+	// copy.
 	Stopped bool `json:"stopped,omitzero"`
 
 	// MayBeBooting means that a controller set Stopped, and that Host has not yet confirmed it.
 	// Host may have begun a boot just before, and may be running the VM by now.
 	MayBeBooting bool `json:"may_be_booting,omitzero"`
 
-	// DiskGeneration is what the VM's host marked its disk with when it last shut down, or zero. The VM
-	// boots from no earlier generation.
+	// DiskGeneration is the number that the host wrote on the VM's disk at the VM's last shutdown,
+	// or zero. A host refuses to boot the VM from a disk with an earlier generation.
 	DiskGeneration uint32 `json:"disk_generation,omitzero"`
 
 	// TooNew is not stored. It is set on reading a record that a later version of Ferry
@@ -123,8 +124,9 @@ type Move struct {
 	To    string    `json:"to"`
 	State MoveState `json:"state"`
 
-	// Declined is the number of a pause of this open move whose release did not
-	// reach the destination in time. The destination will never commit that pause.
+	// Declined is the number of a pause that the destination has declined, because the source's
+	// release did not arrive in time. The destination will never commit that pause, but the move
+	// stays open.
 	Declined int `json:"declined,omitzero"`
 }
 
@@ -161,7 +163,7 @@ type Policy struct {
 	MaxSilence  time.Duration `json:"max_silence"`
 	MaxSlowdown float64       `json:"max_slowdown"`          // share of write speed; 0 forbids throttling
 	Spread      bool          `json:"spread,omitzero"`       // no move may join two VMs of the group on a host
-	SpreadRacks bool          `json:"spread_racks,omitzero"` // nor in a rack; this implies Spread
+	SpreadRacks bool          `json:"spread_racks,omitzero"` // no move may join them in a rack; implies Spread
 	Require     Labels        `json:"require,omitzero"`      // no move or boot may put the VM on a host that lacks one of these
 
 	// RestartIfStuck lets a drain shut the VM down and boot it on another host, if it cannot move live.

@@ -2,7 +2,7 @@ package fleet
 
 import "time"
 
-// Frames says how the frames for a VM fared at its port over some time.
+// Frames describes the drops and delays of a VM's incoming frames at its port, over some period.
 type Frames struct {
 	Dropped     uint64        `json:"dropped,omitzero"`      // because the port was full
 	LongestWait time.Duration `json:"longest_wait,omitzero"` // until the hypervisor took a frame

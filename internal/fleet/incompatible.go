@@ -2,10 +2,10 @@ package fleet
 
 import "errors"
 
-// Incompatible marks the reason why a host cannot run a VM, if only a change to the host or to the VM
-// could cure it. A job then sends that VM elsewhere, and holds nothing against the host or the path
-// to it. Do not mark a failure that can pass by itself, such as a timeout, a dead process or a lack
-// of free memory. Incompatible returns nil for nil.
+// Incompatible marks an error as a lasting reason why a host cannot run a VM: only a change to the
+// host or to the VM could cure it. A job then sends the VM elsewhere, and counts no failure against
+// the host or the path. Do not mark a transient failure, such as a timeout, a dead process or a
+// lack of free memory. Incompatible returns nil for nil.
 func Incompatible(reason error) error {
 	if reason == nil {
 		return nil
@@ -13,7 +13,8 @@ func Incompatible(reason error) error {
 	return incompatible{reason}
 }
 
-// IncompatibleIf restores the mark of a reason that has come from another process as text.
+// IncompatibleIf returns Incompatible(reason) if marked is set, and otherwise reason. It restores
+// the mark on an error that has come from another process as text.
 func IncompatibleIf(marked bool, reason error) error {
 	if marked {
 		return Incompatible(reason)

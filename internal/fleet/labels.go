@@ -7,7 +7,8 @@ import (
 	"strings"
 )
 
-// Labels are KEY=VALUE pairs with commas between them, in order of key. Unlike a map, they can be compared.
+// Labels are comma-separated KEY=VALUE pairs, sorted by key. Unlike a map, Labels can be compared
+// with ==.
 type Labels string
 
 // MaxLabelBytes bounds the labels of one host, and those that one VM requires.
@@ -15,7 +16,8 @@ const MaxLabelBytes = 512
 
 var labelWord = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._/+-]{0,62}$`)
 
-// ParseLabelChanges adds the KEY=VALUE pairs of a list with commas to changes, for Labels.With.
+// ParseLabelChanges parses a comma-separated list of KEY=VALUE pairs, and adds them to changes, for
+// Labels.With.
 func ParseLabelChanges(changes map[string]string, list string) error {
 	for pair := range strings.SplitSeq(list, ",") {
 		key, value, isPair := strings.Cut(strings.TrimSpace(pair), "=")

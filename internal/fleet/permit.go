@@ -17,7 +17,7 @@ type Permit struct {
 	// issue in microseconds, raised if need be above the VM's previous permit.
 	Serial int64 `json:"serial"`
 
-	// Sequence is the VM's, at the time of issue.
+	// Sequence is the VM's sequence at the time of issue.
 	Sequence uint32 `json:"sequence"`
 
 	// Host had the VM at the time of issue.
@@ -27,12 +27,13 @@ type Permit struct {
 	MoveID string `json:"move,omitzero"`
 	To     string `json:"to,omitzero"`
 
-	// Incarnation is the store's at the time of issue, and is set if the VM's record was Reclaimed.
-	// Only such a permit opens a move in that record. Any other may have been used already, in a
-	// move that the store has forgotten.
+	// Incarnation is the store's incarnation at the time of issue, and is set if the VM's record
+	// was Reclaimed. A move can open in a reclaimed record only with such a permit. Any other
+	// permit may have been used already, in a move that the store has forgotten.
 	Incarnation string `json:"incarnation,omitzero"`
 
-	// SettingsSerial is that of the VM's settings at the time of issue. The permit is good with no earlier ones.
+	// SettingsSerial is the serial of the VM's settings at the time of issue. The permit is not
+	// valid with earlier settings.
 	SettingsSerial int64 `json:"settings_serial,omitzero"`
 
 	// SettingsDigest vouches for those settings, even if the authority that signed them has been retired.

@@ -13,9 +13,9 @@ type Settings struct {
 	Signature SettingsSignature
 }
 
-// A SettingsSignature is a controller's word for a VM's policy and virtual IPs. With it a host can
-// put back settings that the store has forgotten, and cannot choose them. It is zero in a record
-// of release 0.1.0 that has not been migrated.
+// A SettingsSignature is a controller's signature on a VM's policy and virtual IPs. It lets a host
+// restore settings that the store has forgotten, without letting the host choose them. It is zero
+// in a record of release 0.1.0 that has not been migrated.
 type SettingsSignature struct {
 	// Serial orders one VM's settings. It is the time of signing in microseconds, raised if need be
 	// above the last.
@@ -23,10 +23,10 @@ type SettingsSignature struct {
 	Value  string `json:"value,omitzero"`
 }
 
-// MigratedSerial is the Serial of settings that were signed by a migration, and not as they were set.
+// MigratedSerial is the Serial of settings that were unsigned until a migration signed them.
 const MigratedSerial = 1
 
-// Settings returns the VM's.
+// Settings returns the VM's policy and virtual IPs.
 func (s Spec) Settings() Settings { return Settings{s.Policy, s.Virtual, s.Signed} }
 
 // WithSettings returns the spec with other settings.
@@ -35,7 +35,8 @@ func (s Spec) WithSettings(next Settings) Spec {
 	return s
 }
 
-// WithNewerSettings returns the spec with the settings of other, if those are later ones of the same VM.
+// WithNewerSettings returns the spec with other's settings, if other is the same VM and its
+// settings are newer.
 func (s Spec) WithNewerSettings(other Spec) Spec {
 	if other.NIC == s.NIC && other.Signed.Serial > s.Signed.Serial {
 		return s.WithSettings(other.Settings())

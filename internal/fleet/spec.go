@@ -15,8 +15,8 @@ type Spec struct {
 	Policy     Policy     `json:"policy,omitzero"`
 	Hypervisor Hypervisor `json:"hypervisor"`
 
-	// Virtual are the addresses that the VM may hold besides its own, in turn with other
-	// VMs. As with Policy, an operator can change them while the VM runs.
+	// Virtual lists the addresses that the VM may hold besides its own. Several VMs may hold such
+	// an address in turn. An operator can change Virtual, like Policy, while the VM runs.
 	Virtual Addrs `json:"virtual,omitzero"`
 
 	// Signed covers Policy and Virtual.
@@ -113,8 +113,9 @@ type Guest struct {
 	NoTunnelOffloads bool `json:"no_tunnel_offloads,omitzero"`
 }
 
-// NeedsSpareSocket reports whether the guest would otherwise lose its memory barriers, without which a
-// virtio queue can stand still for good. Before 8.1, QEMU's emulator leaves them out if there can be only one vCPU.
+// NeedsSpareSocket reports whether the guest needs room for a second vCPU in order to keep its
+// memory barriers. Before 8.1, QEMU's emulator leaves out the barriers if there can be only one
+// vCPU, and a virtio queue can then stall for good.
 func (g Guest) NeedsSpareSocket() bool { return g.Accelerator == TCG && g.CPUs == 1 }
 
 // MaxNetQueues bounds a NIC's queues, since vhost-net stops and starts each inside the pause.

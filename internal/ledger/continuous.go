@@ -33,12 +33,13 @@ const (
 const (
 	appendInterval = time.Second
 
-	// A file is written afresh once its changes take rewriteAtGrowth times the room of its beginning,
-	// and rewriteAtBytes more.
+	// A file is rewritten once its appended changes exceed rewriteAtGrowth times the size of its
+	// first snapshot, plus rewriteAtBytes.
 	rewriteAtGrowth = 4
 	rewriteAtBytes  = 4 << 20
 
-	// snapshotDelay lets a store that has begun again serve the hosts and the leader first.
+	// snapshotDelay comes before each snapshot, so that a restarted store can serve the hosts and
+	// the leader first.
 	snapshotDelay = 3 * time.Second
 
 	// maxUnwritten bounds the records that wait for a slow disk. Beyond it, the file is written afresh.
@@ -62,7 +63,8 @@ func (c *Client) KeepBackups(ctx context.Context, dir string, isWhole func(conte
 	}
 }
 
-// keepBackup returns nil once it needs a new snapshot, and an error if the disk has failed.
+// keepBackup writes a snapshot of the ledger to a file, and then appends changes. It returns nil
+// when a new snapshot is needed, and an error if the disk has failed.
 func (c *Client) keepBackup(ctx context.Context, dir string, isWhole func(context.Context) bool) error {
 	all, err := c.list(ctx, "")
 	if err != nil {
@@ -88,7 +90,8 @@ func (c *Client) keepBackup(ctx context.Context, dir string, isWhole func(contex
 	return errors.Join(c.appendChanges(ctx, w, file, room), file.Close())
 }
 
-// appendChanges returns once the watch has ended, or the file has grown by room.
+// appendChanges appends the watch's changes to the file, until the watch ends or the file has grown
+// by room bytes.
 func (c *Client) appendChanges(ctx context.Context, w *watch, file *os.File, room int) error {
 	ctx, stop := context.WithCancel(ctx)
 	var watching sync.WaitGroup
@@ -134,7 +137,8 @@ func latestOf(records []*ledgerv1.Record) []*ledgerv1.Record {
 	return slices.CompactFunc(records, func(a, b *ledgerv1.Record) bool { return a.Key == b.Key })
 }
 
-// removeOldBackups keeps the current file, and those that were written last. One that cannot be removed only takes room.
+// removeOldBackups removes all but the current file and the newest others. It ignores failures,
+// because a file that stays only takes up space.
 func removeOldBackups(dir, current string) {
 	entries, _ := os.ReadDir(dir)
 	var old []fs.FileInfo
@@ -159,7 +163,8 @@ func readContinuous(file []byte) (records []*ledgerv1.Record, err error) {
 			zip.Multistream(false)
 			changes, err = readRecords(bufio.NewReader(&zip))
 		}
-		// No stream ends in four zeros, which would be its length. After a power cut, a file can.
+		// A power cut can leave zeros at the end of a file. A complete stream never ends in four
+		// zeros, because its last four bytes are its length.
 		if cutShort := errors.Is(err, io.ErrUnexpectedEOF) || err != nil && bytes.HasSuffix(file, make([]byte, 4)); cutShort && !isFirst {
 			break
 		} else if err != nil {

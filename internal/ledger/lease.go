@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// A leader asks for a lease that fits how long its renewals take, so a control plane that is short
-// of CPU takes longer to replace a dead leader, and keeps a live one. See journal/bug-173-a-slow-control-plane.md.
+// A leader asks for a longer lease when its renewals are slow. A control plane that is short of CPU
+// therefore keeps its leader, at the cost of taking longer to replace a dead leader. See
+// journal/bug-173-a-slow-control-plane.md.
 const (
 	// lease is the shortest lease, which a healthy control plane uses.
 	lease = 1500 * time.Millisecond
@@ -14,7 +15,8 @@ const (
 	// longestLease is as long as the store may take over one call.
 	longestLease = callTimeout
 
-	// A lease lasts leaseMargin times a slow renewal, of the last renewalsKept: half a minute's. Both are guesses.
+	// A lease lasts leaseMargin times the second slowest of the last renewalsKept renewals, which
+	// cover half a minute. Both numbers are guesses.
 	leaseMargin  = 4
 	renewalsKept = 120
 )
@@ -26,8 +28,8 @@ func (r *renewals) note(took time.Duration) {
 	*r = append((*r)[max(0, len(*r)+1-renewalsKept):], took)
 }
 
-// lease is the lease to ask for. It ignores the slowest renewal: one outage of the store is no
-// reason to be slow in replacing a leader afterwards.
+// lease returns the lease to ask for. It ignores the slowest renewal, so that a single outage of
+// the store does not slow the next failover.
 func (r renewals) lease() time.Duration {
 	if len(r) < 2 {
 		return lease

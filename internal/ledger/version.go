@@ -21,12 +21,14 @@ const (
 type Version struct {
 	Format int `json:"format"`
 
-	// Hosts have their own copies of the records in that format too, so the store takes no older
-	// format from them. Any other host may need the older one to put a VM back. They are sorted.
+	// Hosts lists, sorted, the hosts whose own copies of the records have been migrated to Format.
+	// The store accepts no older format from these hosts. Any other host may need the older format
+	// to restore a VM's record.
 	Hosts []string `json:"hosts"`
 }
 
-// ParseVersion takes a damaged document for none, so that the migration runs again.
+// ParseVersion decodes a Version. It returns the zero Version for a damaged document, so that the
+// migration runs again.
 func ParseVersion(document []byte) Version {
 	v, err := decode[Version](VersionKey, document)
 	if err != nil {

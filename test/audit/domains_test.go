@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -71,6 +73,7 @@ type domain struct {
 	hosts      []*node
 	mayGoBack  atomic.Bool // an operator has asked to boot or recover it since its count last fell
 	seenLately sync.Map    // when each of its QEMUs was last alive, by process id
+	logs       sync.Map    // each qemuLog that Ferry has redirected a QEMU to, by inode
 }
 
 // serve mounts a directory's files at another, as a file server would, and returns the server's process.
@@ -87,11 +90,13 @@ func serve(files, at string) (pid int) {
 
 func (n *node) libvirtDisk() string { return filepath.Join(home, "libvirt-"+n.name) }
 
-// installLibvirt gives a host namespaces for its files and its name, and restarts its agent there.
-func (n *node) installLibvirt() {
-	id := make([]byte, 16)
-	rand.Read(id)
-	anchor := exec.Command("unshare", "--mount", "--uts", "sh", "-euc", libvirtScript, "sh", n.name, n.libvirtDisk(), fmt.Sprintf("%x", id), libvirt.MarkersIn(n.disk()).Hook())
+// isolate gives a host new namespaces for its files and its name, and kills its agent. The script
+// sets the namespaces up, prints a line, and stays.
+func (n *node) isolate(script string, args ...string) {
+	anchor := exec.Command("unshare", append([]string{"--mount", "--uts", "sh", "-euc", script, "sh"}, args...)...)
+	if n.anchor != 0 {
+		anchor = n.command(anchor.Args...)
+	}
 	log := n.log()
 	defer log.Close()
 	anchor.Stderr = log
@@ -99,12 +104,20 @@ func (n *node) installLibvirt() {
 	inside(n.space, func() { must(anchor.Start()) })
 	get(ready.Read(make([]byte, 1)))
 	n.kill()
-	n.anchor, n.args = anchor.Process.Pid, append(n.args, "--move-emulated-domains", "--domains-may-use", "qemu:commandline")
+	n.anchor = anchor.Process.Pid
+}
+
+// installLibvirt starts a libvirtd of the host's own, and restarts its agent beside that.
+func (n *node) installLibvirt() {
+	id := make([]byte, 16)
+	rand.Read(id)
+	n.isolate(libvirtScript, n.name, n.libvirtDisk(), fmt.Sprintf("%x", id), libvirt.MarkersIn(n.disk()).Hook())
+	n.hasLibvirt, n.args = true, append(n.args, "--move-emulated-domains", "--domains-may-use", "qemu:commandline")
 	n.startLibvirt()
 	n.start()
 }
 
-// command runs in the namespaces of a host that has libvirt.
+// command runs in the namespaces of an isolated host.
 func (n *node) command(args ...string) *exec.Cmd {
 	return exec.Command("nsenter", append([]string{"--target", fmt.Sprint(n.anchor), "--net", "--mount", "--uts"}, args...)...)
 }
@@ -125,7 +138,7 @@ func (n *node) libvirtd() (pids []int) {
 
 // startLibvirt does nothing on a host that has none.
 func (n *node) startLibvirt() {
-	if n.anchor == 0 {
+	if !n.hasLibvirt {
 		return
 	}
 	log := n.log()
@@ -145,7 +158,8 @@ func (n *node) killLibvirt() {
 
 // addDomain starts a domain on r0h0, and has Ferry adopt it.
 func (s *shift) addDomain() {
-	v := &tenantVM{memory: 32 << 20, maxSilence: 3, keep: true, domain: &domain{hosts: []*node{s.nodes["r0h0"], s.nodes["r1h0"]}}}
+	const memory = 32<<20 + 8<<10 // see libvirtd.TrackSmallGuests
+	v := &tenantVM{memory: memory, maxSilence: 3, keep: true, domain: &domain{hosts: s.twoHosts()}}
 	v.vm = &vm{name: "db", mac: "52:54:00:00:00:60", client: s.client}
 	files, shared, first := filepath.Join(home, "server"), filepath.Join(home, "shared"), v.domain.hosts[0]
 	serve(files, shared)
@@ -208,11 +222,7 @@ func (s *shift) adopt(v *tenantVM, at *node, flags ...string) {
 func (s *shift) followCount(v *tenantVM, readCount func() uint32) {
 	var last uint32
 	s.repeat(40*time.Millisecond, func() {
-		for _, p := range processes() {
-			if p.runs() == v.name {
-				v.domain.seenLately.Store(fmt.Sprint(p.pid), now()-0.05)
-			}
-		}
+		v.domain.noteQEMUs(v.name)
 		asked := time.Now()
 		count := readCount()
 		if count == last {
@@ -277,18 +287,68 @@ func (s *shift) replaceDomain(v *tenantVM, at *node) {
 	s.adopt(v, at)
 }
 
+// A qemuLog is a file in which one QEMU has logged its states.
+type qemuLog struct {
+	pid, net string
+	file     *os.File
+}
+
+// noteQEMUs notes which of the domain's QEMUs are alive. Ferry redirects their logs to files beside the
+// disk, and later deletes those, so noteQEMUs also keeps each such file open.
+func (d *domain) noteQEMUs(name string) {
+	seen := now() - 0.05
+	for _, p := range processes() {
+		if p.runs() != name {
+			continue
+		}
+		d.seenLately.Store(fmt.Sprint(p.pid), seen)
+		for _, link := range get(filepath.Glob(procPath(p.pid, "fd/*"))) {
+			path, _ := os.Readlink(link) // it may have been closed
+			if filepath.Ext(path) != ".log" {
+				continue
+			}
+			file, err := os.Open(filepath.Join(home, "server", filepath.Base(path)))
+			if err != nil {
+				continue
+			}
+			var stat unix.Stat_t
+			must(unix.Fstat(int(file.Fd()), &stat))
+			if _, known := d.logs.LoadOrStore(stat.Ino, qemuLog{fmt.Sprint(p.pid), p.net, file}); known {
+				file.Close()
+			}
+		}
+	}
+}
+
+// stateChange gives a thread, a time and a state.
 var stateChange = regexp.MustCompile(`(?m)^(\d+)@([0-9.]+):runstate_set .* new_state \d+ \((.*)\)$`)
+
+// stateChanges returns the matches of stateChange for each QEMU of a host, by process id.
+func (d *domain) stateChanges(name string, host *node) map[string][][]string {
+	changes := map[string][][]string{}
+	log, _ := os.ReadFile(filepath.Join(host.libvirtDisk(), "log/libvirt/qemu", name+".log"))
+	for life := range strings.SplitSeq(string(log), "starting up libvirt") { // of one QEMU
+		if found := stateChange.FindAllStringSubmatch(life, -1); found != nil {
+			changes[found[0][1]] = found // the first is of its main thread
+		}
+	}
+	for _, kept := range d.logs.Range {
+		if log := kept.(qemuLog); log.net == host.net {
+			text := get(io.ReadAll(io.NewSectionReader(log.file, 0, math.MaxInt64)))
+			changes[log.pid] = append(changes[log.pid], stateChange.FindAllStringSubmatch(string(text), -1)...)
+		}
+	}
+	return changes
+}
 
 // runs reads what each QEMU has logged of its state. A run that has no end there lasted until its QEMU was last seen.
 func (d *domain) runs(name string) []*record.Run {
 	var runs []*record.Run
 	for _, host := range d.hosts {
-		log, _ := os.ReadFile(filepath.Join(host.libvirtDisk(), "log/libvirt/qemu", name+".log"))
-		for life := range strings.SplitSeq(string(log), "starting up libvirt") { // of one QEMU
+		for pid, changes := range d.stateChanges(name, host) {
+			slices.SortStableFunc(changes, func(a, b []string) int { return cmp.Compare(a[2], b[2]) }) // times have one width
 			var open *record.Run
-			var pid string
-			for _, change := range stateChange.FindAllStringSubmatch(life, -1) {
-				pid = cmp.Or(pid, change[1]) // the first is of its main thread
+			for _, change := range changes {
 				if at := record.Time(get(strconv.ParseFloat(change[2], 64))); open != nil {
 					open.To, open.Paused, open = at, change[3] != "shutdown", nil
 				} else if change[3] == "running" {

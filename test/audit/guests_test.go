@@ -80,13 +80,38 @@ func (v *vm) isGuest() bool { return v.format != "" }
 
 func (v *vm) virtualIP() netip.Addr { return netip.AddrFrom4([4]byte{10, 1, 50, v.ip.As4()[3]}) }
 
-func (v *vm) disk() string { return filepath.Join(home, "guests", v.name+"."+v.format) }
+// diskOnHost is the path at which hosts find a guest's disk.
+func (v *vm) diskOnHost() string {
+	if v.localTo != nil {
+		return filepath.Join(ownDrive(), v.name+"."+v.format)
+	}
+	return guestFile(v.name + "." + v.format)
+}
+
+// disk is the path at which the audit finds a guest's disk.
+func (v *vm) disk() string {
+	if v.localTo != nil {
+		return filepath.Join(v.localTo.drive(), filepath.Base(v.diskOnHost()))
+	}
+	return v.diskOnHost()
+}
+
+// ownDrive is where each host sees its own drive, and no other host's.
+func ownDrive() string { return filepath.Join(home, "drive") }
+
+func (n *node) drive() string { return ownDrive() + "-" + n.name }
+
+// mountDrive restarts the host's agent with a drive of its own.
+func (n *node) mountDrive() {
+	n.isolate(`mkdir -p $1 $2; mount --bind $1 $2; echo; exec sleep infinity`, n.drive(), ownDrive())
+	n.start()
+}
 
 // newGuest makes a guest's disk, and returns the flags that create the guest.
 func (v *vm) newGuest(image linux.Image) []string {
 	must(qemuImg("create", "-f", v.format, v.disk(), fmt.Sprint(wire.DiskSize)))
 	return []string{
-		"--max-silence", guestSilence, "--accelerator", "tcg", "--disk", v.disk(), "--kernel", image.Kernel, "--initrd", image.Initrd,
+		"--max-silence", guestSilence, "--accelerator", "tcg", "--disk", v.diskOnHost(), "--kernel", image.Kernel, "--initrd", image.Initrd,
 		"--virtual-ip", v.virtualIP().String(), "--cmdline", fmt.Sprintf("%s vm=%s tenant=%s virtual=%s", kernelOptions, v.name, v.tenant, v.virtualIP()),
 	}
 }

@@ -77,7 +77,7 @@ func runInLab(t *testing.T, plan labPlan) error {
 	first := bin
 	if plan.older {
 		first += ".old"
-		const build = `mkdir "$2.src" && git -C ../.. archive "$1" | tar -xC "$2.src" && go build -C "$2.src" -o "$2" ./cmd/ferry`
+		const build = `mkdir "$2.src" && git -C ../.. archive "$1" | tar -xC "$2.src" && go build -C "$2.src" -trimpath -o "$2" ./cmd/ferry`
 		if err := run("sh", "-c", build, "build", *upgradeFrom, first); err != nil {
 			return fmt.Errorf("build ferry at %s: %w", *upgradeFrom, err)
 		}

@@ -132,7 +132,8 @@ type node struct {
 	busy  sync.Mutex // held while a fault has its processes
 	older bool       // it is started from the binary of an earlier commit
 
-	anchor int // if it has libvirt, a process in the namespaces where that and the agent run
+	anchor     int // if it has files of its own, a process in the namespaces where its daemons run
+	hasLibvirt bool
 
 	routes routeTable // of an agent, as a shift reads it
 }
@@ -168,6 +169,9 @@ func (n *node) start() {
 	cmd := exec.Command(binary, n.args[1:]...)
 	if n.anchor != 0 {
 		cmd = n.command(cmd.Args...)
+	}
+	if n.hasLibvirt { // Ferry's own guests need QEMU itself, and not the wrapper that pads domains
+		cmd.Env = append(os.Environ(), "PATH=/run/usr/bin:"+os.Getenv("PATH"))
 	}
 	cmd.Stdout, cmd.Stderr = log, log
 	inside(n.space, func() { must(cmd.Start()) })

@@ -79,8 +79,12 @@ func (s *shift) observe(agent net.Conn) {
 		}
 		p := record.Phase{At: record.At(e.At), VM: e.VM, Name: e.Phase, Move: e.Move.ID, From: e.Move.From, To: e.Move.To}
 		s.write(func(r *record.Record) { r.Phases = append(r.Phases, p) })
-		s.note("%s is %s, in move %s from %s to %s", p.VM, p.Name, p.Move, p.From, p.To)
+		// A write to a busy disk must not hold up this agent's moves.
+		go fmt.Fprintf(s.timeline, "%v %s is %s, in move %s from %s to %s\n", now(), p.VM, p.Name, p.Move, p.From, p.To)
 		v := s.vmNamed(p.VM)
+		if v != nil && v.domain != nil && p.Name == "copying" {
+			v.domain.noteQEMUs(v.name)
+		}
 		if e.Mismatch && v != nil {
 			s.broken("P6", "Ferry has found that the memories of %s differ", p.VM)
 		}
@@ -124,7 +128,7 @@ func copyOn(host *node, vm string, memory int64) (only *replica) {
 				return nil
 			}
 			keeper := keeperOf(p.pid)
-			only = &replica{pid: p.pid, keeper: keeper, host: host, size: memory}
+			only = &replica{pid: p.pid, keeper: keeper, host: host, size: memory, isDomain: p.domain() != ""}
 		}
 	}
 	return only
@@ -137,6 +141,9 @@ func (s *shift) compareMemories(v *tenantVM, p record.Phase) {
 			return
 		}
 		if had, has := source.memory(), destination.memory(); had != nil && has != nil && !s.resumedByAnother(p) {
+			if v.domain != nil {
+				s.count("memories compared, of domains")
+			}
 			if s.count("memories compared"); !bytes.Equal(had, has) {
 				s.broken("P6", "%s differs between %s and %s at the commit", v.name, p.From, p.To)
 			}
@@ -406,6 +413,9 @@ func (s *shift) end() {
 func (s *shift) checkDisks() {
 	for _, v := range s.vms {
 		if v.isGuest() && s.run("vm", "stop", "--force", v.name).Exit == 0 {
+			if v.localTo != nil {
+				v.localTo = s.nodes[s.listed(v.name).Host]
+			}
 			confirmed := slices.DeleteFunc(s.client.histories()[v.name], func(r request) bool { return r.values == nil })
 			err := onDisk(confirmed, v.readDisk(s.t))
 			s.require("P73", err == nil, "%s: %v", v.name, err)

@@ -348,10 +348,17 @@ func (s *shift) upgradeNext() bool {
 	}
 	if unlock, ok := tryLockAll([]*sync.Mutex{&s.delicate, &order[i].busy}); ok {
 		defer unlock()
-		order[i].older = false
-		order[i].routes.upgraded.Store(true)
-		s.inflict(blow{kind: "kill", on: order[i]})()
-		s.require("P103", eventually(patience, order[i].healthy), "%s is not healthy after its upgrade", order[i].name)
+		s.upgrade(order[i])
 	}
 	return true
+}
+
+// upgrade restarts daemons with the present binary, one at a time.
+func (s *shift) upgrade(nodes ...*node) {
+	for _, n := range nodes {
+		n.older = false
+		n.routes.upgraded.Store(true)
+		s.inflict(blow{kind: "kill", on: n})()
+		s.require("P103", eventually(patience, n.healthy), "%s is not healthy after its upgrade", n.name)
+	}
 }

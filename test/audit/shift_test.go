@@ -243,6 +243,9 @@ func beginShift(t *testing.T, plan story) *shift {
 	s.record.MinorFaults, s.record.Jobs = plan.faults == minorFaults, map[string]record.Job{}
 
 	s.insist("vm", "delete", "first-0")
+	if plan.guests > 0 {
+		s.image = buildGuest() // before any host is isolated from later mounts
+	}
 	observer := s.listenToAgents()
 	for _, n := range s.nodes {
 		n.older = plan.older
@@ -257,14 +260,14 @@ func beginShift(t *testing.T, plan story) *shift {
 			*n.flag("memory") = "0KiB"
 		}
 		n.start()
+		if plan.localDisk && plan.guests > 0 {
+			n.mountDrive()
+		}
 		s.record.Endpoints = append(s.record.Endpoints, n.name)
 	}
 	s.insist("audit")
 	s.insist(createNetwork...)
 	s.client = newClient(t, shop, clientHost)
-	if plan.guests > 0 {
-		s.image = buildGuest()
-	}
 	for i := range plan.standIns + plan.guests {
 		s.addVM(i)
 	}
@@ -296,6 +299,9 @@ func (s *shift) addVM(i int) {
 	v.flags = []string{"--dirty-rate", pick(s, "1MB/s", "4MB/s", "10MB/s"), "--pattern", pick(s, "uniform", "zipf", "sequential")}
 	if i >= s.plan.standIns {
 		v.name, v.format, v.memory, v.maxSilence, v.keep = fmt.Sprint("g", i), []string{"qcow2", "raw"}[(i-s.plan.standIns)%2], 128<<20, 1.5, true
+		if s.plan.localDisk {
+			v.localTo = s.hosts[i%len(s.hosts)]
+		}
 		v.flags = v.newGuest(s.image)
 	} else if s.plan.standIns > 4 && (i == 0 || i == 2) {
 		group = "pair"

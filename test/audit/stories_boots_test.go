@@ -46,16 +46,32 @@ func (n *node) logged() (last uint32, gaps []uint32) {
 
 // strikeALocalDisksMoves cuts no power, since a guest that booted again would fill its gaps.
 func strikeALocalDisksMoves(s *shift) {
-	s.strikeEachPhase([]string{"kill", "kill-libvirtd", "kill-domain-keeper", "freeze", "cut"}, func(after string) {
-		_, here, there := s.ends()
-		written, _ := here.logged()
-		_, gaps := here.logged() // a reading can miss the writes that come during it
-		gaps = slices.DeleteFunc(gaps, func(count uint32) bool { return count > written })
-		s.require("P137", written > 0 && len(gaps) == 0, "after %s, %s lacks the writes %v of %d", after, here.name, gaps, written)
-		hidden := eventually(patience, func() bool { _, err := os.Stat(there.localImage()); return err != nil })
-		s.require("P138", hidden, "after %s, %s could boot its old copy", after, there.name)
-		s.hasOneDefinition(after)
-	})
+	s.strikeEachPhase([]string{"kill", "kill-libvirtd", "kill-domain-keeper", "freeze", "cut"}, s.hasEveryWrite)
+}
+
+// hasEveryWrite checks the domain's local disk, on both hosts.
+func (s *shift) hasEveryWrite(after string) {
+	_, here, there := s.ends()
+	written, _ := here.logged()
+	_, gaps := here.logged() // a reading can miss the writes that come during it
+	gaps = slices.DeleteFunc(gaps, func(count uint32) bool { return count > written })
+	s.require("P137", written > 0 && len(gaps) == 0, "after %s, %s lacks the writes %v of %d", after, here.name, gaps, written)
+	hidden := eventually(patience, func() bool { _, err := os.Stat(there.localImage()); return err != nil })
+	s.require("P138", hidden, "after %s, %s could boot its old copy", after, there.name)
+	s.hasOneDefinition(after)
+}
+
+// strikeAGuestsLocalDisk moves a guest that confirms each request only once its disk has it. The
+// shift's end looks for all of them on that disk.
+func strikeAGuestsLocalDisk(kinds ...string) func(*shift) {
+	return func(s *shift) {
+		s.strikeEachPhase(kinds, func(after string) {
+			v, _, there := s.ends()
+			old := filepath.Join(there.drive(), filepath.Base(v.diskOnHost()))
+			hidden := eventually(patience, func() bool { _, err := os.Stat(old); return err != nil })
+			s.require("P138", hidden, "after %s, %s could boot its old copy", after, there.name)
+		})
+	}
 }
 
 // recordingHook takes a directory. It logs its calls there, and keeps a record of the domain's host.

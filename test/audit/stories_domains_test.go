@@ -9,10 +9,14 @@ import (
 	"github.com/tallowmere/ferry/test/audit/record"
 )
 
-// ends returns the host that runs the shift's domain, and the other that has libvirt.
+// twoHosts are those between which a story moves one VM back and forth. Only they get libvirt.
+func (s *shift) twoHosts() []*node { return []*node{s.nodes["r0h0"], s.nodes["r1h0"]} }
+
+// ends returns the shift's last VM, which is its domain if it has one, the one of twoHosts that runs
+// that VM, and the other.
 func (s *shift) ends() (v *tenantVM, here, there *node) {
-	v = s.vmNamed("db")
-	if here, there = v.domain.hosts[0], v.domain.hosts[1]; s.hostOf(v) == there {
+	v = s.vms[len(s.vms)-1]
+	if here, there = s.twoHosts()[0], s.twoHosts()[1]; s.hostOf(v) == there {
 		return v, there, here
 	}
 	return v, here, there
@@ -35,7 +39,7 @@ func strikeADomainsMoves(kinds ...string) func(*shift) {
 	return func(s *shift) { s.strikeEachPhase(kinds, s.hasOneDefinition) }
 }
 
-// strikeEachPhase moves the domain under one of some blows, on each end at each phase. It calls check after each.
+// strikeEachPhase moves the last VM under one of some blows, on each end at each phase. It calls check after each.
 func (s *shift) strikeEachPhase(kinds []string, check func(after string)) {
 	for _, phase := range phases[:len(phases)-1] {
 		for _, end := range []string{"source", "destination"} {
@@ -47,7 +51,7 @@ func (s *shift) strikeEachPhase(kinds []string, check func(after string)) {
 					s.t.FailNow()
 				}
 			}
-			if b.kind == "crash" {
+			if b.kind == "crash" && v.domain != nil {
 				s.startByHand(v, play) // by its autostart flag
 			} else {
 				play()
@@ -62,8 +66,14 @@ func (s *shift) strikeEachPhase(kinds []string, check func(after string)) {
 func liveADomainsLife(s *shift) {
 	v, here, there := s.ends()
 	definition, _ := here.virsh("dumpxml", "--inactive", v.name)
-	for _, verb := range []string{"stop", "delete", "reboot"} {
-		s.expect("P113", refused, "vm", verb, v.name)
+	s.expect("P113", refused, "vm", "delete", v.name)
+	s.claim(record.Stopped, v.name, "", s.expect("P45", succeeds, "vm", "stop", v.name, "--force"))
+	sleep(2)
+	s.retract(v.name, record.Stopped)
+	for _, boot := range [][]string{{"vm", "start", v.name}, {"vm", "reboot", v.name, "--force"}} {
+		v.domain.mayGoBack.Store(true)
+		booted := s.expect("P44", succeeds, boot...)
+		s.require("P44", s.answers(v), "%s does not answer after %v", v.name, booted)
 	}
 	s.insist("drain", here.name, "--id", "away")
 	s.hasOneDefinition("a drain")
@@ -173,4 +183,34 @@ func holdADomainToItsLimits(s *shift) {
 	s.insist("vm", "create", "peer", "--memory", "8MiB", "--at", here.name, "--group", "apart", "--spread")
 	s.expect("P112", []int{3}, "move", v.name, "--to", here.name)
 	s.expect("P112", []int{3}, "move", "peer", "--to", there.name)
+}
+
+// strikeADomainsPreparedDrains strikes one end while the prepared copy waits, and one in the drain.
+func strikeADomainsPreparedDrains(s *shift) {
+	kinds := []string{"kill", "kill-libvirtd", "kill-domain-keeper", "freeze", "cut"}
+	for _, phase := range phases[1 : len(phases)-1] {
+		for end := range 2 {
+			v, here, there := s.ends()
+			prepared := s.expect("P142", succeeds, "drain", here.name, "--prepare", "--deadline", "60s")
+			job, _ := here.virsh("domjobinfo", v.name)
+			s.require("P142", strings.Contains(job, "None"), "libvirt has a job open while the copy of %s waits: %s", v.name, job)
+			undo := s.inflict(blow{kind: pick(s, kinds...), on: pick(s, here, there), vm: v.name})
+			sleep(pick(s, 0.1, 1, 4))
+			undo()
+			s.insist(prepared.Args...)
+			paused := slices.ContainsFunc(v.domain.runs(v.name), func(r *record.Run) bool { return r.Paused && r.To > prepared.From })
+			s.require("P142", !paused && s.answers(v), "%v has paused %s", prepared, v.name)
+
+			b := blow{kind: pick(s, kinds...), vm: v.name}
+			drain := s.orderUnder(b, []string{"source", "destination"}[end], phase, pick(s, 0.1, 1, 4), "drain", here.name, "--deadline", "90s")
+			s.require("P53", drain.Job().Outcome == "drained", "%v gave up after a %s: %.1500s", drain, b.kind, drain.Out)
+			for _, task := range drain.Job().Moves {
+				s.require("P109", task.MemoryCheck != "unverified" && task.MemoryCheck != "damaged", "%v says %+v", drain, task)
+			}
+			if !s.comesToRest() {
+				return
+			}
+			s.hasOneDefinition(drain.String())
+		}
+	}
 }

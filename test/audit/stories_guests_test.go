@@ -192,7 +192,7 @@ func freezeHostsAroundMoves(s *shift) {
 	each.Wait()
 }
 
-// killAGuestsKeeper requires what the brief does of a guest at rest, and P11 does not (bug 14).
+// killAGuestsKeeper requires what the original requirements do of a guest at rest, and P11 does not (bug 14).
 func killAGuestsKeeper(s *shift) {
 	v := s.vms[0]
 	sleep(3) // for the disk to leave the keeper's path

@@ -102,6 +102,11 @@ func (s *shift) atEachPhase(harm string, ends []string, play func(b blow, end, p
 
 // moveUnder lands a blow on one end of a move, undoes it after some seconds, and returns when the move has ended.
 func (s *shift) moveUnder(b blow, end, phase string, lasts float64, flags ...string) *record.Command {
+	return s.orderUnder(b, end, phase, lasts, cmdline.With([]string{"move", b.vm, "--deadline", "20s", "--id", s.newID(phase)}, flags...)...)
+}
+
+// orderUnder is moveUnder for any order that moves the blow's VM.
+func (s *shift) orderUnder(b blow, end, phase string, lasts float64, order ...string) *record.Command {
 	undone := make(chan struct{})
 	s.atNext(b.vm, phase, func(p record.Phase) {
 		b.on = s.nodes[map[string]string{"source": p.From, "destination": p.To}[end]]
@@ -109,7 +114,7 @@ func (s *shift) moveUnder(b blow, end, phase string, lasts float64, flags ...str
 		sleep(0.05) // for a killed process to be gone
 		go func() { sleep(lasts); undo(); close(undone) }()
 	})
-	c := s.run(cmdline.With([]string{"move", b.vm, "--deadline", "20s", "--id", s.newID(phase)}, flags...)...)
+	c := s.run(order...)
 	if s.onPhase.Swap(nil) == nil {
 		<-undone
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/tallowmere/ferry/test/audit/record"
 )
 
-// The stories in this file play the brief's hard cases at a size that three cores can carry, and join FRR to the fabric.
+// The stories in this file play the original requirements' hard cases at a size that three cores can carry, and join FRR to the fabric.
 
 // moveSixteenWriters is B12 at a fortieth of its rates: each VM writes 72% of what their one link carries, and may not be slowed.
 func moveSixteenWriters(s *shift) {
@@ -50,7 +50,7 @@ func (s *shift) requireNoLoss(promise string, from, to record.Time) {
 	}
 }
 
-// drainUnderLaggingReflectors drains a rack and brings it home among a tenth of the brief's endpoints and routes. Only
+// drainUnderLaggingReflectors drains a rack and brings it home among a tenth of the original requirements' endpoints and routes. Only
 // the real hosts' routes are timed.
 func drainUnderLaggingReflectors(s *shift) {
 	for lagging := range len(s.reflectors) + 1 {

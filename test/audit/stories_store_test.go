@@ -298,3 +298,33 @@ func revokeAndReplaceAMember(s *shift) {
 	s.requireToVote(revoked, other)
 	s.comesToRest()
 }
+
+// recoverBelowADeadHostsRoute plays the history that the handover's exploration leaves to the controller.
+// A destination claims a VM after one restore, and loses power. After another, the VM is recovered on its source.
+func recoverBelowADeadHostsRoute(s *shift) {
+	v := s.vms[0]
+	s.insist("vm", "policy", v.name, "--max-silence", "5s") // so that a busy machine costs no pause
+	from := s.hostOf(v)
+	to := s.elsewhere(from)
+	var heal func()
+	struck := s.atNext(v.name, "committed", func(record.Phase) {
+		heal = s.inflict(blow{kind: "cut", on: from})
+		s.backUpStore()
+	})
+	s.insist("move", v.name, "--to", to.name, "--id", "away", "--detach")
+	<-struck
+	for range 2 {
+		s.loseStore("store-restore")
+		sleep(8)
+	}
+	powerOn := s.inflict(blow{kind: "crash", on: to})
+	s.loseStore("store-restore")
+	heal()
+	s.insist("host", "down", to.name)
+	recovered := s.insist("recover", v.name, "--fenced")
+	routed := eventually(0.6, func() bool { return s.routesAt(s.nodes[clientHost])[v.name].Host == from.name })
+	s.require("P25", routed, "after %v, the client's host has %+v", recovered, s.routesAt(s.nodes[clientHost])[v.name])
+	s.run("cancel", "away") // a restore pauses the job, unless it has ended
+	powerOn()
+	s.comesToRest()
+}

@@ -15,7 +15,7 @@ type story struct {
 	play             func(*shift)
 	standIns, guests int
 	domain           bool     // it has one of libvirt's too, named db
-	localDisk        bool     // that domain's disk is its host's own
+	localDisk        bool     // the disks of that domain and of the guests are their hosts' own
 	faults           severity // that its rounds draw
 	older            bool     // the fleet begins with the binary of an earlier commit
 	fleet            string   // as in a labPlan
@@ -32,6 +32,14 @@ var stories = map[string]story{
 	"rounds-losses":   {play: playRounds, standIns: 8, faults: storeLosses},
 	"rounds-guests":   {play: playRounds, standIns: 1, guests: 2, faults: storeRestarts},
 	"rounds-upgrade":  {play: playRounds, standIns: 4, guests: 1, faults: minorFaults, older: true},
+
+	"upgrade-source-first":      {play: upgradeTheSourceFirst, standIns: 2, guests: 1, domain: true, older: true},
+	"upgrade-destination-first": {play: upgradeTheDestinationFirst, standIns: 2, guests: 1, domain: true, older: true},
+	"upgrade-local-disks":       {play: upgradeUnderLocalDisks, guests: 1, domain: true, localDisk: true, older: true},
+
+	"disks-struck":     {play: strikeAGuestsLocalDisk("kill", "freeze", "cut", "no-ledger", "kill-keeper"), guests: 1, localDisk: true},
+	"disks-power-cuts": {play: strikeAGuestsLocalDisk("crash", "rewind", "wipe"), guests: 1, localDisk: true},
+	"disks-rounds":     {play: playRounds, guests: 2, localDisk: true, faults: storeLosses},
 
 	"rollout-minor":  {play: rollOutInAStorm, standIns: 8, faults: minorFaults},
 	"rollout-hosts":  {play: rollOutInAStorm, standIns: 8, faults: hostFaults},
@@ -60,6 +68,7 @@ var stories = map[string]story{
 	"store-restore":             {play: restoreABackup, standIns: 4, steady: true},
 	"store-restart-in-doubt":    {play: recoverAfterARestart, standIns: 1, steady: true},
 	"store-restore-twice":       {play: startAfterTwoRestores, standIns: 1},
+	"store-recover-outbids":     {play: recoverBelowADeadHostsRoute, standIns: 1},
 	"store-one-disk-lost":       {play: loseOneDiskWhileAnotherIsBehind, standIns: 1},
 	"store-wipe-same-mac":       {play: reuseAMACAfterAWipe, standIns: 1},
 	"store-wipe-forgotten-host": {play: createAgainAfterAWipe, standIns: 1},
@@ -83,6 +92,7 @@ var stories = map[string]story{
 	"domains-resumed":    {play: resumeADomainsDestination, standIns: 1, domain: true},
 	"domains-suspended":  {play: suspendADomainInItsMove, standIns: 1, domain: true},
 	"domains-resized":    {play: resizeADomainsDisk, standIns: 1, domain: true},
+	"domains-prepared":   {play: strikeADomainsPreparedDrains, standIns: 1, domain: true},
 	"domains-local-disk": {play: strikeALocalDisksMoves, standIns: 1, domain: true, localDisk: true},
 	"domains-move-hook":  {play: strikeAHooksMoves, standIns: 1, domain: true},
 	"domains-evacuated":  {play: evacuateADomain("crash", "rewind", "wipe"), standIns: 1, domain: true},
@@ -138,6 +148,8 @@ var stories = map[string]story{
 	"tenants-virtual-ip":   {play: shareAVirtualIP, standIns: 1},
 	"tenants-replugged":    {play: replugAnInterface, standIns: 1},
 	"tenants-mtu":          {play: narrowAHostsLink, standIns: 1},
+	"drains-make-room":     {play: makeRoomUnderFaults, standIns: 5},
+	"drains-silent-hosts":  {play: powerOffBesideSilentHosts, standIns: 6},
 	"drains-refused":       {play: refuseAWholeDrain, standIns: 3},
 	"drains-prepared":      {play: changeAPreparedRack, standIns: 3},
 	"drains-scheduled":     {play: endangerASchedule, standIns: 2},

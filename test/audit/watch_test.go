@@ -31,6 +31,7 @@ type vm struct {
 	mac              string
 	client           *client
 	created, deleted time.Time
+	localTo          *node // the host on whose own drive the audit looks for its disk, if that is not shared
 
 	copies []*replica // those alive, oldest first
 	owner  *replica   // the last to be committed, or to answer
@@ -59,6 +60,7 @@ type replica struct {
 	host        *node
 	size        int64 // of its memory
 	isGuest     bool
+	isDomain    bool
 	tap         string // of a guest, once it is known
 	written     int    // bytes, which are all frames that the guest has sent
 	answered    bool
@@ -68,6 +70,9 @@ type replica struct {
 
 // memory is nil if the copy has gone.
 func (r *replica) memory() []byte {
+	if r.isDomain {
+		return r.mappedMemory()
+	}
 	files, _ := filepath.Glob(procPath(r.keeper, "fd/*"))
 	for _, file := range files {
 		if info, err := os.Stat(file); err == nil && info.Size() == r.size {
@@ -77,6 +82,31 @@ func (r *replica) memory() []byte {
 		}
 	}
 	return nil
+}
+
+// mappedMemory reads a domain's memory, which is the one mapping of that size in its QEMU.
+func (r *replica) mappedMemory() []byte {
+	mappings, _ := os.ReadFile(procPath(r.pid, "maps")) // a process that has ended has none
+	var starts []int64
+	for line := range strings.Lines(string(mappings)) {
+		var from, to int64
+		if _, err := fmt.Sscanf(line, "%x-%x rw", &from, &to); err == nil && to-from == r.size {
+			starts = append(starts, from)
+		}
+	}
+	file, err := os.Open(procPath(r.pid, "mem"))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	if len(starts) != 1 {
+		return nil
+	}
+	memory := make([]byte, r.size)
+	if _, err := file.ReadAt(memory, starts[0]); err != nil {
+		return nil
+	}
+	return memory
 }
 
 func (r *replica) alive() bool {

@@ -25,9 +25,15 @@ func TestDomainsAreDrainedAndBroughtHomeTenTimes(t *testing.T) {
 		{name: "uefi", n: 62, bridges: []string{"br0"}, disks: 2, uefi: true},
 		{name: "twice", n: 63, bridges: []string{"br0", "br1"}, queues: 2},
 	}
-	for _, spec := range specs {
-		c.startDomain(home, spec)
-	}
+	// The rig's QEMU 7.2 aborts in tcg_handle_interrupt if the UEFI firmware runs on a busy host. So
+	// that domain boots first, and alone.
+	c.startDomain(home, specs[1])
+	c.on(home, `
+		ip address add 100.64.0.2/10 dev br0
+		until ping -c 1 -w 10 %s; do sleep 5; done
+		ip address flush dev br0`, specs[1].ip(0))
+	c.startDomain(home, specs[0])
+	c.startDomain(home, specs[2])
 	c.on(home, "virsh autostart huge")
 	const describe = "for domain in huge uefi twice; do virsh dumpxml --inactive $domain; done; virsh list --autostart --name"
 	before := c.on(home, describe)
@@ -115,7 +121,8 @@ func TestFerryFollowsLibvirtAndNamesWhatCannotMove(t *testing.T) {
 	db := c.adopt("r0h0", spec)
 	c.run("ferry undrain r0h0")
 	c.expect(3, "ferry vm delete db", "only libvirt can destroy it")
-	c.expect(3, "ferry vm stop db", "use the tool that runs it")
+	c.run("ferry vm reboot db --force")
+	db.awaitShell()
 
 	const dryRun = "ferry drain r0h0 --dry-run"
 	for _, obstacle := range []struct{ host, make, remove, want string }{

@@ -70,3 +70,25 @@ func (m *heldMover) awaitAutostart() {
 		return err
 	})
 }
+
+// Bug 321. QEMU's entry must reach the NFS server although its host loses power at once.
+func TestOnlyADomainWhoseImagesAreKnownIsEvacuated(t *testing.T) {
+	c := newLibvirtCluster(t)
+	here, there := addressOf["r0h0"], addressOf["r1h0"]
+	for n, name := range []string{"plain", "hidden"} {
+		spec := domainSpec{name: name, n: 61 + n, bridges: []string{"br0"}, disks: 1}
+		c.startDomain(here, spec)
+		c.adopt("r0h0", spec)
+	}
+	c.on(here, `
+		systemctl kill --signal STOP ferry-agent
+		virsh snapshot-create-as hidden top --disk-only --no-metadata --diskspec vda,file=/var/tmp/top`)
+	c.CutPower(here)
+	c.until(func() error { // the server keeps a dead client's locks for a while
+		c.try("ferry host evacuate r0h0 --fenced")
+		_, err := c.tryOn(there, "virsh list --name | grep -qx plain")
+		return err
+	})
+	c.expect(1, "ferry host evacuate r0h0 --fenced", "hidden", "switched to another image")
+	c.on(there, `[ "$(virsh list --all --name)" = plain ]`)
+}

@@ -26,11 +26,13 @@ const (
 // An Event is one change to the fleet, or the notice of one.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// No other event has it, even after the store is restored.
+	// Unique among all events, even after the store is restored.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// By the leading controller's clock. The order of events does not depend on it.
+	// When the event happened, by the leading controller's clock. Events are not ordered by this
+	// time.
 	Time *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
-	// Who asked for the change, by the name in their certificate. `ferry` if nobody did.
+	// Who asked for the change, by the name in their certificate, or `ferry` if Ferry acted by
+	// itself.
 	Author string `protobuf:"bytes,3,opt,name=author,proto3" json:"author,omitempty"`
 	// Such as `host.cordon` or `move.notice`. docs/events.md lists them.
 	Kind string `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -38,8 +40,8 @@ type Event struct {
 	Subjects []string `protobuf:"bytes,5,rep,name=subjects,proto3" json:"subjects,omitempty"`
 	// The rest of what was asked for, or what is known of a move.
 	Details map[string]string `protobuf:"bytes,6,rep,name=details,proto3" json:"details,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Of a command: `done`, `refused`, `failed`, or `unknown` if its controller stopped
-	// leading meanwhile. Of a move: as in Attempt. Of a maintenance: its new stage.
+	// For a command: `done`, `refused`, `failed`, or `unknown` if its controller stopped leading
+	// meanwhile. For a move: the values of Attempt.outcome. For a maintenance: its new stage.
 	Outcome string `protobuf:"bytes,7,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// Why the outcome is what it is.
 	Reason        string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -138,7 +140,7 @@ type ListEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of the last event that the caller has.
 	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
-	// Without `after`: begin with the newest so many events.
+	// If `after` is empty, the list begins this many events before the end.
 	Last int32 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// How long to wait for an event, if there is none yet.
 	Wait          *durationpb.Duration `protobuf:"bytes,3,opt,name=wait,proto3" json:"wait,omitempty"`
@@ -201,7 +203,7 @@ type ListEventsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A few hundred at most, oldest first. Ask again for those after the last of them.
 	Events []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
-	// How many events between `after` and these are no longer kept.
+	// How many events after `after` were discarded before the caller could read them.
 	Missed        int64 `protobuf:"varint,2,opt,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

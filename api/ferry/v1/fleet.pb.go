@@ -25,43 +25,46 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// A Host is a tunnel endpoint. One with memory can take VMs.
+// A Host is a VXLAN tunnel endpoint. A host whose `memory` is not zero can run VMs.
 type Host struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Rack  string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
 	Addr  string                 `protobuf:"bytes,3,opt,name=addr,proto3" json:"addr,omitempty"`
-	// What VMs may take.
+	// The total memory that the host offers to VMs.
 	Memory int64 `protobuf:"varint,4,opt,name=memory,proto3" json:"memory,omitempty"`
-	// What they have taken.
+	// The memory that the host's VMs have taken.
 	MemoryUsed int64 `protobuf:"varint,5,opt,name=memory_used,json=memoryUsed,proto3" json:"memory_used,omitempty"`
 	Vms        int32 `protobuf:"varint,6,opt,name=vms,proto3" json:"vms,omitempty"`
-	// Its link's wire rate, each way.
+	// The wire rate of the host's link, each way.
 	Link float64 `protobuf:"fixed64,7,opt,name=link,proto3" json:"link,omitempty"`
-	// Its rack's; zero if that is never the bottleneck.
+	// The rate of the rack's uplink, or zero if the uplink is never the bottleneck.
 	Uplink float64 `protobuf:"fixed64,8,opt,name=uplink,proto3" json:"uplink,omitempty"`
-	// The pod that its rack belongs to, if any, and the rate between that and all other racks.
+	// The pod that the host's rack belongs to, if any, and the rate of the pod's link to all other
+	// racks.
 	Pod       string  `protobuf:"bytes,60,opt,name=pod,proto3" json:"pod,omitempty"`
 	PodUplink float64 `protobuf:"fixed64,61,opt,name=pod_uplink,json=podUplink,proto3" json:"pod_uplink,omitempty"`
-	// It takes no more VMs, because something holds it.
+	// The host is closed to new VMs. `holds` says why.
 	Cordoned bool `protobuf:"varint,9,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
-	// It is declared powered off, and nobody waits for it.
+	// An operator has declared the host down, so Ferry does not wait for it.
 	Down bool `protobuf:"varint,10,opt,name=down,proto3" json:"down,omitempty"`
-	// Its agent did not answer when last asked.
+	// The host's agent did not answer when last asked.
 	Unreachable bool `protobuf:"varint,11,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
-	// It is another EVPN speaker, and has no agent.
+	// The host is a third-party EVPN speaker, and has no agent.
 	ThirdParty bool    `protobuf:"varint,12,opt,name=third_party,json=thirdParty,proto3" json:"third_party,omitempty"`
 	Holds      []*Hold `protobuf:"bytes,20,rep,name=holds,proto3" json:"holds,omitempty"`
-	// What is set aside for VMs that are moving to it, or are being copied ahead.
+	// The memory set aside for VMs that are moving to the host, or are being copied there ahead of a
+	// drain.
 	MemoryReserved int64 `protobuf:"varint,21,opt,name=memory_reserved,json=memoryReserved,proto3" json:"memory_reserved,omitempty"`
-	// The vCPUs that its guests may have in all, and those that they have. Zero: no limit.
+	// The limit on the total vCPUs of the host's guests (zero: no limit), and how many are in use.
 	Vcpus     int32 `protobuf:"varint,22,opt,name=vcpus,proto3" json:"vcpus,omitempty"`
 	VcpusUsed int32 `protobuf:"varint,23,opt,name=vcpus_used,json=vcpusUsed,proto3" json:"vcpus_used,omitempty"`
-	// Absent unless it has failed in the last two hours, or is slow.
+	// Set if the host has failed in the last two hours, or is slow.
 	Health *HostHealth `protobuf:"bytes,30,opt,name=health,proto3" json:"health,omitempty"`
-	// What an operator has said of it, and a policy can require.
+	// The labels that operators have given the host. A VM's policy can require labels.
 	Labels map[string]string `protobuf:"bytes,80,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// As its agent last reported them to this leader. `qemu` is the version that is installed.
+	// The host's kernel, installed QEMU, CPU and boot time, as its agent last reported them to this
+	// leader.
 	Kernel        string                 `protobuf:"bytes,70,opt,name=kernel,proto3" json:"kernel,omitempty"`
 	Qemu          string                 `protobuf:"bytes,71,opt,name=qemu,proto3" json:"qemu,omitempty"`
 	Cpu           string                 `protobuf:"bytes,72,opt,name=cpu,proto3" json:"cpu,omitempty"`
@@ -268,17 +271,19 @@ func (x *Host) GetBooted() *timestamppb.Timestamp {
 	return nil
 }
 
-// HostHealth is what counts against a host. A host on probation gets a VM only if no sound host
-// can take that in time, or if an order names the host.
+// HostHealth describes a host's recent failures and slowness, which can put the host on probation.
+// A host on probation gets a VM only if no sound host can take the VM in time, or if an order names
+// the host.
 type HostHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Why it is on probation, such as `has crashed`. Empty: it is not.
+	// Why the host is on probation, such as `has crashed`. Empty if the host is not on probation.
 	Reason string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	// When its failures stop keeping it on probation. Absent while it is away, and afterwards.
+	// When the probation for failures ends. Absent while the host is unreachable, and once that time
+	// has passed.
 	ProbationEnds *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=probation_ends,json=probationEnds,proto3" json:"probation_ends,omitempty"`
-	// The last eight at most, oldest first.
+	// The latest failures, at most eight, oldest first.
 	Failures []*HostFailure `protobuf:"bytes,3,rep,name=failures,proto3" json:"failures,omitempty"`
-	// The rate at which it receives, if that is far below its link's. Otherwise zero.
+	// The rate at which the host receives, if that is far below its link's rate. Otherwise zero.
 	MeasuredRate  float64 `protobuf:"fixed64,4,opt,name=measured_rate,json=measuredRate,proto3" json:"measured_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -345,11 +350,11 @@ func (x *HostHealth) GetMeasuredRate() float64 {
 // A HostFailure is one incident.
 type HostFailure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// `stall` (it answered late), `absence`, `crash` (its agent restarted without having been
-	// stopped) or `failed-moves` (to it, from more than one source).
+	// `stall` (the host answered late), `absence` (it did not answer), `crash` (its agent restarted
+	// without having been stopped) or `failed-moves` (moves to it from more than one source failed).
 	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	Began *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=began,proto3" json:"began,omitempty"`
-	// Absent while the host is away.
+	// Absent while the host is still unreachable.
 	Ended         *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -492,18 +497,22 @@ type VM struct {
 	Host  string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	// The ownership epoch, and the mobility sequence of its route.
 	Sequence uint32 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// `running`, `moving`, `stopped`, `in-doubt`, `lost` (its host holds no copy),
-	// `disk-error` (it waits for storage that is full or failing),
-	// `suspended` (libvirt has the domain paused),
-	// `unplugged` (the domain has lost an interface that was on a tenant's network),
-	// `quarantined` (a restore has brought it back, and the routes contradict it),
-	// `disconnected` (it is external, and its interface is missing), or
-	// `unknown` (its host has not vouched for it lately).
+	// One of:
+	//
+	//   - `running`, `moving` or `stopped`
+	//   - `in-doubt`: the destination vanished during the handover
+	//   - `lost`: the VM's host holds no copy of it
+	//   - `disk-error`: the VM waits for storage that is full or failing
+	//   - `suspended`: libvirt has paused the domain
+	//   - `unplugged`: the domain has lost an interface that was on a tenant's network
+	//   - `quarantined`: a restore has brought back the VM's record, and the routes contradict it
+	//   - `disconnected`: the VM is external, and its interface is missing
+	//   - `unknown`: the VM's host has not reported on it lately
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
-	// The destination of its move, while the ledger has one open.
+	// The VM's destination, while the ledger records an open move.
 	MovingTo string `protobuf:"bytes,5,opt,name=moving_to,json=movingTo,proto3" json:"moving_to,omitempty"`
-	// Only from ListVMs: the version of the QEMU process that runs it, and whether that program has
-	// since been replaced on its host's disk.
+	// The version of the QEMU process that runs the VM, and whether QEMU's binary has been replaced
+	// on the host since that process started. Only ListVMs sets these.
 	QemuVersion   string `protobuf:"bytes,70,opt,name=qemu_version,json=qemuVersion,proto3" json:"qemu_version,omitempty"`
 	QemuReplaced  bool   `protobuf:"varint,71,opt,name=qemu_replaced,json=qemuReplaced,proto3" json:"qemu_replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -596,7 +605,7 @@ type Spec struct {
 	Group string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	// Empty: `default`.
 	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	// Its place on the tenant's network. What is left out is assigned.
+	// The VM's addresses on the tenant's network. Ferry assigns those that are left out.
 	Vni    uint32 `protobuf:"varint,4,opt,name=vni,proto3" json:"vni,omitempty"`
 	Mac    string `protobuf:"bytes,5,opt,name=mac,proto3" json:"mac,omitempty"`
 	Ip     string `protobuf:"bytes,6,opt,name=ip,proto3" json:"ip,omitempty"`
@@ -614,10 +623,10 @@ type Spec struct {
 	Hypervisor isSpec_Hypervisor `protobuf_oneof:"hypervisor"`
 	// Only on a network that has an IPv6 subnet. Left out: assigned.
 	Ip6 string `protobuf:"bytes,12,opt,name=ip6,proto3" json:"ip6,omitempty"`
-	// It may also send from any address. Unless it states other
-	// addresses, it gets those of its network's gateway.
+	// The VM is a router, and may send from any address. A router gets the addresses of its network's
+	// gateway, unless the spec states others.
 	Router bool `protobuf:"varint,13,opt,name=router,proto3" json:"router,omitempty"`
-	// The addresses that it may hold besides its own, in turn with other VMs.
+	// Addresses that the VM may hold besides its own. Several VMs may hold such an address in turn.
 	VirtualIps    []string `protobuf:"bytes,14,rep,name=virtual_ips,json=virtualIps,proto3" json:"virtual_ips,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -805,16 +814,17 @@ func (*Spec_Libvirt) isSpec_Hypervisor() {}
 type Policy struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	MaxSilence *durationpb.Duration   `protobuf:"bytes,1,opt,name=max_silence,json=maxSilence,proto3" json:"max_silence,omitempty"`
-	// The share of its write speed that it may lose. Zero forbids throttling.
+	// The share of its write speed that the VM may lose. Zero forbids throttling.
 	MaxSlowdown *float64 `protobuf:"fixed64,2,opt,name=max_slowdown,json=maxSlowdown,proto3,oneof" json:"max_slowdown,omitempty"`
-	// No move may put two VMs of its group on one host, or pause two at once.
+	// No move may put two VMs of this VM's group on one host, or pause two of them at once.
 	Spread *bool `protobuf:"varint,3,opt,name=spread,proto3,oneof" json:"spread,omitempty"`
-	// No move may put two VMs of its group in one rack. This implies spread.
+	// No move may put two VMs of this VM's group in one rack. This implies `spread`.
 	SpreadRacks *bool `protobuf:"varint,4,opt,name=spread_racks,json=spreadRacks,proto3,oneof" json:"spread_racks,omitempty"`
-	// No move or boot may put it on a host that lacks one of these labels. In a change, an empty value
-	// removes its key, and the keys that are left out stay.
+	// Labels that a host must have before the VM may move there or boot there. In SetPolicy, an empty
+	// value removes its key, and keys that are left out stay as they are.
 	Require map[string]string `protobuf:"bytes,5,rep,name=require,proto3" json:"require,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// What a drain does if it cannot move live: `block`, or `restart` it on another host. Left out of a new VM's: `block`.
+	// What a drain does if the VM cannot move live: `block`, or `restart` the VM on another host. The
+	// default for a new VM is `block`.
 	IfStuck       *string `protobuf:"bytes,6,opt,name=if_stuck,json=ifStuck,proto3,oneof" json:"if_stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -2,7 +2,7 @@ package ferryv1
 
 import "github.com/tallowmere/ferry/internal/fleet"
 
-// FramesOf describes the figures of a VM's port. It returns nil for nil.
+// FramesOf converts a fleet.Frames to its message. It returns nil for nil.
 func FramesOf(f *fleet.Frames) *Frames {
 	if f == nil {
 		return nil

@@ -27,27 +27,27 @@ const (
 // `return_to`.
 type Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Chosen by the caller, so that asking twice is harmless. Empty: the
+	// An idempotency key: the caller chooses it, so that asking twice is harmless. Empty: the
 	// controller chooses. An order with the id of a schedule replaces that schedule.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A rack or a host, to close and empty.
 	Drain string `protobuf:"bytes,2,opt,name=drain,proto3" json:"drain,omitempty"`
 	// VMs or groups, to move all at once.
 	Move []string `protobuf:"bytes,3,rep,name=move,proto3" json:"move,omitempty"`
-	// For a move: a host, which is never swapped for another, or a rack. Empty:
-	// Ferry chooses.
+	// A move's destination: a host or a rack. Ferry never substitutes another host for a named host.
+	// Empty: Ferry chooses.
 	To string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
-	// The length of its window, which opens at `at`, or else when the order is given.
-	// Nothing shifts the window, and no VM is paused outside it. Left out: 20 minutes.
+	// The length of the job's window, which opens at `at`, or else when the order is given. The
+	// window never shifts, and no VM is paused outside it. Left out: 20 minutes.
 	Deadline *durationpb.Duration `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// Plan, and change nothing.
 	DryRun bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Move what can be moved, though some VMs are known not to fit.
 	Partial bool `protobuf:"varint,7,opt,name=partial,proto3" json:"partial,omitempty"`
-	// A cap on all its moves together. Zero: none.
+	// A cap on the combined rate of all the job's moves. Zero: no cap.
 	Bandwidth float64 `protobuf:"fixed64,8,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
-	// A rack or a host, to reopen. Each VM whose home is there goes back to it, unless
-	// something else still holds that host.
+	// A rack or a host, to reopen. Each VM whose home is there moves back to its home, unless another
+	// hold keeps that host closed.
 	ReturnTo string `protobuf:"bytes,9,opt,name=return_to,json=returnTo,proto3" json:"return_to,omitempty"`
 	// For a drain: more racks or hosts, which are emptied in the same job and window.
 	Also []string `protobuf:"bytes,10,rep,name=also,proto3" json:"also,omitempty"`
@@ -67,19 +67,22 @@ type Order struct {
 	Reason string `protobuf:"bytes,15,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Go ahead although the place has a schedule. The place's next schedule is then dropped.
 	Now bool `protobuf:"varint,16,opt,name=now,proto3" json:"now,omitempty"`
-	// For a move: the silence and slowdown that it may cause, this once, in place of its VMs' own limits.
-	// For a drain: looser limits, for only those VMs that could not leave otherwise. It needs a reason.
+	// Overrides VMs' limits on silence and slowdown, for this job only. A move applies these limits
+	// to all its VMs. A drain applies them only where they are looser, and only to VMs that could not
+	// leave otherwise. Requires `reason`.
 	Policy *Policy `protobuf:"bytes,17,opt,name=policy,proto3" json:"policy,omitempty"`
 	// For an order with `at`: a lower cap that holds only until the window opens. Zero: none.
 	AheadBandwidth float64 `protobuf:"fixed64,24,opt,name=ahead_bandwidth,json=aheadBandwidth,proto3" json:"ahead_bandwidth,omitempty"`
-	// Racks or hosts that get every VM which fits there, before any other host gets one.
+	// Racks or hosts to fill first. Other hosts get only the VMs that do not fit on these.
 	Prefer []string `protobuf:"bytes,25,rep,name=prefer,proto3" json:"prefer,omitempty"`
-	// Racks or hosts that get only the VMs which fit nowhere else. A host's own entry, here or
-	// in `prefer`, counts before that of its rack.
+	// Racks or hosts that get only the VMs which fit nowhere else. An entry for a host, here or in
+	// `prefer`, overrides an entry for its rack.
 	Avoid []string `protobuf:"bytes,26,rep,name=avoid,proto3" json:"avoid,omitempty"`
-	// For a drain: `block` or `restart`, in place of each VM's Policy.if_stuck. It needs a reason.
+	// For a drain: `block` or `restart`, which overrides each VM's Policy.if_stuck. Requires
+	// `reason`.
 	IfStuck string `protobuf:"bytes,40,opt,name=if_stuck,json=ifStuck,proto3" json:"if_stuck,omitempty"`
-	// For a drain: a VM that could not leave otherwise may join others of its spread group. It needs a reason.
+	// For a drain: a VM that could not leave otherwise may join others of its spread group. Requires
+	// `reason`.
 	IgnoreSpread  bool `protobuf:"varint,27,opt,name=ignore_spread,json=ignoreSpread,proto3" json:"ignore_spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -277,55 +280,62 @@ type Job struct {
 	User    string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	Started *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=started,proto3" json:"started,omitempty"`
 	Ended   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=ended,proto3" json:"ended,omitempty"`
-	// Empty until it has ended. Then `drained` or `committed` (every VM moved),
-	// `refused` (nothing was changed), `aborted` (started, and every VM runs
-	// where it was), `partial` (some moved), `in-doubt`, `lost` or `unknown` (none is
-	// known to have moved, and a move is so), or `planned` (a dry run that would go ahead).
+	// Empty until the job has ended, and then one of:
+	//
+	//   - `drained` or `committed`: every VM moved
+	//   - `refused`: nothing was changed
+	//   - `aborted`: the job started, and every VM runs where it was
+	//   - `partial`: some VMs moved
+	//   - `in-doubt`, `lost` or `unknown`: a move has that outcome, and no VM is known to have moved
+	//   - `planned`: the job was a dry run, and would go ahead
+	//
 	// If a move ends after its job, the outcome is brought up to date.
 	//
-	// A preparation has an outcome before it ends: `prepared`, or `partial` if some VM
-	// has no copy at the deadline. It ends `taken-over` by a later job, `cancelled`
-	// or `expired`, and so may a schedule whose moves have not begun.
+	// A preparation has an outcome before it ends: `prepared`, or `partial` if some VM has no copy at
+	// the deadline. A preparation ends as `taken-over` (by a later job), `cancelled` or `expired`. A
+	// schedule whose moves have not begun can end in the same ways.
 	Outcome string `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// The first plan, which is what was promised. Left out while planning.
 	Plan     *Plan     `protobuf:"bytes,6,opt,name=plan,proto3" json:"plan,omitempty"`
 	Progress *Progress `protobuf:"bytes,7,opt,name=progress,proto3" json:"progress,omitempty"`
 	// One for each VM.
 	Moves []*Task `protobuf:"bytes,8,rep,name=moves,proto3" json:"moves,omitempty"`
-	// It begins no more moves until it is resumed. Its window does not wait for it.
+	// The job begins no more moves until it is resumed. Pausing does not extend the window.
 	Paused bool `protobuf:"varint,9,opt,name=paused,proto3" json:"paused,omitempty"`
-	// What operators have done to it since it was ordered.
+	// What operators have done to the job since it was ordered.
 	Interventions []*Intervention `protobuf:"bytes,10,rep,name=interventions,proto3" json:"interventions,omitempty"`
-	// Its use of the links over time, in a few hundred samples at most. Only
-	// GetJob gives them.
+	// The job's use of the links over time, in a few hundred samples at most. Only GetJob sets this.
 	Samples []*Sample `protobuf:"bytes,11,rep,name=samples,proto3" json:"samples,omitempty"`
-	// The end of its window, and its cap as that stands now.
+	// The end of the job's window, and the job's current cap on bandwidth.
 	Due       *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=due,proto3" json:"due,omitempty"`
 	Bandwidth float64                `protobuf:"fixed64,13,opt,name=bandwidth,proto3" json:"bandwidth,omitempty"`
-	// Why a drain that has no VM left to move is not `drained`: its place may hold
-	// others. It waits until its deadline, and then ends `partial`.
+	// Why a drain that has no VM left to move is not yet `drained`: its place may hold other VMs.
+	// Such a drain waits until its deadline, and then ends `partial`.
 	Holdup *Blocker `protobuf:"bytes,14,opt,name=holdup,proto3" json:"holdup,omitempty"`
 	// Only for an order with `prepare`, and for one with `at` until its moves begin.
 	Preparation *Preparation `protobuf:"bytes,15,opt,name=preparation,proto3" json:"preparation,omitempty"`
 	// What preparations had done for this job, if it took over their copies.
 	CopiedAhead *CopiedAhead `protobuf:"bytes,16,opt,name=copied_ahead,json=copiedAhead,proto3" json:"copied_ahead,omitempty"`
-	// The start of its window.
+	// The start of the job's window.
 	Opens *timestamppb.Timestamp `protobuf:"bytes,17,opt,name=opens,proto3" json:"opens,omitempty"`
-	// For a schedule whose moves have not begun: why they could not, as things stand. For a dry run: why they may end late.
+	// For a schedule whose moves have not begun: why the moves could not begin at present. For a dry
+	// run: why the moves may end late.
 	AtRisk *Blocker `protobuf:"bytes,18,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
-	// The maintenances that it serves, by name: one for each place.
+	// The names of the maintenances that the job serves, one for each place.
 	Maintenances []string `protobuf:"bytes,19,rep,name=maintenances,proto3" json:"maintenances,omitempty"`
 	// The hosts to which no VM may go.
 	Excluded []string `protobuf:"bytes,20,rep,name=excluded,proto3" json:"excluded,omitempty"`
-	// The store's incarnation when the job was last recorded. Only the ledger has this.
+	// The store's incarnation when the job was last recorded. Set only in the ledger's record.
 	Incarnation string `protobuf:"bytes,21,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The schedules and the returns whose place it takes, by id.
+	// The ids of the schedules and returns that this job replaces.
 	Replaces []string `protobuf:"bytes,22,rep,name=replaces,proto3" json:"replaces,omitempty"`
 	// Of two jobs that run at the same time, the later has the higher serial, whatever the clocks said.
 	Serial int64 `protobuf:"varint,30,opt,name=serial,proto3" json:"serial,omitempty"`
-	// It was ordered before its leader had heard the time from the hosts, so its times are by that leader's guess.
+	// The job was ordered before the leader had heard the time from the hosts, so the job's times
+	// rest on the leader's guess.
 	ByGuessedClock bool `protobuf:"varint,31,opt,name=by_guessed_clock,json=byGuessedClock,proto3" json:"by_guessed_clock,omitempty"`
-	// Of such a job: how far the hosts had corrected the ledger's clock in all when it was recorded. Only the ledger has this.
+	// With `by_guessed_clock`: the hosts' total correction to the ledger's clock when the job was
+	// recorded. Set only in the ledger's record.
 	ClockCorrected *durationpb.Duration `protobuf:"bytes,32,opt,name=clock_corrected,json=clockCorrected,proto3" json:"clock_corrected,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -536,8 +546,8 @@ func (x *Job) GetClockCorrected() *durationpb.Duration {
 	return nil
 }
 
-// A Maintenance is one spell out of service of a rack or a host, from when it is first
-// ordered until it is reopened and its VMs are back.
+// A Maintenance is one period in which a rack or a host is out of service. It lasts from the first
+// order until the place is reopened and its VMs are back.
 type Maintenance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of its first job.
@@ -552,25 +562,27 @@ type Maintenance struct {
 	Owner   string                 `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	Reason  string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	Created *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=created,proto3" json:"created,omitempty"`
-	// A host that joins its rack while it is held is added. None ever leaves it, whatever rack its agent names later.
+	// The hosts in the maintenance. A host that joins the rack while the rack is held is added. No
+	// host is ever removed, even if its agent later names another rack.
 	Hosts []string `protobuf:"bytes,7,rep,name=hosts,proto3" json:"hosts,omitempty"`
-	// It keeps its hosts closed.
+	// The maintenance keeps its hosts closed to new VMs.
 	Held bool `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`
 	// Its latest job, and that job's window. A preparation has no window.
 	Job    string                 `protobuf:"bytes,9,opt,name=job,proto3" json:"job,omitempty"`
 	Opens  *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=opens,proto3" json:"opens,omitempty"`
 	Closes *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=closes,proto3" json:"closes,omitempty"`
-	// Why its schedule would not be carried out, as things stand. Empty if it would.
+	// Why the maintenance's schedule could not be carried out at present. Empty if it could.
 	AtRisk string `protobuf:"bytes,12,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
-	// Why it is not safe to power off, although no job is draining it.
+	// Why the place is not safe to power off, although no job is draining it.
 	NotSafe string `protobuf:"bytes,13,opt,name=not_safe,json=notSafe,proto3" json:"not_safe,omitempty"`
-	// The host to which each VM returns, by VM. Only the ledger has these.
+	// The host to which each VM returns, by VM. Set only in the ledger's record.
 	Homes map[string]string `protobuf:"bytes,14,rep,name=homes,proto3" json:"homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// How many VMs have their home in it.
+	// How many VMs have their home in the place.
 	Vms int32 `protobuf:"varint,15,opt,name=vms,proto3" json:"vms,omitempty"`
-	// The store's incarnation when it was last recorded. Only the ledger has this.
+	// The store's incarnation when the maintenance was last recorded. Set only in the ledger's
+	// record.
 	Incarnation string `protobuf:"bytes,16,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The hosts that its drains avoid, unless they have their own `exclude`.
+	// The hosts to which the maintenance's drains send no VM, unless a drain has its own `exclude`.
 	Excluded []string `protobuf:"bytes,17,rep,name=excluded,proto3" json:"excluded,omitempty"`
 	// Its job is paused.
 	Paused bool `protobuf:"varint,18,opt,name=paused,proto3" json:"paused,omitempty"`
@@ -746,7 +758,8 @@ func (x *Maintenance) GetExcludedPlaces() []string {
 // A Preparation is the state of a job that copies ahead of a drain.
 type Preparation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The job has not ended, whatever its outcome says: it holds copies, or room for them.
+	// The job still holds copies, or room for them. It has therefore not ended, even if it has an
+	// outcome.
 	Holding bool `protobuf:"varint,1,opt,name=holding,proto3" json:"holding,omitempty"`
 	// When copying begins. For an order with `at`, that may be long after the job's start.
 	Begins *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=begins,proto3" json:"begins,omitempty"`
@@ -758,7 +771,8 @@ type Preparation struct {
 	Expires *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires,proto3" json:"expires,omitempty"`
 	// How many VMs have a copy now, or had one when the job ended.
 	Copies int32 `protobuf:"varint,6,opt,name=copies,proto3" json:"copies,omitempty"`
-	// What a drain would take, and send after compression, if it began now and had the links to itself.
+	// The time that a drain would take, and the bytes that it would send after compression, if it
+	// began at once and had the links to itself.
 	DrainEstimate *durationpb.Duration `protobuf:"bytes,7,opt,name=drain_estimate,json=drainEstimate,proto3" json:"drain_estimate,omitempty"`
 	DrainBytes    int64                `protobuf:"varint,8,opt,name=drain_bytes,json=drainBytes,proto3" json:"drain_bytes,omitempty"`
 	// The part of progress.sent that went into copies which other jobs took over.
@@ -865,10 +879,10 @@ type CopiedAhead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The preparation, or the latest one if there were several.
 	Job string `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	// How long that took to make its copies, and how long it then kept them fresh.
+	// How long the preparation took to make its copies, and how long it then kept them fresh.
 	CopiedFor    *durationpb.Duration `protobuf:"bytes,2,opt,name=copied_for,json=copiedFor,proto3" json:"copied_for,omitempty"`
 	RefreshedFor *durationpb.Duration `protobuf:"bytes,3,opt,name=refreshed_for,json=refreshedFor,proto3" json:"refreshed_for,omitempty"`
-	// The VMs whose copies were taken over, and all that had been sent for them.
+	// How many VMs' copies were taken over, and the bytes that had been sent for them.
 	Vms  int32 `protobuf:"varint,4,opt,name=vms,proto3" json:"vms,omitempty"`
 	Sent int64 `protobuf:"varint,5,opt,name=sent,proto3" json:"sent,omitempty"`
 	// The attempts that were aborted on the way, because a copy differed from its VM.
@@ -1072,26 +1086,29 @@ type Plan struct {
 	// From the start of the job's window to the job's end. Until a schedule's moves
 	// begin, and for a preparation: the time that copying ahead takes.
 	Estimate *durationpb.Duration `protobuf:"bytes,1,opt,name=estimate,proto3" json:"estimate,omitempty"`
-	// What no plan could beat: non-zero memory over the bottleneck's rate.
+	// A lower bound on the time: the VMs' non-zero memory divided by the bottleneck's rate.
 	WireBound *durationpb.Duration `protobuf:"bytes,2,opt,name=wire_bound,json=wireBound,proto3" json:"wire_bound,omitempty"`
 	// The link that sets the time, such as "r0's uplink", and its rate.
 	Bottleneck     string  `protobuf:"bytes,3,opt,name=bottleneck,proto3" json:"bottleneck,omitempty"`
 	BottleneckRate float64 `protobuf:"fixed64,4,opt,name=bottleneck_rate,json=bottleneckRate,proto3" json:"bottleneck_rate,omitempty"`
-	// Expected on the wire, with pages that are sent again.
+	// The bytes expected on the wire, including pages that are sent more than once.
 	Bytes    int64      `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Blockers []*Blocker `protobuf:"bytes,6,rep,name=blockers,proto3" json:"blockers,omitempty"`
-	// For a preparation: what its drain is expected to take, and send after compression, once every VM
-	// has a copy. For a schedule: the same, with the copies that it will have by then.
+	// The drain's expected time, and its expected bytes after compression. For a preparation, these
+	// assume that every VM has a copy. For a schedule, they assume the copies that will exist when
+	// the window opens.
 	DrainEstimate *durationpb.Duration `protobuf:"bytes,7,opt,name=drain_estimate,json=drainEstimate,proto3" json:"drain_estimate,omitempty"`
 	DrainBytes    int64                `protobuf:"varint,8,opt,name=drain_bytes,json=drainBytes,proto3" json:"drain_bytes,omitempty"`
-	// The domains that libvirt ran in the place without Ferry. They do not stop a drain, but
-	// the place is not safe to power off while they run.
+	// The libvirt domains in the place that Ferry has not adopted. They do not stop a drain, but the
+	// place is not safe to power off while they run.
 	Unmanaged []*Blocker `protobuf:"bytes,30,rep,name=unmanaged,proto3" json:"unmanaged,omitempty"`
-	// The most that the reflectors' links need to tell every host of one move. Left out: not measured.
+	// The longest time that the reflectors' links need to send one move's route to every host. Left
+	// out: not measured.
 	RouteTime *durationpb.Duration `protobuf:"bytes,45,opt,name=route_time,json=routeTime,proto3" json:"route_time,omitempty"`
 	// The part of `bytes` that is the local disks of running VMs.
 	DiskBytes int64 `protobuf:"varint,60,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	// The local disks of stopped VMs, which are copied afterwards. `bytes` and `estimate` leave them out.
+	// The bytes and time needed for the local disks of stopped VMs, which are copied afterwards.
+	// `bytes` and `estimate` do not include them.
 	StoppedDiskBytes int64                `protobuf:"varint,61,opt,name=stopped_disk_bytes,json=stoppedDiskBytes,proto3" json:"stopped_disk_bytes,omitempty"`
 	StoppedDiskTime  *durationpb.Duration `protobuf:"bytes,62,opt,name=stopped_disk_time,json=stoppedDiskTime,proto3" json:"stopped_disk_time,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1222,11 +1239,17 @@ func (x *Plan) GetStoppedDiskTime() *durationpb.Duration {
 // A Blocker is one reason to refuse, for one VM or host or for the whole job.
 type Blocker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What to group it by: `deadline`, `room`, `spread`, `policy`, `hypervisor`, `window` (a VM's pause could outlast it),
-	// `host` (cordoned, down or unreachable), `busy`, `schedule` (the place has one), `open` (nothing holds
-	// the host), `copy` (a host still holds one), `domain` (libvirt runs one without Ferry),
-	// `routes` (an endpoint has not confirmed them) or `stranger` (routes
-	// lead to a host that the store has forgotten).
+	// The blocker's category, for grouping:
+	//
+	//   - `deadline`, `room`, `spread`, `policy`, `hypervisor` or `busy`
+	//   - `window`: a VM's pause could outlast the window
+	//   - `host`: the host is cordoned, down or unreachable
+	//   - `schedule`: the place has a schedule
+	//   - `open`: no hold keeps the host closed
+	//   - `copy`: the host still holds a copy of a VM
+	//   - `domain`: libvirt runs a domain that Ferry has not adopted
+	//   - `routes`: an endpoint has not confirmed the new routes
+	//   - `stranger`: routes lead to a host that the store has forgotten
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The VM or host. Empty: the whole job.
 	Subject string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
@@ -1319,7 +1342,7 @@ type Progress struct {
 	Done float64 `protobuf:"fixed64,6,opt,name=done,proto3" json:"done,omitempty"`
 	// The time still needed, as forecast now.
 	Left *durationpb.Duration `protobuf:"bytes,7,opt,name=left,proto3" json:"left,omitempty"`
-	// What the running VMs' local disks are still expected to send.
+	// The bytes of running VMs' local disks that are still expected to be sent.
 	DisksLeft     int64 `protobuf:"varint,60,opt,name=disks_left,json=disksLeft,proto3" json:"disks_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1415,9 +1438,9 @@ func (x *Progress) GetDisksLeft() int64 {
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	// Empty if no host has vouched for the VM since the store was restored.
+	// The source host. Empty if no host has reported the VM since the store was restored.
 	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	// As planned, or as last tried. Empty if no host will do.
+	// The destination host, as planned or as last tried. Empty if no host can take the VM.
 	To     string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	Memory int64  `protobuf:"varint,4,opt,name=memory,proto3" json:"memory,omitempty"`
 	// `queued` or `copying`, and in the end `committed`, `refused`, `aborted`,
@@ -1425,22 +1448,22 @@ type Task struct {
 	// In a preparation also `prepared`, and in the end `taken-over`.
 	// A `skipped` VM is no longer the job's to move: it was deleted, or its home is held.
 	State string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	// Why it did not commit.
+	// Why the move did not commit.
 	Reason string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
-	// What was expected of it.
+	// What the move was expected to cost.
 	Forecast *Forecast `protobuf:"bytes,7,opt,name=forecast,proto3" json:"forecast,omitempty"`
 	// While copying: bytes sent, bytes unsent or dirty, the round and the rate.
 	Sent  int64   `protobuf:"varint,8,opt,name=sent,proto3" json:"sent,omitempty"`
 	Left  int64   `protobuf:"varint,9,opt,name=left,proto3" json:"left,omitempty"`
 	Round int32   `protobuf:"varint,10,opt,name=round,proto3" json:"round,omitempty"`
 	Rate  float64 `protobuf:"fixed64,11,opt,name=rate,proto3" json:"rate,omitempty"`
-	// Those that have ended, in order. An aborted attempt may be followed by another.
+	// The attempts that have ended, in order. An aborted attempt may be followed by another.
 	Attempts []*Attempt `protobuf:"bytes,12,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	// When the attempt under way began.
 	Started *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=started,proto3" json:"started,omitempty"`
-	// The VM's, when the move was planned.
+	// The VM's policy when the move was planned.
 	Policy *Policy `protobuf:"bytes,14,opt,name=policy,proto3" json:"policy,omitempty"`
-	// The host or rack that it must go to. Empty: any.
+	// The host or rack that the VM must go to. Empty: any.
 	Within string `protobuf:"bytes,15,opt,name=within,proto3" json:"within,omitempty"`
 	// While copying: the source has released the VM, and cannot learn whether it runs on
 	// the destination. The job goes on waiting, and may yet see the move commit.
@@ -1457,8 +1480,8 @@ type Task struct {
 	Restart string `protobuf:"bytes,50,opt,name=restart,proto3" json:"restart,omitempty"`
 	// The VM is not one of those that the order names. It is moved to make room for them.
 	MakesRoom bool `protobuf:"varint,40,opt,name=makes_room,json=makesRoom,proto3" json:"makes_room,omitempty"`
-	// Zero if `to` has room for the VM. Otherwise moves of lower waves have to leave that host first,
-	// and the VM cannot be copied ahead.
+	// Zero if `to` has room for the VM. Otherwise the VMs of lower waves must leave that host first,
+	// and this VM cannot be copied ahead.
 	Wave int32 `protobuf:"varint,41,opt,name=wave,proto3" json:"wave,omitempty"`
 	// The parts of the VM's own policy that a drain has overridden: `max_silence`, `max_slowdown`,
 	// `spread_racks` (it may share a rack with its group) or `spread` (a host).
@@ -1665,13 +1688,14 @@ type Forecast struct {
 	WriteRate float64 `protobuf:"fixed64,1,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
 	PathRate  float64 `protobuf:"fixed64,2,opt,name=path_rate,json=pathRate,proto3" json:"path_rate,omitempty"`
 	Bytes     int64   `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// With the path to itself.
+	// The move's duration if it has the path to itself.
 	Time *durationpb.Duration `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
-	// As its clients will hear it: an emulated guest stays silent for a while after.
+	// The pause as the VM's clients will see it. An emulated guest stays silent for a while after it
+	// resumes.
 	Pause    *durationpb.Duration `protobuf:"bytes,5,opt,name=pause,proto3" json:"pause,omitempty"`
 	Slowdown float64              `protobuf:"fixed64,6,opt,name=slowdown,proto3" json:"slowdown,omitempty"`
-	// Set if the VM was behind its traffic while it was profiled: its port dropped frames, or one
-	// waited for longer than 100 ms or its `max_silence`.
+	// Set if the VM could not keep up with its traffic while it was profiled: its port dropped
+	// frames, or a frame waited for longer than 100 ms or the VM's `max_silence`.
 	Behind        *Frames `protobuf:"bytes,7,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1768,34 +1792,37 @@ type Attempt struct {
 	Sequence uint32                 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Started  *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=started,proto3" json:"started,omitempty"`
 	Took     *durationpb.Duration   `protobuf:"bytes,8,opt,name=took,proto3" json:"took,omitempty"`
-	// Of `took`, for its turn on the links.
+	// The part of `took` that was spent waiting for a share of the links.
 	Waited *durationpb.Duration `protobuf:"bytes,9,opt,name=waited,proto3" json:"waited,omitempty"`
 	Sent   int64                `protobuf:"varint,10,opt,name=sent,proto3" json:"sent,omitempty"`
 	// What `sent` took on the wire, after compression. Zero if the VM was never paused.
 	Wire int64 `protobuf:"varint,25,opt,name=wire,proto3" json:"wire,omitempty"`
-	// What the move has sent of local disks, with what it sent ahead.
+	// The bytes of local disks that the move has sent, including those sent ahead.
 	DiskSent int64    `protobuf:"varint,60,opt,name=disk_sent,json=diskSent,proto3" json:"disk_sent,omitempty"`
 	Rounds   []*Round `protobuf:"bytes,11,rep,name=rounds,proto3" json:"rounds,omitempty"`
-	// The last pause, and how many there were: one that runs late is called off.
+	// The last pause, and the number of pauses. A pause that runs late is called off, so there can be
+	// several.
 	Pause  *Pause `protobuf:"bytes,12,opt,name=pause,proto3" json:"pause,omitempty"`
 	Pauses int32  `protobuf:"varint,13,opt,name=pauses,proto3" json:"pauses,omitempty"`
 	// The longest pause that was called off.
 	CalledOff *Pause `protobuf:"bytes,17,opt,name=called_off,json=calledOff,proto3" json:"called_off,omitempty"`
 	// The largest share of time for which the VM was stalled.
 	Throttle float64 `protobuf:"fixed64,14,opt,name=throttle,proto3" json:"throttle,omitempty"`
-	// Of the pages as they were sent, and of the source's whole memory read
-	// again after the commit. If they differ, a write was missed.
+	// `digest` covers the pages as they were sent. `frozen` is the digest of the source's whole
+	// memory, read again after the commit. If the two differ, a write was missed.
 	Digest uint64 `protobuf:"fixed64,15,opt,name=digest,proto3" json:"digest,omitempty"`
 	Frozen uint64 `protobuf:"fixed64,16,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	// Set if a write was missed. It names the VM's run, from its boot to its stop, on whichever hosts.
+	// Set if a write was missed. Identifies the damaged run of the VM, which lasts from a boot to the
+	// next stop, across any moves.
 	Lineage uint64 `protobuf:"fixed64,45,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	// Of a committed attempt: as Task.memory_check.
+	// Set for a committed attempt. See Task.memory_check.
 	MemoryCheck string `protobuf:"bytes,26,opt,name=memory_check,json=memoryCheck,proto3" json:"memory_check,omitempty"`
-	// If the job took the attempt over from a preparation: what that had sent, and for how
-	// long it had run. The other fields leave this out.
+	// Set if the job took the attempt over from a preparation: the bytes that the preparation had
+	// sent, and how long it had run. The other fields do not include these.
 	Ahead *Round `protobuf:"bytes,20,opt,name=ahead,proto3" json:"ahead,omitempty"`
-	// From the attempt's start, with any copying ahead, until the VM had taken the frames of its pause.
-	// Left out if the source did not measure it.
+	// The drops and waits at the VM's port from the attempt's start, including any copying ahead,
+	// until the VM had taken the frames held during its pause. Left out if the source did not measure
+	// them.
 	Frames        *Frames `protobuf:"bytes,40,opt,name=frames,proto3" json:"frames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1992,12 +2019,13 @@ func (x *Attempt) GetFrames() *Frames {
 	return nil
 }
 
-// Frames says how the frames for a VM fared at its port.
+// Frames describes the drops and delays of a VM's incoming frames at its port.
 type Frames struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many found the port full.
+	// How many frames were dropped because the port was full.
 	Dropped uint64 `protobuf:"varint,1,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	// The longest that one waited on a host until the hypervisor took it, to within about 5 ms.
+	// The longest time that a frame waited on a host for the hypervisor to take it, to within about 5
+	// ms.
 	LongestWait   *durationpb.Duration `protobuf:"bytes,2,opt,name=longest_wait,json=longestWait,proto3" json:"longest_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2103,14 +2131,13 @@ func (x *Round) GetTook() *durationpb.Duration {
 // A Pause is the time for which a VM was stopped, split into its parts.
 type Pause struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Until the VM stood still.
+	// Stopping the VM.
 	Stop *durationpb.Duration `protobuf:"bytes,1,opt,name=stop,proto3" json:"stop,omitempty"`
 	// Finding and sending the last pages and device state.
 	Pages *durationpb.Duration `protobuf:"bytes,2,opt,name=pages,proto3" json:"pages,omitempty"`
-	// The destination's check of them, the source's letting go, and the
-	// destination's commit.
+	// The destination's check of the pages, the source's release, and the destination's commit.
 	Commit *durationpb.Duration `protobuf:"bytes,3,opt,name=commit,proto3" json:"commit,omitempty"`
-	// Until the source heard that the VM ran again.
+	// The whole pause, until the source heard that the VM ran again.
 	Total         *durationpb.Duration `protobuf:"bytes,4,opt,name=total,proto3" json:"total,omitempty"`
 	Sent          int64                `protobuf:"varint,5,opt,name=sent,proto3" json:"sent,omitempty"`
 	unknownFields protoimpl.UnknownFields

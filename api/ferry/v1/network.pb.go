@@ -134,7 +134,7 @@ func (x *Network) GetVms() int32 {
 
 type CreateNetworkRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The tenant's.
+	// The tenant's name.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Such as `10.1.0.0/24`.
 	Subnet string `protobuf:"bytes,2,opt,name=subnet,proto3" json:"subnet,omitempty"`
@@ -357,7 +357,7 @@ func (x *ListNetworksResponse) GetNetworks() []*Network {
 
 type DeleteNetworkRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The tenant's.
+	// The tenant's name.
 	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -205,7 +205,7 @@ func (x *AdoptDomainsRequest) GetGroup() string {
 type AdoptDomainsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vms   []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
-	// Why a domain was not adopted, by its name. It runs on as it did.
+	// Why each domain was not adopted, by name. Such a domain keeps running unchanged.
 	Failures      map[string]string `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -415,7 +415,8 @@ type ListVMsRequest struct {
 	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// VMs or groups.
 	Names []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
-	// Refuse, if the store may have forgotten a VM that the names stand for.
+	// Fail if the list could be incomplete, because the store may have forgotten a VM that `names`
+	// covers.
 	Complete bool `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
 	// The most to return. Left out: all, in one answer.
 	PageSize uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
@@ -565,7 +566,7 @@ type StopVMsRequest struct {
 	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	// How long a guest may take to shut down, before its power is cut. Left out: a minute.
 	Grace *durationpb.Duration `protobuf:"bytes,2,opt,name=grace,proto3" json:"grace,omitempty"`
-	// Reboot: start each VM again once it has stopped, and leave it running if no host could start it.
+	// Reboot: start each VM again once it has stopped. A VM that no host could start is not stopped.
 	ToStartAgain bool `protobuf:"varint,3,opt,name=to_start_again,json=toStartAgain,proto3" json:"to_start_again,omitempty"`
 	// For a reboot, each VM's sequence from before the first try. A repeated call then reboots no VM twice.
 	Sequences     map[string]uint32 `protobuf:"bytes,4,rep,name=sequences,proto3" json:"sequences,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -634,7 +635,7 @@ func (x *StopVMsRequest) GetSequences() map[string]uint32 {
 type StopVMsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vms   []*VM                  `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
-	// Each VM was started again, though one may have been stopped since.
+	// Every VM was started again. A VM may have been stopped again since.
 	StartedAgain  bool `protobuf:"varint,2,opt,name=started_again,json=startedAgain,proto3" json:"started_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -688,13 +689,15 @@ type StartVMsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// VMs or groups.
 	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	// A host or a rack. Empty: each VM's own host if that will have it, or else any.
+	// A host or a rack. Empty: each VM's own host if that host can take the VM, or else any host.
 	At string `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
-	// The operator's word that the hosts which are declared down are powered off.
+	// The operator confirms that the hosts which are declared down are powered off.
 	Fenced bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
-	// The operator's word that whatever is now at each VM's path is to be its disk.
+	// The operator confirms that the disk at each VM's path is to be used, even if it is not the disk
+	// that the VM had.
 	NewDisk bool `protobuf:"varint,4,opt,name=new_disk,json=newDisk,proto3" json:"new_disk,omitempty"`
-	// A domain may boot on another host without the state that only its own has, such as its TPM's.
+	// Lets a domain boot on another host, although that loses state which only its own host has, such
+	// as its TPM's.
 	LoseState     bool `protobuf:"varint,5,opt,name=lose_state,json=loseState,proto3" json:"lose_state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -980,8 +983,8 @@ func (x *ConsolePosition) GetOffset() int64 {
 type DeleteVMsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	// They are libvirt's domains, and are to be left running. Without it, a domain that runs is
-	// `failed_precondition`.
+	// Release libvirt domains: Ferry forgets them, and leaves them running. Without this, deleting a
+	// running domain is `failed_precondition`.
 	Release bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
 	// The operator has confirmed that the hosts which are declared down, and do not answer, are powered
 	// off. Without it, a VM that may still be writing to a block device there is `failed_precondition`.
@@ -1381,15 +1384,16 @@ func (x *SetVirtualIPsResponse) GetVms() []*VM {
 type RecoverVMRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The operator's word that the destination is powered off.
+	// The operator confirms that the destination is powered off.
 	Fenced bool `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// Discard the VM's memory, and boot it again.
 	Boot bool `protobuf:"varint,3,opt,name=boot,proto3" json:"boot,omitempty"`
-	// Resume the source's copy. That is the default for a VM without a disk. For
-	// one with a disk it can corrupt the disk, so boot or resume must be set.
+	// Resume the source's copy. This is the default for a VM without a disk. Resuming can corrupt a
+	// disk, so a VM with a disk needs an explicit `boot` or `resume`.
 	Resume bool `protobuf:"varint,4,opt,name=resume,proto3" json:"resume,omitempty"`
-	// A host that is lost for good. The copy of the VM's local disks that has been waiting for it becomes
-	// the true one, and whatever that host wrote is given up. The VM stays stopped.
+	// Names a host that is lost for good, and gives up whatever that host wrote to the VM's local
+	// disks. The copy of the disks that was waiting for that host becomes the true copy. The VM stays
+	// stopped.
 	LoseWrites    string `protobuf:"bytes,5,opt,name=lose_writes,json=loseWrites,proto3" json:"lose_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1463,10 +1467,11 @@ func (x *RecoverVMRequest) GetLoseWrites() string {
 type RecoverVMResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    *VM                    `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	// Both are false if it was running already.
+	// How the VM was recovered. Both are false if the VM was running already.
 	Resumed bool `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	Booted  bool `protobuf:"varint,3,opt,name=booted,proto3" json:"booted,omitempty"`
-	// False after lose_writes if that host could still answer, so that nothing was given up.
+	// Whether `lose_writes` took effect. False if the named host could still answer, so that nothing
+	// was given up.
 	LostWrites    bool `protobuf:"varint,4,opt,name=lost_writes,json=lostWrites,proto3" json:"lost_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1836,7 +1841,7 @@ type ReaddressHostRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Its new IPv4 address.
 	Addr string `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
-	// The operator's word that no machine runs at the old address.
+	// The operator confirms that no machine runs at the old address.
 	Fenced        bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1942,8 +1947,8 @@ type MarkHostsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Hosts or racks.
 	Targets []string `protobuf:"bytes,1,rep,name=targets,proto3" json:"targets,omitempty"`
-	// False lifts the cordons of the targets, and no maintenance's hold. For a rack, that
-	// leaves the cordons of single hosts in it.
+	// True cordons the targets, and false lifts their cordons. Maintenances' holds stay. Lifting a
+	// rack's cordon does not lift the cordons of single hosts in the rack.
 	Cordoned *bool `protobuf:"varint,2,opt,name=cordoned,proto3,oneof" json:"cordoned,omitempty"`
 	Down     *bool `protobuf:"varint,3,opt,name=down,proto3,oneof" json:"down,omitempty"`
 	// Why the hosts are cordoned.
@@ -2174,7 +2179,7 @@ func (x *LabelHostsResponse) GetWarnings() []string {
 type EvacuateHostRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
-	// The operator's word that the host is powered off. It is required.
+	// The operator confirms that the host is powered off. Must be true.
 	Fenced        bool `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2226,9 +2231,9 @@ func (x *EvacuateHostRequest) GetFenced() bool {
 
 type EvacuateHostResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those that now run on other hosts.
+	// The VMs that have booted on other hosts.
 	Vms []*VM `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
-	// One for each VM that should run, and does not.
+	// A blocker for each VM that should run, but could not be booted.
 	Left []*Blocker `protobuf:"bytes,2,rep,name=left,proto3" json:"left,omitempty"`
 	// The VMs that were stopped before, and still belong to the host.
 	Stopped       []string `protobuf:"bytes,3,rep,name=stopped,proto3" json:"stopped,omitempty"`
@@ -2334,7 +2339,7 @@ func (x *UndrainRequest) GetPlace() string {
 
 type UndrainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The place's hosts. Those that nothing holds any more are not declared down either.
+	// The place's hosts. A host that has no hold left also stops being declared down.
 	Hosts []*Host `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	// The maintenances whose holds were lifted, by name.
 	Lifted        []string `protobuf:"bytes,2,rep,name=lifted,proto3" json:"lifted,omitempty"`
@@ -2481,7 +2486,8 @@ type CheckPowerOffRequest struct {
 	Target string `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
 	// How long to wait for the answer to become yes.
 	Wait *durationpb.Duration `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
-	// A place that a rollout will reopen by itself is safe only for the holder of its claim.
+	// The caller's claim, from ClaimRack. A place that a rollout will reopen by itself is safe only
+	// for the claim's holder.
 	Claim         string `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2544,7 +2550,7 @@ type CheckPowerOffResponse struct {
 	// one, and every endpoint has the new routes, is declared down, or is passed over.
 	Safe     bool       `protobuf:"varint,1,opt,name=safe,proto3" json:"safe,omitempty"`
 	Blockers []*Blocker `protobuf:"bytes,2,rep,name=blockers,proto3" json:"blockers,omitempty"`
-	// Where the answer rests on an operator's word: VMs on hosts that are declared down.
+	// The parts of the answer that rest on an operator's word: VMs on hosts that are declared down.
 	Warnings []string `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// The hosts that lack the new routes and are not waited for, because they cannot send to a VM that has left.
 	PassedOver    []*Laggard `protobuf:"bytes,4,rep,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
@@ -2648,7 +2654,7 @@ func (*ListLaggingRequest) Descriptor() ([]byte, []int) {
 
 type ListLaggingResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many were asked: all that are not declared down.
+	// How many endpoints were asked: all that are not declared down.
 	Endpoints     int32      `protobuf:"varint,1,opt,name=endpoints,proto3" json:"endpoints,omitempty"`
 	Lagging       []*Laggard `protobuf:"bytes,2,rep,name=lagging,proto3" json:"lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2792,7 +2798,7 @@ type AuditRoutesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many endpoints answered.
 	Endpoints int32 `protobuf:"varint,1,opt,name=endpoints,proto3" json:"endpoints,omitempty"`
-	// Those that did not, and are neither declared down nor third parties.
+	// The endpoints that did not answer, except third parties and those that are declared down.
 	Unanswered    []string       `protobuf:"bytes,2,rep,name=unanswered,proto3" json:"unanswered,omitempty"`
 	Wrong         []*WrongRoute  `protobuf:"bytes,3,rep,name=wrong,proto3" json:"wrong,omitempty"`
 	WrongRecords  []*WrongRecord `protobuf:"bytes,4,rep,name=wrong_records,json=wrongRecords,proto3" json:"wrong_records,omitempty"`
@@ -2941,7 +2947,7 @@ type WrongRoute struct {
 	Repaired  bool     `protobuf:"varint,5,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	// What was done, or what is left to do.
 	Remedy string `protobuf:"bytes,6,opt,name=remedy,proto3" json:"remedy,omitempty"`
-	// No longer set: a route that no VM has is removed.
+	// Never set, because the audit removes a route that belongs to no VM.
 	Harmless      bool `protobuf:"varint,7,opt,name=harmless,proto3" json:"harmless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3080,8 +3086,7 @@ func (x *SubmitJobRequest) GetWaited() *durationpb.Duration {
 	return nil
 }
 
-// A dry run is answered here, ended, and is not kept. Any other job may still
-// be planning.
+// For a dry run, `job` has ended and is not stored. Any other job may still be planning.
 type SubmitJobResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`

@@ -2,12 +2,12 @@
 //
 // Source: internal/agent/agentv1/agent.proto
 
-// The API by which the controller drives one host. It names VMs and leaves the
-// agent to read the rest from the ledger. Every call may be repeated.
+// The API by which the controller drives one host. A request names a VM, and the agent reads the
+// rest from the ledger. Every call may be repeated.
 //
-// An agent may have been broken into, so each field of an answer has a rule, which package
-// boundary enforces. The rules allow far more than a host can have, and far less than would
-// overflow a sum: 64 TiB of memory, 4 PiB sent, 10 TB a second, and a day.
+// An agent may be compromised, so each field of an answer has a rule, which package boundary
+// enforces. The rules allow far more than a host can have, and far less than would overflow a sum:
+// 64 TiB of memory, 4 PiB sent, 10 TB a second, and a day.
 package agentv1
 
 import (
@@ -136,23 +136,26 @@ type AgentServiceClient interface {
 	// ShutDown presses a VM's power button, cuts its power after a grace, and returns once the
 	// ledger has been told. It is no error if this host has no copy.
 	ShutDown(context.Context, *connect.Request[ShutDownRequest]) (*connect.Response[ShutDownResponse], error)
-	// ConfirmAbsent fails unless this host neither holds a copy of a VM nor is launching one.
+	// ConfirmAbsent fails if this host holds a copy of the VM, or is launching a copy.
 	ConfirmAbsent(context.Context, *connect.Request[ConfirmAbsentRequest]) (*connect.Response[ConfirmAbsentResponse], error)
 	// IdentifyDisk returns an ID for the disk that this host finds at the path in a VM's record.
 	IdentifyDisk(context.Context, *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error)
-	// InspectDisk describes that disk and its backing files, and changes nothing.
+	// InspectDisk describes the disk at the path in a VM's record, and the disk's backing files. It
+	// changes nothing.
 	InspectDisk(context.Context, *connect.Request[InspectDiskRequest]) (*connect.Response[InspectDiskResponse], error)
 	// ShowDisks returns the label of this host's copy of a VM's local disks.
 	ShowDisks(context.Context, *connect.Request[ShowDisksRequest]) (*connect.Response[ShowDisksResponse], error)
-	// ListDisks returns the labels of all the local disks here that are no spares.
+	// ListDisks returns the labels of all the local disks on this host, except spares.
 	ListDisks(context.Context, *connect.Request[ListDisksRequest]) (*connect.Response[ListDisksResponse], error)
 	// OfferDisks begins to move the local disks of a stopped VM away from this host.
 	OfferDisks(context.Context, *connect.Request[OfferDisksRequest]) (*connect.Response[OfferDisksResponse], error)
-	// AcceptDisks makes room for those disks on the other host.
+	// AcceptDisks makes room on the destination for the disks that OfferDisks has offered.
 	AcceptDisks(context.Context, *connect.Request[AcceptDisksRequest]) (*connect.Response[AcceptDisksResponse], error)
-	// SendDisks copies and verifies them, and lets them go. It stops if the caller leaves.
+	// SendDisks makes the source copy the offered disks, verify them and release them. It stops if
+	// the caller hangs up.
 	SendDisks(context.Context, *connect.Request[SendDisksRequest]) (*connect.Response[SendDisksResponse], error)
-	// SettleDisks gives this host the other's label, which ends their move one way or the other.
+	// SettleDisks ends a move of disks on this host. The other host's label decides whether the move
+	// is committed or aborted.
 	SettleDisks(context.Context, *connect.Request[SettleDisksRequest]) (*connect.Response[SettleDisksResponse], error)
 	// Console types on a VM's serial console, and returns the next piece of its output.
 	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
@@ -160,51 +163,56 @@ type AgentServiceClient interface {
 	DescribeDomains(context.Context, *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error)
 	// ShowDefinition returns what another host needs in order to boot an adopted domain.
 	ShowDefinition(context.Context, *connect.Request[ShowDefinitionRequest]) (*connect.Response[ShowDefinitionResponse], error)
-	// NoteDefinitionSaved says that the ledger has that. The host offers it again when it has changed.
+	// NoteDefinitionSaved tells the host that the ledger has the definition from ShowDefinition. The
+	// host offers the definition again when it changes.
 	NoteDefinitionSaved(context.Context, *connect.Request[NoteDefinitionSavedRequest]) (*connect.Response[NoteDefinitionSavedResponse], error)
-	// ConfirmDomain lets libvirt start a held domain, since no other host runs it.
+	// ConfirmDomain tells the host that no other host runs a held domain, so libvirt may start the
+	// domain.
 	ConfirmDomain(context.Context, *connect.Request[ConfirmDomainRequest]) (*connect.Response[ConfirmDomainResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
-	// Pulse answers again and again, and so shows that the host is alive and when its status changes.
+	// Pulse streams heartbeats. Each has a digest of the host's status, which shows when the status
+	// changes.
 	Pulse(context.Context, *connect.Request[PulseRequest]) (*connect.ServerStreamForClient[PulseResponse], error)
 	// KeepHostList has this host keep the controllers' list of hosts on its disk, in place of any other.
 	KeepHostList(context.Context, *connect.Request[KeepHostListRequest]) (*connect.Response[KeepHostListResponse], error)
-	// ShowHostList returns that list.
+	// ShowHostList returns the list that KeepHostList has stored.
 	ShowHostList(context.Context, *connect.Request[ShowHostListRequest]) (*connect.Response[ShowHostListResponse], error)
-	// NextHops lists the addresses of the hosts that this one's routes lead to.
+	// NextHops lists the addresses of the hosts to which this host's routes lead.
 	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
 	// Learn installs routes and rights that the ledger states, unless the host has newer ones.
 	Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error)
-	// Probe spends two seconds finding out whether other hosts' kernels answer this one.
+	// Probe spends two seconds finding out whether other hosts' kernels answer this host.
 	Probe(context.Context, *connect.Request[ProbeRequest]) (*connect.Response[ProbeResponse], error)
 	// Sequences gives the highest sequence that this host has heard for some MACs.
 	Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
 	Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error)
-	// Needs says what domains require of their next hosts, or why they can move nowhere.
+	// Needs says what each VM requires of its next host, or why the VM cannot move at all.
 	Needs(context.Context, *connect.Request[NeedsRequest]) (*connect.Response[NeedsResponse], error)
 	// Admit says why this host could not run a VM, before anything is copied.
 	Admit(context.Context, *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error)
-	// MeasurePath sends to another host, until that reaches the wanted rate or 400 ms have passed.
+	// MeasurePath measures the rate to another host. It sends until it reaches the wanted rate, or
+	// for 400 ms.
 	MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error)
-	// TryPaths connects to another host as a move would, and sends it one VXLAN packet.
+	// TryPaths connects to another host as a move would, and sends that host one VXLAN packet.
 	TryPaths(context.Context, *connect.Request[TryPathsRequest]) (*connect.Response[TryPathsResponse], error)
 	// Moves carries any number of calls of Send, Grant and Cancel: see package movestream. Only a
-	// controller of the last release makes those calls by themselves.
+	// controller of the last release makes those three calls directly.
 	Moves(context.Context) *connect.BidiStreamForClient[MovesRequest, MovesResponse]
 	// Send starts a move, or attaches to the one with that id, and follows it to
 	// its end. The move goes on if the caller leaves.
 	Send(context.Context, *connect.Request[SendRequest]) (*connect.ServerStreamForClient[Progress], error)
 	// Grant replaces what a move is allowed.
 	Grant(context.Context, *connect.Request[GrantRequest]) (*connect.Response[GrantResponse], error)
-	// Cancel aborts a move, unless the source has already let go.
+	// Cancel aborts a move, unless the source has already released the VM.
 	Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error)
 	// Recover resumes an in-doubt VM from this host's copy.
 	Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error)
 	// Reassert makes a running VM and its record agree, and advertises it again.
 	Reassert(context.Context, *connect.Request[ReassertRequest]) (*connect.Response[ReassertResponse], error)
-	// MarkDamaged notes that a running VM lacks a write, so that it moves no more. A move that is under way is cancelled.
+	// MarkDamaged records that an earlier move missed a write to a running VM. The host then refuses
+	// to move the VM, and cancels a move that is under way.
 	MarkDamaged(context.Context, *connect.Request[MarkDamagedRequest]) (*connect.Response[MarkDamagedResponse], error)
 }
 
@@ -679,23 +687,26 @@ type AgentServiceHandler interface {
 	// ShutDown presses a VM's power button, cuts its power after a grace, and returns once the
 	// ledger has been told. It is no error if this host has no copy.
 	ShutDown(context.Context, *connect.Request[ShutDownRequest]) (*connect.Response[ShutDownResponse], error)
-	// ConfirmAbsent fails unless this host neither holds a copy of a VM nor is launching one.
+	// ConfirmAbsent fails if this host holds a copy of the VM, or is launching a copy.
 	ConfirmAbsent(context.Context, *connect.Request[ConfirmAbsentRequest]) (*connect.Response[ConfirmAbsentResponse], error)
 	// IdentifyDisk returns an ID for the disk that this host finds at the path in a VM's record.
 	IdentifyDisk(context.Context, *connect.Request[IdentifyDiskRequest]) (*connect.Response[IdentifyDiskResponse], error)
-	// InspectDisk describes that disk and its backing files, and changes nothing.
+	// InspectDisk describes the disk at the path in a VM's record, and the disk's backing files. It
+	// changes nothing.
 	InspectDisk(context.Context, *connect.Request[InspectDiskRequest]) (*connect.Response[InspectDiskResponse], error)
 	// ShowDisks returns the label of this host's copy of a VM's local disks.
 	ShowDisks(context.Context, *connect.Request[ShowDisksRequest]) (*connect.Response[ShowDisksResponse], error)
-	// ListDisks returns the labels of all the local disks here that are no spares.
+	// ListDisks returns the labels of all the local disks on this host, except spares.
 	ListDisks(context.Context, *connect.Request[ListDisksRequest]) (*connect.Response[ListDisksResponse], error)
 	// OfferDisks begins to move the local disks of a stopped VM away from this host.
 	OfferDisks(context.Context, *connect.Request[OfferDisksRequest]) (*connect.Response[OfferDisksResponse], error)
-	// AcceptDisks makes room for those disks on the other host.
+	// AcceptDisks makes room on the destination for the disks that OfferDisks has offered.
 	AcceptDisks(context.Context, *connect.Request[AcceptDisksRequest]) (*connect.Response[AcceptDisksResponse], error)
-	// SendDisks copies and verifies them, and lets them go. It stops if the caller leaves.
+	// SendDisks makes the source copy the offered disks, verify them and release them. It stops if
+	// the caller hangs up.
 	SendDisks(context.Context, *connect.Request[SendDisksRequest]) (*connect.Response[SendDisksResponse], error)
-	// SettleDisks gives this host the other's label, which ends their move one way or the other.
+	// SettleDisks ends a move of disks on this host. The other host's label decides whether the move
+	// is committed or aborted.
 	SettleDisks(context.Context, *connect.Request[SettleDisksRequest]) (*connect.Response[SettleDisksResponse], error)
 	// Console types on a VM's serial console, and returns the next piece of its output.
 	Console(context.Context, *connect.Request[ConsoleRequest]) (*connect.Response[ConsoleResponse], error)
@@ -703,51 +714,56 @@ type AgentServiceHandler interface {
 	DescribeDomains(context.Context, *connect.Request[DescribeDomainsRequest]) (*connect.Response[DescribeDomainsResponse], error)
 	// ShowDefinition returns what another host needs in order to boot an adopted domain.
 	ShowDefinition(context.Context, *connect.Request[ShowDefinitionRequest]) (*connect.Response[ShowDefinitionResponse], error)
-	// NoteDefinitionSaved says that the ledger has that. The host offers it again when it has changed.
+	// NoteDefinitionSaved tells the host that the ledger has the definition from ShowDefinition. The
+	// host offers the definition again when it changes.
 	NoteDefinitionSaved(context.Context, *connect.Request[NoteDefinitionSavedRequest]) (*connect.Response[NoteDefinitionSavedResponse], error)
-	// ConfirmDomain lets libvirt start a held domain, since no other host runs it.
+	// ConfirmDomain tells the host that no other host runs a held domain, so libvirt may start the
+	// domain.
 	ConfirmDomain(context.Context, *connect.Request[ConfirmDomainRequest]) (*connect.Response[ConfirmDomainResponse], error)
 	// Status lists the copies that this host holds.
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
-	// Pulse answers again and again, and so shows that the host is alive and when its status changes.
+	// Pulse streams heartbeats. Each has a digest of the host's status, which shows when the status
+	// changes.
 	Pulse(context.Context, *connect.Request[PulseRequest], *connect.ServerStream[PulseResponse]) error
 	// KeepHostList has this host keep the controllers' list of hosts on its disk, in place of any other.
 	KeepHostList(context.Context, *connect.Request[KeepHostListRequest]) (*connect.Response[KeepHostListResponse], error)
-	// ShowHostList returns that list.
+	// ShowHostList returns the list that KeepHostList has stored.
 	ShowHostList(context.Context, *connect.Request[ShowHostListRequest]) (*connect.Response[ShowHostListResponse], error)
-	// NextHops lists the addresses of the hosts that this one's routes lead to.
+	// NextHops lists the addresses of the hosts to which this host's routes lead.
 	NextHops(context.Context, *connect.Request[NextHopsRequest]) (*connect.Response[NextHopsResponse], error)
 	// Learn installs routes and rights that the ledger states, unless the host has newer ones.
 	Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error)
-	// Probe spends two seconds finding out whether other hosts' kernels answer this one.
+	// Probe spends two seconds finding out whether other hosts' kernels answer this host.
 	Probe(context.Context, *connect.Request[ProbeRequest]) (*connect.Response[ProbeResponse], error)
 	// Sequences gives the highest sequence that this host has heard for some MACs.
 	Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
 	Profile(context.Context, *connect.Request[ProfileRequest]) (*connect.Response[ProfileResponse], error)
-	// Needs says what domains require of their next hosts, or why they can move nowhere.
+	// Needs says what each VM requires of its next host, or why the VM cannot move at all.
 	Needs(context.Context, *connect.Request[NeedsRequest]) (*connect.Response[NeedsResponse], error)
 	// Admit says why this host could not run a VM, before anything is copied.
 	Admit(context.Context, *connect.Request[AdmitRequest]) (*connect.Response[AdmitResponse], error)
-	// MeasurePath sends to another host, until that reaches the wanted rate or 400 ms have passed.
+	// MeasurePath measures the rate to another host. It sends until it reaches the wanted rate, or
+	// for 400 ms.
 	MeasurePath(context.Context, *connect.Request[MeasurePathRequest]) (*connect.Response[MeasurePathResponse], error)
-	// TryPaths connects to another host as a move would, and sends it one VXLAN packet.
+	// TryPaths connects to another host as a move would, and sends that host one VXLAN packet.
 	TryPaths(context.Context, *connect.Request[TryPathsRequest]) (*connect.Response[TryPathsResponse], error)
 	// Moves carries any number of calls of Send, Grant and Cancel: see package movestream. Only a
-	// controller of the last release makes those calls by themselves.
+	// controller of the last release makes those three calls directly.
 	Moves(context.Context, *connect.BidiStream[MovesRequest, MovesResponse]) error
 	// Send starts a move, or attaches to the one with that id, and follows it to
 	// its end. The move goes on if the caller leaves.
 	Send(context.Context, *connect.Request[SendRequest], *connect.ServerStream[Progress]) error
 	// Grant replaces what a move is allowed.
 	Grant(context.Context, *connect.Request[GrantRequest]) (*connect.Response[GrantResponse], error)
-	// Cancel aborts a move, unless the source has already let go.
+	// Cancel aborts a move, unless the source has already released the VM.
 	Cancel(context.Context, *connect.Request[CancelRequest]) (*connect.Response[CancelResponse], error)
 	// Recover resumes an in-doubt VM from this host's copy.
 	Recover(context.Context, *connect.Request[RecoverRequest]) (*connect.Response[RecoverResponse], error)
 	// Reassert makes a running VM and its record agree, and advertises it again.
 	Reassert(context.Context, *connect.Request[ReassertRequest]) (*connect.Response[ReassertResponse], error)
-	// MarkDamaged notes that a running VM lacks a write, so that it moves no more. A move that is under way is cancelled.
+	// MarkDamaged records that an earlier move missed a write to a running VM. The host then refuses
+	// to move the VM, and cancels a move that is under way.
 	MarkDamaged(context.Context, *connect.Request[MarkDamagedRequest]) (*connect.Response[MarkDamagedResponse], error)
 }
 

@@ -4,12 +4,12 @@
 // 	protoc        (unknown)
 // source: internal/agent/agentv1/agent.proto
 
-// The API by which the controller drives one host. It names VMs and leaves the
-// agent to read the rest from the ledger. Every call may be repeated.
+// The API by which the controller drives one host. A request names a VM, and the agent reads the
+// rest from the ledger. Every call may be repeated.
 //
-// An agent may have been broken into, so each field of an answer has a rule, which package
-// boundary enforces. The rules allow far more than a host can have, and far less than would
-// overflow a sum: 64 TiB of memory, 4 PiB sent, 10 TB a second, and a day.
+// An agent may be compromised, so each field of an answer has a rule, which package boundary
+// enforces. The rules allow far more than a host can have, and far less than would overflow a sum:
+// 64 TiB of memory, 4 PiB sent, 10 TB a second, and a day.
 
 package agentv1
 
@@ -165,9 +165,11 @@ func (Stage) EnumDescriptor() ([]byte, []int) {
 type StartRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	// The host refuses the request once it has heard from a later leader, or the store has begun again. Left out: not known.
+	// The caller's term. The host refuses the request if it has heard from a later leader, or if the
+	// store has a new incarnation. Left out: not known.
 	Term *Term `protobuf:"bytes,2,opt,name=term,proto3" json:"term,omitempty"`
-	// The VM is a domain, and libvirt is to start it. Left out: libvirt runs it already.
+	// Set if the VM is a domain that libvirt is to start. Left out for a domain that libvirt runs
+	// already.
 	Definition    *Definition `protobuf:"bytes,3,opt,name=definition,proto3" json:"definition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -224,13 +226,14 @@ func (x *StartRequest) GetDefinition() *Definition {
 	return nil
 }
 
-// A Term is one leader's. Under one incarnation of the store, a later one has a higher number.
+// A Term is one controller's period as the leader. Within an incarnation of the store, a later term
+// has a higher number.
 type Term struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation string                 `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Number      int64                  `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	// Counts the leader's requests. One to stop a VM fails with OUT_OF_RANGE if a later one to start or stop a VM
-	// of that name has overtaken it. Zero: not known.
+	// The request's serial number within the term. A request to stop a VM fails with OUT_OF_RANGE if
+	// a later request to start or stop a VM of that name has overtaken it. Zero: not known.
 	Request       int64 `protobuf:"varint,3,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -689,7 +692,8 @@ func (x *IdentifyDiskResponse) GetId() string {
 type InspectDiskRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	// The VM is not about to boot, so the disk is inspected even on storage from which no guest may.
+	// The VM is not about to boot, so the host inspects the disk even on storage from which no guest
+	// may boot.
 	OnlyRead      bool `protobuf:"varint,2,opt,name=only_read,json=onlyRead,proto3" json:"only_read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -784,14 +788,15 @@ func (x *InspectDiskResponse) GetLayers() []*DiskLayer {
 	return nil
 }
 
-// A DiskLayer has what a file or a device shows of the IDs that IdentifyDisk may have given it.
+// A DiskLayer is one file or device of a disk. Its fingerprint and marks are the parts of the IDs
+// that IdentifyDisk may have given it.
 type DiskLayer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It has no symbolic links.
+	// The path, with symbolic links resolved.
 	Path        string   `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Fingerprint string   `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Marks       []string `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
-	// Those of the marks that were made for this very file, and not copied from another.
+	// The marks that were made for this very file, and not copied from another file.
 	OwnMarks []string `protobuf:"bytes,4,rep,name=own_marks,json=ownMarks,proto3" json:"own_marks,omitempty"`
 	// The host cannot read the marks, if there are any.
 	Unmarkable    bool `protobuf:"varint,5,opt,name=unmarkable,proto3" json:"unmarkable,omitempty"`
@@ -1002,11 +1007,12 @@ type ShowDisksResponse struct {
 	Visible bool `protobuf:"varint,2,opt,name=visible,proto3" json:"visible,omitempty"`
 	// The host has the VM's disks, on a kind of file system that hosts cannot share.
 	Local bool `protobuf:"varint,3,opt,name=local,proto3" json:"local,omitempty"`
-	// Another host has used that very file all the same, as agents on one machine can.
+	// Another host has used the same file although it is local. Agents that share one machine can do
+	// so.
 	UsedByOthers bool `protobuf:"varint,5,opt,name=used_by_others,json=usedByOthers,proto3" json:"used_by_others,omitempty"`
-	// What the local disks take, without their holes.
+	// The size of the local disks, without their holes.
 	LocalBytes int64 `protobuf:"varint,20,opt,name=local_bytes,json=localBytes,proto3" json:"local_bytes,omitempty"`
-	// Why they cannot move, or were not found.
+	// Why the disks cannot move, or were not found.
 	Obstacle      string `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1238,7 +1244,7 @@ type OfferDisksResponse struct {
 	Label *DiskLabel             `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
 	// A localdisk.Set, as JSON.
 	Set []byte `protobuf:"bytes,2,opt,name=set,proto3" json:"set,omitempty"`
-	// Without their holes.
+	// The size of the disks, without their holes.
 	Size          int64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1299,7 +1305,7 @@ type AcceptDisksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	From  string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	// As that host has offered them.
+	// `label` and `set` are from the source's OfferDisksResponse.
 	Label         *DiskLabel `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
 	Set           []byte     `protobuf:"bytes,4,opt,name=set,proto3" json:"set,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1527,11 +1533,12 @@ type SettleDisksRequest struct {
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Peer  string                 `protobuf:"bytes,3,opt,name=peer,proto3" json:"peer,omitempty"`
-	// The peer's.
+	// The peer's label.
 	Label *DiskLabel `protobuf:"bytes,4,opt,name=label,proto3" json:"label,omitempty"`
-	// In place of that label: an operator gives up what the peer has written.
+	// Set in place of `label`: an operator gives up what the peer has written.
 	LoseWrites bool `protobuf:"varint,5,opt,name=lose_writes,json=loseWrites,proto3" json:"lose_writes,omitempty"`
-	// In place of a peer: an operator has given up a host whose label is unknown, so a live label takes this epoch.
+	// Set in place of `peer`: an operator has given up a host whose label is unknown. This host
+	// raises the epoch of its live label to this number.
 	LeastEpoch    uint64 `protobuf:"varint,6,opt,name=least_epoch,json=leastEpoch,proto3" json:"least_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2222,7 +2229,8 @@ type UnmanagedDomain struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Empty if libvirt's file could not be read.
 	Uuid string `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
-	// The host keeps it off its bridges, as it does from an adoption with --join until the release.
+	// The domain's interfaces are on tenants' networks, so the host keeps them off their bridges.
+	// This lasts from an adoption with --join until the domain is released.
 	Joined        bool `protobuf:"varint,3,opt,name=joined,proto3" json:"joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2284,9 +2292,9 @@ type Leftover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Uuid  string                 `protobuf:"bytes,2,opt,name=uuid,proto3" json:"uuid,omitempty"`
-	// Its keeper has only just begun to end it, as after any move.
+	// The keeper has only just begun to remove the leftover, which is normal after any move.
 	Ending bool `protobuf:"varint,3,opt,name=ending,proto3" json:"ending,omitempty"`
-	// Set if all that is left is a call of the move hook. It says why that is still owed.
+	// Why a call of the move hook is still owed. Set only if nothing else is left.
 	Hook          string `protobuf:"bytes,4,opt,name=hook,proto3" json:"hook,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2396,7 +2404,7 @@ func (x *PulseRequest) GetIntervalNs() int64 {
 
 type PulseResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Of the host's status, up to a second ago.
+	// A digest of the host's status, up to a second old.
 	Digest        uint64 `protobuf:"varint,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2445,10 +2453,10 @@ type StatusRequest struct {
 	Stopped *StoppedVMs `protobuf:"bytes,1,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The time by the ledger's clock, in nanoseconds since 1970, for the host to keep. Zero: not known.
 	LedgerTimeNs int64 `protobuf:"varint,2,opt,name=ledger_time_ns,json=ledgerTimeNs,proto3" json:"ledger_time_ns,omitempty"`
-	// The last in which the caller has led, if any.
+	// The latest term in which the caller has led, if any.
 	Term *Term `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
-	// What the host's copy of the ledger's clock read at least, when the request was made. It shows
-	// the host how long the request was on its way. Zero: not known.
+	// A lower bound on what the host's copy of the ledger's clock read when the request was made.
+	// From it, the host can tell how long the request was on its way. Zero: not known.
 	HostsTimeNs   int64 `protobuf:"varint,20,opt,name=hosts_time_ns,json=hostsTimeNs,proto3" json:"hosts_time_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2567,14 +2575,15 @@ type StatusResponse struct {
 	TenantOut float64 `protobuf:"fixed64,4,opt,name=tenant_out,json=tenantOut,proto3" json:"tenant_out,omitempty"`
 	// The forwarder's counts, by name: redirected, and every reason for a drop.
 	Packets map[string]uint64 `protobuf:"bytes,5,rep,name=packets,proto3" json:"packets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The VMs whose memory the host has kept from a move that was aborted. A spare takes no room
-	// that is wanted, and can never run.
+	// The VMs whose memory the host has kept from an aborted move. A spare can never run, and is
+	// freed when its room is needed.
 	Spares []string `protobuf:"bytes,10,rep,name=spares,proto3" json:"spares,omitempty"`
 	// What the host has learnt from its moves, by kind of guest: see package allowance.
 	Allowances map[string]*Allowance `protobuf:"bytes,15,rep,name=allowances,proto3" json:"allowances,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The domains that libvirt runs here without Ferry.
 	Unmanaged []*UnmanagedDomain `protobuf:"bytes,16,rep,name=unmanaged,proto3" json:"unmanaged,omitempty"`
-	// No reflector has sent the host its routes, although there has been time. It takes no VM.
+	// No reflector has sent the host its routes, although there has been time. Such a host takes no
+	// VM.
 	LacksRoutes bool `protobuf:"varint,30,opt,name=lacks_routes,json=lacksRoutes,proto3" json:"lacks_routes,omitempty"`
 	// The store's incarnation when the host's table of routes was first filled.
 	RoutesSince string `protobuf:"bytes,31,opt,name=routes_since,json=routesSince,proto3" json:"routes_since,omitempty"`
@@ -2582,17 +2591,18 @@ type StatusResponse struct {
 	RoutesToOldAddress bool `protobuf:"varint,32,opt,name=routes_to_old_address,json=routesToOldAddress,proto3" json:"routes_to_old_address,omitempty"`
 	// The host has had no session with a reflector for a while, so it may lack the routes of new VMs.
 	CutOff bool `protobuf:"varint,33,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
-	// It has none now.
+	// The host has no session with a reflector at this moment.
 	NoSession bool `protobuf:"varint,54,opt,name=no_session,json=noSession,proto3" json:"no_session,omitempty"`
 	// Always true. Only a controller of the previous release reads it.
 	ReadsSignedSettings bool `protobuf:"varint,50,opt,name=reads_signed_settings,json=readsSignedSettings,proto3" json:"reads_signed_settings,omitempty"`
-	// What the ledger's clock reads now, by a leader's last word and the host's uptime. Zero: not known.
+	// The host's estimate of the ledger's clock: the time that a leader last sent, plus the host's
+	// uptime since. Zero: not known.
 	LedgerTimeNs int64       `protobuf:"varint,51,opt,name=ledger_time_ns,json=ledgerTimeNs,proto3" json:"ledger_time_ns,omitempty"`
 	Leftovers    []*Leftover `protobuf:"bytes,21,rep,name=leftovers,proto3" json:"leftovers,omitempty"`
 	// The latest moves whose staged copy the host has destroyed without its having run.
 	DiscardedMoves []string          `protobuf:"bytes,40,rep,name=discarded_moves,json=discardedMoves,proto3" json:"discarded_moves,omitempty"`
 	UnsettledDisks []*UnsettledDisks `protobuf:"bytes,48,rep,name=unsettled_disks,json=unsettledDisks,proto3" json:"unsettled_disks,omitempty"`
-	// Of the list of hosts that it keeps.
+	// The edition of the list of hosts that this host keeps.
 	HostList *Edition `protobuf:"bytes,64,opt,name=host_list,json=hostList,proto3" json:"host_list,omitempty"`
 	// Differs for each run of the agent.
 	Run uint64 `protobuf:"varint,100,opt,name=run,proto3" json:"run,omitempty"`
@@ -2604,7 +2614,7 @@ type StatusResponse struct {
 	Starting []string `protobuf:"bytes,71,rep,name=starting,proto3" json:"starting,omitempty"`
 	// The MTU of the host's interface to other hosts, lately. Zero: not known.
 	LinkMtu uint32 `protobuf:"varint,80,opt,name=link_mtu,json=linkMtu,proto3" json:"link_mtu,omitempty"`
-	// As in Profile.
+	// See Profile.vector_codecs.
 	VectorCodecs bool      `protobuf:"varint,81,opt,name=vector_codecs,json=vectorCodecs,proto3" json:"vector_codecs,omitempty"`
 	Software     *Software `protobuf:"bytes,110,opt,name=software,proto3" json:"software,omitempty"`
 	// The host has no libvirt, so only Ferry starts VMs there.
@@ -3012,7 +3022,8 @@ type Copy struct {
 	Damaged bool `protobuf:"varint,24,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Tracking has missed a write to the copy. Its agent refuses to move it.
 	MissedWrite bool `protobuf:"varint,25,opt,name=missed_write,json=missedWrite,proto3" json:"missed_write,omitempty"`
-	// The same for all copies of the VM from one boot. Zero until its first move.
+	// Identifies one run of the VM: all copies since one boot share it. Zero until the VM's first
+	// move.
 	Lineage uint64 `protobuf:"varint,45,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The version of the QEMU that runs the copy, and whether that program has been replaced on disk.
 	Qemu          string `protobuf:"bytes,70,opt,name=qemu,proto3" json:"qemu,omitempty"`
@@ -4434,7 +4445,8 @@ func (x *Written) GetBytes() int64 {
 type ShowDefinitionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	// The domain may be about to boot elsewhere. The host holds it, and fails if libvirt runs it.
+	// The domain may be about to boot elsewhere. The host stops libvirt from starting the domain, and
+	// the call fails if the domain is running.
 	HoldBack      bool  `protobuf:"varint,2,opt,name=hold_back,json=holdBack,proto3" json:"hold_back,omitempty"`
 	Term          *Term `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4558,7 +4570,7 @@ type Definition struct {
 	LocalDisks  bool   `protobuf:"varint,5,opt,name=local_disks,json=localDisks,proto3" json:"local_disks,omitempty"`
 	LocalTpm    bool   `protobuf:"varint,6,opt,name=local_tpm,json=localTpm,proto3" json:"local_tpm,omitempty"`
 	TpmIsPacked bool   `protobuf:"varint,7,opt,name=tpm_is_packed,json=tpmIsPacked,proto3" json:"tpm_is_packed,omitempty"`
-	// The host that has shown it. The controller fills this in.
+	// The host from which the definition came. The controller fills this in.
 	Host          string `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4887,11 +4899,11 @@ func (x *NeedsRequest) GetStopped() []string {
 	return nil
 }
 
-// Both are by VM. One that is no domain, or is not here, is left out.
+// Each map is keyed by VM. A VM that is not on this host is left out.
 type NeedsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Disks map[string]*LocalDisks `protobuf:"bytes,60,rep,name=disks,proto3" json:"disks,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Each is a libvirt.Needs, as JSON.
+	// JSON: a libvirt.Needs for a domain, and a localdisk.Set for any other VM.
 	Needs         map[string][]byte `protobuf:"bytes,1,rep,name=needs,proto3" json:"needs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Obstacles     map[string]string `protobuf:"bytes,2,rep,name=obstacles,proto3" json:"obstacles,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -4952,14 +4964,18 @@ func (x *NeedsResponse) GetObstacles() map[string]string {
 type AdmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vms   []string               `protobuf:"bytes,1,rep,name=vms,proto3" json:"vms,omitempty"`
-	// What the hosts of domains have said that they need, by VM.
+	// What each VM needs, as its own host has reported in NeedsResponse.
 	Needs map[string][]byte `protobuf:"bytes,2,rep,name=needs,proto3" json:"needs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The VMs are to boot here, and not to arrive by a move. Older agents ignore this.
 	ToBoot bool `protobuf:"varint,3,opt,name=to_boot,json=toBoot,proto3" json:"to_boot,omitempty"`
-	// The needs are definitions that a dead host has left. It may have changed the domains' disks since.
+	// The needs are the ledger's copies of definitions. The domains' disks may have changed since.
 	MayBeOutdated bool `protobuf:"varint,20,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The ledger's copies of the definitions are from a host that the domains have since left.
+	FromEarlierHost bool `protobuf:"varint,21,opt,name=from_earlier_host,json=fromEarlierHost,proto3" json:"from_earlier_host,omitempty"`
+	// Those copies were saved as the domains were told to shut down, and will do if no image log was kept.
+	SavedAtShutdown bool `protobuf:"varint,22,opt,name=saved_at_shutdown,json=savedAtShutdown,proto3" json:"saved_at_shutdown,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AdmitRequest) Reset() {
@@ -5020,7 +5036,22 @@ func (x *AdmitRequest) GetMayBeOutdated() bool {
 	return false
 }
 
-// Reasons, by VM. Memory and spread are the planner's to check.
+func (x *AdmitRequest) GetFromEarlierHost() bool {
+	if x != nil {
+		return x.FromEarlierHost
+	}
+	return false
+}
+
+func (x *AdmitRequest) GetSavedAtShutdown() bool {
+	if x != nil {
+		return x.SavedAtShutdown
+	}
+	return false
+}
+
+// `obstacles` says why the host could not run each VM. The planner, and not the host, checks memory
+// and spread.
 type AdmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each VM that would bring local disks.
@@ -5149,7 +5180,7 @@ type TryPathsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// False for a modelled host.
 	HasTunnel bool `protobuf:"varint,1,opt,name=has_tunnel,json=hasTunnel,proto3" json:"has_tunnel,omitempty"`
-	// How many frames this host has dropped. Each such packet that arrives adds one.
+	// How many frames this host has dropped. Each VXLAN packet from another host's TryPaths adds one.
 	Dropped       uint64 `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5307,7 +5338,8 @@ func (x *MeasurePathResponse) GetRate() float64 {
 
 type MovesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The least that MovesResponse.clock_ns can have read when this was sent. Zero: not known.
+	// A lower bound on the agent's MovesResponse.clock_ns when this request was sent. Zero: not
+	// known.
 	SentAfterNs   int64          `protobuf:"varint,1,opt,name=sent_after_ns,json=sentAfterNs,proto3" json:"sent_after_ns,omitempty"`
 	Instructions  []*Instruction `protobuf:"bytes,2,rep,name=instructions,proto3" json:"instructions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -5563,11 +5595,12 @@ type SendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	Move  string                 `protobuf:"bytes,2,opt,name=move,proto3" json:"move,omitempty"`
-	// Empty only to attach. NotFound then means that the move is unknown here.
+	// The destination. If it is empty, the call only attaches to a move, and NotFound means that this
+	// host does not know the move.
 	To string `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	// The store opens the move only with this.
+	// The permit without which the store would not open the move.
 	Permit *Permit `protobuf:"bytes,8,opt,name=permit,proto3" json:"permit,omitempty"`
-	// The move's first. It is ignored if the move has begun.
+	// The move's first grant. It is ignored if the move has begun.
 	Grant         *Grant `protobuf:"bytes,9,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5756,9 +5789,9 @@ type Grant struct {
 	// Times count from when the grant was sent. The source aborts the move at its deadline, or
 	// sooner if it cannot end by then, and begins no pause that could outlast it.
 	DeadlineNs int64 `protobuf:"varint,3,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
-	// If present, a pause may begin only within it.
+	// If present, a pause may begin only within this window.
 	Turn *Window `protobuf:"bytes,4,opt,name=turn,proto3" json:"turn,omitempty"`
-	// If present, it takes the place of the VM's own policy for this move alone.
+	// If present, this policy replaces the VM's own policy for this move alone.
 	Policy *Policy `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
 	// What the path carries with no other move on it, in bytes a second. Zero changes nothing.
 	PathRate float64 `protobuf:"fixed64,6,opt,name=path_rate,json=pathRate,proto3" json:"path_rate,omitempty"`
@@ -5967,7 +6000,7 @@ type Progress struct {
 	Stage Stage                  `protobuf:"varint,10,opt,name=stage,proto3,enum=ferry.agent.v1.Stage" json:"stage,omitempty"`
 	// The VM is in a burst of writes, and the move cannot finish until that has ended.
 	Bursting bool `protobuf:"varint,22,opt,name=bursting,proto3" json:"bursting,omitempty"`
-	// The move is copying or checking files, so its rate says nothing of its path.
+	// The move is copying or checking local disks, so its rate says nothing about its network path.
 	AtDrive bool  `protobuf:"varint,48,opt,name=at_drive,json=atDrive,proto3" json:"at_drive,omitempty"`
 	Sent    int64 `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
 	// What is unsent or dirty now: for a prepared move, what a drain would have to send.
@@ -6280,7 +6313,7 @@ func (*CancelResponse) Descriptor() ([]byte, []int) {
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
-	// The operator's word that the destination is powered off.
+	// The operator confirms that the destination is powered off.
 	Fenced        bool `protobuf:"varint,2,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6952,12 +6985,14 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a<\n" +
 	"\x0eObstaclesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x02\n" +
 	"\fAdmitRequest\x12\x10\n" +
 	"\x03vms\x18\x01 \x03(\tR\x03vms\x12=\n" +
 	"\x05needs\x18\x02 \x03(\v2'.ferry.agent.v1.AdmitRequest.NeedsEntryR\x05needs\x12\x17\n" +
 	"\ato_boot\x18\x03 \x01(\bR\x06toBoot\x12&\n" +
-	"\x0fmay_be_outdated\x18\x14 \x01(\bR\rmayBeOutdated\x1a8\n" +
+	"\x0fmay_be_outdated\x18\x14 \x01(\bR\rmayBeOutdated\x12*\n" +
+	"\x11from_earlier_host\x18\x15 \x01(\bR\x0ffromEarlierHost\x12*\n" +
+	"\x11saved_at_shutdown\x18\x16 \x01(\bR\x0fsavedAtShutdown\x1a8\n" +
 	"\n" +
 	"NeedsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -135,7 +135,8 @@ func (c *copier) verifyDestination(spans []memory.Span) error {
 	)
 }
 
-// readAgain has both hosts read their drives at once. It returns the pages in which the source no longer holds what it sent.
+// readAgain has both hosts read some spans from their drives at the same time. It returns the pages
+// that have changed on the source since they were sent.
 func (c *copier) readAgain(spans []memory.Span) ([]memory.Span, error) {
 	theirs := make(chan error, 1)
 	go func() { theirs <- c.verifyDestination(spans) }()
@@ -143,7 +144,8 @@ func (c *copier) readAgain(spans []memory.Span) ([]memory.Span, error) {
 	return changed, cmp.Or(<-theirs, err)
 }
 
-// verifyFrom is readAgain for the files from some page on, which nothing may have written.
+// verifyFrom has both hosts read the files again, from page first on. It fails if either host's
+// files differ from what was sent.
 func (c *copier) verifyFrom(first int) error {
 	for _, f := range c.files {
 		if f.direct {

@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// A Drive is what the planner needs to know of the one that holds most of a set, or would.
+// A Drive describes, for the planner, the drive that holds or would hold a set's largest file.
 type Drive struct {
 	ID    uint64
 	Free  fleet.Bytes // with the spares that would make way, and without what other copies have yet to write
@@ -22,7 +22,8 @@ type Drive struct {
 	Speed
 }
 
-// A Speed is zero if the drive could not be measured.
+// A Speed is a drive's measured rates and flush time. It is zero if the drive could not be
+// measured.
 type Speed struct {
 	Read, Write fleet.Rate
 	Flush       time.Duration
@@ -30,7 +31,8 @@ type Speed struct {
 	measured time.Time
 }
 
-// DriveFor measures a drive at most once in speedLifetime.
+// DriveFor describes the drive for a set. It measures a drive's speed at most once in
+// speedLifetime.
 func (h *Host) DriveFor(set Set) Drive {
 	largest := slices.MaxFunc(set.Files, func(a, b File) int { return cmp.Compare(a.Allocated, b.Allocated) })
 	d := Drive{ID: driveOf(largest)}
@@ -59,8 +61,8 @@ func (h *Host) DriveFor(set Set) Drive {
 	return d
 }
 
-// measure writes and reads a file without a name, as a copy does. A flush counts as the fastest of a few,
-// so that one hiccup refuses no move.
+// measure times the writing, reading and flushing of a temporary file in dir. It takes the fastest
+// of a few flushes, so that one slow flush cannot get a move refused.
 func measure(dir string) Speed {
 	file, err := os.OpenFile(dir, os.O_RDWR|unix.O_TMPFILE|unix.O_DIRECT, 0o600)
 	if err != nil {

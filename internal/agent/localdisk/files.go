@@ -28,11 +28,19 @@ type Set struct {
 	VM string `json:"vm"`
 	ID string `json:"id"` // differs for another VM of that name, and for a new disk
 
-	// Files begins with one that the VM writes. The label is beside that one, unless LabelAt is set.
+	// Files lists the files that the VM writes first. The label is beside the first file, unless
+	// LabelAt is set.
 	Files   []File `json:"files"`
 	LabelAt string `json:"label_at,omitzero"`
 
-	// Beside is the label as its source found it. That tells a host which shares the disk's directory from one with an old copy.
+	// Obstacle says why a running guest's local files are not listed.
+	Obstacle string `json:"obstacle,omitzero"`
+
+	// Dirs are the directories above the files on the source, by their paths.
+	Dirs map[string]Dir `json:"dirs,omitempty"`
+
+	// Beside is the label that the source found beside its disk. With it, a destination can tell
+	// whether it shares the source's directory or only has an old copy.
 	Beside handover.DiskLabel `json:"beside,omitzero"`
 
 	// Linked is true of a running domain's files, which need both their names while it moves. See disk.Reveal.
@@ -44,7 +52,8 @@ type Set struct {
 	// Inodes are those of the files that an incoming move fills, by their paths.
 	Inodes map[string]uint64 `json:"inodes,omitempty"`
 
-	// These are owed to Config.Conclude once the label is live, or a spare's.
+	// OnLive is passed to Config.Conclude once the label is live, and OnSpare once the label is
+	// spare. Both are cleared when that call has succeeded.
 	OnLive  json.RawMessage `json:"on_live,omitempty"`
 	OnSpare json.RawMessage `json:"on_spare,omitempty"`
 }
@@ -66,14 +75,16 @@ type File struct {
 	GID  uint32 `json:"gid"`
 }
 
-// Add fails for a file that cannot be moved, and lists it all the same.
+// Add appends a file to the set. If the file cannot be moved, Add still appends an entry, and
+// returns an error.
 func (s *Set) Add(path string, readOnly bool) error {
 	file, err := describe(path, readOnly)
 	s.Files = append(s.Files, file)
+	s.addDirsAbove(path)
 	return err
 }
 
-// HasDisk is false if the set has only read-only files, or none.
+// HasDisk reports whether the set has a file that the VM writes.
 func (s Set) HasDisk() bool { return len(s.Files) > 0 && !s.Files[0].ReadOnly }
 
 // Allocated is the size of all the files, without their holes.
@@ -84,10 +95,11 @@ func (s Set) Allocated() (total fleet.Bytes) {
 	return total
 }
 
-// isLacking is for a destination.
+// isLacking reports whether the destination needs a copy of the file. It needs every writable file,
+// and each read-only file that it does not have.
 func (f File) isLacking() bool { return !f.ReadOnly || !mayExist(f.Path) }
 
-// describe fails for a file that cannot be moved.
+// describe returns the File for a path. It fails for a file that cannot be moved.
 func describe(path string, readOnly bool) (File, error) {
 	stat, status := unix.Lstat, unix.Stat_t{}
 	if readOnly {
@@ -118,7 +130,8 @@ func (s Set) writable() []File {
 	return slices.DeleteFunc(slices.Clone(s.Files), func(f File) bool { return f.ReadOnly })
 }
 
-// find returns where an incoming set has the file that is to be at a path.
+// find returns the hidden path of a writable file of an incoming set. It returns any other path
+// unchanged.
 func (s Set) find(path string) string {
 	for _, f := range s.writable() {
 		if f.Path == filepath.Clean(path) {
@@ -144,7 +157,7 @@ func (s Set) checkNotReplaced() error {
 	return nil
 }
 
-// conceal leaves the files that have both names only their hidden ones.
+// conceal removes the real name of each file that has both a real and a hidden name.
 func (s Set) conceal() (err error) {
 	for _, f := range s.writable() {
 		err = errors.Join(err, disk.Conceal(f.Path))
@@ -152,7 +165,7 @@ func (s Set) conceal() (err error) {
 	return err
 }
 
-// unhide is for a hidden copy whose label is live.
+// unhide gives a hidden copy its real name. The copy's label must be live.
 func (f File) unhide() error {
 	if err := disk.KeepRealName(f.Path); err != nil || !mayExist(f.hiddenPath()) {
 		return err

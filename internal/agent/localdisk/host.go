@@ -1,13 +1,14 @@
 // Package localdisk moves the files of VMs that are on a host's own drives.
 //
-// It carries out the rule of handover.DiskLabel, and adds one of its own: a disk has its real name
-// only while its label is live. Any other copy has a hidden name, so no program can boot it, even one
-// that knows nothing of labels. While a domain moves, libvirt's hook sees to that instead. Only a spare is ever deleted or overwritten.
+// It follows the rules of handover.DiskLabel, and adds another: a disk has its real name only while
+// its label is live. Any other copy has a hidden name, so that even a program that knows nothing of
+// labels cannot boot it. While a domain moves, libvirt's hook prevents such a boot instead. Only a
+// spare is ever deleted or overwritten.
 //
-// A controller takes both hosts through a move, and carries each one's label to the other:
-// [Host.Offer], [Host.Accept], [Host.Send], and then [Host.Settle] on each in turn. The source of a
-// running VM does all that by itself: see [Outgoing]. Which files a VM
-// has, and what makes them its own, is left to the caller.
+// For a stopped VM, a controller takes both hosts through the move, and carries each host's label
+// to the other: [Host.Offer], [Host.Accept], [Host.Send], and then [Host.Settle] on each host in
+// turn. The source of a running VM takes those steps by itself: see [Outgoing]. The caller decides
+// which files belong to a VM.
 package localdisk
 
 import (
@@ -23,6 +24,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/compress"
@@ -44,7 +46,8 @@ type Config struct {
 	// GateOf is that of the host's copy of a VM, or empty if it has none.
 	GateOf func(vm string) fleet.Gate
 
-	// Conclude does what a set owes under that label. It is called again until it succeeds, and may be once more.
+	// Conclude does the work that a set's OnLive or OnSpare describes. It is called until it
+	// succeeds, and may be called once more after that, so it must be idempotent.
 	Conclude func(label handover.DiskLabel, owed json.RawMessage) error
 
 	// EndLog removes the log of writes from a domain whose Linked set has stayed here.
@@ -66,12 +69,13 @@ type Host struct {
 	copies map[string]*diskCopy // by the path of the label
 }
 
-// A diskCopy is whatever is under one label's path.
+// A diskCopy is the state of the set whose label is at one path.
 type diskCopy struct {
 	sync.Mutex // held while the label or the files' names change
 
-	known   atomic.Pointer[Labelled] // for those who cannot wait for the drive
-	arrival atomic.Pointer[arrival]  // nil unless this agent has accepted the label's move
+	known   atomic.Pointer[Labelled]  // for those who cannot wait for the drive
+	arrival atomic.Pointer[arrival]   // nil unless this agent has accepted the label's move
+	changed atomic.Pointer[time.Time] // when the label last did, or when this agent first read it
 }
 
 // Labelled is a set with its label.
@@ -93,7 +97,7 @@ func (l Labelled) owed() json.RawMessage {
 // IsUnsettled reports whether the host must keep its power for the set's move to end.
 func (l Labelled) IsUnsettled() bool { return l.Label.AwaitsPeer() || l.owed() != nil }
 
-// Open reads the host's notes.
+// Open returns a Host with the sets that are noted in Config.NotesDir, and reads their labels.
 func Open(ctx context.Context, config Config) *Host {
 	h := &Host{ctx: ctx, config: config, copies: map[string]*diskCopy{}, speeds: map[uint64]Speed{}}
 	notes, _ := filepath.Glob(filepath.Join(config.NotesDir, "*.json")) // the pattern is well formed
@@ -117,6 +121,7 @@ func (h *Host) copyOf(set Set) *diskCopy {
 	defer h.mu.Unlock()
 	if h.copies[set.labelPath()] == nil {
 		h.copies[set.labelPath()] = new(diskCopy)
+		h.copies[set.labelPath()].changed.Store(new(time.Now()))
 	}
 	return h.copies[set.labelPath()]
 }
@@ -137,7 +142,7 @@ func (h *Host) Known() (all []Labelled) {
 	return all
 }
 
-// Find is Known for one ID. A nil Host knows none.
+// Find returns the known set with an ID. A nil Host knows no sets.
 func (h *Host) Find(id string) (_ Labelled, found bool) {
 	if h != nil && id != "" {
 		for _, known := range h.Known() {
@@ -149,11 +154,27 @@ func (h *Host) Find(id string) (_ Labelled, found bool) {
 	return Labelled{}, false
 }
 
+// CheckNotStranded fails if a set has arrived a while ago, and its source has yet to confirm that.
+// The set cannot move on until then.
+func (h *Host) CheckNotStranded(id string) error {
+	known, _ := h.Find(id)
+	if known.Label.State != handover.DiskArrived || time.Since(*h.copyOf(known.Set).changed.Load()) < strandedAfter {
+		return nil
+	}
+	return known.Stranded()
+}
+
+// Stranded says why a set that has arrived cannot move on.
+func (l Labelled) Stranded() error {
+	return fmt.Errorf("%s has not confirmed that it has given the local disks of %s up; bring that host back, or run `ferry recover %[2]s --lose-writes %[1]s`", l.Label.Peer, l.VM)
+}
+
 func (h *Host) notePath(set Set) string {
 	return filepath.Join(h.config.NotesDir, fmt.Sprintf("%.16x.json", sha256.Sum256([]byte(set.labelPath()))))
 }
 
-// note comes before a move's first label, so that the next agent finds that label.
+// note records a set in NotesDir. It must come before a move's first label is written, so that the
+// next agent finds that label.
 func (h *Host) note(set Set, label handover.DiskLabel) error {
 	text, _ := json.Marshal(set) // of plain fields, so it cannot fail
 	if err := durable.MkdirAll(h.config.NotesDir, 0o700); err != nil {
@@ -188,7 +209,7 @@ func readLabel(set Set) (handover.DiskLabel, error) {
 	return found.DiskLabel, nil
 }
 
-// ReadLabel sets Beside.
+// ReadLabel reads the set's label into Beside.
 func (s *Set) ReadLabel() (err error) {
 	s.Beside, err = readLabel(*s)
 	return err
@@ -209,9 +230,10 @@ func CheckMayBoot(path, id string) error {
 	})
 }
 
-// relabel is the only way in which a label changes, or is shown to another host. It returns the
-// label once that is durable. A label that stays as it is gets written again, since an earlier write
-// may have reached only the page cache.
+// relabel replaces a set's label with the result of next, renames the files to match, and returns
+// the label once it is durable. It is the only way in which a label changes, or is shown to another
+// host. Even an unchanged label is written again, because an earlier write may have reached only
+// the page cache.
 func (h *Host) relabel(set Set, next func(*diskCopy, handover.DiskLabel) (handover.DiskLabel, error)) (handover.DiskLabel, error) {
 	c := h.copyOf(set)
 	c.Lock()
@@ -240,6 +262,7 @@ func (h *Host) relabel(set Set, next func(*diskCopy, handover.DiskLabel) (handov
 		return old, err
 	}
 	if label != old {
+		c.changed.Store(new(time.Now()))
 		h.config.Log.Info("a local disk has a new label", "vm", set.VM, "state", label.State, "epoch", label.Epoch, "peer", label.Peer)
 	}
 	c.known.Store(&Labelled{set, label})
@@ -264,8 +287,9 @@ func (h *Host) Show(set Set) (handover.DiskLabel, error) {
 	return h.relabel(set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) { return label, nil })
 }
 
-// Settle takes the label that another host has shown, and returns this host's. It ends any move from
-// that host: the copy arrives if it is whole and its source has left, and is dropped if not.
+// Settle ends a move between this host and peer, given the peer's label, and returns this host's
+// new label. An incoming copy arrives if it is complete and the source's label is leaving.
+// Otherwise the copy is dropped.
 func (h *Host) Settle(set Set, peer string, theirs handover.DiskLabel) (handover.DiskLabel, error) {
 	return h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
 		// While the VM is staged here, or may yet run on, its handover decides.
@@ -283,7 +307,8 @@ func (h *Host) Settle(set Set, peer string, theirs handover.DiskLabel) (handover
 	})
 }
 
-// LoseWrites makes a copy live that has been waiting for that host.
+// LoseWrites makes this host's copy live, and gives up what the named host has written. The copy
+// must be waiting for that host.
 func (h *Host) LoseWrites(set Set, host string) (handover.DiskLabel, error) {
 	return h.relabel(set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) { return label.LoseWrites(host) })
 }

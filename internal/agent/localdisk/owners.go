@@ -11,11 +11,13 @@ import (
 	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
-// A label hides, shows and deletes the files of its set. So on each host an ID has at most one
-// label, and a file belongs to at most one set. This file keeps that so as a move begins, although
-// a domain's files change, and a deleted VM's paths are used again.
+// This file ensures that on each host an ID has at most one label, and a file belongs to at most
+// one set. That matters because a label decides whether its set's files are hidden, shown or
+// deleted. The check comes at the start of each move, because a domain's files can change, and a
+// deleted VM's paths can be used again.
 
-// claim returns the set with the place of its label. The caller holds h.beginning.
+// claim chooses where the set's label goes, and evicts any other set that has the same label or
+// files. The caller holds h.beginning.
 func (h *Host) claim(set Set) (Set, error) {
 	if set.LabelAt = ""; set.Linked || set.OnLive != nil || set.OnSpare != nil {
 		set.LabelAt = beside(filepath.Join(filepath.Dir(set.Files[0].Path), set.ID), "label")
@@ -69,8 +71,8 @@ func (f File) inTheWay() error {
 	return fmt.Errorf("%s may be the only copy of an earlier disk, and is in the way; move it elsewhere", f.hiddenPath())
 }
 
-// replaceFiles makes a set's files those of its label. It deletes the spares of files that the VM no
-// longer has, and fails if a hidden copy is in the way that the label does not cover.
+// replaceFiles notes the set as the files that the label covers. It deletes the spares of files
+// that the VM no longer has. It fails if a hidden copy that the label does not cover is in the way.
 func (h *Host) replaceFiles(set Set, label handover.DiskLabel) error {
 	var covered Set
 	if label.State != "" {

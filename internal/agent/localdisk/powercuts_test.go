@@ -146,7 +146,7 @@ func (j *judge) wantCutsOnBothSides(moved int) {
 func TestTheJudgeFailsWithoutAnyOneSync(t *testing.T) {
 	for name, plant := range map[string]struct{ file, old, new string }{
 		"a label":                       {"label.go", "unix.O_DSYNC|", ""},
-		"the copy":                      {"receive.go", "cmp.Or(f.Sync(), durable.SyncDirOf(f.Path))", "nil"},
+		"the copy":                      {"receive.go", "cmp.Or(f.Sync(), durable.SyncDirOf(f.Path))", "func() error { _ = durable.SyncDirOf; return nil }()"},
 		"a running guest's last writes": {"receive.go", "unix.Fdatasync(f.fd())", "nil"},
 		"a rename":                      {"files.go", "return durable.SyncDirOf(to)", "_ = durable.SyncDirOf; return nil"},
 		"a new label's data":            {"../../system/durable/durable.go", "f.Sync(), ", ""},

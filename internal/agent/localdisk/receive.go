@@ -36,6 +36,8 @@ type arrival struct {
 	whole    atomic.Bool // flushed, and verified
 	running  atomic.Bool // the VM is, so the copy is never whole, and arrives only by the handover
 
+	strangers strangerWatch
+
 	// writing is shared by the channels. No byte of a file changes once frozen is set.
 	writing sync.RWMutex
 	frozen  bool
@@ -43,8 +45,9 @@ type arrival struct {
 
 type arrivalKey struct{ from, move string }
 
-// Admit has the last word on a verified copy, and may mark its files as the VM's own. It need not sync
-// them. Until the copy is live, find gives the hidden name for each file's path.
+// An Admit function makes the last check of a verified copy, and may mark the files as the VM's
+// own. It need not sync them. find returns the hidden name that each file has until the copy is
+// live.
 type Admit func(ctx context.Context, find func(path string) string) error
 
 // Accept begins a move on its destination, given the source's label. A spare becomes the start of
@@ -112,7 +115,8 @@ func (h *Host) CheckRoom(set Set) error {
 	return err
 }
 
-// findRoom returns the spares that must go.
+// findRoom checks that the host can take a set, and returns the spares that must be deleted to make
+// room.
 func (h *Host) findRoom(set Set) ([]Labelled, error) {
 	var lacking []File
 	for _, f := range set.Files {
@@ -141,7 +145,7 @@ func (h *Host) preparePlaces(set Set) error {
 	}
 	for _, f := range set.Files {
 		if err == nil && f.isLacking() {
-			err = durable.MkdirAll(filepath.Dir(f.Path), 0o711)
+			err = set.makeDir(filepath.Dir(f.Path))
 		}
 	}
 	return err
@@ -220,7 +224,8 @@ func (a *arrival) whileFilling(change func() error) error {
 	return change()
 }
 
-// endArrival returns once no move can write the files. It names the move that has made them whole, if any.
+// endArrival ends the incoming copy, if any, and returns once nothing can write the files. It
+// returns the move's id if the copy was complete.
 func (c *diskCopy) endArrival() (wholeIn string) {
 	a := c.arrival.Swap(nil)
 	if a == nil {
@@ -240,14 +245,17 @@ type filler struct {
 
 func (w filler) WriteAt(data []byte, offset int64) (n int, err error) {
 	err = w.arrival.whileFilling(func() error {
+		if err := w.arrival.strangers.check(); err != nil {
+			return err
+		}
 		n, err = w.file.writeSparsely(data, offset)
 		return cmp.Or(errors.Unwrap(err), err) // without the path
 	})
 	return n, err
 }
 
-// writeOut has the files read from the drive from now on. A failure ends the move, because the kernel
-// reports a lost write only once.
+// writeOut writes the files to the drive and drops them from the page cache, so that later reads
+// come from the drive. A failure ends the move, because the kernel reports a lost write only once.
 func (a *arrival) writeOut() error {
 	for _, f := range a.files {
 		if !a.fills(f.File) {
@@ -260,7 +268,9 @@ func (a *arrival) writeOut() error {
 	return nil
 }
 
-// complete is for files that have been verified. It names the read-only ones, which the disk may need to be opened.
+// complete finishes a verified copy: it sets the files' owners and modes, calls admit, and syncs
+// the files. New read-only files get their names before admit, because opening the disk may need
+// them.
 func (a *arrival) complete() error {
 	err := a.whileFilling(func() error {
 		for _, f := range a.files {
@@ -296,7 +306,7 @@ func (a *arrival) complete() error {
 	return err
 }
 
-// flush is for the disks of a running VM, whose names are durable already.
+// flush syncs the data of a running VM's disks. Their names are durable already.
 func (a *arrival) flush() error {
 	return wait.Each(a.files[:len(a.set.writable())], func(f openFile) error {
 		if err := a.whileFilling(func() error { return unix.Fdatasync(f.fd()) }); err != nil {

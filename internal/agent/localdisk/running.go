@@ -31,14 +31,14 @@ type Outgoing struct {
 	failure    error // of a Flush, whose blocks are then unknown
 }
 
-// A Log lists, for each file that a VM writes, the blocks of disk.LogBlockSize whose writes have ended
-// since its last call. Its first call need list none.
+// A Log returns, for each file that a VM writes, the blocks in which writes have completed since
+// the previous call. A block has disk.LogBlockSize bytes. The first call may return nothing.
 type Log func() ([][]int64, error)
 
-// ErrLater is a Log's way to say that it has kept the blocks for its next call.
+// ErrLater means that a Log cannot list the written blocks yet. A later call will return them.
 var ErrLater = errors.New("the guest's new writes cannot be listed just now")
 
-// KeepersLog is that of one of Ferry's own guests.
+// KeepersLog returns the Log of one of Ferry's own guests, whose keeper records the writes.
 func KeepersLog(take func() (disk.Writes, error)) Log {
 	var last disk.Writes
 	return func() ([][]int64, error) {
@@ -157,8 +157,8 @@ func (o *Outgoing) Copy(ctx context.Context) error {
 
 func (o *Outgoing) writablePages() int { return o.pagesOf(len(o.set.writable()) - 1).End }
 
-// Follow begins the log of the guest's writes, and then has both hosts read the disks again. That
-// verifies the copy, and finds what was written before the log.
+// Follow starts the log of the guest's writes, and then has both hosts read the disks again. That
+// reading verifies the copy, and finds what the guest wrote before the log began.
 func (o *Outgoing) Follow(ctx context.Context, takeWrites Log) error {
 	o.takeWrites = takeWrites
 	return o.during(ctx,
@@ -236,8 +236,9 @@ func (o *Outgoing) writtenSpans() (spans []memory.Span, err error) {
 	return spans, nil
 }
 
-// Leave must come before the VM is first paused.
-// The destination first checks its files once more, since a round without writes asks it nothing.
+// Leave marks the source's copy as leaving, and hides its files. Call it before the VM is first
+// paused. It first has the destination check its files once more, because a round without writes
+// makes no such check.
 func (o *Outgoing) Leave(ctx context.Context) error {
 	if err := o.during(ctx, func() error { return o.askWithDigest(flushStep) }); err != nil {
 		return err
@@ -268,7 +269,8 @@ func (f openFile) hideRunning(keepsRealName bool) error {
 	return cmp.Or(os.Link(f.Path, f.hiddenPath()), durable.SyncDirOf(f.Path))
 }
 
-// End settles both labels if the VM has moved. Should that fail, a controller does it.
+// End ends the copy, and settles both hosts' labels if the VM has moved. If that fails, a
+// controller settles them later.
 func (o *Outgoing) End(moved bool) {
 	defer time.AfterFunc(settleLimit, func() { o.end(errEnded) }).Stop()
 	if !moved || !o.HasDisk() {
@@ -297,8 +299,9 @@ func (o *Outgoing) close() {
 	closeAll(o.files)
 }
 
-// Before makes the label durable that a running VM's disks need for an action of its handover. If it
-// fails, the action must not be taken. It does nothing for disks that have no label here.
+// Before durably writes the label that a running VM's disks must have before an action of its
+// handover. If it fails, the action must not be taken. It does nothing for disks that have no label
+// here.
 func (h *Host) Before(id string, action handover.Action, move string) error {
 	known, found := h.Find(id)
 	if !found || known.Label.State == "" || known.Label.State == handover.DiskDamaged && h.config.GateOf(known.VM) != fleet.Staged && action != (handover.Tell{Word: handover.Discarded}) {
@@ -320,7 +323,9 @@ func (h *Host) Before(id string, action handover.Action, move string) error {
 			err = c.latest(known.Set).checkNotReplaced()
 		}
 		if a := c.arrival.Load(); a != nil && err == nil {
-			a.freeze()
+			if a.freeze(); label.State == handover.DiskIncoming && next.State == handover.DiskArrived {
+				err = a.strangers.check()
+			}
 		}
 		if err == nil {
 			c.known.Store(&Labelled{known.Set, next}) // even a write that fails may have landed
@@ -343,7 +348,8 @@ func (l Labelled) isOffered() bool {
 	return l.Label.Move != "" && (l.Label.MayBoot() || l.Label.State == handover.DiskLeaving)
 }
 
-// TakeBack is for a VM that runs here, and whose move of that name has ended.
+// TakeBack makes the disks' label live again after the named move has ended. The VM must be running
+// on this host.
 func (h *Host) TakeBack(id, move string) error {
 	known, _ := h.Find(id)
 	if !known.isOffered() {

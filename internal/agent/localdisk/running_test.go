@@ -2,12 +2,16 @@ package localdisk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/netip"
 	"os"
 	"sync"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
@@ -144,5 +148,54 @@ func TestAHostFindsALabelWithoutItsNotes(t *testing.T) {
 	b.startAgent()
 	if found := b.Search(nil); len(found) != 1 || !found[0].Label.MayBoot() {
 		t.Errorf("the host has found %+v", found)
+	}
+}
+
+// Bug 410. A restore in place, as by rsync --inplace, keeps the file's inode.
+func TestACopyThatAnotherProgramHasWrittenNeverArrives(t *testing.T) {
+	for name, next := range map[string]func(b *machine, o *Outgoing) error{
+		"the guest has written more": func(_ *machine, o *Outgoing) error { return o.Flush(t.Context(), false) },
+		"the pause is near":          func(_ *machine, o *Outgoing) error { return o.Leave(t.Context()) },
+		"the guest is to resume":     func(b *machine, _ *Outgoing) error { return b.Before("disk", resume, "m") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b, g, o := moveUntilPause(t)
+			time.Sleep(20 * time.Millisecond) // two ticks of the slowest clock that stamps files
+			copied := must.Get(os.OpenFile(b.at(hiddenDisk), os.O_WRONLY, 0))
+			must.Get(copied.Write(randomBytes(fleet.MiB)))
+			copied.Close()
+			wantError(t, next(b, o), "another program has written")
+			o.End(false)
+			must.Do(t, inTurn(g.file.Close, a.trip("disk").recover, a.trip("disk").run))
+			b.wantOnlyCopy(g.contents)
+		})
+	}
+}
+
+func TestNoDiskArrivesOnADriveThatFillsOrFailsJustBeforeThePause(t *testing.T) {
+	for cause, spoil := range map[string]func(b *machine){
+		"no space left": func(b *machine) {
+			ballast := must.Get(os.Create(b.at("ballast")))
+			defer ballast.Close()
+			_ = unix.Fallocate(int(ballast.Fd()), 0, 0, 1<<30) // which fails once the drive is full
+		},
+		"on the destination": func(b *machine) { must.Do(b.t, b.FailAfter(0)) },
+	} {
+		t.Run(cause, func(t *testing.T) {
+			a, b, g, o := moveUntilPause(t)
+			must.Do(t, punch(g, int64(len(g.contents))))
+			clear(g.contents)
+			must.Do(t, o.Flush(t.Context(), true))
+			spoil(b)
+			for range 20 {
+				g.write()
+			}
+			wantError(t, o.Flush(t.Context(), false), cause)
+			wantError(t, o.Flush(t.Context(), false), cause) // although nothing is left in the log
+			o.End(false)
+			b.reboot(0)
+			must.Do(t, cmp.Or(os.RemoveAll(b.at("ballast")), a.trip("disk").recover()))
+			a.wantOnlyCopy(g.contents)
+		})
 	}
 }

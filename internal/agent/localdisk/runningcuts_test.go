@@ -150,3 +150,32 @@ func punch(g *runningGuest, size int64) error {
 	_, err := openFile{handle: g.file}.writeSparsely(make([]byte, size), 0)
 	return err
 }
+
+// The guest discards, zeroes and writes other blocks after each step, and the log begins only with
+// Follow. The second trip returns to a spare that has data where the guest has discarded.
+func TestDiscardsAndWritesOfEveryStageArrive(t *testing.T) {
+	owner, _, contents := withDisk(t, 4*fleet.MiB)
+	const piece, firstLoggedStep = 64 << 10, 2
+	offset := int64(0)
+	for range 2 {
+		p := &liveTrip{trip: owner.trip("disk")}
+		file := openFile{handle: must.Get(os.OpenFile(owner.at("disk"), os.O_WRONLY, 0))}
+		change := func(write func([]byte, int64) (int, error), data []byte, isLogged bool) {
+			must.Get(write(data, offset))
+			for block := offset / disk.LogBlockSize; isLogged && block*disk.LogBlockSize < offset+piece; block++ {
+				p.written[0] = append(p.written[0], block)
+			}
+			offset += int64(copy(contents[offset:], data))
+		}
+		for n, step := range p.steps(t, false) {
+			if must.Do(t, step()); p.runsOn == p.from {
+				change(file.writeSparsely, make([]byte, piece), n >= firstLoggedStep)
+				change(file.WriteAt, make([]byte, piece), n >= firstLoggedStep)
+				change(file.WriteAt, randomBytes(piece), n >= firstLoggedStep)
+			}
+		}
+		file.Close()
+		owner = owner.peer
+		owner.wantOnlyCopy(contents)
+	}
+}

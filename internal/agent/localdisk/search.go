@@ -10,8 +10,9 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
-// Search is Known, with the labels of which the host has no note, as after its system was installed again.
-// It looks in and under its directories for guests, and in some more. The sets of those labels have only an ID.
+// Search returns what Known does, and also the labels of which the host has no note, as after its
+// system was reinstalled. It looks in and under the directories for guests, and in the directories
+// in more. For a label without a note, the Set has only its ID.
 func (h *Host) Search(more []string) []Labelled {
 	all, known := h.Known(), map[string]bool{}
 	for _, l := range all {

@@ -42,8 +42,8 @@ type Order struct {
 	Rate fleet.Rate
 }
 
-// Send copies a set, has both hosts read it again from their drives, and lets it go. It returns the
-// leaving label, and how many bytes differed from what the destination had.
+// Send copies a stopped VM's set, has both hosts verify it from their drives, and marks it as
+// leaving. It returns that label, and how many bytes differed from what the destination had.
 func (h *Host) Send(ctx context.Context, set Set, order Order) (_ handover.DiskLabel, sent fleet.Bytes, err error) {
 	files, err := h.openToSend(set)
 	defer closeAll(files)
@@ -102,8 +102,9 @@ func statAll(files []openFile) (all []os.FileInfo, err error) {
 
 func (f File) changed() error { return fmt.Errorf("%s has changed since its move began", f.Path) }
 
-// hideUnchanged catches a program that takes no locks. Nobody can open the file once it is hidden,
-// and the kernel grants a lease only if nobody else has it open.
+// hideUnchanged hides the file, and fails if another program has changed it or has it open. That
+// catches a program that takes no locks: nobody can open the file by its real name any more, and
+// the kernel grants a lease only if nobody else has it open.
 func (f openFile) hideUnchanged(before os.FileInfo) error {
 	if err := rename(f.Path, f.hiddenPath()); err != nil {
 		return err

@@ -29,9 +29,9 @@ func (h *Host) Serve(conn *stream.Conn, from string, hello stream.Hello) {
 	}
 }
 
-// Expect checks the files that the source of a running VM offers. It returns nil and no error if
-// the host sees the VM's own disk, so that nothing is to be copied. It puts into the set what the
-// host is to owe, in place of what the source has said.
+// An Expect function checks the files that the source of a running VM offers. It returns nil and no
+// error if the host already sees the VM's own disk, so that nothing needs copying. It also replaces
+// the set's OnLive, which came from the source, with the work that this host is to do.
 type Expect func(offered *Set) (Admit, error)
 
 // Take is Accept and Serve for the source of a running VM, whose move the ledger has open.
@@ -46,7 +46,7 @@ func (h *Host) take(link *link, from string, hello stream.Hello, expect Expect) 
 	if err != nil || asked.Set == nil || len(asked.Set.Files) == 0 {
 		return cmp.Or(err, fmt.Errorf("%s has offered no files", from))
 	}
-	set := Set{VM: hello.VM, ID: asked.Set.ID, Files: asked.Set.Files, Beside: asked.Set.Beside, OnLive: asked.Set.OnLive}
+	set := Set{VM: hello.VM, ID: asked.Set.ID, Files: asked.Set.Files, Dirs: asked.Set.Dirs, Beside: asked.Set.Beside, OnLive: asked.Set.OnLive}
 	admit, err := expect(&set)
 	if err != nil {
 		return err
@@ -131,13 +131,17 @@ func (h *Host) converse(a *arrival, link *link, hello stream.Hello) error {
 	}
 }
 
-// catchUp fails unless the files hold just what the source has sent. It gives each the source's size.
+// catchUp fails unless the files hold exactly what the source has sent. It then sets each file to
+// its size on the source.
 func (a *arrival) catchUp(asked message) error {
 	receiver := a.receiver.Load()
 	if digest, err := receiver.Seal(asked.Passes); err != nil || digest != asked.Digest || len(asked.Sizes) != len(a.files) {
 		return cmp.Or(err, errors.New("the copy on the destination is not what was sent"))
 	}
 	defer receiver.Unseal()
+	if err := cmp.Or(a.set.checkNotReplaced(), a.strangers.check()); err != nil {
+		return err
+	}
 	for i, f := range a.files[:len(a.set.writable())] {
 		size := asked.Sizes[i]
 		if size < max(f.Size, a.sizes[i]) || size > f.Size+f.Growth {
@@ -152,5 +156,5 @@ func (a *arrival) catchUp(asked message) error {
 			return err
 		}
 	}
-	return a.set.checkNotReplaced()
+	return a.strangers.endRound(a.set.writable())
 }

@@ -134,7 +134,8 @@ func (w watchedSource) Visit(span memory.Span, each func(memory.Span, memory.Vie
 	})
 }
 
-// divide returns the files that are to be copied, and those that the destination has. On the destination, writerOf is not nil.
+// divide splits the files into those to copy, and the read-only files that the destination already
+// has, which are only compared. writerOf is nil on the source.
 func divide(files []openFile, has []int, writerOf func(openFile) io.WriterAt) (copied, compared *pages.Blocks, err error) {
 	lists := map[bool][]pages.Block{}
 	for i, f := range files {

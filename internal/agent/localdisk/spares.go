@@ -37,7 +37,7 @@ func (h *Host) DeleteSpare(set Set, why string) error {
 	return err
 }
 
-// A Use says what the ledger makes of a spare.
+// A Use says whether a spare is worth keeping, according to the ledger.
 type Use int
 
 const (
@@ -151,7 +151,7 @@ func driveOf(f File) uint64 {
 	return status.Dev
 }
 
-// freeBeside leaves out the headroom of the file's drive.
+// freeBeside returns the free space on the file's drive, less the headroom.
 func freeBeside(f File) (fleet.Bytes, error) {
 	var status unix.Statfs_t
 	if err := unix.Statfs(nearestDir(f.Path), &status); err != nil {

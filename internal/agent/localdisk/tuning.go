@@ -26,6 +26,9 @@ const (
 	// settleLimit bounds the exchange of labels at the end of a running VM's move.
 	settleLimit = 2 * time.Second
 
+	// strandedAfter outlasts the restart of a source's agent.
+	strandedAfter = 20 * time.Second
+
 	// A drive's speed is measured on sampleSize, and counts for speedLifetime. No copy hashes faster than fastestCopy.
 	sampleSize               = 16 * fleet.MiB
 	flushSamples             = 4

@@ -17,8 +17,9 @@ func (c *Copy) NoteMissedWrite() {
 	}
 }
 
-// NoteDamage is NoteMissedWrite for a copy that has arrived without the write. The label says
-// Damaged only once the keeper has the mark, since nobody repeats the news after that.
+// NoteDamage records that the copy arrived without a write, by setting the label's MissedWrite and
+// Damaged. It reports Damaged only once the keeper has saved the mark, because nobody sends the
+// news again after that.
 func (c *Copy) NoteDamage() error {
 	c.update(func(s *State) { s.Label.MissedWrite = true })
 	label := c.State().Label
@@ -33,8 +34,8 @@ func (c *Copy) NoteDamage() error {
 // IsOf reports whether the copy is known to be of that lineage.
 func (l Label) IsOf(lineage uint64) bool { return lineage != 0 && l.Lineage == lineage }
 
-// Lineage returns the copy's lineage, and draws one if it has none. The keeper gets that with
-// the release. Only the copy's goroutine may call it.
+// Lineage returns the copy's lineage, and chooses a random lineage if the copy has none. The keeper
+// saves the lineage when the copy is released. Only the copy's goroutine may call Lineage.
 func (c *Copy) Lineage() uint64 {
 	var random [8]byte
 	rand.Read(random[:])

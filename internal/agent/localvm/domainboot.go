@@ -17,10 +17,13 @@ import (
 
 // This file looks after the adopted domains for the day on which another host has to boot them.
 
-// All three are guesses.
+// These are guesses.
 const (
 	// resaveInterval is how often a definition is offered although no file of the domain's has changed. Its surroundings may have.
 	resaveInterval = time.Hour
+
+	// Image logs are read every logCheckInterval. A domain that has none is tried again after logRetryInterval.
+	logCheckInterval, logRetryInterval = 5 * time.Second, 5 * time.Minute
 
 	// A domain that has been held back for another host keeps its definition for leavingTime, in case it has to come back.
 	leavingTime = time.Minute
@@ -38,6 +41,7 @@ type definitionLog struct {
 type definitionState struct {
 	libvirt.Marker
 	nvramPath      string
+	log            libvirt.ImageLog
 	version, saved uint64
 	savedUnder     string // an incarnation of the store
 	savedAt        time.Time
@@ -86,14 +90,28 @@ func (h *Host) NoteSaved(name string, version uint64, incarnation string) {
 
 // DescribeDomain returns what another host needs in order to boot a domain. The version is good even after an error.
 func (h *Host) DescribeDomain(ctx context.Context, vm fleet.Spec) (p libvirt.Portable, about libvirt.Portability, version uint64, err error) {
-	version = h.config.Domains.Daemon.Version(vm.Name, h.definitions.get(vm.Name).nvramPath)
+	version = h.versionOf(libvirt.Marker{Name: vm.Name, UUID: vm.Domain.UUID})
 	if c, _ := h.Find(vm.Name); c != nil {
 		h.noteIfRunning(c)
 	}
 	if p, about, err = h.config.Domains.Describe(ctx, vm); err == nil {
-		h.definitions.edit(vm.Name, func(d *definitionState) { d.nvramPath = about.NVRAMPath })
+		log, before := p.Log, h.definitions.get(vm.Name).log
+		if len(p.LocalFiles) > 0 { // so the domain needs none
+			log = libvirt.ImageLog{}
+		}
+		h.definitions.edit(vm.Name, func(d *definitionState) { d.nvramPath, d.log = about.NVRAMPath, log })
+		if log.Failure != "" && log.Failure != before.Failure {
+			h.config.Log.Warn("the domain has no image log, so it needs --new-disk to boot elsewhere if this host dies", "vm", vm.Name, "reason", log.Failure)
+		}
+	} else if errors.Is(err, domain.ErrNoDefinition) {
+		h.definitions.edit(vm.Name, func(d *definitionState) { d.log = libvirt.ImageLog{} })
 	}
 	return p, about, version, err
+}
+
+func (h *Host) versionOf(m libvirt.Marker) uint64 {
+	domains := h.config.Domains
+	return domains.Daemon.Version(m, domains.Adoptions(), h.definitions.get(m.Name).nvramPath)
 }
 
 // HoldBack is for a domain that may be about to boot on another host.
@@ -139,8 +157,12 @@ func (h *Host) noteIfRunning(c *Copy) {
 
 // keepWatchingDefinitions returns when the agent stops. It never waits for the ledger or for libvirt.
 func (h *Host) keepWatchingDefinitions() {
+	if h.config.Modelled != nil {
+		return
+	}
+	go h.keepCheckingImageLogs()
 	domains := h.config.Domains
-	for ok := h.config.Modelled == nil; ok; ok = wait.For(h.ctx, leftoverInterval) {
+	for ok := true; ok; ok = wait.For(h.ctx, leftoverInterval) {
 		for _, c := range h.All() {
 			h.noteIfRunning(c)
 		}
@@ -152,7 +174,7 @@ func (h *Host) keepWatchingDefinitions() {
 				_ = domains.Adoptions().Confirm(m) // the move's marker holds the domain back instead
 			}
 			kept, held := moving || domains.Holds(m.Name), !domains.Adoptions().IsConfirmed(m.UUID)
-			version := domains.Daemon.Version(m.Name, h.definitions.get(m.Name).nvramPath)
+			version := h.versionOf(m)
 			h.definitions.edit(m.Name, func(d *definitionState) {
 				if d.Marker, d.version, d.held, d.idleRounds = m, version, held, d.idleRounds+1; kept {
 					d.idleRounds = 0
@@ -162,6 +184,18 @@ func (h *Host) keepWatchingDefinitions() {
 		h.definitions.mu.Lock()
 		maps.DeleteFunc(h.definitions.byVM, func(name string, _ *definitionState) bool { return !adopted[name] })
 		h.definitions.mu.Unlock()
+	}
+}
+
+// keepCheckingImageLogs has a definition saved again if its log no longer proves it. It returns when
+// the agent stops, and may wait for shared storage.
+func (h *Host) keepCheckingImageLogs() {
+	for wait.For(h.ctx, logCheckInterval) {
+		for _, m := range h.config.Domains.Adoptions().All() {
+			if d := h.definitions.get(m.Name); d.log.IsSpoilt() || d.log.Failure != "" && time.Since(d.savedAt) > logRetryInterval {
+				h.definitions.edit(m.Name, func(d *definitionState) { d.savedAt = time.Time{} })
+			}
+		}
 	}
 }
 
@@ -222,6 +256,9 @@ func (h *Host) checkAdoption(m libvirt.Marker, undefine bool) error {
 
 // shutDownDomain presses the power button, and cuts the power after grace unless the agent stops first.
 func (c *Copy) shutDownDomain(ctx context.Context, grace time.Duration) error {
+	if grace == 0 { // which also ends a guest that is suspended
+		return c.Domain().CutPower(ctx)
+	}
 	if err := c.Domain().PressPowerButton(ctx); err != nil {
 		return err
 	}

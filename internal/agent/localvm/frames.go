@@ -43,7 +43,7 @@ func (d *domainPorts) Watch(int) func(context.Context) fleet.Frames {
 	}
 }
 
-// HypervisorPid is that of the process that runs the guest, or zero if there is none.
+// HypervisorPid returns the pid of the process that runs the guest, or zero if there is none.
 func (c *Copy) HypervisorPid() int {
 	if kept := c.Keeper(); kept != nil {
 		return kept.Memory().Pid

@@ -1,11 +1,10 @@
 // Package localvm holds the copies of VMs that are on one host.
 //
-// A [Host] gives each [Copy] its room, its keeper and its network port, and finds
-// them all again after the agent has restarted. A copy that runs keeps its record
-// in the ledger true, and advertises its route.
+// A [Host] reserves memory for each [Copy], gives it a keeper and a network port, and finds all the
+// copies again after the agent has restarted. A running copy keeps its VM's record in the ledger up
+// to date, and advertises the VM's route.
 //
-// Packages source and destination move copies between hosts. This package knows
-// nothing of how.
+// Moving copies between hosts is left to packages source and destination.
 package localvm
 
 import (

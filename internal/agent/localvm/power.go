@@ -68,7 +68,7 @@ func (h *Host) ConfirmAbsent(ctx context.Context, vm string) error {
 		return fmt.Errorf("%s runs on %s", vm, h.config.Self.Name)
 	}
 	h.doubtKept(vm) // the VM may be about to go to another host
-	return h.whileAbsent(ctx, vm, func() error { return nil })
+	return h.whileAbsent(ctx, vm, func() error { h.room.dropSpareOf(vm); return nil })
 }
 
 // whileAbsent calls do once the host has no copy of a VM, and lets none be launched meanwhile.

@@ -127,6 +127,19 @@ func (r *room) spareNames() (vms []string) {
 
 func (r *room) dropSpare(s *spare) { r.change(func() { r.evict(s) }) }
 
+func (r *room) dropSpareOf(vm string) {
+	r.change(func() {
+		if i := r.indexOfSpare(vm); i >= 0 {
+			r.evict(r.spares[i])
+		}
+	})
+}
+
+// indexOfSpare needs the lock.
+func (r *room) indexOfSpare(vm string) int {
+	return slices.IndexFunc(r.spares, func(s *spare) bool { return s.spec.Name == vm })
+}
+
 // evict begins to free a spare, unless that has left already. The caller holds the lock.
 func (r *room) evict(s *spare) {
 	if !r.removeSpare(s) {
@@ -150,7 +163,10 @@ func (r *room) removeSpare(s *spare) (found bool) {
 // makeRoomAmongSpares evicts the spares that are in a new copy's way, the oldest first. It returns
 // the one that the copy can start from, if there is one. The caller holds the lock.
 func (r *room) makeRoomAmongSpares(spec fleet.Spec, from string) (own *spare) {
-	if i := slices.IndexFunc(r.spares, func(s *spare) bool { return s.spec.Name == spec.Name }); i >= 0 {
+	if spec.Memory == 0 {
+		return nil // whileAbsent reserves only the name
+	}
+	if i := r.indexOfSpare(spec.Name); i >= 0 {
 		if r.spares[i].suits(spec, from) {
 			return r.spares[i]
 		}

@@ -44,6 +44,17 @@ func TestASpareIsInNobodysWay(t *testing.T) {
 	}
 }
 
+// Bug 401. The agent clears up after a domain's aborted move just when the next is about to begin.
+func TestASpareOutlastsTheClearingUpAfterItsMove(t *testing.T) {
+	h, spec := &Host{room: newRoom(fleet.GiB)}, fleet.Spec{Name: "db", Memory: fleet.GiB}
+	h.room.add(spec)
+	h.room.addSpare(&spare{spec: spec, from: "A", memory: must.Get(hypervisor.NewMemory(spec.Memory))})
+	must.Do(t, h.whileAbsent(t.Context(), spec.Name, func() error { return nil }))
+	if must.Get(h.room.reserve(t.Context(), spec, "A")) == nil {
+		t.Error("the next move has no spare")
+	}
+}
+
 func TestASpareIsWantedOnlyWhileItsVMMayComeAgain(t *testing.T) {
 	s := spare{spec: fleet.Spec{Name: "db-0"}, from: "A"}
 	for story, change := range map[string]func(*handover.Record){

@@ -72,7 +72,8 @@ func (l *line) enqueue(q queued) {
 	wait.Wake(l.wake)
 }
 
-// hangUp takes back the call's order, if that is yet to be sent. The last call closes the line.
+// hangUp ends the call, and withdraws its order if the order is still queued. It closes the line if
+// no other call is left.
 func (c *call) hangUp() {
 	c.end()
 	l := c.line
@@ -104,7 +105,7 @@ func (l *line) instruct(ctx context.Context, move string, compose func() *agentv
 	return nil
 }
 
-// close fails every call. It needs the lock.
+// close ends the stream, and fails every call. The caller holds l.mu.
 func (l *line) close(why error) {
 	l.closed, l.queue = true, nil
 	l.end()
@@ -113,7 +114,8 @@ func (l *line) close(why error) {
 	}
 }
 
-// closeIfSilent keeps instructions from piling up on the way to a host that reports on no move.
+// closeIfSilent closes the line if the host has reported nothing for Timeout, so that instructions
+// for the host do not pile up.
 func (l *line) closeIfSilent() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -137,7 +139,7 @@ func (l *line) run() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.isOld = connect.CodeOf(err) == connect.CodeUnimplemented && l.heardAt.IsZero(); !l.isOld {
-		l.close(errors.New(err.Error())) // which must not pass for the answer to any one call
+		l.close(errors.New(err.Error())) // a plain error, so that no call takes it for a refusal
 		return
 	}
 	for _, c := range fleet.InOrder(l.calls) {
@@ -161,7 +163,8 @@ func (l *line) deliver(batch *agentv1.MovesResponse) {
 	}
 }
 
-// write sends what is queued, until ctx ends. If that fails, run learns why.
+// write sends queued instructions until ctx ends or a send fails. It drops the error, which run
+// receives too.
 func (l *line) write(ctx context.Context, stream *clientStream) {
 	defer func() { _ = stream.CloseRequest() }()
 	for {

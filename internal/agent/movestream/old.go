@@ -9,7 +9,8 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 )
 
-// This file drives an agent of the last release, which has a call for each instruction.
+// This file drives an agent of the last release, which lacks the Moves stream and needs a separate
+// call for each instruction.
 
 func (c *call) followAlone() {
 	stream, err := c.line.agent.Send(c.ctx, connect.NewRequest(c.order.request()))

@@ -1,8 +1,9 @@
-// Package movestream carries the orders, grants and reports of all of one host's moves over one stream.
+// Package movestream carries the orders, grants and reports of all of one host's moves over one
+// stream.
 //
-// The stream multiplexes three calls of the agent's API: Send, Grant and Cancel. Messages that are
-// due together travel together, so a controller's work grows with its busy hosts and not with their
-// moves. Serve is the agent's end, and Sources is the controller's.
+// The stream multiplexes three calls of the agent's API: Send, Grant and Cancel. Messages are
+// batched, so a controller's work grows with the number of busy hosts, and not with the number of
+// moves. Serve is the agent's end, and Sources is the controller's end.
 //
 // Nothing is acknowledged. If the stream breaks, every call on it fails, and the controller
 // attaches to each move again and repeats its instructions.
@@ -53,7 +54,8 @@ func Serve(ctx context.Context, stream *serverStream, clock agentv1.Clock, sourc
 			sentAfter = out.opened.Add(min(time.Duration(batch.SentAfterNs), time.Since(out.opened)))
 		}
 		for _, instruction := range batch.Instructions {
-			// A grant or a cancellation for an unknown move is dropped, since its call of Send says so.
+			// A grant or cancellation for an unknown move is dropped. The move's call of Send
+			// already reports that the move is unknown.
 			switch number := instruction.Call; {
 			case instruction.Send != nil:
 				call, end := context.WithCancel(ctx)
@@ -80,7 +82,8 @@ type outbox struct {
 	reports []*agentv1.MoveReport // the latest of each call
 }
 
-// follow makes one call of Send. A change of stage goes out at once, and other reports wait for company.
+// follow makes one call of Send, and queues its reports. A change of stage is sent at once, and
+// other reports wait for the next batch.
 func (o *outbox) follow(ctx context.Context, call uint64, req *agentv1.SendRequest, sentAfter time.Time, source Source) {
 	var (
 		last   *agentv1.Progress

@@ -20,8 +20,8 @@ import (
 
 var errSilent = errors.New("no report has come")
 
-// Sources is a controller's streams. A host has one for as long as any of its moves is followed.
-// It is safe for concurrent use.
+// Sources is the controller's end of the streams. It keeps one stream open to each host while it
+// follows any of the host's moves. It is safe for concurrent use.
 type Sources struct {
 	ctx  context.Context
 	dial func(host string) (agentv1.AgentServiceClient, error)
@@ -44,7 +44,8 @@ type Order struct {
 	Grant  control.Grant
 }
 
-// request must be made just before it is sent, since a grant's times count from then.
+// request builds the order's message. Call it just before sending, because a grant's times are
+// relative to that moment.
 func (o Order) request() *agentv1.SendRequest {
 	request := &agentv1.SendRequest{Vm: o.VM, Move: o.Move, To: o.To}
 	if o.To != "" {
@@ -53,11 +54,11 @@ func (o Order) request() *agentv1.SendRequest {
 	return request
 }
 
-// Follow gives an order, and returns the source's final report or why none came. An error for which
-// connect.IsWireError holds is the source's own answer.
+// Follow sends an order to its source, and returns the source's final report, or an error if no
+// such report came. If connect.IsWireError holds, the error is the source's own answer.
 //
-// It calls progress with the latest report, whenever there is a new one. However long that takes,
-// it holds up no other move, and is not taken for the source's silence.
+// Follow calls progress with the latest report, whenever there is a new report. A slow progress
+// function delays no other move, and does not count towards the source's timeout.
 func (s *Sources) Follow(ctx context.Context, order Order, progress func(*agentv1.Progress)) (*trace.Report, error) {
 	c, err := s.call(order)
 	if err != nil {
@@ -123,14 +124,15 @@ func (s *Sources) call(order Order) (*call, error) {
 	return c, nil
 }
 
-// Grant replaces what a move is allowed, which is being followed.
+// Grant replaces a move's grant. A call of Follow must be following the move.
 func (s *Sources) Grant(ctx context.Context, move Order, grant control.Grant) error {
 	return s.instruct(ctx, move, func() *agentv1.Instruction {
 		return &agentv1.Instruction{Grant: &agentv1.GrantRequest{Vm: move.VM, Move: move.Move, Grant: agentv1.GrantOf(grant, time.Now())}}
 	})
 }
 
-// Cancel aborts a move, which is being followed. With postpone, its destination keeps what was sent.
+// Cancel aborts a move that a call of Follow is following. With postpone, the destination keeps
+// what was sent.
 func (s *Sources) Cancel(ctx context.Context, move Order, reason string, postpone bool) error {
 	return s.instruct(ctx, move, func() *agentv1.Instruction {
 		return &agentv1.Instruction{Cancel: &agentv1.CancelRequest{Vm: move.VM, Move: move.Move, Reason: reason, Postpone: postpone}}

@@ -13,8 +13,8 @@ const (
 	// Contact counts as lost once a report is Timeout late. It is a guess.
 	Timeout = 1500 * time.Millisecond
 
-	// A controller counts that time in steps, so that it counts next to nothing of a spell in which
-	// it was frozen or had no processor.
+	// A controller counts Timeout in steps of silenceStep. A period in which the controller itself
+	// was frozen or starved of CPU then counts as only one step.
 	silenceStep = 250 * time.Millisecond
 
 	// These keep a host within what package boundary allows it.

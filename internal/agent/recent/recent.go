@@ -1,7 +1,6 @@
-// Package recent remembers something about each of a host's moves: all that are under
-// way, and the latest that have ended.
+// Package recent keeps a value for each of a host's moves that is under way or has ended lately.
 //
-// Its callers must be able to fall back on the ledger for a move that ended long ago.
+// Older moves are evicted, so a caller must be able to fall back on the ledger.
 package recent
 
 import (

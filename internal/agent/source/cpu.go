@@ -34,7 +34,8 @@ func (a *cpuAccount) begin(step *time.Duration) {
 	a.step, a.counted = step, spent
 }
 
-// notePhase ignores the phases that other goroutines than the move's report.
+// notePhase begins the step that a phase belongs to. It ignores the phases that are reported
+// outside the move's own goroutine.
 func (a *cpuAccount) notePhase(phase trace.Phase) {
 	switch phase {
 	case trace.Prepared:

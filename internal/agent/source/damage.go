@@ -18,10 +18,11 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// A failed memory check concerns every later copy of the VM until it stops. So the source keeps a
-// note on its disk, and follows the VM through the ledger until the host that runs it has marked
-// it. The leader does the same for the checks in its jobs' history, in case the source is gone for
-// good. See journal/bug-218-a-damaged-vm-moves-on.md.
+// This file reports a failed memory check to the host that runs the VM. The damage affects every
+// later copy of the VM until the VM stops. So the source keeps a note on its disk, and follows the
+// VM through the ledger until the VM's host has marked it as damaged. The leader does the same for
+// the checks in its jobs' history, in case the source is gone for good. See
+// journal/bug-218-a-damaged-vm-moves-on.md.
 
 // A damageNote is a failed check of which the VM's host has yet to hear.
 type damageNote struct {
@@ -34,8 +35,8 @@ type damageNote struct {
 
 const damageSuffix = ".damage"
 
-// MarkDamaged keeps a copy that lacks a write from moving, and cancels any move of it. It fails if
-// the VM leaves first.
+// MarkDamaged marks a copy as lacking a write, which keeps it from moving, and cancels any move
+// that is under way. It fails if the VM leaves first.
 func (s *Sender) MarkDamaged(ctx context.Context, vm *localvm.Copy) error {
 	if m := s.Find(vm.State().Leaving.ID); m != nil {
 		m.Cancel(errors.New("an earlier move of the VM has missed a write"))
@@ -43,7 +44,7 @@ func (s *Sender) MarkDamaged(ctx context.Context, vm *localvm.Copy) error {
 	return vm.Do(ctx, vm.NoteDamage)
 }
 
-// TellOfEarlierDamage goes on with the notes that an earlier agent has left.
+// TellOfEarlierDamage resumes the delivery of the damage notes that an earlier agent has left.
 func (s *Sender) TellOfEarlierDamage(log *slog.Logger) {
 	files, _ := os.ReadDir(s.config.NotesDir) // which does not exist until the first note
 	for _, file := range files {
@@ -61,7 +62,8 @@ func (s *Sender) TellOfEarlierDamage(log *slog.Logger) {
 	}
 }
 
-// tellOfMissedWrite waits only briefly for the VM's host. The move then ends, and the telling goes on.
+// tellOfMissedWrite saves a damage note, and begins to deliver it to the VM's host. It waits only
+// briefly, so that the move can end while the delivery continues.
 func (m *Outbound) tellOfMissedWrite() {
 	label := m.vm.State().Label
 	m.stats.Lineage = label.Lineage
@@ -89,7 +91,8 @@ func (n damageNote) save(host Config) error {
 	return durable.WriteFile(n.path(host), text)
 }
 
-// deliver removes the note once the VM is marked or has stopped, unless ctx ends first.
+// deliver keeps trying to tell the VM's host, until the VM is marked, stopped or deleted. It then
+// removes the note. If ctx ends first, the note stays.
 func (n damageNote) deliver(ctx context.Context, host Config) {
 	backoff := wait.Backoff{First: lastRetry, Last: missedWriteAnswerTime}
 	for recordedAt := time.Now(); !n.tell(ctx, host, n.To); {
@@ -111,7 +114,8 @@ func (n damageNote) deliver(ctx context.Context, host Config) {
 	_ = durable.Remove(n.path(host)) // or else the next agent tells once more
 }
 
-// tell reports whether that host has marked the VM, or runs it from a later boot.
+// tell sends the note to one host. It reports whether that host has marked the VM, or runs the VM
+// from a later boot.
 func (n damageNote) tell(ctx context.Context, host Config, to fleet.Host) bool {
 	ctx, cancel := context.WithTimeout(ctx, missedWriteAnswerTime)
 	defer cancel()

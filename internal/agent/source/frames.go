@@ -8,7 +8,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-// countFrames returns how the VM's frames have fared at both of its ports since the move began. It
+// countFrames returns the drops and waits at both of the VM's ports since the move began. It
 // returns nil if the move never began, or if it is not known whether any frame was dropped.
 func (m *Outbound) countFrames(outcome trace.Outcome) *fleet.Frames {
 	if m.frames == nil {

@@ -20,22 +20,24 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// This file takes along the VM's files that the destination lacks: its local disks, and its read-only images.
+// This file copies the VM's files that the destination lacks: its local disks, and its read-only
+// images.
 
 // All of these are guesses.
 const (
-	// flushInterval is the rest between two rounds of a disk's new writes, and flushAheadInterval is that of a prepared move.
+	// flushInterval is the time between two rounds of sending a disk's new writes. A prepared move
+	// waits for flushAheadInterval as well.
 	flushInterval      = 20 * time.Millisecond
 	flushAheadInterval = time.Second
 
-	// flushShare is how much of max_silence a round may take, for a pause to follow it.
+	// A pause may follow a round only if the round took at most flushShare of max_silence.
 	flushShare = 0.25
 
 	// catchUpLimit is how long a move that is otherwise ready waits for such a round.
 	catchUpLimit = 30 * time.Second
 )
 
-// localFiles is that work in one move. A nil localFiles is for a move that copies no disk.
+// localFiles copies one move's local disks. It is nil for a move that copies no disk.
 type localFiles struct {
 	*localdisk.Outgoing
 	move *Outbound
@@ -45,17 +47,21 @@ type localFiles struct {
 	behindSince time.Time // zero unless a pause is waiting for the disk
 	hasLeft     bool
 
-	// These are for a domain. No round may ask its QEMU anything once that can be sealed.
+	// These fields are for a domain. Once the keeper may seal QEMU, no round may ask QEMU anything.
 	qemu      *libvirt.WriteLog
 	asking    sync.Mutex // held for a round
 	inPause   atomic.Bool
 	allowSeal func()
 }
 
-// copyLocalFiles comes before the destination stages the VM, which opens them.
+// copyLocalFiles makes the first copy of the files that the destination lacks. It comes before the
+// destination stages the VM, because staging opens those files.
 func (m *Outbound) copyLocalFiles() error {
 	if m.host.Disks == nil {
 		return nil
+	}
+	if err := m.awaitLiveDisk(); err != nil { // first, since a guest's files have their real names only then
+		return err
 	}
 	set, err := m.host.LocalFiles(m.copying, m.vm)
 	for _, f := range set.Files {
@@ -67,9 +73,6 @@ func (m *Outbound) copyLocalFiles() error {
 		err = m.host.Disks.Forget(set.ID)
 	}
 	if err != nil || len(set.Files) == 0 {
-		return err
-	}
-	if err := m.awaitLiveDisk(); err != nil {
 		return err
 	}
 	order := localdisk.Order{Move: m.move.ID, To: m.peer.to, Rate: m.progress.grant().Path}
@@ -114,7 +117,7 @@ func (m *Outbound) awaitLiveDisk() error {
 	return wait.Until(ctx, func() error {
 		known, _ := m.host.Disks.Find(m.spec.DisksID())
 		if known.Label.State == handover.DiskArrived {
-			return fmt.Errorf("the disk of %s is %v, which has not answered since; see `ferry recover --help`", m.spec.Name, known.Label)
+			return known.Stranded()
 		}
 		return m.host.Disks.TakeBack(known.ID, known.Label.Move)
 	})
@@ -134,7 +137,8 @@ func (f *localFiles) keepToGrant() {
 	})
 }
 
-// reportProgress takes the blocks that the destination had already out of the goal, which has counted a guest's files.
+// reportProgress updates the move's progress while the files are copied. The goal includes the
+// whole size of a guest's files, so blocks that the destination already had are subtracted from it.
 func (f *localFiles) reportProgress(ctx context.Context, size fleet.Bytes) {
 	began, _ := f.move.progress.read()
 	if !f.HasDisk() {
@@ -152,7 +156,8 @@ func (f *localFiles) reportProgress(ctx context.Context, size fleet.Bytes) {
 	}
 }
 
-// follow keeps the destination's disks fresh until the move ends. A guest's keeper must be serving its disk.
+// follow starts sending the disks' new writes to the destination, until the move ends. For one of
+// Ferry's own guests, the keeper must already be serving the disk.
 func (f *localFiles) follow() error {
 	if f == nil {
 		return nil
@@ -208,18 +213,20 @@ func (f *localFiles) round() error {
 	began := time.Now()
 	f.roundBegan.CompareAndSwap(nil, &began)
 	err := f.Flush(f.move.ctx, true)
-	if errors.Is(err, localdisk.ErrLater) {
-		return nil // and the round goes on
+	if !errors.Is(err, localdisk.ErrLater) { // or else the round goes on
+		f.roundTook.Store(int64(time.Since(*f.roundBegan.Load())))
+		if f.roundBegan.Store(nil); err != nil {
+			return err
+		}
 	}
-	f.roundTook.Store(int64(time.Since(*f.roundBegan.Load())))
-	f.roundBegan.Store(nil)
-	if err == nil && f.qemu != nil {
-		err = f.qemu.Tidy(f.move.progress.grant().Mode != control.Prepare)
+	if f.qemu == nil || f.inPause.Load() {
+		return nil
 	}
-	return err
+	return f.qemu.Tidy(f.move.progress.grant().Mode != control.Prepare)
 }
 
-// expectMigration fails unless the domain still has the local disks with which its move began. The migration's job keeps that so.
+// expectMigration fails unless the domain still has the local disks with which its move began.
+// libvirt's migration job prevents later changes.
 func (m *Outbound) expectMigration(g *migration) error {
 	var now []string
 	for _, file := range g.offer.Files {
@@ -244,7 +251,7 @@ func (f *localFiles) resumeRounds() {
 	}
 }
 
-// awaitReady is readyToPause for a domain.
+// awaitReady waits until readyToPause holds. A domain's move uses it.
 func (f *localFiles) awaitReady(ctx context.Context) error {
 	for {
 		if ready, err := f.readyToPause(); ready || err != nil || ctx.Err() != nil {
@@ -315,7 +322,8 @@ func (l lastPass) abandon(failure error, callOffPause func() error) error {
 	return errors.Join(l.missedWriteOr(failure), callOffPause())
 }
 
-// endLocalFiles comes before the move's last report, so that the next move finds the labels settled.
+// endLocalFiles ends the copying of local disks, and settles their labels. It comes before the
+// move's last report, so that the next move finds the labels settled.
 func (m *Outbound) endLocalFiles(outcome trace.Outcome) {
 	if m.files != nil {
 		m.giveUp(errors.New("the move has ended")) // which ends the rounds
@@ -331,7 +339,8 @@ func (m *Outbound) endLocalFiles(outcome trace.Outcome) {
 	}
 }
 
-// checkDiskIsLive reports false if the VM's disk has no label here.
+// checkDiskIsLive fails if the VM's disk has a label on this host that is not live. labelled
+// reports whether the disk has a label here at all.
 func (m *Outbound) checkDiskIsLive() (labelled bool, err error) {
 	known, _ := m.host.Disks.Find(m.spec.DisksID())
 	if label := known.Label; label.State != "" && !label.MayBoot() {

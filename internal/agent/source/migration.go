@@ -16,9 +16,10 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// This file is what both ways to send a domain share: see relayer.go and streamer.go.
+// This file has what the two ways of sending a domain share: see relayer.go and streamer.go.
 
-// newDomainTransfer has Ferry carry the pages, unless the destination or the domain allows only QEMU to.
+// newDomainTransfer returns a relayer, with which Ferry carries the pages. If the destination or
+// the domain does not allow that, it returns a streamer, with which QEMU copies them.
 func (m *Outbound) newDomainTransfer(channels []*stream.Conn) (transfer, error) {
 	if err := m.files.follow(); err != nil {
 		return nil, err
@@ -68,12 +69,13 @@ type migration struct {
 	offer  libvirt.Offer
 	limits domain.Limits
 
-	// abandon aborts the migration. Giving the move up does that too, until outlastMove.
+	// abandon aborts the migration. Giving up the move aborts it too, unless outlastMove has been
+	// called.
 	abandon     context.CancelFunc
 	outlastMove func() bool
 }
 
-// beginMigration opens the job, which keeps the operator from changing the domain.
+// beginMigration opens libvirt's migration job, which keeps the operator from changing the domain.
 func (m *Outbound) beginMigration(layout domain.Layout) (_ *migration, err error) {
 	ctx, abandon := context.WithCancel(m.ctx)
 	g := &migration{abandon: abandon, outlastMove: context.AfterFunc(m.copying, abandon)}
@@ -93,8 +95,9 @@ func (m *Outbound) beginMigration(layout domain.Layout) (_ *migration, err error
 	return g, nil
 }
 
-// offerDomain has the destination start a QEMU, and returns its libvirt's cookie. A refusal lasts only if the
-// source's QEMU has outlived it, since the destination looks for that QEMU's locks.
+// offerDomain has the destination start a QEMU, and returns the cookie of the destination's
+// libvirt. A refusal counts as an incompatibility only if the source's QEMU still answers
+// afterwards, because the destination looks for that QEMU's locks.
 func (m *Outbound) offerDomain(channel pipe.Channel, g *migration) (cookie []byte, err error) {
 	cookie, err = m.askDestination(channel, g.offer)
 	if fleet.IsIncompatible(err) {
@@ -117,8 +120,8 @@ func (g *migration) close() {
 	g.Close()
 }
 
-// endLastPass is for a pause whose pages have been sent, unless there is an error. It fails, and has
-// the guest run again, if the pause cannot be handed over.
+// endLastPass checks that a pause can be handed over. err is the result of sending the pause's
+// pages. If the pause cannot be handed over, endLastPass resumes the guest and fails.
 func (m *Outbound) endLastPass(g *migration, pausedAt time.Time, err error) error {
 	m.stats.Pause.Pages = min(time.Since(pausedAt), g.limits.Watchdog)
 	if now, _ := m.progress.read(); err == nil && !now.trustsDestination(pausedAt) {

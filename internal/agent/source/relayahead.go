@@ -12,11 +12,11 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// This file is a relayer's copy ahead of a drain. Nothing logs the guest's writes then, so it finds
-// changes by their hashes. It may miss some, or read a page that is half written: QEMU's first pass
-// has every page compared again.
+// This file is how a relayer copies ahead of a drain. No dirty log exists then, so the relayer
+// finds changed pages by their hashes. It may miss a change, or read a page that is half written.
+// That is safe, because every page is compared again during QEMU's first pass.
 
-// copyAhead returns once a drain has taken the move over.
+// copyAhead copies the memory, and keeps the copy fresh until a drain takes the move over.
 func (r *relayer) copyAhead() error {
 	if err := r.learnSpare(); err != nil {
 		return err
@@ -96,7 +96,8 @@ func (c *hashedCopy) Deferred() iter.Seq[int] {
 	}
 }
 
-// Resend makes short passes, since one that has begun must end even if ctx does.
+// Resend sends the chosen stale pages. It makes one short pass for each span, because a pass that
+// has begun must finish even if ctx ends.
 func (c *hashedCopy) Resend(ctx context.Context, chosen func(page int) bool) (resent int, err error) {
 	for first, stale := range c.stale {
 		if ctx.Err() != nil {
@@ -120,12 +121,14 @@ func (c *hashedCopy) Resend(ctx context.Context, chosen func(page int) bool) (re
 	return resent, nil
 }
 
-// Compare can check only the destination.
+// Compare checks the destination's copy of a span. Without a dirty log, it cannot check the
+// source's memory.
 func (c *hashedCopy) Compare(span memory.Span) error {
 	return c.pages.CheckSink(c.copying, []memory.Span{span})
 }
 
-// Left goes by the latest scan, or else hashes the memory itself.
+// Left returns how much memory differs from the destination's copy. It uses the latest scan if
+// there has been one since the last call, and otherwise hashes the whole memory.
 func (c *hashedCopy) Left() (left fleet.Bytes, err error) {
 	differing := c.Deferred()
 	if !c.scanned {

@@ -13,10 +13,11 @@ import (
 
 // This file looks for the writes that QEMU's dirty log has missed.
 
-// suspects marks the pages of an emulated guest to which QEMU 7.2 can miss a write. It is nil under KVM.
+// suspects marks the pages of an emulated guest to which QEMU 7.2 can miss a write. It is nil under
+// KVM.
 //
-// That QEMU leaves a page writable in the guest's TLB as it takes the page off its log. So it misses
-// writes only to pages that it has just named, until the guest next flushes its TLB.
+// When QEMU 7.2 clears a page in its dirty log, it leaves the page writable in the guest's TLB. So
+// it can miss writes only to pages that it has just sent, until the guest next flushes its TLB.
 type suspects []bool
 
 func (s suspects) add(spans []memory.Span) {
@@ -36,7 +37,8 @@ func (s suspects) spans() (spans []memory.Span) {
 	return spans
 }
 
-// beginSuspecting follows the first pass. That has named every page, so it compares them all once more.
+// beginSuspecting starts to track an emulated guest's suspect pages, after the first pass. QEMU has
+// sent every page in that pass, so beginSuspecting compares all the pages once more.
 func (r *relayer) beginSuspecting() error {
 	if !r.memory.Layout.Emulated {
 		return nil
@@ -53,7 +55,8 @@ func (r *relayer) beginSuspecting() error {
 	return r.pages.Sync(r.copying, changed, true)
 }
 
-// checkDomainMemory is for a copy that has been released. It can do nothing about memory that QEMU has copied, which has no digest.
+// checkDomainMemory compares a released copy's memory with the digest of what was sent. It does
+// nothing if QEMU has copied the memory, because there is then no digest.
 func (m *Outbound) checkDomainMemory(ctx context.Context, sent uint64) (uint64, error) {
 	if sent == 0 {
 		return 0, nil

@@ -25,10 +25,10 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// A relayer is a transfer of a domain by Ferry's own engine. It reads the pages out of QEMU's process,
-// and QEMU's migration only says which of them have changed (package relay).
+// A relayer sends a domain with Ferry's own engine. It reads the pages out of QEMU's process, and
+// uses QEMU's migration only to learn which pages have changed (package relay).
 //
-// This file goes up to the end of QEMU's first pass. relaypause.go has the rest.
+// This file covers the move up to the end of QEMU's first pass. relaypause.go has the rest.
 type relayer struct {
 	*Outbound
 	memory     *domain.Memory
@@ -37,7 +37,7 @@ type relayer struct {
 	pipe       *pipe.Sender // for the rest of the destination's stream
 	supervisor *supervisor
 
-	// These are of the destination's QEMU, which serves all of the move's migrations.
+	// These fields describe the destination's QEMU, which serves all of the move's migrations.
 	destination *relay.Destination
 	accepted    *libvirt.Offer // nil until it has been started
 	cookie      []byte
@@ -60,7 +60,8 @@ type relayedMigration struct {
 	owedRest time.Duration // see restFor
 	suspects suspects
 
-	// running ends when the guest is paused, and sending when it has been sent or never will be.
+	// running ends when the guest is paused. sending ends when the migration has ended, whether it
+	// succeeded or failed.
 	running, sending context.Context
 
 	mu       sync.Mutex
@@ -131,7 +132,8 @@ func (r *relayer) endMigration() {
 	}
 }
 
-// copyColdPages opens no job in either libvirt while the move copies ahead.
+// copyColdPages makes the first copy of the memory, up to the end of QEMU's first pass. While the
+// move copies ahead, it opens no job in either host's libvirt.
 func (r *relayer) copyColdPages() error {
 	if err := r.awaitGrant(r.copying, control.Staged, func(p Progress) bool { return p.Grant.Rate > 0 }); err != nil {
 		return err
@@ -149,8 +151,9 @@ func (r *relayer) copyColdPages() error {
 	return r.explain(r.round(r.copyUnprepared))
 }
 
-// copyUnprepared keeps the link busy while libvirt starts the destination's QEMU, and until QEMU's first
-// pass has caught up. Nothing logs writes at first, but that pass has every page compared again.
+// copyUnprepared makes the first copy when nothing was copied ahead. To keep the link busy, it
+// sends pages while libvirt starts the destination's QEMU, and until QEMU's first pass has caught
+// up. No dirty log covers those pages, but every page is compared again during that pass.
 func (r *relayer) copyUnprepared() error {
 	next, end := 0, r.whole[0].End
 	if r.memory.Layout.Preallocated { // its destination may have no room for a cache
@@ -186,7 +189,8 @@ func (r *relayer) copyUnprepared() error {
 	return r.followFirstPass()
 }
 
-// awaitIdle keeps a long wait, as for a move hook, from being taken for a path that is stuck.
+// awaitIdle calls await. If that takes long, as it can for a move hook, the move reports the stage
+// Staged meanwhile, so that the controller does not think that its path is stuck.
 func (r *relayer) awaitIdle(await func() error) error {
 	result := make(chan error, 1)
 	go func() { result <- await() }()
@@ -201,8 +205,8 @@ func (r *relayer) awaitIdle(await func() error) error {
 	return <-result
 }
 
-// learnSpare begins the first pass. If the destination has kept an earlier move's copy, that pass sends
-// only what differs, and so its rate says nothing of the path.
+// learnSpare begins the first pass, and reads the hashes of the destination's spare if there is a
+// spare. The pass then sends only what differs, so its rate says nothing about the path.
 func (r *relayer) learnSpare() error {
 	if !r.peer.reused {
 		r.progress.enter(control.Copying)
@@ -212,8 +216,8 @@ func (r *relayer) learnSpare() error {
 	return r.pages.Learn(r.copying)
 }
 
-// catchUp sends what has changed since it was copied ahead, while libvirt starts the destination's QEMU
-// and the source's makes its first pass.
+// catchUp sends the pages that have changed since they were copied ahead. Meanwhile libvirt starts
+// the destination's QEMU, and the source's QEMU makes its first pass.
 func (r *relayer) catchUp() error {
 	r.progress.enter(control.CatchingUp)
 	r.supervisor.applyGrant()
@@ -234,7 +238,8 @@ func (r *relayer) catchUp() error {
 	return r.round(r.followFirstPass)
 }
 
-// startMigration sees that the destination has a QEMU like the source's, and has that begin its stream.
+// startMigration opens libvirt's job, has the destination start a matching QEMU if it has none yet,
+// and starts the source's stream.
 func (r *relayer) startMigration() error {
 	if err := r.openJob(); err != nil {
 		return err
@@ -249,7 +254,9 @@ func (r *relayer) offerAndStart() error {
 	return r.startStream(r.cookie)
 }
 
-// startMigrationEarly also reads the stream while the destination's QEMU starts, if that needs no word of the destination's.
+// startMigrationEarly is like startMigration, but starts the source's stream while the
+// destination's QEMU is still starting. That is possible only if the source can work out the
+// destination's cookie by itself.
 func (r *relayer) startMigrationEarly() error {
 	if err := r.openJob(); err != nil {
 		return err
@@ -275,7 +282,8 @@ func (r *relayer) offerOnce() (err error) {
 	return err
 }
 
-// openJob fails if the domain is no longer what the destination has been told.
+// openJob opens libvirt's migration job. It fails if the domain has changed since it was described
+// to the destination.
 func (r *relayer) openJob() error {
 	g, err := r.beginMigration(r.memory.Layout)
 	if err != nil {
@@ -325,7 +333,8 @@ func (r *relayer) followFirstPass() (err error) {
 	return r.pages.WaitAcked(0)
 }
 
-// pour begins to read the stream. The first time, the destination moves its copy into its QEMU, and reads it there.
+// pour begins to read the stream. In the move's first migration, it also has the destination move
+// its staged copy into its QEMU, and then checks the pages there.
 func (r *relayer) pour() error {
 	preamble, err := r.qemu.open()
 	if err != nil || r.poured {
@@ -340,7 +349,7 @@ func (r *relayer) pour() error {
 	return r.pages.CheckSink(r.copying, r.whole)
 }
 
-// sendNamed is one pass over what QEMU's stream has named since the last.
+// sendNamed makes one pass over the pages that QEMU's stream has named since the previous pass.
 func (r *relayer) sendNamed(paced bool) error {
 	written, rest := r.qemu.Take()
 	if r.qemu.MayHaveSynced() {
@@ -355,7 +364,7 @@ func (r *relayer) sendNamed(paced bool) error {
 	return r.pages.WaitAcked(1)
 }
 
-// round reports some passes as one.
+// round calls passes, and reports all that it sends as one round.
 func (r *relayer) round(passes func() error) error {
 	began := time.Now()
 	err := passes()

@@ -1,10 +1,10 @@
 // Package source is the side of a move that sends the VM away.
 //
-// To follow a move, start at [Move.run] in move.go, which lists its phases.
-// How the VM is copied is up to an engine (engine.go). Package precopy decides when to
-// pause, and package handover decides which copy may run; this package does what they decide.
+// To follow a move, start at Outbound.run in move.go, which lists its phases. An engine (engine.go)
+// copies the VM. Package precopy decides when to pause, and package handover decides which copy may
+// run; this package does what they decide.
 //
-// Until it has let go, a source can always abort, and the VM runs on where it was.
+// Until it has released the VM, a source can always abort, and the VM keeps running where it was.
 package source
 
 import (

@@ -21,7 +21,8 @@ func (c *copier) restUntilTurn() {
 	c.awaitTurn(c.rule.HeldBack())
 }
 
-// getsTurnWithin spares a move the repetition of a long pass, since a turn is given only to a move that is ready.
+// getsTurnWithin waits up to patience for the move's turn, and reports whether the pause may begin.
+// A turn is given only to a move that is ready, so waiting saves repeating a long pass.
 func (c *copier) getsTurnWithin(patience time.Duration) bool {
 	for end := time.Now().Add(patience); time.Now().Before(end) && wait.For(c.ctx, time.Millisecond); {
 		if c.awaitTurn(time.Until(end)); c.mayPause() {

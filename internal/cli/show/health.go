@@ -41,13 +41,15 @@ func DeadHosts(w io.Writer, hosts []*ferryv1.Host, vms []*ferryv1.VM) {
 	var empty []string
 	for _, h := range hosts {
 		switch names := running[h.Name]; {
+		case h.Down && !h.Unreachable && !h.Cordoned && h.Memory > 0:
+			fmt.Fprintf(w, "%s answers, but is declared down, and gets no VMs\n  try: ferry host up %[1]s\n", h.Name)
 		case !SeemsDead(h):
 		case len(names) == 0:
 			empty = append(empty, h.Name)
 		case h.Down:
-			fmt.Fprintf(w, "%s is declared down, and was running %s\n  try: confirm that it is powered off, and run ferry vm start %s --fenced for each VM\n", h.Name, Names(names), names[0])
+			fmt.Fprintf(w, "%s is declared down, and was running %s\n  try: confirm that it is powered off, and run ferry vm start %s --fenced for each VM, or ferry host evacuate %[1]s --fenced\n", h.Name, Names(names), names[0])
 		default:
-			fmt.Fprintf(w, "%s is unreachable, and was running %s\n  try: start its agent; or confirm that it is powered off, and run ferry host down %[1]s --fenced\n", h.Name, Names(names))
+			fmt.Fprintf(w, "%s is unreachable, and was running %s\n  try: start its agent; or confirm that it is powered off, and run ferry host evacuate %[1]s --fenced, which boots its VMs elsewhere\n", h.Name, Names(names))
 		}
 	}
 	if len(empty) > 0 {

@@ -108,6 +108,17 @@ func TestTheMeterNeverRunsBackwardsOrWraps(t *testing.T) {
 	}
 }
 
+func TestThePlanAndTheMeterShowTheShareOfLocalDisks(t *testing.T) {
+	drain := job(t, `plan {bytes: 3221225472 disk_bytes: 2147483648 stopped_disk_bytes: 1073741824} progress {disks_left: 536870912} moves {vm: "db" state: "copying"}`)
+	var screen strings.Builder
+	(&Meter{w: &screen, columns: func() int { return 200 }}).Update(drain)
+	for _, want := range []string{"2GiB of that is local disks", "1GiB of stopped VMs' disks", "512MiB of disks to go"} {
+		if shown := planLine(drain) + screen.String(); !strings.Contains(shown, want) {
+			t.Errorf("%q lacks %q", shown, want)
+		}
+	}
+}
+
 func TestNearest(t *testing.T) {
 	names := strings.Fields("r0 r0h0 r0h1 r10 web web-0 web-12 x")
 	for typed, want := range map[string]string{

@@ -1,4 +1,4 @@
-// Package adoption decides what the ledger is to say of a domain that libvirt runs.
+// Package adoption decides what the ledger's record of a libvirt domain should be.
 //
 // An interface joins a tenant's network only if the operator has said so, and only with the
 // addresses that its guest already uses. The package does no I/O, and assigns no address.

@@ -1,9 +1,11 @@
-// Package backup keeps on a controller's own disk what it needs if the store forgets: the last
-// checkpoint, the fleet's version, the networks, the deletions that some host has yet to hear of, and
-// a register of the VMs' records. Every controller follows the ledger, whether or not it leads.
+// Package backup keeps, on a controller's own disk, what the controller needs if the store loses
+// writes: the last checkpoint, the fleet's version, the networks, the deletions that some host has
+// yet to hear of, and a register of the VMs' records. Every controller keeps its backup up to date,
+// whether or not it leads.
 //
-// When the store begins again, each controller adds its checkpoint to the recovery.State, and puts
-// back what the ledger lacks. A disk that fails or hangs holds up no command for long.
+// When the store begins a new incarnation, each controller adds its checkpoint to the
+// recovery.State, and restores what the ledger lacks. A disk that fails or hangs holds up no
+// command for long.
 package backup
 
 import (
@@ -25,7 +27,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// A memory is all of a backup but its register.
+// A memory is everything in a backup except the register of VMs.
 type memory struct {
 	Incarnation string `json:"incarnation"`
 	recovery.Checkpoint
@@ -58,7 +60,8 @@ type Backup struct {
 
 	recordsRead bool // from the ledger, by this process
 
-	// As the leader, it has waited for the other controllers since then, under that incarnation.
+	// importingSince is when this leader began to wait for the other controllers' imports, and
+	// importingUnder is the store's incarnation at that time.
 	importingSince time.Time
 	importingUnder string
 }
@@ -82,7 +85,8 @@ func (b *Backup) UseDisk(disk Disk, records Log) {
 	}
 }
 
-// Run returns when ctx ends.
+// Run keeps the backup up to date, and restores VMs from it when a recovery calls for that. It
+// returns when ctx ends.
 func (b *Backup) Run(ctx context.Context) {
 	for wait.For(ctx, updateInterval) {
 		state, err := b.Update(ctx, nil)
@@ -116,7 +120,7 @@ func (b *Backup) Note(ctx context.Context, edit func(*recovery.State)) error {
 	})
 }
 
-// Learn takes in the list that a host has shown.
+// Learn merges a host's list into the State, and restores the revocations in that list.
 func (b *Backup) Learn(ctx context.Context, l List) (recovery.State, error) {
 	if err := b.ledger.PutBackRevocations(ctx, l.Revoked); err != nil { // first, as no list is read twice
 		return recovery.State{}, err
@@ -222,8 +226,8 @@ func (b *Backup) versionOf(ctx context.Context, hosts []fleet.Host) (ledger.Vers
 	return known.Merge(recorded), err
 }
 
-// strikeOutReused ends the vacancy of each address that a host has taken since. A restored record
-// may only have its host's former address again.
+// strikeOutReused removes from State.Vacated each address that a host has taken since. It ignores a
+// host that has the address only because its record was restored from before it was readdressed.
 func (b *Backup) strikeOutReused(state *recovery.State) {
 	if len(state.Vacated) == 0 {
 		return
@@ -235,8 +239,9 @@ func (b *Backup) strikeOutReused(state *recovery.State) {
 	}
 }
 
-// putBackRacks undoes a restore's change of hosts' racks, which the store would not let them undo themselves.
-// It does nothing after a wipe, or unless this controller remembers a later list of hosts than the state has.
+// putBackRacks corrects the hosts whose records name an old rack after a restore. The store would
+// not let the hosts change their own racks. It acts only if this controller has a later list of
+// hosts than the state has, and does nothing after a wipe.
 func (b *Backup) putBackRacks(ctx context.Context, state recovery.State) error {
 	if state.CountFound == 0 || !b.memory.Edition.Supersedes(state.Edition) {
 		return nil
@@ -255,8 +260,9 @@ func (b *Backup) putBackRacks(ctx context.Context, state recovery.State) error {
 	return nil
 }
 
-// takeBackDowns is for a store that has just been found to have forgotten something. A host that its
-// records declare down may have come back since, and would then pass for safe to power off.
+// takeBackDowns clears every host's Down mark, when the store has just been found to have lost
+// writes. A host that the old records declare down may have come back since, and would wrongly
+// count as safe to power off.
 func (b *Backup) takeBackDowns(ctx context.Context) error {
 	var names []string
 	for _, h := range b.fleet.Hosts("") {
@@ -321,7 +327,8 @@ func (b *Backup) strikeOutRecorded(state *recovery.State) {
 	state.Missing = slices.DeleteFunc(state.Missing, func(h fleet.Host) bool { return b.fleet.IsRecordedAt(state.Incarnation, h.Name, h.Addr) })
 }
 
-// remember does not fail with the disk. A controller whose disk is full would otherwise create no VM.
+// remember replaces the memory, and saves it to the disk. It only logs a failure to save, or else a
+// controller with a full disk could create no VM.
 func (b *Backup) remember(next memory) {
 	if b.disk == nil || !b.unsaved && reflect.DeepEqual(next, b.memory) {
 		b.memory = next

@@ -34,8 +34,8 @@ func (f File) Load() ([]byte, error) {
 // Save replaces the file.
 func (f File) Save(data []byte) error { return durable.WriteFile(string(f), data) }
 
-// A timedDisk gives up on a save that takes too long, and begins no other until that has ended. A
-// leader that waited for a frozen disk would keep its lease, and serve nobody.
+// A timedDisk gives up on a save that takes too long, and begins no other save until the slow save
+// has ended. A leader that waited for a frozen disk would keep its lease, and serve nobody.
 type timedDisk struct {
 	Disk
 	saving chan error // not nil until the last save's outcome is known

@@ -34,19 +34,21 @@ func Listable(revoked pki.Revocations) pki.Revocations {
 	return listed
 }
 
-// A List is a checkpoint, with its list of hosts. Every host keeps one, signed, so that
-// the hosts are known for as long as any machine has its disk.
+// A List is a checkpoint, with its list of hosts. Every host keeps a signed List, so that the hosts
+// are known for as long as any machine has its disk.
 type List struct {
 	recovery.Checkpoint
 
-	// Revoked is here because a host's own word cannot revoke anybody, and the authority's can.
+	// Revoked lets a wiped store get the revocations back. They are in the signed list because a
+	// host's own word cannot revoke anybody.
 	Revoked pki.Revocations `json:"revoked,omitempty"`
 
 	packed *packedHosts // of Hosts, or nil
 	since  int64        // the first edition that had these hosts and revocations
 }
 
-// HasHostsOf reports whether an edition, which is not a later one, has the same hosts and revocations as l.
+// HasHostsOf reports whether edition e has the same hosts and revocations as l. e must not be later
+// than l's edition.
 func (l List) HasHostsOf(e fleet.Edition) bool {
 	return e.Founded == l.Edition.Founded && e.Number >= l.since
 }
@@ -84,15 +86,15 @@ func OpenList(shown *agentv1.HostList, authority *pki.Authority) (l List, err er
 	return l, err
 }
 
-// packedHosts is the costly part of a List, which most checkpoints leave as it was. A reader of gzip
-// takes two streams in a row for one, so the rest is packed by itself.
+// packedHosts caches the compressed hosts of a List, which are costly to pack and seldom change. A
+// gzip reader joins consecutive streams, so the rest of the List is packed separately.
 type packedHosts struct {
 	hosts  []fleet.Host
 	tail   []byte // the end of the List's JSON, in gzip
 	digest [sha256.Size]byte
 }
 
-// of returns p if that has these very hosts. p may be nil.
+// of returns the packed form of hosts. It reuses p if p has the same hosts. p may be nil.
 func (p *packedHosts) of(hosts []fleet.Host) *packedHosts {
 	if p != nil && reflect.DeepEqual(p.hosts, hosts) { // at once, for the same slice
 		return p

@@ -23,8 +23,9 @@ func (b *Backup) recordsAt(ctx context.Context, state recovery.State) ([]fleet.T
 	return networks, absences, err
 }
 
-// putBackNetworks is for a state that has yet to take in this controller's memory. It does nothing
-// unless that is newer than the store's, and than any other so far.
+// putBackNetworks restores the networks that the ledger has lost. Call it before this controller's
+// memory is merged into the state. It does nothing unless that memory is newer than the store, and
+// at least as new as every other controller's memory so far.
 func (b *Backup) putBackNetworks(ctx context.Context, state recovery.State) error {
 	if b.memory.Count <= state.CountFound || b.memory.Count < state.Remembered || len(b.memory.Networks) == 0 {
 		return nil
@@ -34,7 +35,7 @@ func (b *Backup) putBackNetworks(ctx context.Context, state recovery.State) erro
 		return err
 	}
 	for _, lost := range b.memory.Networks {
-		// Once the ledger has been taken for whole, an operator may have made another.
+		// Once the recovery has ended, an operator may have made another network in its place.
 		replaced := !state.Recovering() && slices.ContainsFunc(recorded, func(n fleet.TenantNetwork) bool { return n.Tenant == lost.Tenant || n.VNI == lost.VNI })
 		if replaced || slices.Contains(recorded, lost) {
 			continue

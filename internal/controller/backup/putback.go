@@ -18,11 +18,12 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// A host puts back its own VMs, but it may never return with its disk. So each controller puts
-// back from its register what is still missing, at one moment only:
+// After the store has lost writes, each host restores its own VMs' records. But a host may never
+// return with its disk. So each controller restores, from its register, the records that are still
+// missing. It does so only while both of these hold:
 //
 //   - Every host has reported or is fenced. So none of those VMs runs, and the hosts' lists have
-//     been heard on when the last deletion was.
+//     shown when the last deletion was.
 //   - The store is still recovering. So nothing that those VMs had has been given out again.
 
 const (
@@ -42,8 +43,8 @@ func (b *Backup) mayImport(state recovery.State) bool {
 	return state.Importing && slices.Contains(state.Unimported, b.self)
 }
 
-// Complete is for the leader. It ends the recovery if all hosts have reported, once the
-// controllers have put back what the hosts could not.
+// Complete ends the recovery if all hosts have reported, once the controllers have restored the
+// records that the hosts could not. Only the leader calls it.
 func (b *Backup) Complete(ctx context.Context, allReported func() bool) (recovery.State, error) {
 	for {
 		var waited time.Duration
@@ -77,7 +78,8 @@ func (b *Backup) Complete(ctx context.Context, allReported func() bool) (recover
 	}
 }
 
-// putBackVMs takes this controller's turn.
+// putBackVMs restores the VMs that this controller's register has and the ledger lacks. It then
+// removes this controller from State.Unimported.
 func (b *Backup) putBackVMs(ctx context.Context) error {
 	select {
 	case b.importing <- struct{}{}:
@@ -150,7 +152,8 @@ func (b *Backup) YetToPutBack(ctx context.Context, state recovery.State, host st
 	return "", err
 }
 
-// putBackVM writes only while the state allows it, however long this controller has been held up.
+// putBackVM restores one VM's record. The write succeeds only while the stored State allows it, so
+// it is safe however long this controller has been held up.
 func (b *Backup) putBackVM(ctx context.Context, old ledger.Entry, next fleet.VM, lastDeletion int64) error {
 	for {
 		document, err := b.ledger.Document(ctx, recovery.StateKey)

@@ -1,11 +1,12 @@
-// Package checkpoint makes every earlier copy of the ledger recognisably old.
+// Package checkpoint makes it possible to detect that the store has lost writes.
 //
-// A checkpoint raises the counts in the recovery.State, and has them written to the leader's disk
-// and to the disks of a few hosts, the heralds. If the store then goes back to an earlier moment,
-// even together with every controller, whoever has the checkpoint gives that away.
+// A checkpoint raises the counters in the recovery.State, and copies them to the leader's disk and
+// to the disks of a few hosts, the heralds. If the store later goes back to an earlier moment, its
+// counters are lower than those copies. The heralds reveal the loss even if every controller's disk
+// has gone back too.
 //
-// No VM boots before a checkpoint covers its record. A job's plan gets one checkpoint, while the
-// job is stored. Its moves then wait for no disk but the store's: see plans.go.
+// No VM boots before a checkpoint covers its record. A job's whole plan gets one checkpoint when
+// the job is stored, so each of its moves waits only for the store: see plans.go.
 package checkpoint
 
 import (
@@ -27,7 +28,8 @@ import (
 // An Edit changes the State. It may be called more than once, each time for a fresh reading.
 type Edit = func(*recovery.State)
 
-// A request asks for a checkpoint. The zero request needs one only if some record is not covered.
+// A request asks for a checkpoint. The zero request causes a checkpoint only if some record is not
+// yet covered.
 type request struct {
 	edit   Edit
 	isPlan bool
@@ -71,13 +73,13 @@ func all(edits []Edit) Edit {
 	}
 }
 
-// Run returns when the term ends.
+// Run takes checkpoints and shares them with the hosts, until the term ends.
 func (t *Taker) Run() {
 	wait.Do([]func(){t.checkpoints.Run, t.permits.Run, t.keepCovering, t.keepSharing, t.keepPlans}, func(run func()) { run() })
 }
 
-// Take applies edit to the State, and returns once a checkpoint covers that and every earlier write.
-// Calls that come together share a checkpoint.
+// Take applies edit to the State, and returns once a checkpoint covers the edit and every earlier
+// write. Concurrent calls share a checkpoint.
 func (t *Taker) Take(ctx context.Context, edit Edit) error {
 	return t.checkpoints.Add(request{edit: edit}).Wait(ctx)
 }
@@ -92,7 +94,8 @@ func (t *Taker) Cover(ctx context.Context) error {
 
 func (t *Taker) isCovered() bool { return t.covered.Load() == t.fleet.Placements() }
 
-// NotePermit must succeed before a job's permit goes to the ledger or to a host.
+// NotePermit records a job's permit in the State, and waits until a checkpoint covers the permit's
+// serial and its planned move. It must succeed before the permit goes to the ledger or to a host.
 func (t *Taker) NotePermit(ctx context.Context, vm string, permit fleet.Permit) error {
 	if err := t.permits.Add(func(s *recovery.State) { s.NotePermit(vm, permit) }).Wait(ctx); err != nil {
 		return err
@@ -149,8 +152,9 @@ func (t *Taker) take(requests []request) error {
 	return nil
 }
 
-// keepCovering takes the checkpoints that nobody waits for. Until the heralds have been heard it
-// begins no edition, since enough of those would hide one that the store has lost.
+// keepCovering takes checkpoints in the background, for moves and boots that no checkpoint covers
+// yet. Until the heralds have been heard, it only updates the State and begins no edition: enough
+// new editions would hide an edition that the store has lost.
 func (t *Taker) keepCovering() {
 	for counted := t.fleet.Placements(); wait.For(t.term, watchInterval); {
 		placements := t.fleet.Placements()

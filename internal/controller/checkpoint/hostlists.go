@@ -21,10 +21,12 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// The store and the controllers can lose their disks together. So every host keeps a signed list of
-// the hosts too. A host whose list is newer than the State has not vouched until that has been read.
+// Every host keeps a signed list of the hosts, because the store and the controllers can lose their
+// disks together. If a host's list is newer than the State, the host does not count as having
+// vouched until its list has been read.
 
-// ReadLists returns the State, once it has taken in the newer lists that hosts have reported.
+// ReadLists reads the hosts' lists that are newer than the State, merges them into the State, and
+// returns the result.
 func (t *Taker) ReadLists(ctx context.Context) (recovery.State, error) {
 	current, err := t.backup.Update(ctx, nil) // which tells the inventory of the missing hosts
 	if err != nil {
@@ -43,7 +45,8 @@ func (t *Taker) ReadLists(ctx context.Context) (recovery.State, error) {
 	return current, nil
 }
 
-// readHostList leaves a host that fails to RetryLists, so that it cannot hold up every command.
+// readHostList merges one host's list into the State. If the host fails to show its list, it is
+// marked as stalled and left to RetryLists, so that it cannot hold up every command.
 func (t *Taker) readHostList(ctx context.Context, h inventory.Host, current recovery.State) (recovery.State, error) {
 	if !h.Report.HostList.Supersedes(current.Edition) {
 		return current, nil // another host has shown that list
@@ -64,7 +67,8 @@ func (t *Taker) readHostList(ctx context.Context, h inventory.Host, current reco
 	return t.backup.Learn(ctx, list)
 }
 
-// RetryLists asks the hosts that have failed to show their lists again.
+// RetryLists reads all unread lists, including those of hosts that have failed to show theirs
+// before.
 func (t *Taker) RetryLists(ctx context.Context, current recovery.State) (err error) {
 	for _, h := range t.UnreadLists(current) {
 		if current, err = t.readHostList(ctx, h, current); err != nil {
@@ -123,7 +127,8 @@ func fetchHostList(ctx context.Context, hosts *inventory.Inventory, host string)
 	return shown.Msg.List, nil
 }
 
-// giveHostList leaves a failure to the next round, as the host goes on reporting its old edition.
+// giveHostList sends a host the list to keep. It only logs a failure: the host goes on reporting
+// its old edition, so the next round tries again.
 func (t *Taker) giveHostList(ctx context.Context, host string, list *agentv1.HostList) {
 	ctx, cancel := context.WithTimeout(ctx, hostListTimeout)
 	defer cancel()
@@ -143,8 +148,8 @@ func (t *Taker) giveHostList(ctx context.Context, host string, list *agentv1.Hos
 	t.fleet.Ask(ctx, host)
 }
 
-// publishHostList returns the list that the hosts should have, and those that answer and lack it. has
-// says whether a host's edition will do.
+// publishHostList returns the list that the hosts should have, and the answering hosts that lack
+// it. has reports whether a host's edition is recent enough.
 func (t *Taker) publishHostList(ctx context.Context, has func(backup.List, fleet.Edition) bool) (list backup.List, lacking []inventory.Host, err error) {
 	current, err := t.ReadLists(ctx)
 	isKeeper := func(h *inventory.Host) bool {
@@ -165,7 +170,9 @@ func (t *Taker) publishHostList(ctx context.Context, has func(backup.List, fleet
 	return list, t.fleet.HostsWhere(func(h *inventory.Host) bool { return isKeeper(h) && !has(list, h.Report.HostList) }), nil
 }
 
-// giveHostLists returns once all the calls have ended, or soon after enough of them have.
+// giveHostLists sends the list to the hosts in parallel. It returns once all the calls have ended,
+// or stragglerWait after enough of them have ended. It does not wait for hosts that were slow
+// before.
 func (t *Taker) giveHostLists(ctx context.Context, list backup.List, hosts []inventory.Host, enough int) error {
 	if len(hosts) == 0 {
 		return nil
@@ -199,8 +206,8 @@ func (t *Taker) giveHostLists(ctx context.Context, list backup.List, hosts []inv
 	return nil
 }
 
-// heralds are the few hosts that get every checkpoint. They depend only on the list of hosts, so
-// a leader whose disk has gone back with the store's asks the ones that were told.
+// heralds returns the few hosts that get every checkpoint. The choice depends only on the list of
+// hosts, so a leader that has lost its disk together with the store still asks the same hosts.
 func heralds(hosts *inventory.Inventory) []inventory.Host {
 	few, _ := spreadOut(hosts, (*inventory.Host).HasAgent)
 	return few
@@ -227,8 +234,9 @@ func (t *Taker) askHeraldsNotYetAsked(ctx context.Context) {
 	t.fleet.Ask(ctx, inventory.Names(unasked)...)
 }
 
-// UnheardHeralds names the heralds that do not answer, if they are so many that all who know of a
-// forgotten VM may be among them. In a small fleet every host is a herald, and one answer is as good as any.
+// UnheardHeralds names the silent heralds if more than half of the heralds are silent, because
+// every host that has the last checkpoint may then be among them. It returns nil for a small fleet,
+// where every host is a herald and any one answer is enough.
 func (t *Taker) UnheardHeralds() []string {
 	few, among := spreadOut(t.fleet, (*inventory.Host).HasAgent)
 	if among <= maxHeralds {
@@ -241,8 +249,8 @@ func (t *Taker) UnheardHeralds() []string {
 	return inventory.Names(unheard)
 }
 
-// HearHeralds finds out whether the heralds have a checkpoint that the State lacks. Until then, a
-// store that has begun again does not pass for intact.
+// HearHeralds finds out whether the heralds have a checkpoint that the State lacks, and sets
+// State.Heard once enough of them have answered. See State.SeemsIntact for what depends on that.
 func (t *Taker) HearHeralds(ctx context.Context) error {
 	t.askHeraldsNotYetAsked(ctx)
 	few := heralds(t.fleet)
@@ -257,9 +265,10 @@ func (t *Taker) HearHeralds(ctx context.Context) error {
 	return err
 }
 
-// tellHeralds gives a new edition to more than half of the heralds, or else to every host that
-// answers, before anything relies on it. It waits only once for each edition. In a hurry it
-// hardly waits for the last heralds, since one that has just died would take a second.
+// tellHeralds gives a new edition to more than half of the heralds, or failing that to every host
+// that answers. It must come before anything relies on the edition, and waits only once for each
+// edition. With hurry, it waits only briefly for the heralds beyond a majority, because a herald
+// that has just died would take a second to time out.
 func (t *Taker) tellHeralds(ctx context.Context, hurry bool) error {
 	t.askHeraldsNotYetAsked(ctx)
 	list, lacking, err := t.publishHostList(ctx, func(l backup.List, e fleet.Edition) bool { return l.Edition == e })

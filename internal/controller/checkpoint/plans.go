@@ -17,12 +17,14 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// A move begins without a word to the heralds, so the store and the controllers could go back to
-// just before it, and nobody would notice. Moves are therefore written ahead: a permit is used only
-// once a checkpoint covers a recovery.Plan that names the VM and its destination. Every copy of the
-// ledger then has the plan, or has the permit, or is recognisably old.
+// This file checkpoints moves ahead of time, so that a move need not wait for the heralds.
 //
-// A plan can be withdrawn with no checkpoint, because the ledger has each permit before its use.
+// Without a checkpoint, the store and the controllers could go back to just before a move, and
+// nobody would notice. So a permit is used only once a checkpoint covers a recovery.Plan that names
+// the VM and its destination. Every copy of the ledger then has the plan, has the permit, or is
+// behind a checkpoint.
+//
+// Withdrawing a plan needs no checkpoint, because the ledger has each permit before its use.
 
 // plans are the moves that one term's jobs are going to make.
 type plans struct {
@@ -44,7 +46,8 @@ type plannedMove struct {
 	checkpoint *wait.Batch // nil while the move is withdrawn
 }
 
-// NotePlan begins the checkpoint of planned moves, given each VM's destination. It does not wait.
+// NotePlan starts a checkpoint of planned moves, and does not wait for it. destinations maps each
+// VM to its destination.
 func (t *Taker) NotePlan(destinations map[string]string) {
 	t.plans.mu.Lock()
 	defer t.plans.mu.Unlock()
@@ -86,8 +89,8 @@ func (t *Taker) awaitPlan(ctx context.Context, vm string, permit fleet.Permit) e
 	return t.checkpoints.Add(request{isPlan: true}).Wait(ctx)
 }
 
-// withdrawPlans takes back the moves that are over, those to hosts that do not answer, and those of
-// sources that have long begun none. It reports whether any move is still planned.
+// withdrawPlans withdraws a planned move if it is over, if its destination does not answer, or if
+// its source has begun no move for planLifetime. It reports whether any move is still planned.
 func (t *Taker) withdrawPlans() (someLeft bool) {
 	t.plans.mu.Lock()
 	defer t.plans.mu.Unlock()
@@ -144,8 +147,8 @@ func (t *Taker) storePlans(ctx context.Context) error {
 	return err
 }
 
-// InheritPlans tells the inventory what earlier leaders had planned. It must succeed before Run, and
-// before the term boots or moves a VM. number is the term's.
+// InheritPlans tells the inventory what earlier leaders had planned. It must succeed before Run,
+// and before the term boots or moves a VM. number is this term's number.
 func (t *Taker) InheritPlans(number int64) error {
 	t.plans.prefix = fmt.Sprint(recovery.PlanPrefix, number, "/")
 	documents, err := t.ledger.Documents(t.term, recovery.PlanPrefix)

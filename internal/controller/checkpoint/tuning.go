@@ -22,7 +22,8 @@ const (
 	unaskedInterval = 500 * time.Millisecond
 
 	// Every planInterval, the leader withdraws the plan of each source that has begun no move for
-	// planLifetime. While any is left, it reserves serials again renewReserveAt before they run out.
+	// planLifetime. While any plan is left, the leader reserves more serials for permits when the
+	// reserve falls below renewReserveAt.
 	planInterval   = time.Second
 	planLifetime   = time.Minute
 	renewReserveAt = 4 * time.Second

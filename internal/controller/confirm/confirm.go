@@ -1,10 +1,14 @@
 // Package confirm finds the endpoints that could still send a moved VM's packets to a place that is
 // about to lose power.
 //
-// An endpoint is no concern once it has had the routes of the VMs that left, or if it has no VM of
-// their tenants, or if it is silent and no host finds a sign of its kernel. An endpoint that is
-// passed over gets its tenants' routes before it runs another VM: see package routefeed.
-// journal/safe-to-power-off.md has the argument.
+// An endpoint blocks the power-off unless one of these holds:
+//
+//   - It has confirmed the routes of the VMs that left.
+//   - It runs no VM of their tenants.
+//   - Its agent is silent, and no host's probe reaches its kernel.
+//
+// In the last two cases the endpoint is passed over, and gets its tenants' routes before it runs
+// another VM: see package routefeed. journal/safe-to-power-off.md has the argument.
 package confirm
 
 import (
@@ -55,7 +59,8 @@ func New(reflectors Reflectors, hosts *inventory.Inventory) *Tracker {
 	return &Tracker{reflectors: reflectors, fleet: hosts, confirmed: map[netip.Addr]confirmation{}, reached: map[string]bool{}}
 }
 
-// BeginTerm is for a controller that begins to lead. A host's silence counts only from now.
+// BeginTerm notes that this controller has begun to lead. Hosts' silence is measured from that
+// moment.
 func (t *Tracker) BeginTerm() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -86,8 +91,8 @@ func (t *Tracker) ask(ctx context.Context, routes []location.Route, hosts []inve
 	return lagging
 }
 
-// Refresh asks every endpoint for the routes of all moved VMs, and remembers the answers. It returns
-// the endpoints that lag, but for those that are declared down.
+// Refresh asks whether each endpoint has the routes of all moved VMs, and remembers the answers. It
+// returns the endpoints that lag, except those that are declared down.
 func (t *Tracker) Refresh(ctx context.Context) (asked int, lagging []inventory.Host) {
 	departures := t.fleet.Departures() // first, so that the routes are no older
 	hosts := t.fleet.Hosts("")
@@ -201,7 +206,8 @@ func (t *Tracker) knowsVMsOf(h inventory.Host) bool {
 	return h.Vouched || !t.fleet.StoreHasEverForgotten()
 }
 
-// feed gives their tenants' routes to hosts that answer the controller, and not the reflectors.
+// feed sends routes directly to hosts that answer the controller but not the reflectors. Each host
+// gets the routes of its own tenants. A host that cannot be fed blocks the check.
 func (c *check) feed(ctx context.Context, hosts []inventory.Host) {
 	departures := c.fleet.Departures()
 	errs := make([]error, len(hosts))

@@ -6,7 +6,8 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 )
 
-// DeadAndEmpty is why a host for which IsDeadAndEmpty holds is not waited for.
+// DeadAndEmpty is the reason that an operator is given for not waiting for a host. See
+// IsDeadAndEmpty.
 var DeadAndEmpty = fmt.Sprintf("it has been out of reach for over %v, and has had no VM since it last reported", UnheardFor)
 
 // IsDeadAndEmpty reports whether a silent host may lose power: it is known to run no VM, and no probe

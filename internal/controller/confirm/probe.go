@@ -24,8 +24,9 @@ type finding struct {
 	redirected bool            // it passed on some packet for a VM that has left it
 }
 
-// probe passes over the silent hosts of which no sign can be found in the data plane. Every host of
-// the place looks for them. So do a few others, since a cut may stop only the place's own probes.
+// probe looks for the silent hosts' kernels, and passes over each host of which it finds no sign.
+// Every host of the place probes. A few hosts elsewhere probe too, because a partition may block
+// only the place's own probes.
 func (c *check) probe(ctx context.Context, silent []inventory.Host) {
 	if len(silent) == 0 {
 		return

@@ -24,8 +24,9 @@ const (
 	// maxProbed is how many silent hosts one check probes: 25 racks, and 16,000 sockets on each prober.
 	maxProbed = 1000
 
-	// The probers of one check share triesPerCheck connections, but each offers a silent host fewestTries. With
-	// 16 each, a rack beside a dead one opened 28,000 sockets for every check. Watch still makes every try.
+	// The probers of one check share triesPerCheck connections, but each prober tries each silent
+	// host at least fewestTries times. At 16 tries each, checking a rack beside a dead rack would
+	// open 28,000 sockets. Watch makes the full number of tries.
 	triesPerCheck = 4000
 	fewestTries   = 2
 

@@ -10,8 +10,9 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// Watch has a few hosts probe the silent ones without a break, until the term ends. A check thus
-// knows for how long a kernel has been out of reach: its own probe could fall within a link's flap.
+// Watch has a few hosts probe the silent hosts continuously, until the term ends. A check thus
+// knows how long a kernel has been out of reach. The check's own probe would not be enough, because
+// it could fall within a link's flap.
 func (t *Tracker) Watch(ctx context.Context) {
 	defer t.watchOnly(nil)
 	for rest := watchInterval; wait.For(ctx, rest); {
@@ -30,8 +31,9 @@ func (t *Tracker) Watch(ctx context.Context) {
 	}
 }
 
-// mayHoldUpItsPlace reports whether a check may ask if a silent host IsDeadAndEmpty. It leaves out the
-// hosts that were closed before they fell silent, which are many during a rollout, until a check does ask.
+// mayHoldUpItsPlace reports whether a silent host should be watched because a check may call
+// IsDeadAndEmpty for it. A closed host is watched only once a check has asked, because many closed
+// hosts are silent during a rollout.
 func (t *Tracker) mayHoldUpItsPlace(h inventory.Host) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -39,7 +41,7 @@ func (t *Tracker) mayHoldUpItsPlace(h inventory.Host) bool {
 	return h.KnownEmpty && (watched || !h.Cordoned)
 }
 
-// watch begins to watch a host, unless that has begun.
+// watch adds a host to the watched hosts.
 func (t *Tracker) watch(host string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -48,7 +50,7 @@ func (t *Tracker) watch(host string) {
 	}
 }
 
-// watchOnly begins to watch those of the hosts that are new, and forgets all other hosts.
+// watchOnly replaces the set of watched hosts. A host that was already watched keeps its history.
 func (t *Tracker) watchOnly(hosts []inventory.Host) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -61,7 +63,8 @@ func (t *Tracker) watchOnly(hosts []inventory.Host) {
 	t.lastSign = signs
 }
 
-// noteSigns takes in one round of probes. If every prober has failed, any host may have been there.
+// noteSigns records the results of one round of probes. If every prober has failed, the round
+// proves nothing, so it counts as a sign of life from every host.
 func (t *Tracker) noteSigns(silent []inventory.Host, findings []finding) {
 	probed := slices.ContainsFunc(findings, func(f finding) bool { return f.err == nil })
 	t.mu.Lock()

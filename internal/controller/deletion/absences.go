@@ -21,7 +21,8 @@ func (r *Deleter) hostsAway(vm fleet.VM) []string {
 	})
 }
 
-// KeepEndingAbsences has the hosts that are back read what they have missed. It returns when the term ends.
+// KeepEndingAbsences tells each host that is back about the VMs that were deleted or reassigned
+// while it was away. It returns when the term ends.
 func (r *Deleter) KeepEndingAbsences(ctx context.Context) {
 	for wait.For(ctx, endAbsencesInterval) {
 		absences, err := backup.Absences(ctx, r.Ledger)

@@ -1,6 +1,7 @@
 // Package deletion destroys VMs, and releases domains to libvirt.
 //
-// A VM is stopped before its record goes, and stays deleted even if the store later forgets that.
+// A VM is stopped before its record is deleted. It stays deleted even if the store later loses the
+// deletion.
 package deletion
 
 import (
@@ -97,11 +98,11 @@ func (r *Deleter) checkDeletionsReachTheVMs(ctx context.Context, names []string,
 	return nil
 }
 
-// delete stops a VM before it removes the record, so that none runs without
-// one. If the record has changed meanwhile, the VM may be elsewhere: start over.
+// delete stops a VM, and then removes its record, so that no VM runs without a record. If the
+// record has changed meanwhile, the VM may be elsewhere, and delete starts over.
 //
-// A boot may be on its way to the host. So a record that allows one is marked as stopped, and the
-// host is then told to stop the VM once more.
+// A boot may be on its way to the host. So a record that allows a boot is first marked as stopped,
+// and the host is then told to stop the VM once more.
 func (r *Deleter) delete(ctx context.Context, name string, fenced, unproven bool) error {
 	defer r.Fleet.Booting(name)()
 	entry, err := r.Ledger.VM(ctx, name)
@@ -125,7 +126,8 @@ func (r *Deleter) delete(ctx context.Context, name string, fenced, unproven bool
 	return err
 }
 
-// mayYetBoot leaves out a host that cannot be asked again.
+// mayYetBoot reports whether the record would let its host boot the VM. It is false for a host that
+// is down and silent, which could not be told to stop the VM again.
 func (r *Deleter) mayYetBoot(entry ledger.Entry) bool {
 	host, _ := r.Fleet.Host(entry.VM.Host)
 	isAway := host.Down && host.Report.Silent()

@@ -23,9 +23,10 @@ const (
 	deletionsPerWrite = 100 // of about 1.5 KiB each
 )
 
-// A deletion is what remains to be done once a VM's record has gone, so that no wipe brings the VM
-// back. It is stored in the write that removes the record. So it is proof of that removal under any
-// incarnation of the store, and any leader finishes it, whether or not the client asks again.
+// A deletion is the work that remains after a VM's record is removed, so that no wipe brings the VM
+// back. It is stored in the same write that removes the record. It therefore proves the removal
+// under any incarnation of the store, and any leader can finish it, whether or not the client asks
+// again.
 type deletion struct {
 	Incarnation string         `json:"incarnation"`
 	VM          fleet.VM       `json:"vm"`
@@ -37,9 +38,10 @@ type deletion struct {
 	Finished bool `json:"finished,omitzero"`
 }
 
-// deletionOf notes the hosts that are away, and may keep a record of the VM. See backup.Absence.
+// deletionOf returns the deletion of a record. The deletion lists the hosts that are away, and so
+// may keep a record of the VM: see backup.Absence.
 //
-// If the record is unproven, any host that has not reported may keep a later one. The tombstones
+// If the record is unproven, any host that has not reported may keep a later record. The tombstones
 // then cover every permit that has been issued so far.
 func (r *Deleter) deletionOf(entry ledger.Entry, unproven bool) deletion {
 	vm := entry.VM
@@ -65,7 +67,8 @@ func (r *Deleter) deletionOf(entry ledger.Entry, unproven bool) deletion {
 	return d
 }
 
-// document has a key of its own, so that a later VM of the same name cannot displace it.
+// document returns the deletion as the ledger stores it. The key includes the permit's serial, so
+// that deleting a later VM of the same name cannot overwrite it.
 func (d deletion) document() ledger.Document {
 	value, _ := json.Marshal(d) // of plain fields, so it cannot fail
 	return ledger.Document{Key: fmt.Sprintf("%s%s/%d", deletingPrefix, d.VM.Name, d.VM.Permit.Serial), Value: value}
@@ -98,7 +101,8 @@ func (r *Deleter) begunDeletions(ctx context.Context, names []string) (map[strin
 	return begun, err
 }
 
-// KeepFinishingDeletions takes up those that an earlier leader or a failed call has left. It returns when the term ends.
+// KeepFinishingDeletions finishes the deletions that an earlier leader or a failed call has left.
+// It returns when the term ends.
 func (r *Deleter) KeepFinishingDeletions(ctx context.Context) {
 	for leads := true; leads; leads = wait.For(ctx, endAbsencesInterval) {
 		if err := r.finishStoredDeletions(ctx); err != nil {

@@ -13,8 +13,9 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// checkMayDelete keeps apart two requests that do the same in the ledger. A deletion promises that the
-// VM is gone, and a release that it is unharmed.
+// checkMayDelete refuses to delete a running domain, and to release a VM that is not a domain or is
+// in a move. A deletion and a release change the ledger in the same way, but a deletion promises
+// that the VM is gone, and a release promises that the VM is unharmed.
 func (r *Deleter) checkMayDelete(ctx context.Context, req *ferryv1.DeleteVMsRequest) error {
 	for _, name := range req.Names {
 		record, known := r.Fleet.VM(name)
@@ -57,8 +58,9 @@ func (r *Deleter) checkReleaseAfterRestart(ctx context.Context, vm fleet.VM) err
 	return nil
 }
 
-// announceRelease follows the removal of a domain's record. If the domain is shut off, its host keeps it off its
-// bridges until it has read that, and so would vouch for the record if a restore brought it back.
+// announceRelease tells a domain's host that the domain's record has been removed. Until the host
+// knows, it keeps a shut-off domain off its bridges, and would vouch for the record if a restore
+// brought the record back.
 func (r *Deleter) announceRelease(ctx context.Context, vm fleet.VM) error {
 	host, _ := r.Fleet.Host(vm.Host)
 	if vm.Hypervisor != fleet.Libvirt || !host.HasAgent() || host.Down && host.Report.Silent() {

@@ -20,10 +20,13 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// A drive that is restored takes its label back, and a store that is restored with it names that
-// drive's host again. Only the host of the newer copy then knows better, and it may be any host. So
-// each time the store begins again, the leader takes a census of the labels. A local disk whose record
-// is from before then is used only once every host has been counted, or has been given up by name.
+// This file guards against a drive that has been restored together with the store. The drive then
+// has an old live label, and the ledger names the drive's host again. Only the host with the newer
+// copy knows better, and that may be any host.
+//
+// So under each new incarnation of the store, the leader takes a census of all hosts' labels. A
+// local disk whose VM's record is from an earlier incarnation is used only once every host has been
+// counted, or an operator has given that host up.
 
 const censusPrefix = "disk-census/"
 
@@ -33,13 +36,15 @@ type census struct {
 	entries map[string]entry // by host; nil until the ledger has been read
 }
 
-// An entry holds only under one incarnation of the store, unless its host has been removed.
+// An entry is one host's part of the census. It is valid only under one incarnation of the store,
+// unless its host has been removed.
 type entry struct {
 	Incarnation string `json:"incarnation"`
 	Counted     bool   `json:"counted,omitzero"`
 	Removed     bool   `json:"removed,omitzero"` // while it could have the newest copy of a disk
 
-	// Labels are those of the host's copies, by ID, but for the VMs that the ledger gave to it anyway.
+	// Labels has the labels of the host's copies, by ID. It leaves out the VMs that the ledger
+	// gives to this host.
 	Labels map[string]handover.DiskLabel `json:"labels,omitempty"`
 
 	// GivenUp lists the IDs whose copies an operator has given up, or has everyDisk.
@@ -48,7 +53,8 @@ type entry struct {
 
 const everyDisk = "*"
 
-// entryOf needs the census's lock.
+// entryOf returns a host's entry, or an empty entry if that is out of date. The caller holds the
+// census's lock.
 func (m *Mover) entryOf(host string) entry {
 	if e := m.census.entries[host]; e.Incarnation == m.Fleet.Incarnation() || m.isRemoved(host) {
 		return e
@@ -70,7 +76,8 @@ func (m *Mover) removedHosts() (hosts []inventory.Host) {
 	return hosts
 }
 
-// NoteRemoval must come before a host's record is deleted. To remove a host does not give up its copies.
+// NoteRemoval keeps a host in the census after its removal, if the host may have copies of local
+// disks: removing a host does not give up its copies. Call it before the host's record is deleted.
 func (m *Mover) NoteRemoval(ctx context.Context, host string) error {
 	if record, _ := m.Fleet.Host(host); !record.HasAgent() || !m.Fleet.HasStaleDisks() {
 		return nil
@@ -152,8 +159,8 @@ func (m *Mover) save(ctx context.Context, entries map[string]entry) error {
 	return nil
 }
 
-// CheckIsNewest must pass before a record from an earlier incarnation of the store is renewed for a
-// host. It fails if that host has the VM's local disks, and another host may have a newer copy.
+// CheckIsNewest fails if host has the VM's local disks, and another host may have a newer copy.
+// Call it before renewing a record from an earlier incarnation of the store.
 func (m *Mover) CheckIsNewest(ctx context.Context, vm fleet.VM, host string) error {
 	if vm.DisksID() == "" || vm.Incarnation == m.Fleet.Incarnation() {
 		return nil
@@ -195,7 +202,8 @@ func (m *Mover) CheckIsNewest(ctx context.Context, vm fleet.VM, host string) err
 		return refusal("the store has restarted or been restored, and may have forgotten that the local disks of %s moved to %s, which has not answered since%s; a host that is powered off may still hold the newest copy\n"+
 			"  try: power %[2]s on; or give up whatever copy it may have with ferry recover %[1]s --lose-writes %[2]s, and leave out the VM's name to do that for every VM", vm.Name, unheard[0], others)
 	}
-	// If a host that was given up comes back, its copy must be the older one. A first epoch is a permit's serial, which counts microseconds.
+	// Raise this copy's epoch, so that if a host that was given up comes back, its copy is the
+	// older. A first epoch is a permit's serial, which counts microseconds.
 	_, err = call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.SettleDisks, &agentv1.SettleDisksRequest{Vm: vm.Name, Id: vm.DisksID(), LeastEpoch: uint64(time.Now().UnixMicro())})
 	return err
 }
@@ -211,12 +219,14 @@ func (m *Mover) isShared(ctx context.Context, vm fleet.VM, host string, here *ag
 	return false
 }
 
-// GiveUpHost lets every VM do without the copies that a host may have, if it has not been counted.
+// GiveUpHost gives up every copy that an uncounted host may have, so that no VM waits for that
+// host.
 func (m *Mover) GiveUpHost(ctx context.Context, lost string) error {
 	return m.giveUp(ctx, everyDisk, lost, refusal("%s has answered since the store began again, or is no host, so only a VM that names it can be waiting for it\n  try: ferry recover VM --lose-writes %[1]s", lost))
 }
 
-// giveUp returns needless if the census does not keep those disks waiting for the host.
+// giveUp records that an operator has given up the lost host's copy of the disks with that id. It
+// returns needless if the census does not keep those disks waiting for the host.
 func (m *Mover) giveUp(ctx context.Context, id, lost string, needless error) error {
 	return m.withCensus(ctx, func([]inventory.Host) error {
 		e := m.entryOf(lost)

@@ -1,8 +1,9 @@
-// Package diskmove takes the local disks of a stopped VM to another host, and has the VM's record follow them.
+// Package diskmove takes the local disks of a stopped VM to another host, and then gives the VM's
+// record to that host.
 //
-// It only carries each host's label to the other, and the hosts decide by handover.DiskLabel. So no
-// write is lost if a controller dies or is deposed. Hosts report the labels that have not settled,
-// and any leader finishes those.
+// The package only carries each host's label to the other host, and the hosts decide by
+// handover.DiskLabel. So no write is lost if a controller dies or is deposed. Hosts report their
+// unsettled labels, and any leader can finish those moves.
 package diskmove
 
 import (
@@ -29,7 +30,8 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// A Mover is safe for concurrent use.
+// A Mover moves stopped VMs' local disks, and settles unfinished moves of disks. It is safe for
+// concurrent use.
 type Mover struct {
 	Fleet  *inventory.Inventory
 	Ledger *ledger.Client
@@ -133,12 +135,14 @@ func (m *Mover) MustCopy(ctx context.Context, vm fleet.VM, to string) bool {
 	return here.GetLocal() && !sharesDisk(here, there)
 }
 
-// sharesDisk is false of a host that has only an old copy at the disk's path, as after its drive was rewound.
+// sharesDisk reports whether the other host sees the owner's own disk. It is false if that host has
+// only an old copy at the disk's path, as after its drive was restored.
 func sharesDisk(owner, other *agentv1.ShowDisksResponse) bool {
 	return other.GetVisible() && (!other.Local || other.Obstacle == "" && (owner.GetVisible() || other.UsedByOthers) && other.Label.Handover() == owner.GetLabel().Handover())
 }
 
-// inspect returns nil for a host that cannot say, because it is powered off or its agent is too old.
+// inspect asks a host about the VM's disks. It returns nil if the host is powered off, or its agent
+// is too old to answer.
 func (m *Mover) inspect(ctx context.Context, vm fleet.VM, host string) (*agentv1.ShowDisksResponse, error) {
 	if m.isOff(host) {
 		return nil, nil

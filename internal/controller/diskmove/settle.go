@@ -17,7 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// disks names a VM's, even if the VM has been deleted.
+// disks identifies a VM's local disks, even if the VM has been deleted.
 type disks struct{ vm, id string }
 
 func (m *Mover) labelOn(ctx context.Context, d disks, host string) (handover.DiskLabel, error) {
@@ -37,8 +37,9 @@ func (m *Mover) tell(ctx context.Context, d disks, host, peer string, label hand
 	return settled.GetLabel().Handover(), err
 }
 
-// settle carries labels between a host and its peer, until neither waits for the other. The record
-// follows before the source becomes a spare, so some host reports the move until all of it is done.
+// settle carries labels between a host and its peer, until neither waits for the other. It updates
+// the VM's record before the source's copy becomes a spare, so some host reports the move as
+// unsettled until the whole move is done.
 func (m *Mover) settle(ctx context.Context, d disks, host string) error {
 	label, err := m.labelOn(ctx, d, host)
 	if err != nil || !label.AwaitsPeer() {
@@ -55,8 +56,8 @@ func (m *Mover) settle(ctx context.Context, d disks, host string) error {
 	return nil
 }
 
-// withheldUntilRecorded returns the label that the peer may be told, or else the zero label. It first
-// gives the VM to a host whose copy has arrived.
+// withheldUntilRecorded returns the label to tell the host's peer. If the host's copy has arrived,
+// it first gives the VM's record to the host, and returns the zero label if that fails.
 func (m *Mover) withheldUntilRecorded(ctx context.Context, d disks, host string, label handover.DiskLabel) handover.DiskLabel {
 	if label.State != handover.DiskArrived {
 		return label
@@ -83,7 +84,8 @@ func (m *Mover) isMoveOfRunningVM(d disks, destination string, label handover.Di
 	return vm.Move.ID == label.Move || host.Report.CopyOf(d.vm) != nil
 }
 
-// follow gives the VM to the host of its true disks, if the ledger gives it to the other.
+// follow gives the VM to the host to, which has its true disks, if the ledger still names the host
+// from.
 func (m *Mover) follow(ctx context.Context, d disks, from, to string) error {
 	if err := m.Fleet.Sync(ctx); err != nil {
 		return err
@@ -104,7 +106,8 @@ func (m *Mover) Run(ctx context.Context) {
 		}
 		for _, found := range m.Fleet.UnsettledDisks() {
 			vm, _ := m.Fleet.Describe(found.Vm)
-			if _, busy := m.busy.Load(found.Vm); busy || vm.State == ferryv1.Moving {
+			// A move settles its own labels, but waits for those of the move before.
+			if _, busy := m.busy.Load(found.Vm); busy || vm.State == ferryv1.Moving && vm.Move.ID == found.Label.GetMove() {
 				continue
 			}
 			settling.Go(func() {
@@ -119,8 +122,9 @@ func (m *Mover) Run(ctx context.Context) {
 	}
 }
 
-// Locate comes before a VM is started. It ends any move of the VM's disks, and gives the VM to the host
-// that has the true ones. It fails if that must wait for a host. A silent owner is left to the caller.
+// Locate ends any move of the VM's disks, and gives the VM to the host that has the true copy. Call
+// it before starting a VM. It fails if that must wait for a host. If the VM's own host is silent,
+// Locate succeeds, and the caller must deal with that.
 func (m *Mover) Locate(ctx context.Context, vm fleet.VM) error {
 	if vm.DisksID() == "" {
 		return nil
@@ -153,8 +157,8 @@ func (m *Mover) Locate(ctx context.Context, vm fleet.VM) error {
 	return m.locate(ctx, vm)
 }
 
-// IsPinned reports whether the VM's host has its disk under a live label. No other host may then boot
-// the VM. Nothing is known unless that host answers, and finds the disk.
+// IsPinned reports whether the VM's host has the VM's disk under a live label, in which case no
+// other host may boot the VM. known is false unless that host answers, and finds the disk.
 func (m *Mover) IsPinned(ctx context.Context, vm fleet.VM) (pinned, known bool) {
 	if owner, _ := m.Fleet.Host(vm.Host); !owner.Report.Answered() {
 		return false, false
@@ -164,9 +168,9 @@ func (m *Mover) IsPinned(ctx context.Context, vm fleet.VM) (pinned, known bool) 
 	return pinned, err == nil && (here == nil || here.Visible || pinned) // an older agent has moved no disk
 }
 
-// Sharers returns those of some hosts that may boot a guest without the word of its own host. They
-// have its disk on shared storage. A copy on a host's own drive may be old whatever its label says,
-// since a drive that is restored takes the label back too.
+// Sharers returns those of hosts that have the guest's disk on shared storage. Only they may boot
+// the guest while its own host is silent. A copy on a host's own drive may be old whatever its
+// label says, because restoring a drive restores the label too.
 func (m *Mover) Sharers(ctx context.Context, vm fleet.VM, hosts []string) []string {
 	var mu sync.Mutex
 	var sharers []string
@@ -214,7 +218,8 @@ func (m *Mover) locate(ctx context.Context, vm fleet.VM) error {
 	}
 }
 
-// settleOrExplain returns a host's label once that waits for nobody.
+// settleOrExplain settles a host's label, and returns it. It fails with advice for the operator if
+// the label still waits for its peer.
 func (m *Mover) settleOrExplain(ctx context.Context, d disks, host string) (handover.DiskLabel, error) {
 	label, err := m.labelOn(ctx, d, host)
 	if err == nil && label.AwaitsPeer() {
@@ -231,8 +236,9 @@ func (m *Mover) settleOrExplain(ctx context.Context, d disks, host string) (hand
 	return label, nil
 }
 
-// LoseWrites makes the copy of a VM's disks live that has been waiting for a host, and gives the VM to
-// that copy's host. It reports false if that host could still answer, so that nothing was given up.
+// LoseWrites gives up what the lost host has written to the VM's disks. The copy that has been
+// waiting for that host becomes live, and the copy's host gets the VM. gaveUp is false if the lost
+// host could still answer, so that nothing was given up.
 func (m *Mover) LoseWrites(ctx context.Context, vm fleet.VM, lost string) (gaveUp bool, err error) {
 	ctx, end, err := m.begin(ctx, vm.Name, errors.New("the VM is being recovered"))
 	if err != nil {

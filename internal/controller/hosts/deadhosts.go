@@ -32,7 +32,8 @@ func (r *Registry) KeepReportingDeadHosts() {
 	}
 }
 
-// seemsDead leaves out an empty host that is closed or declared down, as one in maintenance is.
+// seemsDead reports whether a host has been silent for deadHostAfter. It is false for an empty host
+// that is closed or declared down, as a host in maintenance is.
 func seemsDead(h inventory.Host) bool {
 	expected := h.Used == 0 && (h.Cordoned || h.Down)
 	return h.Report.Silent() && time.Since(h.Report.Failing) >= deadHostAfter && !expected

@@ -1,6 +1,6 @@
 // Package hosts carries out an operator's orders about hosts: adding, removing, cordoning and
-// readdressing them, and declaring them down. It refuses or takes back an order that a host's own
-// word contradicts, and reports the hosts that have stopped answering.
+// readdressing them, and declaring them down. If a host's own report contradicts an order, the
+// order is refused or undone. The package also reports the hosts that have stopped answering.
 package hosts
 
 import (
@@ -157,7 +157,7 @@ func (r *Registry) recordForgottenHosts(ctx context.Context, hosts []inventory.H
 	return r.Ledger.RegisterHost(ctx, records...)
 }
 
-// checkMayFence refuses an operator's word that is plainly wrong.
+// checkMayFence refuses to fence a host that is not being declared down, or whose agent answers.
 func (r *Registry) checkMayFence(ctx context.Context, req *ferryv1.MarkHostsRequest, names []string) error {
 	if !req.GetDown() {
 		return outcome.Errorf(connect.CodeInvalidArgument, "only hosts that are being declared down can be fenced")
@@ -219,9 +219,9 @@ func (r *Registry) MarkHosts(ctx context.Context, req *ferryv1.MarkHostsRequest)
 	return &ferryv1.MarkHostsResponse{Hosts: described}, err
 }
 
-// describeChangedHosts describes hosts whose records have just been written. A host that is back
-// from its maintenance should count as soon as it answers, and one that is declared down should
-// stop counting as soon as it does not. So those that are not yet as expected are asked.
+// describeChangedHosts describes hosts whose records have just been written. It first polls each
+// host whose last report disagrees with expectSilent. A host that is back from maintenance, or has
+// just been powered off, is thus noticed at once.
 func (r *Registry) describeChangedHosts(ctx context.Context, names []string, expectSilent bool) ([]*ferryv1.Host, error) {
 	if err := r.Fleet.Sync(ctx); err != nil {
 		return nil, err
@@ -239,9 +239,8 @@ func (r *Registry) describeChangedHosts(ctx context.Context, names []string, exp
 	return DescribeHosts(hosts, r.Jobs.Reserved()), nil
 }
 
-// RetractFalseDowns takes back the word of an operator who has declared a host down,
-// if its agent has since answered that it holds VMs. Left standing, that word would make
-// the host safe to power off the next time that its agent stopped.
+// RetractFalseDowns clears the Down mark of each host whose agent has since reported that it holds
+// VMs. Otherwise the host would count as safe to power off the next time that its agent stopped.
 func (r *Registry) RetractFalseDowns(ctx context.Context) {
 	if names := r.Fleet.DownButRunningVMs(); len(names) > 0 {
 		err := r.Ledger.UpdateHosts(ctx, names, func(h *fleet.Host) { h.Down = false })
@@ -252,7 +251,7 @@ func (r *Registry) RetractFalseDowns(ctx context.Context) {
 	}
 }
 
-// KeepRetractingFalseDowns returns when ctx ends.
+// KeepRetractingFalseDowns calls RetractFalseDowns periodically, until ctx ends.
 func (r *Registry) KeepRetractingFalseDowns(ctx context.Context) {
 	for wait.For(ctx, retractDownInterval) {
 		r.RetractFalseDowns(ctx)

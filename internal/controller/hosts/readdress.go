@@ -13,8 +13,8 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// ReaddressHost gives a host a new address. Ferry then takes the word of whatever machine answers
-// there for the host's, so no agent may make this change by itself.
+// ReaddressHost gives a host a new address. Ferry then trusts whatever machine answers at that
+// address to be the host, so no agent may make this change by itself.
 func (r *Registry) ReaddressHost(ctx context.Context, req *ferryv1.ReaddressHostRequest) (*ferryv1.ReaddressHostResponse, error) {
 	addr, _ := netip.ParseAddr(req.Addr)
 	if !addr.Is4() || addr.IsUnspecified() || addr.IsMulticast() {
@@ -83,8 +83,8 @@ func (r *Registry) checkOldMachineIsGone(ctx context.Context, host inventory.Hos
 	return nil
 }
 
-// RestoreAddresses takes back the addresses that hosts have registered by themselves while the
-// store had no record of them.
+// RestoreAddresses gives hosts their remembered addresses again, if they registered under other
+// addresses while the store had no record of them.
 func (r *Registry) RestoreAddresses(ctx context.Context) error {
 	r.addressing.Lock()
 	defer r.addressing.Unlock()

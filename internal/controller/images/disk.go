@@ -1,7 +1,7 @@
-// Package images sees to it that a disk belongs to one VM, whether that runs or not.
+// Package images ensures that each disk belongs to only one VM, whether or not that VM is running.
 //
-// A lock cannot do that: it ends when its VM stops, and nothing keeps a host that has lost it from
-// writing a device. So the ledger is asked before each boot.
+// It checks the ledger before each boot. A lock on the disk would not be enough: the lock ends when
+// its VM stops, and a host that has lost the lock can still write to a device.
 package images
 
 import (

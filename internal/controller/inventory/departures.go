@@ -173,7 +173,8 @@ func (inv *Inventory) MovedRoutes() (routes []location.Route) {
 	return routes
 }
 
-// mayHaveMoved counts a fresh boot too, which erases the last move and leaves only a higher sequence.
+// mayHaveMoved reports whether the VM may ever have changed hosts. A fresh boot counts too, because
+// it erases the record of the last move, and leaves only a higher sequence.
 func (inv *Inventory) mayHaveMoved(vm fleet.VM) bool {
 	return vm.Move != (fleet.Move{}) || vm.Sequence > 1 && vm.Incarnation == inv.incarnation && !vm.Stopped && vm.Hypervisor != fleet.External
 }

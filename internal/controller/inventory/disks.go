@@ -9,6 +9,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/move/handover"
 )
 
 // UnsettledDisks are a VM's local disks whose move has not ended on a host.
@@ -17,7 +18,7 @@ type UnsettledDisks struct {
 	*agentv1.UnsettledDisks
 }
 
-// UnsettledDisks lists those of the hosts that answer.
+// UnsettledDisks lists the unsettled disks of the hosts that answer.
 func (inv *Inventory) UnsettledDisks() (all []UnsettledDisks) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
@@ -30,6 +31,15 @@ func (inv *Inventory) UnsettledDisks() (all []UnsettledDisks) {
 	}
 	slices.SortFunc(all, func(a, b UnsettledDisks) int { return cmp.Or(cmp.Compare(a.Vm, b.Vm), cmp.Compare(a.Host, b.Host)) })
 	return all
+}
+
+func sourceOfArrivedDisks(unsettled []*agentv1.UnsettledDisks, vm string) string {
+	for _, disks := range unsettled {
+		if label := disks.Label.Handover(); disks.Vm == vm && label.State == handover.DiskArrived {
+			return label.Peer
+		}
+	}
+	return ""
 }
 
 // Blocker says why the VM cannot start, and why neither host may lose power.

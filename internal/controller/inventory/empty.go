@@ -27,7 +27,8 @@ func (inv *Inventory) isKnownEmpty(h *host) bool {
 	return h.emptyUnder != "" && (h.emptyUnder == inv.incarnation || inv.isIntact()) && h.used == 0 && !h.forgotten && !inv.hasFalseAddress(h)
 }
 
-// inheritEmpty takes the last leader's word for each host that has not answered this one.
+// inheritEmpty adopts the previous leader's list of empty hosts, for each host that has not
+// answered this leader.
 func (inv *Inventory) inheritEmpty(vouched Vouched) {
 	for name, h := range inv.hosts { // any order
 		if h.report.Answered() {

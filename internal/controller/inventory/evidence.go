@@ -26,22 +26,23 @@ func (inv *Inventory) Evidence() recovery.Evidence {
 	return e
 }
 
-// NoteQuarantine takes in the quarantine that the ledger has.
+// NoteQuarantine records the ledger's quarantine.
 func (inv *Inventory) NoteQuarantine(q recovery.Quarantine) {
 	inv.mu.Lock()
 	defer inv.mu.Unlock()
 	inv.quarantine = q
 }
 
-// Quarantine is the last that was noted. The caller must not change it.
+// Quarantine returns what NoteQuarantine last recorded. The caller must not change it.
 func (inv *Inventory) Quarantine() recovery.Quarantine {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()
 	return inv.quarantine
 }
 
-// shownState is state for an operator, who is told of a quarantine. A server behind another speaker
-// has no agent, so only the routes can bear out a restored record of it.
+// shownState is the VM's state as an operator sees it, which includes quarantine. A server behind a
+// third-party speaker has no agent, so its restored record is unknown until the routes have been
+// checked.
 func (inv *Inventory) shownState(vm fleet.VM) string {
 	switch h := inv.hosts[vm.Host]; {
 	case inv.runsEdited(vm):

@@ -8,11 +8,11 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// Insist is Ask for a command that would be refused if a host were silent. A host that is only slow
-// has until it has been silent for insistTimeout. Insist does not wait for a host that refuses the
-// connection or is declared down.
+// Insist polls hosts like Ask, but waits longer, for a command that would be refused if a host were
+// silent. It waits for a slow host until the host has been silent for insistTimeout. It does not
+// wait for a host that refuses the connection or is declared down.
 //
-// Once a host has answered, no poll that was sent before that answer makes it silent by timing out.
+// Once a host has answered, the timeout of an earlier poll does not make the host silent.
 func (inv *Inventory) Insist(ctx context.Context, hosts ...string) {
 	wait.Do(slices.Compact(slices.Sorted(slices.Values(hosts))), func(name string) {
 		h, _ := inv.Host(name)

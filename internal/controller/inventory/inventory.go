@@ -425,6 +425,7 @@ func (inv *Inventory) describe(vm fleet.VM) VM {
 		held := h.report.CopyOf(vm.Name)
 		described.RunsOnHost = fleet.Gate(held.GetGate()) == fleet.Running
 		described.MissedWrite = held.GetMissedWrite() || held.GetDamaged()
+		described.DisksCameFrom = sourceOfArrivedDisks(h.report.UnsettledDisks, vm.Name)
 	}
 	if h := inv.hosts[vm.Host]; h != nil && vm.Move.UnderWay() && h.report.Answered() {
 		described.Released = fleet.Gate(h.report.CopyOf(vm.Name).GetGate()) == fleet.Released

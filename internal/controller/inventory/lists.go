@@ -150,7 +150,7 @@ func (inv *Inventory) records(names []string, keep func(fleet.VM) bool) (vms []f
 // All yields every record as VMs does, with its VM's state. The loop's body runs without the lock.
 func (inv *Inventory) All() iter.Seq2[fleet.VM, string] { return inv.After("") }
 
-// After is All, for the VMs whose names come after that one.
+// After is like All, but yields only the VMs whose names sort after name.
 func (inv *Inventory) After(name string) iter.Seq2[fleet.VM, string] {
 	return func(yield func(fleet.VM, string) bool) {
 		names := inv.sortedVMs()

@@ -16,7 +16,8 @@ func (inv *Inventory) ReportPolls(ctx context.Context, note func(health.Poll)) {
 	context.AfterFunc(ctx, func() { inv.pollWatcher.CompareAndSwap(&note, nil) })
 }
 
-// reportPoll takes a nil response if the host has not answered. It needs the lock.
+// reportPoll passes a poll's outcome to the function given to ReportPolls. response is nil if the
+// host has not answered. The caller holds inv.mu.
 func (inv *Inventory) reportPoll(h *host, asked, ended time.Time, response *connect.Response[agentv1.StatusResponse]) {
 	p := health.Poll{Host: h.Name, Rack: h.Rack, Asked: asked, Ended: ended}
 	if response != nil {
@@ -25,7 +26,7 @@ func (inv *Inventory) reportPoll(h *host, asked, ended time.Time, response *conn
 	inv.tellWatcher(h, p)
 }
 
-// reportGap is for a spell in which the host's beats have not come.
+// reportGap passes on a period in which the host's heartbeats did not come.
 func (inv *Inventory) reportGap(h *host, began, ended time.Time) {
 	inv.mu.RLock()
 	defer inv.mu.RUnlock()

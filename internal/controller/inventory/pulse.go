@@ -11,12 +11,12 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// This file listens to the agents' pulses. Each beat says that its host is alive, and has a digest
-// of the host's status. A host whose digest stands still is quiet, and is seldom polled. One whose
-// digest changes, or whose beat is late, is polled at once. Only polls make a Report.
+// This file listens to the agents' heartbeats. Each beat says that its host is alive, and has a
+// digest of the host's status. A host whose digest does not change is seldom polled. A host whose
+// digest changes, or whose beat is late, is polled at once. Only a poll updates a Report.
 
-// A pulse is what is known of one host's beats. It needs no lock, so that no wait for one passes
-// for a late beat.
+// A pulse is the state of one host's heartbeats. It uses no lock, because a wait for a lock would
+// look like a late beat.
 type pulse struct {
 	isHeard atomic.Bool // a goroutine listens for them
 	beats   atomic.Bool // they are on time
@@ -24,14 +24,15 @@ type pulse struct {
 	hangUp  atomic.Pointer[context.CancelFunc]
 }
 
-// end is for a host that is forgotten, or has another address.
+// end stops listening to a host that has been forgotten, or has a new address.
 func (p *pulse) end() {
 	if hangUp := p.hangUp.Load(); hangUp != nil {
 		(*hangUp)()
 	}
 }
 
-// pollInterval is how long after its last poll the host is due for another. It needs the lock.
+// pollInterval is how long after its last poll the host is due for another. The caller holds
+// inv.mu.
 func (inv *Inventory) pollInterval(h *host) time.Duration {
 	if !h.pulse.beats.Load() || h.pulse.changed.Load() {
 		return pollEvery
@@ -39,7 +40,8 @@ func (inv *Inventory) pollInterval(h *host) time.Duration {
 	return min(max(time.Duration(len(inv.hosts))*time.Second/quietPollsPerSecond, pollEvery), longestPollInterval)
 }
 
-// listen follows a host's pulse until that ends, unless another call does.
+// listen follows a host's heartbeats until their stream ends. It returns at once if another call is
+// already listening.
 func (inv *Inventory) listen(ctx context.Context, name string) {
 	inv.mu.RLock()
 	h, interval := inv.hosts[name], min(max(time.Duration(len(inv.hosts))*time.Second/beatsPerSecond, shortestBeat), longestBeat)
@@ -92,7 +94,8 @@ func (inv *Inventory) noteStalls(ctx context.Context) {
 	}
 }
 
-// hasRunSince reports whether this controller would have read any beat at once, from then until now.
+// hasRunSince reports whether this controller has run without a stall since t, so that a late beat
+// cannot be the controller's own fault.
 func (inv *Inventory) hasRunSince(t time.Time) bool {
 	ran, stalled := inv.ranAt.Load(), inv.stalledAt.Load()
 	return ran != nil && time.Since(*ran) <= 2*stallCheckInterval && (stalled == nil || stalled.Before(t))

@@ -70,6 +70,9 @@ func (f *follower) receiveReports(ctx context.Context, order movestream.Order) {
 				return
 			}
 		}
+		if vm, _ := f.runner.fleet.VM(f.move.VM); report != nil && vm.Host == f.attempt.To && f.runner.Arrived != nil {
+			f.runner.Arrived(ctx, vm)
+		}
 		if inDoubt {
 			f.runner.events.NoteDoubt(f.move.VM, f.attempt.ID, *report)
 		}

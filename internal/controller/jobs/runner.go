@@ -47,6 +47,9 @@ var errDeposed = connect.NewError(connect.CodeUnavailable, errors.New("this cont
 type Runner struct {
 	Restart Restarter // set it before Run
 
+	// Arrived, unless it is nil, is called with the record of each VM that has moved, before that is reported.
+	Arrived func(context.Context, fleet.VM)
+
 	term        context.Context
 	ledger      *ledger.Client
 	fleet       *inventory.Inventory

@@ -15,8 +15,9 @@ import (
 // A HostFinder books a host for a boot, or returns the refusal.
 type HostFinder func(plan.Boot) (host string, err error)
 
-// Place calls choose, which finds hosts for VMs, under the lock on the fleet's room. If no host will
-// do, Place asks the silent ones, which may only have missed a poll, and calls choose once more.
+// Place calls choose, which finds hosts for VMs, under the lock on the fleet's room. If no host
+// will do, Place polls the silent hosts, which may only have missed one poll, and calls choose once
+// more.
 func (t *Term) Place(ctx context.Context, choose func(HostFinder) error) error {
 	var silent []string
 	try := func(room plan.Fleet) error {
@@ -27,17 +28,12 @@ func (t *Term) Place(ctx context.Context, choose func(HostFinder) error) error {
 			if blocker == nil {
 				return host, nil
 			}
-			exists := b.Within == ""
 			for name, h := range fleet.InOrder(room) {
-				exists = exists || plan.In(h.Host, b.Within)
 				if h.Silent && !h.Cordoned && !h.Down && plan.In(h.Host, b.Within) && len(silent) < HostsAskedAtOnce {
 					silent = append(silent, name)
 				}
 			}
-			if !exists {
-				return "", outcome.Errorf(connect.CodeNotFound, "no host or rack that can run VMs is named %s; see `ferry host list`", b.Within)
-			}
-			return "", refusalOf(blocker)
+			return "", refusalOf(room, b.Within, blocker)
 		})
 	}
 	if err := t.Jobs.WithRoom(try); len(silent) == 0 || !outcome.IsRefusal(err) {
@@ -47,7 +43,15 @@ func (t *Term) Place(ctx context.Context, choose func(HostFinder) error) error {
 	return t.Jobs.WithRoom(try)
 }
 
-func refusalOf(b *plan.Blocker) error {
+// refusalOf is the API's error for a boot that no host of the place can take.
+func refusalOf(room plan.Fleet, place string, b *plan.Blocker) error {
+	exists := place == ""
+	for _, h := range room { // any order
+		exists = exists || plan.In(h.Host, place)
+	}
+	if !exists {
+		return outcome.Errorf(connect.CodeNotFound, "no host or rack that can run VMs is named %s; see `ferry host list`", place)
+	}
 	code := connect.CodeFailedPrecondition
 	if b.Kind == plan.Room || b.Kind == plan.Spread {
 		code = connect.CodeResourceExhausted

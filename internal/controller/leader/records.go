@@ -75,7 +75,8 @@ func (t *Term) Replace(ctx context.Context, vm, next fleet.VM) (fleet.VM, error)
 	return next, t.Fleet.Sync(ctx)
 }
 
-// BarBoots marks a record as stopped, so that no boot can begin under it. One may be under way.
+// BarBoots marks a record as stopped, so that no boot can begin under it. It also sets
+// MayBeBooting, because a boot may already be under way.
 func (t *Term) BarBoots(ctx context.Context, entry ledger.Entry) (now ledger.Entry, barred bool, err error) {
 	marked := entry.VM
 	marked.Stopped = true
@@ -83,8 +84,10 @@ func (t *Term) BarBoots(ctx context.Context, entry ledger.Entry) (now ledger.Ent
 	return t.Ledger.Swap(ctx, entry, marked)
 }
 
-// CheckpointDeletions must follow the deletion of VMs, even if the caller has given up. A controller that
-// has missed it, and outlives this one's disk, then learns from the hosts that its register is out of date.
+// CheckpointDeletions takes a checkpoint that records the deletion of VMs. It must follow every
+// deletion, even if the caller has given up. Another controller may have missed the deletion, and
+// this controller's disk may be lost. The hosts' checkpoints then show the other controller that
+// its register is out of date.
 func (t *Term) CheckpointDeletions(vms ...string) error {
 	return t.Checkpoints.Take(t.Ctx, func(next *recovery.State) { next.NoteDeletion(vms) })
 }
@@ -107,8 +110,9 @@ func (t *Term) HaveRecordRead(ctx context.Context, vm fleet.VM) error {
 	return err
 }
 
-// RepeatWhileOvertaken is for a request to stop whichever VM has a name. A host refuses one that another has
-// overtaken, since it cannot know whether the caller still waits.
+// RepeatWhileOvertaken sends a request to stop a VM, and sends it again as long as the host answers
+// that a later request has overtaken it. A host refuses an overtaken request, because it cannot
+// know whether the caller still wants the stop.
 func (t *Term) RepeatWhileOvertaken(send func(*agentv1.Term) error) (err error) {
 	for range mostOvertakings {
 		if err = send(t.Fleet.Term()); connect.CodeOf(err) != connect.CodeOutOfRange {

@@ -1,7 +1,8 @@
-// Package leader is one spell of leading: what the controller's services share, and the few
-// operations on records and agents that several of them need.
+// Package leader holds what the controller's services share during one term as the leader, and a
+// few operations on records and agents that several services need.
 //
-// Each service is made anew for a term, so nothing that it remembers outlasts the lead.
+// Each service is created anew for each term, so nothing that a service remembers outlasts the
+// term.
 package leader
 
 import (
@@ -22,7 +23,7 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
-// A Term is one spell of leading.
+// A Term is one controller's period as the leader.
 type Term struct {
 	Ctx    context.Context // ends with the term, and fences writes to the ledger
 	Resign func()
@@ -41,11 +42,12 @@ func (t *Term) Detach(call context.Context) context.Context {
 	return outcome.ChangesOf(call).Track(t.Ctx)
 }
 
-// GiveOut calls write, which gives out a name, an address or a device. The caller holds the lock
-// that keeps other calls from finding the same thing free.
+// GiveOut calls write, which gives out a name, an address or a device, and then takes a checkpoint.
+// The caller holds the lock that keeps other calls from finding the same thing free.
 //
-// A write that is given up may still land, after the lock has been let go. So the caller cannot
-// interrupt it, and if its outcome stays unknown the term ends, which fences it.
+// An abandoned write could still take effect after that lock is released. So the caller cannot
+// cancel the write, and if the write's outcome stays unknown, GiveOut ends the term, which fences
+// the write.
 func (t *Term) GiveOut(call context.Context, write func(context.Context) error) error {
 	if err := cmp.Or(call.Err(), t.Ctx.Err()); err != nil {
 		return err

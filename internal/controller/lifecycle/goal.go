@@ -40,17 +40,19 @@ type Goal struct {
 	From     string `json:"from,omitzero"`  // the host that is being drained
 	Avoid    string `json:"avoid,omitzero"` // if At fails, any host will do but these, which have spaces between them
 
-	// The operator's word is about one moment, so these are not stored. Fenced means that the hosts
-	// which are declared down are powered off. Discards means that a copy in doubt may be destroyed.
+	// Fenced means that the hosts which are declared down are powered off. Discards means that a
+	// copy in doubt may be destroyed. Neither is stored, because the operator has confirmed them
+	// only for the moment of the command.
 	Fenced, Discards bool `json:"-"`
 
-	// For sets these.
+	// Goal.For sets these fields.
 	MAC         fleet.MAC `json:"of_mac"`            // tells the VM from a later one of its name
 	Sequence    uint32    `json:"sequence"`          // of the copy that is to end
 	MayStay     bool      `json:"may_stay,omitzero"` // the VM ran, and so may boot again even on a closed host
 	Incarnation string    `json:"incarnation"`       // of the store
 
-	// Ended is stored before the next boot, so a copy that runs afterwards is a new one.
+	// Ended means that the old copy has been shut down. It is stored before the next boot, so any
+	// copy that runs afterwards is a new copy.
 	Ended bool `json:"stopped,omitzero"`
 }
 
@@ -64,8 +66,9 @@ func (g Goal) For(vm fleet.VM, state, incarnation string) Goal {
 // IsReboot reports whether the goal replaces one copy by another.
 func (g Goal) IsReboot() bool { return g.Ends && g.Running }
 
-// A stored is a goal's document. The last release stored only reboots, which had "mac". Its leaders
-// finish a document that has that field, and delete any other.
+// A stored is a goal as the ledger holds it. Only a reboot has the field "mac", for compatibility:
+// a leader of the last release finishes a document with that field as a reboot, and deletes any
+// other document.
 type stored struct {
 	Goal
 	RebootOf fleet.MAC `json:"mac,omitzero"`

@@ -68,7 +68,8 @@ func Next(g Goal, f Facts) Step {
 }
 
 func nextToEnd(g Goal, f Facts) Step {
-	// A copy with another sequence is not told: it has moved or been booted since the command.
+	// A copy with another sequence is not told to shut down: the VM has moved or been booted since
+	// the command.
 	tried := f.Told || f.VM.Sequence != g.Sequence
 	lost := f.State == ferryv1.Lost
 	switch {

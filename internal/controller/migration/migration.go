@@ -1,9 +1,9 @@
 // Package migration brings the stored records to the latest format, and raises the fleet's version.
 //
-// Release 0.1.0 did not sign a VM's settings, and its permits are good with any. The leader signs
-// every such record, has each host read its own, and then adds that host to the ledger.Version.
-// From then on the store takes no unsigned settings from the host. A host that is away holds up no
-// other host, and can still put its VMs back when it returns.
+// Release 0.1.0 did not sign a VM's settings, and its permits are valid with any settings. The
+// leader signs every such record, has each host read its own VMs' records, and then adds that host
+// to the ledger.Version. From then on the store accepts no unsigned settings from the host. A host
+// that is away holds up no other host, and can still restore its VMs' records when it returns.
 //
 // Every step can be repeated, so the same code migrates a restored backup of any age.
 package migration

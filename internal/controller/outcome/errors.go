@@ -1,7 +1,7 @@
-// Package outcome says how a call of the API has ended.
+// Package outcome has the errors with which a call of the API ends.
 //
-// A refusal promises that nothing was changed. So each call's changes are tracked, and a refusal
-// that follows one becomes a failure which names it.
+// A refusal promises that nothing was changed. So the package tracks each call's changes, and turns
+// a refusal that follows a change into a failure that names the change.
 package outcome
 
 import (

@@ -9,11 +9,13 @@ import (
 )
 
 // A Book holds what the moves of all jobs have booked: room and spread groups at their
-// destinations, and shares of the links. It is kept between decisions, so a decision costs as much
-// as the started moves of the lanes that have changed, however large the fleet and the jobs are.
+// destinations, and shares of the links. It is kept between decisions. The cost of a decision
+// therefore depends only on the started moves of the lanes that have changed, and not on the size
+// of the fleet or the jobs.
 //
 // A book reads the links' rates, the jobs' caps and ranks, and the moves' destinations only when it
-// is made. The caller makes a new one when any of those has changed. It is not safe for concurrent use.
+// is made. The caller makes a new book when any of those has changed. A Book is not safe for
+// concurrent use.
 type Book struct {
 	*network
 	flows  []*flow // in the order in which they should begin
@@ -64,8 +66,8 @@ func inParallel[T any](items []T, chunk int, do func(T)) {
 	chunks.Wait()
 }
 
-// Update takes in how far a move has come. It reports false if the move has a path that the book
-// does not know, and so needs a new book.
+// Update records a move's progress. It reports false if the move has a path that the book does not
+// know, in which case the caller needs a new book.
 func (b *Book) Update(m *Transfer) (ok bool) {
 	f := b.byMove[m]
 	if f == nil || f.from.Name != m.From || f.to.Name != m.To {
@@ -92,8 +94,8 @@ func (b *Book) Remove(m *Transfer) {
 	f.to.wakeArrivals()
 }
 
-// SetHost takes in what a host carries now. It reports false if the host is new or has another
-// rack, and so needs a new book.
+// SetHost records a host's present load. It reports false if the host is new or has changed racks,
+// in which case the caller needs a new book.
 func (b *Book) SetHost(h *Host) (ok bool) {
 	r := b.racks[h.Rack]
 	if r == nil || r.hosts[h.Name] == nil {
@@ -115,7 +117,8 @@ func (b *Book) SetHost(h *Host) (ok bool) {
 	return true
 }
 
-// wakeArrivals is for a host that may have gained room for a queued move.
+// wakeArrivals marks as due each lane with a move that waits for room on this host. Call it when
+// the host may have gained room.
 func (n *node) wakeArrivals() {
 	for _, f := range n.arrivals {
 		f.lane.due = f.lane.due || f.lacksRoom
@@ -132,17 +135,18 @@ func (b *Book) Arrivals(host string) (moves []*Transfer) {
 	return moves
 }
 
-// A Grant gives a move a new share. One for a queued move also starts it.
+// A Grant gives a move a new share of the links. A Grant for a queued move also starts the move.
 type Grant struct {
 	Transfer *Transfer
 	Share    Share
 	Path     fleet.Rate // what its path carries with no other move on it
 }
 
-// Schedule says which moves to start now, and which shares to change. It decides the lanes in which
-// a move has changed, or with all, every lane. It lets no more moves begin than keeps about maxOpen open.
+// Schedule says which moves to start, and which shares to change. It considers only the lanes in
+// which a move has changed, unless all is set. It starts moves only until about maxOpen are open.
 //
-// The caller must Update each move that is to start, whether or not it does start it.
+// The caller must call Update for each move that Schedule says to start, even if the caller does
+// not start it.
 func (b *Book) Schedule(all bool, maxOpen int) (grants []Grant) {
 	for _, l := range b.lanes {
 		if !all && !l.due {

@@ -94,8 +94,9 @@ func (s Site) hosts(b Boot) ([]*node, *Blocker) {
 // isBoot reports whether the transfer stands for a Boot, which has no source.
 func (m *Transfer) isBoot() bool { return m.From == "" }
 
-// seemsToRun is false if the host would refuse the VM for its accelerator or its network's MTU. A
-// report can be out of date, so this only ranks hosts, and the refusal is left to them.
+// seemsToRun reports whether the host seems to have the VM's accelerator, and a large enough MTU
+// for its network. A host's report can be out of date, so this only ranks hosts. The host itself
+// makes any refusal.
 func (n *node) seemsToRun(vm *fleet.Spec) bool {
 	mtu := vm.Network.OrDefault().MTU
 	carries := mtu <= fleet.DefaultMTU || n.LinkMTU == 0 || n.LinkMTU >= mtu+fleet.TunnelOverhead

@@ -9,11 +9,12 @@ import (
 // SetDelay says how long it has lately taken for a grant to reach its source, and for the answer to be heard.
 func (b *Book) SetDelay(delay time.Duration) { b.delay = delay }
 
-// allowForDelay lets the lane give out more of a wide link than it carries.
+// allowForDelay lets the lane overbook a wide link, to make up for the delay of messages.
 //
 // A move holds its share for longer than it sends: while its grant travels, while it waits for its
-// turn, and until its end is heard of. A link that carries several moves at once stays full only if
-// that many more hold a share. On a narrow link, a second move would slow the first too much.
+// turn, and until the controller hears of its end. A link that carries several moves at once stays
+// full only if extra moves hold a share. A narrow link is not overbooked, because a second move
+// would slow the first too much.
 func (l *lane) allowForDelay() {
 	idle := fleet.Rate(min(delaysPerMove*l.delay.Seconds()/max(l.meanTime, simulationStep).Seconds(), maxLead))
 	for _, f := range l.started {

@@ -7,27 +7,30 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// This file plans for local disks. Their data are part of a profile's NonZero, so the links count them
-// as cold pages. What is left is the drives: their space, their speed, and the spares on them.
+// This file plans for the drives that hold local disks: their space, their speed, and the spares on
+// them. The links need nothing extra, because the disks' data is part of a profile's NonZero, and
+// so counts as cold pages.
 
 const (
 	// changedSinceSpare is the share of a disk that is taken to differ from its spare. It is a guess.
 	changedSinceSpare = 0.05
 
-	// flushesInPause are those of the last writes and of the label.
+	// flushesInPause counts the flushes that a pause waits for: of the last writes, and of the
+	// label.
 	flushesInPause = 2
 )
 
-// Disks are a VM's local ones. The zero value is for a VM that has none, or whose host has not said.
+// Disks describes a VM's local disks. It is zero if the VM has none, or if its host has not said.
 type Disks struct {
 	Size    fleet.Bytes // without their holes
 	SpareAt string      // the host from which they came, which may have kept its copy
 
-	// Drives has those of the source, and of each destination that has been asked, by host.
+	// Drives has the drive of the source, and of each destination that has been asked, by host.
 	Drives map[string]Drive
 }
 
-// A Drive is the one of a host that would hold most of a VM's disks. A rate of zero is not known.
+// A Drive is the drive of one host that would hold most of a VM's disks. A rate of zero means that
+// the rate is not known.
 type Drive struct {
 	ID          uint64      // among its host's
 	Free, Needs fleet.Bytes // for all moves, and for this VM's
@@ -122,7 +125,7 @@ func (p *placer) spareOfDisks(m *Transfer) *node {
 	return to
 }
 
-// noDrive explains a move that only their drives keep from some hosts.
+// noDrive returns a blocker if some host is ruled out for the move only by its drive.
 func noDrive(m *Transfer, hosts []*node) (b Blocker, found bool) {
 	for _, n := range hosts {
 		switch kind, detail := n.driveObjects(m); {

@@ -50,8 +50,8 @@ func overrideLimits(blockers []Blocker) (some bool) {
 	return some
 }
 
-// overrideSpread lets each VM that has no host come one step nearer to its group. It reports whether
-// there was any such VM.
+// overrideSpread relaxes the spread of each VM that has no host by one step: first it may share a
+// rack with its group, and then a host. It reports whether there was any such VM.
 func overrideSpread(blockers []Blocker) (some bool) {
 	for _, b := range blockers {
 		m, o := b.Transfer, &b.Transfer.Overrides
@@ -63,11 +63,13 @@ func overrideSpread(blockers []Blocker) (some bool) {
 	return some
 }
 
-// joinsItsGroup reports whether the move may come nearer to its group than its policy allows.
+// joinsItsGroup reports whether an emergency lets the VM share a rack or a host with its spread
+// group.
 func (m *Transfer) joinsItsGroup() bool { return m.Overrides.SharesRack || m.Overrides.SharesHost }
 
-// awaitsItsGroup reports whether a move that joins its group must wait for another VM of the group,
-// which is bound for the same rack and would be turned away once this one was there.
+// awaitsItsGroup reports whether a move with relaxed spread must wait for another VM of its group.
+// That other VM is bound for the same rack under stricter rules, and would be refused if this VM
+// arrived first.
 func (f *flow) awaitsItsGroup() bool {
 	if !f.joinsItsGroup() {
 		return false

@@ -8,12 +8,12 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// This file estimates many racks at once. A simulation costs as much as its moves times those that
-// are under way at a time, so lanes are simulated apart, each on a core of its own. What they share
-// then delays their ends.
+// This file estimates the drains of many racks at once. A simulation's cost is the number of its
+// moves times the number that are under way at a time. So lanes are simulated separately and in
+// parallel, and their moves' ends are then delayed for what the lanes share.
 
-// Simulate plays the schedule, and says how long from now each move will end. One that copies ahead
-// ends when it is prepared. One that never can, such as one of a paused job, ends at fleet.Forever.
+// Simulate plays the schedule, and returns the time until each move ends. A move that copies ahead
+// ends when it is prepared. A move that can never end, as in a paused job, gets fleet.Forever.
 func Simulate(f Fleet, moves []*Transfer) []time.Duration { return simulate(f, moves, nil).ends }
 
 // An outlook is what will become of some moves.
@@ -28,8 +28,8 @@ type part struct {
 	wire  fleet.Bytes
 }
 
-// simulate is Simulate. If only one job matters, it is content with a rough end for the moves of
-// any part that another job has to itself.
+// simulate implements Simulate. If matters is not nil, it only guesses the ends in any part whose
+// moves all belong to one other job.
 func simulate(hosts Fleet, moves []*Transfer, matters *Job) (o outlook) {
 	first := slices.IndexFunc(moves, func(m *Transfer) bool { return m.Job == matters })
 	moves = Clone(moves)

@@ -28,7 +28,7 @@ type flow struct {
 	backlog fleet.Bytes // on each of its links
 	taken   fleet.Rate  // of its links; less than its share if it will not use that
 
-	// What its lane's last decision went by, and made of it.
+	// The inputs and results of the lane's last decision.
 	situation situation
 	lacksRoom bool // it could not start
 	last      bool // see goesLast
@@ -39,14 +39,15 @@ type flow struct {
 	run *run // in a simulation
 }
 
-// A situation is what must have changed about a flow for its lane to be decided again at once.
+// A situation is the part of a flow's state whose change makes the flow's lane due for a new
+// decision.
 type situation struct {
 	stage                                                   Stage
 	held, prepared, bursting, lags, needsAllOfIt, windsDown bool
 }
 
-// forecast brings the flow's cost up to date. A forecast takes up to 0.2 ms, so one that is held
-// back goes by its size alone until it has been placed.
+// forecast brings the flow's cost up to date. A forecast takes up to 0.2 ms, so a flow that is held
+// back is costed by its size alone until it has been placed.
 func (f *flow) forecast() {
 	if f.Held && f.Stage == Queued && f.Cost().Path == 0 {
 		f.cost = Cost{}

@@ -160,8 +160,8 @@ func (l *lane) openMoves() (n int) {
 	return n
 }
 
-// resetLinks makes the links of some flows ready to be shared out. What is still given of them belongs
-// to other lanes.
+// resetLinks prepares the links of some flows to be shared out again. Any rate that is still given
+// out on those links belongs to other lanes.
 func resetLinks(flows []*flow) {
 	for _, f := range flows {
 		for _, l := range f.path {

@@ -42,10 +42,11 @@ func (ranks Preferences) of(h *Host) Preference {
 	return cmp.Or(ranks[h.Name], ranks[h.Rack])
 }
 
-// packByPreference books all of the moves, each job's on the best hosts that have room, or none.
+// packByPreference books each job's moves on the most preferred hosts that have room. It books all
+// of the moves or none.
 //
-// The best hosts get the smallest VMs first, so that the fewest VMs go to worse ones. If the
-// larger VMs then fit nowhere, those get the best hosts.
+// The preferred hosts get the smallest VMs first, so that the fewest VMs go to worse hosts. If the
+// larger VMs then fit nowhere, they get the preferred hosts instead.
 func (p *placer) packByPreference(moves []*Transfer) bool {
 	if !slices.ContainsFunc(moves, func(m *Transfer) bool { return m.Job.Preferences != nil }) {
 		return false

@@ -37,13 +37,15 @@ func (all Residents) Without(vm string) Residents {
 	return filter(all, func(r *Resident) bool { return r.Name != vm })
 }
 
-// Bystanders is what a job knows of VMs that it is not moving, by name: the move that was once
-// planned for one, or nil if the VM must stay. Any other VM is taken to be idle and free to move.
+// Bystanders is what a job knows of the VMs that it is not moving, by name. An entry is the move
+// that was once planned for the VM, or nil if the VM must stay. A VM without an entry is assumed to
+// be idle and free to move.
 type Bystanders map[string]*Transfer
 
-// Unblock lifts what it can of the blockers that Place has returned, for the jobs that have
-// Bystanders or an Emergency. It returns the extra moves that it has added, and the blockers that
-// remain. An earlier extra move that has not begun loses its destination if it is no longer needed.
+// Unblock tries to remove the blockers that Place has returned, by adding extra moves and applying
+// emergency overrides. It does so for the jobs that have Bystanders or an Emergency. It returns the
+// extra moves that it has added, and the blockers that remain. An earlier extra move that has not
+// begun loses its destination if it is no longer needed.
 func Unblock(f Fleet, moves []*Transfer, blockers []Blocker) (extra []*Transfer, remaining []Blocker) {
 	moves = filter(moves, func(m *Transfer) bool { return !m.Evicted })
 	given := len(moves)
@@ -108,7 +110,8 @@ func makeRoom(f Fleet, moves []*Transfer, blockers []Blocker) (extra []*Transfer
 	return best.carryOut(n.fork().placer())
 }
 
-// improveOn places the loose and the blocked moves, and reports whether that costs less than mending the present plan does.
+// improveOn places the loose and the blocked moves from scratch. It reports whether that costs less
+// than mending, which is the cost of repairing the present plan.
 func (s *roomSearch) improveOn(mending int, blocked []*Transfer) bool {
 	all := slices.Concat(s.loose, blocked)
 	slices.SortStableFunc(all, func(a, b *Transfer) int {
@@ -157,8 +160,8 @@ func (p *placer) bookInWaves(moves []*Transfer) {
 	}
 }
 
-// rebalance undoes what it can of a search's tight packing, which would leave most links idle. Moves
-// go where they went before, or else where they use the links evenly.
+// rebalance spreads out a search's tight packing, which would leave most links idle. Each move goes
+// to its earlier destination if it can, or else wherever the links are used evenly.
 func (p *placer) rebalance(moves []*Transfer, before map[*Transfer]string) {
 	moves = filter(moves, func(m *Transfer) bool { return m.Wave == 0 && !m.VM.MustSpread() && !p.fleet[m.From].Open() })
 	packed := map[*Transfer]string{}
@@ -180,7 +183,8 @@ func (p *placer) rebalance(moves []*Transfer, before map[*Transfer]string) {
 	}
 }
 
-// dropNeedless takes the destination from each extra move that may be dropped, and whose room no move waits for.
+// dropNeedless cancels each extra move that mayDrop allows, if no other move waits for the room
+// that it makes.
 func dropNeedless(f Fleet, moves []*Transfer, mayDrop func(*Transfer) bool) {
 	extra := filter(placed(moves), func(m *Transfer) bool { return m.MakesRoom && mayDrop(m) })
 	if len(extra) == 0 {
@@ -224,8 +228,8 @@ func (p *placer) largestHole() (free fleet.Bytes) {
 	return free
 }
 
-// spoilsHole reports whether a smaller VM would leave the host without room for one of the fleet's
-// largest. Sizes that no host has room for do not count.
+// spoilsHole reports whether placing a VM of that size would leave the host without room for one of
+// the fleet's largest VMs. VMs that are too large for every host's free memory do not count.
 func (p *placer) spoilsHole(memory fleet.Bytes, to *node) bool {
 	if p.largest == 0 {
 		p.largest = 1

@@ -1,10 +1,12 @@
 package plan
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -253,6 +255,12 @@ func drawFeasibleFleet(seed uint64, percentFull int) *world {
 			})
 		}
 	}
+	w.drainFirstRackOf(vms)
+	return w
+}
+
+// drainFirstRackOf puts each VM on its host, and drains r0.
+func (w *world) drainFirstRackOf(vms []*Transfer) {
 	for _, m := range vms {
 		h := w.Fleet[m.From]
 		h.Used, h.Residents = h.Used+m.VM.Memory, h.Residents.With(m.VM)
@@ -261,7 +269,6 @@ func drawFeasibleFleet(seed uint64, percentFull int) *world {
 	}
 	w.job.Bystanders = Bystanders{}
 	w.drain(filter(vms, func(m *Transfer) bool { return w.Fleet[m.From].Rack == "r0" }))
-	return w
 }
 
 func TestRoomIsMadeInAnUnevenFleetThatWillBeAlmostFull(t *testing.T) {
@@ -278,4 +285,46 @@ func TestRoomIsMadeInAnUnevenFleetThatWillBeAlmostFull(t *testing.T) {
 		}
 		t.Logf("%d extra moves at %d%%", extra, full)
 	}
+}
+
+// The rest of bug 390. This fleet ends 98% full, and most of its free memory is in holes of 1GiB.
+func TestRoomIsGatheredFromScraps(t *testing.T) {
+	// Each word is a host, with a label if it has a plus. A digit is a VM of so many GiB. The others
+	// require that label (g), or are spread over hosts (h) or racks (r).
+	const hosts = `
+		+g28 -842 +824 -482 +g82 -824 +482 -824
+		-rh184 +hg82 +hg4222 -h2144 -h8421 -h2218 -h144221 +h82211
+		+hggg21 +hg28 +rh282 +h8421 +h424121 -h481 -h1824 -h244211
+		-h822 -h444 -h1182 -h441111 -h2418 +rhg441 +hggg +hg812
+		-h482 +rh4422 -h84 +hg224 +gg242 +hggg21 +hg81 -h1812
+		-h8211 -rh4421 -h142421 +hg242 -h8241 -h282 +hgg22 +h8221
+		+h282 -h124422 +hggg2 +rh84 +h428 -h822 +h842 -h4441
+		-rh24122 -h2442 -h44222 +h482 -h822 -h481 +hg441 +h8211
+		-h842 +rhg24 -h184 -h1182 -h8241 -h841 -h1812 +h842
+		+h428 -h282 +hg81 +h84 -h8421 +rh444 +h84 +hgg421
+		+rhg44 +hg2224 -h444111 +hg42221 +hg44 -h441111 -h184 +h24421
+		-rh4422 +hg4421 -h8214 +hggg111 -h244221 +hgg12 -h184 +hggg`
+	kinds := map[rune]fleet.Spec{'g': {Group: "gpu", Memory: 4 * gib}, 'h': {Group: "sh", Memory: gib}, 'r': {Group: "sr", Memory: 2 * gib}}
+	w := newWorld(12, 8, 16*gib, 8*fleet.Gbit)
+	var vms []*Transfer
+	for i, word := range strings.Fields(hosts) {
+		host := fmt.Sprint("r", i/8, "h", i%8)
+		if word[0] == '+' {
+			w.Fleet[host].Labels = "gpu=y"
+		}
+		for _, kind := range word[1:] {
+			vm := cmp.Or(kinds[kind], fleet.Spec{Group: "u", Memory: fleet.Bytes(kind-'0') * gib})
+			vm.Name, vm.Policy = fmt.Sprint(vm.Group, len(vms)), fleet.DefaultPolicy
+			if vm.Policy.Spread, vm.Policy.SpreadRacks = kind == 'h', kind == 'r'; kind == 'g' {
+				vm.Policy.Require = "gpu=y"
+			}
+			vms = append(vms, &Transfer{Job: w.job, VM: vm, From: host})
+		}
+	}
+	w.drainFirstRackOf(vms)
+	v := Admit(w.Fleet, nil, w.moves)
+	if len(v.Blockers) > 0 {
+		t.Fatalf("%d VMs are blocked", len(v.Blockers))
+	}
+	checkPlan(t, w.Fleet, slices.Concat(w.moves, v.Extra))
 }

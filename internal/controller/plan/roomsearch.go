@@ -11,9 +11,10 @@ import (
 // leftOutCost is the cost of a move that gets no host. An extra move costs 1.
 const leftOutCost = 1 << 20
 
-// A roomSearch looks for the fewest extra moves, by branch and bound. A move goes to a host that has
-// room, or else residents leave a host until it has, and each of those is placed in the same way.
-// A greedy pass comes first, and in a large fleet is usually the only one.
+// A roomSearch looks for the fewest extra moves, by branch and bound. A move goes to a host that
+// has room. If no host has room, residents leave a host until it does, and each of those residents
+// is placed in the same way. A greedy pass comes first, and in a large fleet is usually the only
+// pass.
 //
 // A move is booked only once its host has room, so the steps can be carried out in their order.
 type roomSearch struct {
@@ -30,6 +31,7 @@ type roomSearch struct {
 	cost, bestCost int
 	enough         int  // a cost at which the search stops
 	isGreedy       bool // it trusts its guesses, and tries only one host that has room
+	gathersScraps  bool // it allows many extra moves at once, each of a smaller VM than the one that waits for it
 	furthest       int  // the most steps that the pass has had
 	effortLeft     int
 }
@@ -57,7 +59,8 @@ type agenda struct {
 	next int   // the first resident of that host which may yet be moved
 }
 
-// newRoomSearch begins with the moves made that have a destination and may not change it.
+// newRoomSearch returns a search in which the moves that must keep their destinations are already
+// booked.
 func newRoomSearch(n *network, moves, blocked []*Transfer, mayAdd func(*Job) bool, mayChange func(*Transfer) bool) *roomSearch {
 	s := &roomSearch{
 		placer: n.placer(), blocked: map[*Transfer]bool{}, mayAdd: mayAdd, made: map[residentOf]*Transfer{},
@@ -100,9 +103,14 @@ func (s *roomSearch) solve(moves []*Transfer, enough, bound, effort int) bool {
 	earlier, earlierCost := s.steps, s.cost
 	s.steps, s.best, s.cost, s.bestCost = nil, nil, 0, bound
 	if s.enough = enough; s.fitInSum(moves) {
-		for _, s.isGreedy = range []bool{true, false} {
-			s.effortLeft, s.furthest = max(effort, roomScans*len(s.hosts)), 0
+		pass := func(isGreedy, gathersScraps bool) {
+			s.isGreedy, s.gathersScraps, s.effortLeft, s.furthest = isGreedy, gathersScraps, max(effort, roomScans*len(s.hosts)), 0
 			s.search(todo)
+		}
+		pass(true, false)
+		pass(false, false)
+		if s.bestCost >= leftOutCost {
+			pass(true, true)
 		}
 	}
 	for _, step := range s.best {
@@ -129,7 +137,7 @@ func (s *roomSearch) fitInSum(moves []*Transfer) bool {
 	return free >= 0
 }
 
-// canAfford reports whether a plan that costs so much more is still worth looking for.
+// canAfford reports whether the search should go on if the plan's cost rises by more.
 func (s *roomSearch) canAfford(more int) bool {
 	return s.cost+more < s.bestCost && s.bestCost > s.enough && s.effortLeft > 0
 }
@@ -151,7 +159,7 @@ func (s *roomSearch) search(todo *agenda) {
 	}
 }
 
-// pay searches on at a higher cost.
+// pay continues the search with cost added to the plan's cost.
 func (s *roomSearch) pay(cost int, todo *agenda) {
 	s.cost += cost
 	s.search(todo)
@@ -191,6 +199,9 @@ func (s *roomSearch) chooseHostToEmpty(todo agenda) {
 	hole, ranks, prospects := s.largestHole(), s.rank(todo.move.Job), s.prospects(todo.move.Job)
 	departures := func(n *node, exact bool) int {
 		return n.departuresFor(todo.move, func(r *Resident) (mayMove, fits bool) {
+			if s.gathersScraps && r.Memory >= todo.move.VM.Memory {
+				return false, false
+			}
 			if exact {
 				s.effortLeft -= roomStepEffort
 				return prospects(r, n)
@@ -216,6 +227,9 @@ func (s *roomSearch) chooseHostToEmpty(todo agenda) {
 	}
 	todo.most = s.cost
 	for _, extra := range allowances {
+		if s.gathersScraps && extra < allowances[len(allowances)-1] {
+			continue
+		}
 		todo.least, todo.most = todo.most+1, s.cost+extra
 		if s.canAfford(todo.least - s.cost) {
 			tryAll()
@@ -226,7 +240,7 @@ func (s *roomSearch) chooseHostToEmpty(todo agenda) {
 // rankCount exceeds every rank.
 const rankCount = 24
 
-// rank has, for each host by its index, how little the job likes it.
+// rank returns the job's rank of each host, by the host's index. A lower rank is better.
 func (s *roomSearch) rank(job *Job) []int {
 	if s.ranks[job] == nil {
 		for _, n := range s.hosts {
@@ -240,8 +254,9 @@ func (s *roomSearch) rank(job *Job) []int {
 	return s.ranks[job]
 }
 
-// shortlist returns the few hosts with the least score that the move may go to. It asks for a host's
-// exact score only if a quick and hopeful one would put the host on the list.
+// shortlist returns the hosts with the lowest scores that the move may go to, and no more than
+// most. It computes a host's exact score only if a quick, optimistic score would put the host on
+// the list.
 func (s *roomSearch) shortlist(todo *agenda, most int, score func(n *node, exact bool) (first int, then fleet.Bytes, ok bool)) (hosts []*node) {
 	type scored struct {
 		first int
@@ -351,7 +366,7 @@ func (s *roomSearch) chooseResident(todo *agenda) {
 		_, fits := prospects(r, to)
 		return fits
 	}
-	order := slices.Clone(to.Residents[todo.next:])
+	order := filter(to.Residents[todo.next:], func(r *Resident) bool { return !s.gathersScraps || r.Memory < m.VM.Memory })
 	slices.SortStableFunc(order, func(a, b *Resident) int {
 		return cmp.Or(trueFirst(fits(a), fits(b)), trueFirst(a.Memory >= short, b.Memory >= short), cmp.Compare(max(a.Memory, short), max(b.Memory, short)))
 	})

@@ -165,3 +165,16 @@ func BenchmarkAdmitARack(b *testing.B) {
 		}
 	}
 }
+
+// Such moves of 1 GiB took 1.3 s longer than their bytes alone explain.
+func TestAnUnpreparedDomainsEstimateCountsItsLocalWork(t *testing.T) {
+	estimate := func(relayed bool) time.Duration {
+		w := newWorld(2, 1, 8*gib, 2.5*fleet.Gbit)
+		w.drain(w.run(quiet("db", gib), 1, "r0h0"))
+		w.moves[0].Relayed = relayed
+		return Admit(w.Fleet, nil, w.moves).Estimate
+	}
+	if more := estimate(true) - estimate(false); more < time.Second || more > 2*time.Second {
+		t.Errorf("a domain is estimated to take %v longer than any other VM", more)
+	}
+}

@@ -20,8 +20,9 @@ const (
 	tooBusy // is added for a host that would make the move miss its deadline
 )
 
-// reluctance is how far the move should avoid the host. The least reluctance wins, whatever the
-// plan's time. The path's busiest link needs pathBusy seconds with the move's bytes.
+// reluctance says how strongly the move should avoid the host. The host with the least reluctance
+// wins, however long the plan takes. pathBusy is the seconds that the path's busiest link needs,
+// including the move's bytes.
 func (p *placer) reluctance(m *Transfer, to *node, path *path, bytes fleet.Bytes, pathBusy float64) Health {
 	allowed := partialFill * m.Job.Deadline.Seconds()
 	if !p.someAreSick || m.Job.Ahead || pathBusy <= allowed {
@@ -40,7 +41,8 @@ func (p *placer) reluctance(m *Transfer, to *node, path *path, bytes fleet.Bytes
 	return to.Health
 }
 
-// leaveSickHosts books queued moves on healthier hosts than they have, where there are any.
+// leaveSickHosts gives each queued move to an unsound host a healthier destination, if there is
+// one.
 func (p *placer) leaveSickHosts(moves []*Transfer) {
 	booked := len(p.leaving)
 	hasRoomNow := func(to *node, m *Transfer) bool { return to.canBook(m) && p.waveAt(m, to) == 0 }

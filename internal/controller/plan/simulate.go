@@ -203,8 +203,10 @@ func (s *simulation) enter(f *flow, stage Stage) {
 		if !f.prepared && f.VM.Hypervisor != fleet.Libvirt {
 			r.wait += f.profile.RereadTime() // which comes earlier, and leaves the links to others just as this does
 		}
-		if f.Relayed && f.prepared { // likewise; a first copy hides it
+		if f.Relayed && f.prepared { // likewise
 			r.wait += f.profile.LocalPassTime()
+		} else if f.Relayed {
+			r.wait += scale(f.profile.LocalPassTime(), unhiddenLocalPass)
 		}
 	}
 }

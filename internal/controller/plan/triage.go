@@ -8,9 +8,9 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// This file decides which moves wait for the others, when links carry less than was planned or
-// time runs short. It goes by measured rates, which can be wrong. So it only changes the order of
-// moves: each still gets whatever the ones before it leave.
+// This file decides which moves wait for the others, when links carry less than was planned or time
+// runs short. It uses measured rates, which can be wrong, so it only changes the order of moves.
+// Each move still gets whatever bandwidth the earlier moves leave.
 
 // A standing says how late a flow comes in the order.
 type standing int
@@ -69,9 +69,10 @@ func (b *Book) triage() {
 	}
 }
 
-// drawLot gives a flow a place in its queue that does not depend on its size, unless the flow is large
-// beside what its path has left to carry. Largest first would leave most of a big drain's handovers
-// to its last seconds, in which they would come faster than the reflectors and the store allow.
+// drawLot gives a flow a pseudorandom place in its queue, unless the flow is a large part of what
+// its path has left to carry. Taking the largest flows first would leave most of a big drain's
+// handovers to its last seconds, where they would come faster than the reflectors and the store
+// allow.
 func (f *flow) drawLot() {
 	if f.cost.Time.Seconds() > maxMixedFraction*f.path.busyFor(0) {
 		return
@@ -111,8 +112,9 @@ func (f *flow) assess() {
 	}
 }
 
-// closeShortLinks marks as spent the links that fall short under the flows. What those leave of such a
-// link is there only on paper, and a flow that took it would slow them down.
+// closeShortLinks marks a link as spent if it carries less than its configured rate while these
+// flows use it. The rest of such a link's rate does not really exist, so another flow would only
+// slow these down.
 func closeShortLinks(flows []*flow) {
 	for _, f := range flows {
 		for _, l := range f.path {
@@ -121,7 +123,9 @@ func closeShortLinks(flows []*flow) {
 	}
 }
 
-// mayHaveLeftovers is false for a flow that is out of turn on a spent link. Hot passes that have their share go on.
+// mayHaveLeftovers reports whether the flow may take bandwidth that other flows leave. A flow that
+// is out of turn may not if one of its links is spent, unless its hot passes already have their
+// share.
 func (f *flow) mayHaveLeftovers() bool {
 	return f.standing == inTurn || f.next.Finish || !slices.ContainsFunc(f.path[:], func(l *link) bool { return l.spent })
 }

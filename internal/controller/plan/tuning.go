@@ -212,6 +212,10 @@ const (
 	stagingTime = 50 * time.Millisecond // to open the move, and launch an empty copy
 	settleTime  = 20 * time.Millisecond // from the last page until the ledger has settled the move
 
+	// unhiddenLocalPass is the part of a domain's local pass that its first copy does not hide. It was
+	// 0.66 at 1 GiB and 0.70 at 4 GiB. See journal/domain-speed.md.
+	unhiddenLocalPass = 0.65
+
 	// In the simulator, stages that end within this time of each other end together.
 	simulationStep = time.Millisecond
 

@@ -5,8 +5,9 @@ import (
 	"slices"
 )
 
-// A move may be planned into room that other VMs have yet to leave. It is then of a later wave than
-// their moves, and waits only for earlier waves, so no two moves can wait for each other.
+// A move may be planned into room that other VMs have yet to leave. The move is then in a later
+// wave than those VMs' moves. A move waits only for earlier waves, so no two moves can wait for
+// each other.
 
 // inWaves groups moves by wave, the earliest first. Within a wave, those that may join their spread group come last.
 func inWaves(moves []*Transfer) [][]*Transfer {

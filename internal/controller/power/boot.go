@@ -21,8 +21,9 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// clearToBoot must pass before a goal changes anything in order to boot its VM. Until the try
-// ends, the VM's host is then not called safe to power off.
+// clearToBoot runs the checks for a boot, stores the goal, and marks the VM as booting. It must
+// pass before a goal changes anything in order to boot its VM. The VM's host is then not called
+// safe to power off until the try ends.
 func (d *Driver) clearToBoot(ctx context.Context, p *pursuit) error {
 	if p.endBoot != nil || p.goal.New && !p.resumed { // a new VM was cleared when its record was made
 		return nil
@@ -49,7 +50,8 @@ func (d *Driver) clearToBoot(ctx context.Context, p *pursuit) error {
 	return d.checkHostIsOpen(p.vm, p.goal) // again, since only now does the answer hold
 }
 
-// assign is steps 2 and 3. It chooses the host that is to boot a stopped VM.
+// assign chooses the host that is to boot a stopped VM, and gives that host the record (steps 2 and
+// 3).
 func (d *Driver) assign(ctx context.Context, p *pursuit) error {
 	if err := d.clearToBoot(ctx, p); err != nil {
 		return err
@@ -64,7 +66,7 @@ func (d *Driver) assign(ctx context.Context, p *pursuit) error {
 	}
 	defer p.turn.await(ctx)()
 	err = d.Place(ctx, func(find leader.HostFinder) error {
-		// Under the lock, so that of two rivals which are started at once only one passes.
+		// Check under the lock, so that if two rival VMs are started at once, only one passes.
 		if err := d.checkNoRivalRuns(vm, p.goal.NewDisk); err != nil {
 			return err
 		}
@@ -85,10 +87,10 @@ func (d *Driver) assign(ctx context.Context, p *pursuit) error {
 	return err
 }
 
-// stay lets a VM that a reboot has stopped boot on its own host, although that has been closed or
-// has given its room away since. The store lets no stopped VM onto a closed host, but does let
-// one stay that may be booting there. That is safe because the host has not been called safe to
-// power off since the VM last ran: see Inventory.Rebooting.
+// stay lets a VM that a reboot has stopped boot on its own host, even if the host has since been
+// closed or has given the VM's room away. It first sets MayBeBooting, because the store lets a
+// stopped VM onto a closed host only if the VM may be booting there. That is safe because the host
+// has not been called safe to power off since the VM last ran: see Inventory.Rebooting.
 func (d *Driver) stay(ctx context.Context, vm fleet.VM, spec fleet.Spec) (fleet.VM, error) {
 	booting := vm
 	booting.MayBeBooting = true
@@ -99,8 +101,8 @@ func (d *Driver) stay(ctx context.Context, vm fleet.VM, spec fleet.Spec) (fleet.
 	return d.renew(ctx, booting, func(next *fleet.VM) { next.Spec = spec })
 }
 
-// renewInPlace lets a VM that is lost or in doubt boot again on its own host. That one agent sees
-// both the old copy and the new, and starts the new one only when the old one is gone.
+// renewInPlace lets a VM that is lost or in doubt boot again on its own host. That is safe because
+// the same agent sees both copies, and starts the new copy only when the old copy is gone.
 func (d *Driver) renewInPlace(ctx context.Context, p *pursuit) (err error) {
 	if err := d.clearToBoot(ctx, p); err != nil {
 		return err
@@ -111,8 +113,8 @@ func (d *Driver) renewInPlace(ctx context.Context, p *pursuit) (err error) {
 	return err
 }
 
-// boot has the VM's host boot it. If that host cannot run the VM and others can, the VM counts as
-// lost, and the next steps give it to one of those.
+// boot has the VM's host boot the VM. If that host cannot run the VM and other hosts can, the VM
+// counts as lost, and the next steps give it to another host.
 func (d *Driver) boot(ctx context.Context, p *pursuit) (err error) {
 	if host, _ := d.Fleet.Host(p.vm.Host); host.Report.CopyOf(p.vm.Name) == nil { // or else the agent boots nothing
 		if err := d.clearToBoot(ctx, p); err != nil {
@@ -139,7 +141,8 @@ func (d *Driver) boot(ctx context.Context, p *pursuit) (err error) {
 		return failure
 	}
 
-	// If its own host refuses a VM's disk, another host may see only an old copy of that.
+	// A VM with a disk stays if its own host refuses it, because another host may see only an old
+	// copy of the disk.
 	keepsHost := p.goal.At == p.vm.Host || p.vm.Host == p.before.Host && (p.vm.MayHaveDisk() && !p.goal.New || !p.assigned)
 	isFirst := p.refusal == nil
 	p.refusedBy = p.vm.Host
@@ -172,16 +175,15 @@ func (d *Driver) start(ctx context.Context, vm fleet.VM, definition *agentv1.Def
 		outcome.NoteAction(ctx, vm.Name, err)
 		d.Fleet.SetBooted(vm.Name, err == nil)
 	}
-	if err == nil && vm.Hypervisor == fleet.Libvirt {
-		ctx, cancel := context.WithTimeout(ctx, leader.ReassertTimeout)
-		defer cancel()
-		_, _ = d.saveDefinition(ctx, vm, false) // or else KeepDefinitions does
+	if err == nil {
+		d.SaveArrival(ctx, vm)
 	}
 	return vm, err
 }
 
-// afterBoot ends a try, given its error. If the hosts have refused to boot the VM, a new VM's name
-// is freed again. Any other VM is left stopped, and not lost, on the host that it came from.
+// afterBoot cleans up after a try that ended with err. If the hosts have refused to boot a new VM,
+// its name is freed again. Any other refused VM is left stopped, and not lost, on the host that it
+// came from.
 func (d *Driver) afterBoot(ctx context.Context, p *pursuit, err error) error {
 	if p.assigned && p.refusal == nil && p.order.At != "" {
 		d.Jobs.ForgetHomes([]string{p.vm.Name})
@@ -214,9 +216,9 @@ func (d *Driver) afterBoot(ctx context.Context, p *pursuit, err error) error {
 	return p.refusal
 }
 
-// withdrawRecord deletes the record of a new VM that has not booted. A refusal can take many seconds, in
-// which another command may have booted the VM, or given its name to another. So this destroys no copy,
-// and leaves any later record alone.
+// withdrawRecord deletes the record of a new VM that has not booted. It destroys no copy, and
+// leaves any later record alone: a refusal can take many seconds, in which another command may have
+// booted the VM or reused its name.
 func (d *Driver) withdrawRecord(ctx context.Context, vm fleet.VM) error {
 	entry, err := d.Ledger.VM(ctx, vm.Name)
 	if err != nil || !entry.Exists || entry.VM.Permit != vm.Permit || entry.VM.Sequence != vm.Sequence || entry.VM.Move.ID != "" {
@@ -236,8 +238,8 @@ func (d *Driver) withdrawRecord(ctx context.Context, vm fleet.VM) error {
 	return errors.Join(err, d.CheckpointDeletions(vm.Name))
 }
 
-// awaitCopy is for a VM that is moving, and may be paused on its source with its destination gone.
-// It returns once one of the two has said that it runs the VM.
+// awaitCopy waits until the source or the destination of a moving VM says that it runs the VM. A
+// moving VM cannot be assumed to run: it may be paused on its source, with its destination gone.
 func (d *Driver) awaitCopy(ctx context.Context, p *pursuit) (err error) {
 	for until := time.Now().Add(leader.ReportsTimeout); err == nil; err = d.observe(ctx, p) {
 		for _, name := range inventory.Holders(p.vm.VM) {
@@ -259,7 +261,8 @@ func (d *Driver) awaitCopy(ctx context.Context, p *pursuit) (err error) {
 // TakeBack gives a domain's record to the host on which libvirt has started it again, by the same
 // three steps as any VM, and has that host adopt the copy.
 func (d *Driver) TakeBack(ctx context.Context, vm inventory.VM, spec fleet.Spec, host string) (err error) {
-	// That the domain runs elsewhere is the operator's word that a host which is down does not run it.
+	// By starting the domain on another host, the operator has in effect fenced its old host, if
+	// that is down.
 	if err := d.checkNoCopyRuns(ctx, vm, lifecycle.Goal{Fenced: vm.Host != host}); err != nil {
 		return err
 	}

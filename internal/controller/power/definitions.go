@@ -22,10 +22,12 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// This file boots libvirt's domains. The ledger keeps each one's definition, as its host last showed it.
+// This file boots libvirt's domains. The ledger keeps each domain's definition, as its host last
+// reported it.
 //
-// libvirt could start a domain on any host that has its definition. So a host holds its domains back
-// after it has booted, and before one goes elsewhere, until the leader has confirmed them.
+// libvirt could start a domain on any host that has its definition. So a host holds a domain, which
+// stops libvirt from starting it, after the host has booted and before the domain boots elsewhere.
+// The hold lasts until the leader confirms that the domain is still the host's.
 
 // KeepDefinitions saves the definitions that have changed, and confirms the held domains that are
 // still their hosts'. It returns when the term ends.
@@ -129,7 +131,18 @@ func (d *Driver) saveDefinition(ctx context.Context, vm fleet.VM, holdBack bool)
 	return definition, err
 }
 
-// storeDefinition never replaces the answer to a later request, nor the definition of a later owner.
+// SaveArrival stores the definition of a domain that has just started on a host, or moved there. If that
+// fails, KeepDefinitions does it later.
+func (d *Driver) SaveArrival(ctx context.Context, vm fleet.VM) {
+	if vm.Hypervisor == fleet.Libvirt {
+		ctx, cancel := context.WithTimeout(ctx, leader.ReassertTimeout)
+		defer cancel()
+		_, _ = d.saveDefinition(ctx, vm, false)
+	}
+}
+
+// storeDefinition writes a domain's definition to the ledger, unless a later request has been
+// answered or the domain has changed hosts.
 func (d *Driver) storeDefinition(ctx context.Context, vm fleet.VM, definition *agentv1.Definition, request int64) error {
 	d.shown.Lock()
 	d.shown.latest[vm.Name] = max(d.shown.latest[vm.Name], request)
@@ -144,8 +157,8 @@ func (d *Driver) storeDefinition(ctx context.Context, vm fleet.VM, definition *a
 	})
 }
 
-// definitionOf returns a domain's definition, from its host if that answers, or nil. If no other host may boot
-// the domain from that, it says why.
+// definitionOf returns a domain's definition, from its host or else from the ledger, or nil if
+// neither has it. mustStay says why no other host may boot the domain from that definition, if so.
 func (d *Driver) definitionOf(ctx context.Context, p *pursuit, holdBack bool) (definition *agentv1.Definition, mustStay string, err error) {
 	vm := p.vm.VM
 	isGone := d.isGone(vm.Host)
@@ -155,6 +168,8 @@ func (d *Driver) definitionOf(ctx context.Context, p *pursuit, holdBack bool) (d
 	loss := definition.GetLoss()
 	if err == nil && definition == nil {
 		definition, err = d.storedDefinition(ctx, vm)
+		p.mayBeOutdated = definition != nil && !p.goal.NewDisk
+		p.fromEarlierHost = definition.GetHost() != vm.Host && (isGone || !vm.Stopped && !p.assigned)
 		switch loss = definition.GetLoss(); {
 		case definition.GetLocalTpm() && !definition.TpmIsPacked:
 			loss = "the state of its TPM"
@@ -205,6 +220,11 @@ func (d *Driver) locateDomain(ctx context.Context, p *pursuit) (err error) {
 		why = "its disks are on the drives of " + vm.Host
 	}
 	next, _ := d.forecastHost(ctx, vm, p.goal)
+	if p.mayBeOutdated && !d.isGone(vm.Host) && (next == vm.Host || p.goal.MayStay) { // its host has lost the definition
+		if err := d.checkSavedDefinition(ctx, vm.Host, p); err != nil {
+			return err
+		}
+	}
 	if p.besideDisk = []string{vm.Host}; next == vm.Host {
 		return nil
 	}
@@ -219,7 +239,17 @@ func (d *Driver) locateDomain(ctx context.Context, p *pursuit) (err error) {
 	return nil
 }
 
-// takeDefinition is the end of step 2 for a domain. It returns the VM as it will boot.
+// checkSavedDefinition fails unless a host would boot a domain from the ledger's copy.
+func (d *Driver) checkSavedDefinition(ctx context.Context, host string, p *pursuit) error {
+	obstacle, err := d.obstacleToBoot(ctx, host, p)
+	if obstacle != "" {
+		return outcome.Refusef("%s cannot boot the domain %s: %s", host, p.vm.Name, obstacle)
+	}
+	return err
+}
+
+// takeDefinition completes step 2 for a domain: it has the domain's host hold the domain, and
+// fetches the definition. It returns the VM's spec as the VM will boot.
 func (d *Driver) takeDefinition(ctx context.Context, p *pursuit) (spec fleet.Spec, err error) {
 	var why string
 	if p.vm.Hypervisor != fleet.Libvirt {
@@ -227,6 +257,12 @@ func (d *Driver) takeDefinition(ctx context.Context, p *pursuit) (spec fleet.Spe
 	}
 	if p.definition, why, err = d.definitionOf(ctx, p, true); err != nil {
 		return spec, err
+	}
+	if p.mayBeOutdated && p.goal.Ends { // a transient domain has lost its definition in this shutdown
+		next, _ := d.forecastHost(ctx, p.vm.VM, p.goal)
+		if err := d.checkSavedDefinition(ctx, cmp.Or(next, p.vm.Host), p); err != nil {
+			return spec, err
+		}
 	}
 	if why != "" || p.definition.LocalDisks {
 		p.fitHosts = []string{p.vm.Host}

@@ -1,8 +1,8 @@
-// Package power boots and stops VMs, and gives those that do not run to other hosts.
+// Package power boots and stops VMs, and reassigns stopped or lost VMs to other hosts.
 //
-// Every such command is a lifecycle.Goal. The goal is stored before its first change, so a VM is
-// never left halfway because its leader has gone. Every boot passes the guards of guards.go, and no
-// step lets two hosts run one VM.
+// Every such command is a lifecycle.Goal. The goal is stored before its first change, so the next
+// leader can finish it. Every boot passes the checks in guards.go, and no step lets two hosts run
+// one VM. Comments here refer to "steps 1 to 3", which lifecycle.Step describes.
 package power
 
 import (
@@ -47,7 +47,7 @@ type Driver struct {
 	Disks *diskmove.Mover // takes a stopped VM's local disks along
 }
 
-// New returns a Driver that needs Resume.
+// New returns a Driver. Call Resume before any other method.
 func New(t *leader.Term, prover *proof.Prover, mender *repair.Mender) *Driver {
 	d := &Driver{Term: t, proof: prover, mender: mender, images: images.New(t, prover), goals: newGoalBook(t.Ctx, t.Ledger)}
 	d.Disks = &diskmove.Mover{Fleet: t.Fleet, Ledger: t.Ledger, Give: d.reassign}
@@ -55,10 +55,11 @@ func New(t *leader.Term, prover *proof.Prover, mender *repair.Mender) *Driver {
 	return d
 }
 
-// Reach takes a VM to a goal, and returns the VM as it then is. The goal is stored before the first
-// change, so the next leader finishes it if this one cannot.
+// Reach takes a VM to a goal, and returns the VM's new state. The goal is stored before the first
+// change, so the next leader finishes it if this leader cannot.
 //
-// A reboot's Sequence may be the VM's from before the command. A repeated call then reboots no VM twice.
+// For a reboot, goal.Sequence may give the VM's sequence from before the command. A repeated call
+// then reboots no VM twice.
 func (d *Driver) Reach(ctx context.Context, goal lifecycle.Goal) (inventory.VM, error) {
 	return d.reach(ctx, newPursuit(goal))
 }
@@ -89,7 +90,7 @@ type NewVM struct {
 type Boot func() (inventory.VM, error)
 
 // Create stores the goals of new VMs, and then their records. The caller holds the lock on the
-// fleet's room, and must call each VM's Boot once it has let go of that.
+// fleet's room, and must call each VM's Boot after releasing the lock.
 func (d *Driver) Create(ctx context.Context, vms []NewVM) (map[string]Boot, error) {
 	var names []string
 	var records []fleet.VM
@@ -128,8 +129,9 @@ func (d *Driver) Create(ctx context.Context, vms []NewVM) (map[string]Boot, erro
 	return nil, failure
 }
 
-// reassign leaves a VM that is stopped or lost as stopped on another host, and fails if its record
-// has changed. The job or the disks' labels that ask for this are stored, so the goal is not.
+// reassign gives a stopped or lost VM to another host, where it is left stopped. It fails if the
+// VM's record has changed. It does not store its goal, because the job or the disks' labels that
+// ask for it are stored already.
 func (d *Driver) reassign(ctx context.Context, vm fleet.VM, to string) error {
 	if vm.Move.UnderWay() && vm.Move.To == to {
 		// The disk arrived, and the VM then died there. A source that is in doubt destroys its copy on seeing this.
@@ -149,7 +151,7 @@ func (d *Driver) reassign(ctx context.Context, vm fleet.VM, to string) error {
 	return d.advance(ctx, p)
 }
 
-// Forget is for a VM that has been deleted.
+// Forget calls off the goals of a deleted VM, and removes the VM's documents from the ledger.
 func (d *Driver) Forget(ctx context.Context, name string) error {
 	d.shown.Lock()
 	delete(d.shown.latest, name)

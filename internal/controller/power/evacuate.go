@@ -23,8 +23,9 @@ import (
 // evacuationPrefix is followed by the dead host's name.
 const evacuationPrefix = "evacuation/"
 
-// An evacuation is the VMs that ran on a dead host, and are still owed a boot. A boot that fails can leave
-// its VM stopped, so only this list tells such a VM from one that its operator has stopped.
+// An evacuation lists the VMs that ran on a dead host, and have yet to be booted elsewhere. A
+// failed boot can leave its VM stopped, so only this list distinguishes such a VM from a VM that
+// its operator has stopped.
 type evacuation struct {
 	VMs         map[string]owedBoot `json:"vms"`
 	Incarnation string              `json:"incarnation"`
@@ -36,7 +37,7 @@ type owedBoot struct {
 	Sequence uint32    `json:"sequence"` // of the record that the last try has left
 }
 
-// Evacuate boots the VMs that ran on a fenced host on others. It goes on without its caller.
+// Evacuate boots a fenced host's VMs on other hosts. It continues if the caller gives up.
 func (d *Driver) Evacuate(call context.Context, host string) (*ferryv1.EvacuateHostResponse, error) {
 	ended := d.evacuations.DoChan(host, func() (any, error) { return d.evacuate(d.Detach(call), host) })
 	select {
@@ -124,13 +125,14 @@ func (d *Driver) evacuate(ctx context.Context, host string) (*ferryv1.EvacuateHo
 	return response, d.saveEvacuation(ctx, host, e)
 }
 
-// A turn has boots choose their hosts in order, although they go on side by side.
+// A turn makes concurrent boots choose their hosts in a fixed order.
 type turn struct {
 	comes <-chan struct{}
 	end   func()
 }
 
-// await gives up on an earlier boot that hangs. The zero turn has come already.
+// await waits for the turn, and returns the function that ends it. It stops waiting after
+// fitHostsTimeout, in case an earlier boot hangs. The zero turn needs no wait.
 func (t turn) await(ctx context.Context) (end func()) {
 	if t.comes == nil {
 		return func() {}
@@ -143,7 +145,8 @@ func (t turn) await(ctx context.Context) (end func()) {
 	return t.end
 }
 
-// evacuateVM only looks at a VM that it may not boot, such as one that was moving to the dead host.
+// evacuateVM boots one of a dead host's VMs elsewhere. Without mayBoot, as for a VM that was moving
+// to the dead host, it only checks that the VM runs.
 func (d *Driver) evacuateVM(ctx context.Context, vm fleet.VM, host string, mayBoot bool, t turn) (now inventory.VM, err error) {
 	defer t.end()
 	p := newPursuit(lifecycle.Goal{VM: vm.Name, Running: true, Evacuates: true})

@@ -39,10 +39,11 @@ func newGoalBook(term context.Context, store *ledger.Client) *goalBook {
 	return &goalBook{writes: wait.NewBatcher(term, write), pursuits: map[string][]*pursuit{}}
 }
 
-// add enters a pursuit, and returns those that must end before it begins.
+// add registers a pursuit, and returns the pursuits that must end before it begins.
 //
-// A reboot waits for another reboot, and any boot for a stop or a boot that an earlier leader has
-// left. All else goes on side by side, and the swaps of the VM's record put it in order.
+// A reboot waits for another reboot. Any boot waits for a stop or a boot that an earlier leader has
+// left unfinished. All other pursuits run concurrently, and are ordered by their compare-and-swaps
+// of the VM's record.
 func (b *goalBook) add(p *pursuit) (first []*pursuit) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -61,7 +62,8 @@ func (b *goalBook) pursuitsOf(vm string) []*pursuit {
 	return slices.Clone(b.pursuits[vm])
 }
 
-// awaitEnds returns once the pursuits or ctx have ended, with the error of the last that has.
+// awaitEnds waits until the pursuits have ended, and returns the last pursuit's error. It stops
+// waiting when ctx ends.
 func awaitEnds(ctx context.Context, pursuits []*pursuit) (last error) {
 	for _, p := range pursuits {
 		select {
@@ -73,7 +75,7 @@ func awaitEnds(ctx context.Context, pursuits []*pursuit) (last error) {
 	return last
 }
 
-// store begins to write a pursuit's goal, and returns nil if that has been called off.
+// store begins to write a pursuit's goal. It returns nil if the goal has been called off.
 func (b *goalBook) store(p *pursuit) *wait.Batch {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -95,8 +97,9 @@ func (b *goalBook) write(name string) *wait.Batch {
 	return b.writes.Add(latest)
 }
 
-// callOff ends the goals that would boot a VM, and returns their pursuits. Each may be in its boot
-// already. The first boot of a new VM is left alone. The goal of the stop that asks, if any, is reached.
+// callOff cancels the goals that would boot a VM, except the first boot of a new VM. It returns
+// their pursuits, which may be booting the VM already. stop is the calling pursuit, or nil. Its own
+// goal has been reached, and is removed from the ledger.
 func (b *goalBook) callOff(name string, stop *pursuit) (off []*pursuit, stored *wait.Batch) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

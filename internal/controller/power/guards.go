@@ -17,8 +17,9 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// checkMayBoot has the guards of every boot of a VM that has a record. They come before the first
-// write, so that a refusal changes nothing. The three steps and renew hold the line afterwards.
+// checkMayBoot runs the checks for every boot of a VM that has a record. They come before the first
+// write, so that a refusal changes nothing. If their result goes stale, steps 1 to 3 and renew
+// still keep the boot safe.
 func (d *Driver) checkMayBoot(ctx context.Context, vm inventory.VM, goal lifecycle.Goal) error {
 	if err := d.checkNoCopyRuns(ctx, vm, goal); err != nil {
 		return err
@@ -41,7 +42,8 @@ func (d *Driver) checkMayBoot(ctx context.Context, vm inventory.VM, goal lifecyc
 	return err
 }
 
-// forecastHost names the host that would get a VM which still takes room on its own.
+// forecastHost predicts which host would get the VM, although the VM may still take up room on its
+// own host.
 func (d *Driver) forecastHost(ctx context.Context, vm fleet.VM, goal lifecycle.Goal) (host string, err error) {
 	err = d.Place(ctx, func(find leader.HostFinder) error {
 		host, err = find(bootOf(vm, goal))
@@ -58,8 +60,8 @@ func bootOf(vm fleet.VM, goal lifecycle.Goal) plan.Boot {
 	return boot
 }
 
-// checkNoCopyRuns fails unless the VM is known not to run. A host that does not answer may only
-// be cut off, so for a VM that was running there that takes the operator's word.
+// checkNoCopyRuns fails unless the VM is known not to run. A silent host may only be cut off, so if
+// the VM was running there, the operator must have fenced the host.
 func (d *Driver) checkNoCopyRuns(ctx context.Context, vm inventory.VM, goal lifecycle.Goal) error {
 	if vm.State == ferryv1.InDoubt && goal.Discards {
 		return d.checkDestinationGone(ctx, vm, goal.Fenced)
@@ -103,8 +105,9 @@ func (d *Driver) checkDestinationGone(ctx context.Context, vm inventory.VM, fenc
 	return d.proof.CheckRunsNowhereElse(ctx, vm.VM, false)
 }
 
-// checkHostIsOpen is for a VM that is to boot where it was lost, which the store does not count as
-// an arrival. A copy in doubt needs no such check, since it has kept its host from being called safe.
+// checkHostIsOpen fails if a lost VM is to boot again on its own host, and that host is closed or
+// lacks a required label. The store does not check this, because the VM does not change hosts. A
+// copy in doubt needs no such check, since it has kept its host from being called safe.
 func (d *Driver) checkHostIsOpen(vm inventory.VM, goal lifecycle.Goal) error {
 	isLost := goal.InPlace && !vm.Stopped && vm.State != ferryv1.InDoubt && vm.Hypervisor != fleet.External
 	if host, _ := d.Fleet.Host(vm.Host); isLost && (host.Cordoned || host.Down) {
@@ -117,7 +120,8 @@ func (d *Driver) checkHostIsOpen(vm inventory.VM, goal lifecycle.Goal) error {
 	return nil
 }
 
-// checkUncontested foresees, before a boot's first write, what renew would refuse.
+// checkUncontested fails, before a boot's first write, if renew would refuse the VM because it has
+// a rival or is quarantined.
 func (d *Driver) checkUncontested(ctx context.Context, vm fleet.VM, newDisk bool) error {
 	if err := d.checkNoRivalRuns(vm, newDisk); err != nil {
 		return err
@@ -125,8 +129,8 @@ func (d *Driver) checkUncontested(ctx context.Context, vm fleet.VM, newDisk bool
 	return d.mender.CheckNotQuarantined(ctx, vm)
 }
 
-// checkNoRivalRuns is for a VM that a restore has brought back from its deletion. Another VM may
-// since have been given its addresses or its device.
+// checkNoRivalRuns fails if another VM has this VM's addresses or its device. That can happen when
+// a restore brings back a deleted VM.
 func (d *Driver) checkNoRivalRuns(vm fleet.VM, newDisk bool) error {
 	if rival, shared := d.mender.FindRival(vm, !newDisk); rival != "" {
 		return outcome.Refusef("%s cannot boot, because %s has its %s; a restore of the store may have brought %[1]s back after it was deleted\n  try: ferry vm delete %[1]s; or stop %[2]s first", vm.Name, rival, shared)
@@ -134,7 +138,7 @@ func (d *Driver) checkNoRivalRuns(vm fleet.VM, newDisk bool) error {
 	return nil
 }
 
-// checkMayStartAgain foresees what would refuse the boot of a VM that is about to be shut down.
+// checkMayStartAgain fails if a VM that is about to be shut down could not be booted again.
 func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 	vm, at := p.vm, p.goal.At
 	if err := d.proof.CheckRunsNowhereElse(ctx, vm.VM, false); err != nil {
@@ -150,9 +154,11 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 	}
 	host, _ := d.Fleet.Host(vm.Host)
 	hasCopy := host.Report.CopyOf(vm.Name) != nil
+	label := host.Labels.Lacks(vm.Policy.Require)
+	stays := !host.Cordoned && !host.Down && plan.In(host.Host, at) && label == ""
 	if vm.Hypervisor == fleet.Libvirt {
 		definition, why, err := d.definitionOf(ctx, p, false)
-		if p.definition = definition; err != nil || why != "" {
+		if p.definition = definition; err != nil || definition == nil || why != "" && (!stays || p.goal.Job != "") {
 			return cmp.Or(err, errors.New(why))
 		}
 		if _, err := adoption.Refresh(vm.Spec, definition.Domain); err != nil {
@@ -163,8 +169,7 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 			return err
 		}
 	}
-	label := host.Labels.Lacks(vm.Policy.Require)
-	if !host.Cordoned && !host.Down && plan.In(host.Host, at) && label == "" {
+	if stays {
 		return nil
 	}
 	next, err := d.forecastHost(ctx, vm.VM, p.goal)

@@ -30,7 +30,7 @@ func (d *Driver) StopVMs(ctx context.Context, req *ferryv1.StopVMsRequest) (*fer
 	if err := d.proof.CheckGroupsAreWhole(ctx, req.Names); err != nil && (!req.ToStartAgain || !outcome.IsRepeated(ctx)) {
 		return nil, err
 	}
-	vms, err := d.eachVM(ctx, req.Names, false, func(name string) error {
+	vms, err := d.eachVM(ctx, req.Names, func(name string) error {
 		defer d.Jobs.Unprepare(ctx, name, "the VM is being stopped")()
 		_, err := d.Reach(ctx, lifecycle.Goal{VM: name, Ends: true, Grace: grace, Running: req.ToStartAgain, Sequence: req.Sequences[name]})
 		return err
@@ -49,7 +49,7 @@ func (d *Driver) StartVMs(ctx context.Context, req *ferryv1.StartVMsRequest) (*f
 	if _, err := d.Fleet.HostsOf(req.At); err != nil {
 		return nil, err
 	}
-	vms, err := d.eachVM(ctx, req.Names, true, func(name string) error {
+	vms, err := d.eachVM(ctx, req.Names, func(name string) error {
 		_, err := d.Reach(ctx, lifecycle.Goal{VM: name, Running: true, At: req.At, Fenced: req.Fenced, NewDisk: req.NewDisk, LoseState: req.LoseState})
 		return err
 	})
@@ -57,7 +57,7 @@ func (d *Driver) StartVMs(ctx context.Context, req *ferryv1.StartVMsRequest) (*f
 }
 
 // eachVM calls do for the named VMs and groups, several at a time, and describes them afterwards.
-func (d *Driver) eachVM(ctx context.Context, names []string, alsoDomains bool, do func(name string) error) (after []*ferryv1.VM, err error) {
+func (d *Driver) eachVM(ctx context.Context, names []string, do func(name string) error) (after []*ferryv1.VM, err error) {
 	if len(names) == 0 {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "name the VMs or groups")
 	}
@@ -66,7 +66,7 @@ func (d *Driver) eachVM(ctx context.Context, names []string, alsoDomains bool, d
 		return nil, err
 	}
 	for _, vm := range vms {
-		if host, _ := d.Fleet.Host(vm.Host); !vm.Hypervisor.Abilities().Boots && !(alsoDomains && vm.Hypervisor == fleet.Libvirt) || host.Simulated {
+		if host, _ := d.Fleet.Host(vm.Host); !vm.Hypervisor.Abilities().Boots && vm.Hypervisor != fleet.Libvirt || host.Simulated {
 			return nil, outcome.Refusef("Ferry does not run %s, and so cannot stop or start it; use the tool that runs it", vm.Name)
 		}
 	}

@@ -47,9 +47,14 @@ type pursuit struct {
 	endBoot         func()       // nil until this try's guards have passed
 
 	definition *agentv1.Definition // of a domain that is to boot
-	pressBy    time.Time           // after which a restart might not end within its window
-	why        string              // a drain restarts the VM
-	turn       turn
+
+	// mayBeOutdated means that the definition is the ledger's copy, and that its image log must prove it.
+	// That log proves nothing if the copy is from an earlier host.
+	mayBeOutdated, fromEarlierHost bool
+
+	pressBy time.Time // after which a restart might not end within its window
+	why     string    // a drain restarts the VM
+	turn    turn
 
 	besideDisk []string // if there are any, the only hosts that may have its true disk
 	fitHosts   []string // if there are any, the only hosts that may be chosen
@@ -64,8 +69,8 @@ func newPursuit(goal lifecycle.Goal) *pursuit {
 	return &pursuit{order: goal, goal: goal, booting: make(chan struct{}, 1), ended: make(chan struct{})}
 }
 
-// pursue tries until the goal is reached, or cannot be. A create or a reboot that has begun goes on
-// without its caller, who would otherwise leave a VM that should run and does not.
+// pursue tries until the goal is reached, or cannot be reached. Once a create or a reboot has
+// begun, it continues even if its caller gives up, so that no VM is left stopped by accident.
 func (d *Driver) pursue(call context.Context, p *pursuit) error {
 	timeout := p.goal.Grace + pursuitTimeout
 	if p.goal.Job != "" {
@@ -93,8 +98,9 @@ func (d *Driver) pursue(call context.Context, p *pursuit) error {
 	return d.finish(p, err)
 }
 
-// finish ends the term if it cannot remove the goal, and so leaves that to the next term. This one
-// might call the VM's host safe to power off, and the next boot the VM there.
+// finish ends a pursuit, and removes its goal from the ledger. If the removal fails, finish ends
+// the term. Otherwise this term might call the VM's host safe to power off, and the next term would
+// then find the goal and boot the VM there.
 func (d *Driver) finish(p *pursuit, err error) error {
 	p.err = err
 	if err := d.goals.leave(d.Ctx, p); err != nil {
@@ -104,7 +110,8 @@ func (d *Driver) finish(p *pursuit, err error) error {
 	return err
 }
 
-// allowForGrace has a pursuit outlast the shutdown of a guest whose power button may have been pressed.
+// allowForGrace extends the pursuit's time limits to outlast the guest's shutdown, in case its
+// power button has been pressed.
 func (p *pursuit) allowForGrace() {
 	if p.graceEnds = time.Now(); !p.goal.Ended {
 		p.graceEnds = p.graceEnds.Add(p.goal.Grace + time.Second)
@@ -112,8 +119,9 @@ func (p *pursuit) allowForGrace() {
 	p.giveUpAt = p.graceEnds.Add(persistFor)
 }
 
-// mayPass reports whether to try again. A boot for which no caller can be asked outlasts short
-// obstacles, such as an agent that restarts, or hosts that have yet to report to a restarted store.
+// mayPass reports whether to try again after err. A boot that has no caller to repeat it is retried
+// through short obstacles, such as an agent's restart, or hosts that have yet to report to a
+// restarted store.
 func (p *pursuit) mayPass(err error) bool {
 	switch {
 	case !p.goal.Running, errors.Is(err, errCalledOff), errors.Is(err, errFromBackup), connect.CodeOf(err) == connect.CodeNotFound:
@@ -151,7 +159,8 @@ func (d *Driver) try(ctx context.Context, p *pursuit) (err error) {
 	return err
 }
 
-// locate is observe. A VM that is to boot is first given to the host that has its true local disks.
+// locate observes the VM. If the VM is to boot, locate also gives it to the host that has the true
+// copy of its local disks, and limits the hosts that may boot it.
 func (d *Driver) locate(ctx context.Context, p *pursuit) error {
 	err := d.observe(ctx, p)
 	if err == nil && p.goal.Job != "" && !p.begun && (p.vm.Host != p.goal.From || !ferryv1.Runs(p.vm.State)) {
@@ -184,7 +193,7 @@ func (d *Driver) locate(ctx context.Context, p *pursuit) error {
 	return nil
 }
 
-// observe asks the VM's hosts how it is now.
+// observe asks the VM's hosts for the VM's present state.
 func (d *Driver) observe(ctx context.Context, p *pursuit) (err error) {
 	p.vm, err = d.CurrentVM(ctx, p.goal.VM)
 	p.before = p.vm
@@ -253,7 +262,8 @@ func (d *Driver) advance(ctx context.Context, p *pursuit) (err error) {
 	return err
 }
 
-// storeGoal must succeed before a pursuit's first change, and before a reboot's boot.
+// storeGoal writes the pursuit's goal to the ledger. It must succeed before the pursuit's first
+// change, and before a reboot boots the VM.
 func (d *Driver) storeGoal(ctx context.Context, p *pursuit) error {
 	if p.goal.IsReboot() {
 		p.detach()

@@ -133,8 +133,8 @@ func (d *Driver) recoverByBooting(ctx context.Context, vm inventory.VM, fenced b
 	return &ferryv1.RecoverVMResponse{Vm: ferryv1.VMOf(now.VM, now.State), Booted: now.Permit != vm.Permit}, err
 }
 
-// checkHasNotMovedOn is for a VM whose move began before the store last did. It fails unless no host
-// but the source has a copy, by the word of every host.
+// checkHasNotMovedOn fails unless every host but the source has reported that it holds no copy of
+// the VM. It is for a move that began under an earlier incarnation of the store.
 func (d *Driver) checkHasNotMovedOn(ctx context.Context, vm fleet.VM) error {
 	const cure = "try: once every host has reported, repeat this command; or once every other host has reported or is powered off, add --fenced"
 	if source, _ := d.Fleet.Host(vm.Host); !source.Report.CopyOf(vm.Name).GetInDoubt() {
@@ -164,8 +164,9 @@ func (d *Driver) checkHasNotMovedOn(ctx context.Context, vm fleet.VM) error {
 	return nil
 }
 
-// CloseLostMove gives a domain that runs nowhere back to its source, where libvirt may then start it.
-// If its local disks have arrived, it goes to its destination instead. A paused copy could then never resume.
+// CloseLostMove ends the open move of a domain that runs nowhere. The domain goes back to its
+// source, where libvirt may then start it. If its local disks have arrived, the domain goes to its
+// destination instead, because a paused copy on the source could never resume.
 func (d *Driver) CloseLostMove(ctx context.Context, record fleet.VM) error {
 	ctx, cancel := context.WithTimeout(ctx, leader.FollowRestartTimeout)
 	defer cancel()

@@ -18,7 +18,8 @@ import (
 // This file is what a drain's restart of a VM adds to a reboot: its reserved room, its events, its local
 // disks, and what it does if its destination fails.
 
-// Restart is a jobs.Restarter.
+// Restart reserves room for a VM that a drain must restart on another host, and returns the
+// function that carries out the restart. It is a jobs.Restarter.
 func (d *Driver) Restart(r job.Restart) func(ended func(wasShutDown bool, err error)) {
 	p := newPursuit(lifecycle.Goal{VM: r.VM.Name, Ends: true, Running: true, Grace: r.Grace, At: r.To, Reserved: r.To, Avoid: strings.Join(r.Avoid, " "), Job: r.Job, From: r.VM.Host})
 	p.why, p.pressBy = r.Why, time.Now().Add(r.Within)
@@ -30,7 +31,7 @@ func (d *Driver) Restart(r job.Restart) func(ended func(wasShutDown bool, err er
 	}
 }
 
-// announceRestart returns once the ledger has the notice.
+// announceRestart records the notice of a drain's restart, and returns once the ledger has it.
 func (d *Driver) announceRestart(ctx context.Context, p *pursuit) error {
 	if p.goal.Job == "" {
 		return nil
@@ -65,8 +66,9 @@ func (d *Driver) carryDisks(ctx context.Context, p *pursuit) error {
 	return d.observe(ctx, p)
 }
 
-// giveUpDestination is for a try that has failed. A VM that has been shut down must run again, so it
-// may then go to any host that its drain allows, or else stay.
+// giveUpDestination widens a restart's choice of hosts after a failed try. A VM that has been shut
+// down must run again, so it may then boot on any host that its drain allows, or else on its own
+// host.
 func (d *Driver) giveUpDestination(p *pursuit, failure error) {
 	if p.goal.Job == "" || !p.goal.Ended {
 		return
@@ -80,8 +82,9 @@ func (d *Driver) giveUpDestination(p *pursuit, failure error) {
 	}
 }
 
-// awaitsItsHost reports whether a restart is held up by the silent agent of a VM that it has told to shut down.
-// No operator asked for that, so the restart waits until the host answers or is declared down.
+// awaitsItsHost reports whether a restart has told its VM to shut down, and the VM's agent has
+// since fallen silent. The restart then waits until the host answers or is declared down, because
+// no operator asked for the VM to stay stopped.
 func (d *Driver) awaitsItsHost(p *pursuit, failure error) bool {
 	host, _ := d.Fleet.Host(p.vm.Host)
 	if p.goal.Job == "" || !p.told || p.calledOff.Load() || errors.Is(failure, errFromBackup) || host.Down || !host.Report.Silent() {

@@ -74,8 +74,9 @@ func (d *Driver) pressPowerButton(ctx context.Context, vm inventory.VM, grace ti
 	return outcome.FromAgent("stop "+vm.Name, vm.Host, err)
 }
 
-// noteEnd follows the end of the VM's copy. A reboot stores that. A stop calls off the goals that
-// would boot the VM, and starts over if one of those has got as far as its boot.
+// noteEnd records that the VM's copy has ended. For a reboot, it stores the updated goal. For a
+// stop, it calls off the goals that would boot the VM, and starts over if such a goal has already
+// booted it.
 func (d *Driver) noteEnd(ctx context.Context, p *pursuit) error {
 	p.goal.Ended = true
 	if p.goal.Running {
@@ -131,8 +132,9 @@ func (d *Driver) stopRecord(ctx context.Context, p *pursuit) (err error) {
 	return err
 }
 
-// markStopped is steps 1 and 2, for a VM that was not shut down by its host. A host's report
-// leaves out a copy that is still being launched, so only step 2 shows that the VM does not run.
+// markStopped marks a VM's record as stopped, and has its host confirm that (steps 1 and 2). It is
+// for a VM that its host has not shut down. A host's report leaves out a copy that is still being
+// launched, so only step 2 shows that the VM does not run.
 func (d *Driver) markStopped(ctx context.Context, vm fleet.VM) (fleet.VM, error) {
 	vm, err := d.renew(ctx, vm, func(next *fleet.VM) {
 		next.Stopped = true
@@ -149,7 +151,8 @@ func (d *Driver) markStopped(ctx context.Context, vm fleet.VM) (fleet.VM, error)
 	return d.Replace(ctx, vm, confirmed)
 }
 
-// confirmAbsent is step 2, for a record that says "stopped".
+// confirmAbsent has the VM's host confirm that it holds no copy (step 2). The record must already
+// say "stopped".
 func (d *Driver) confirmAbsent(ctx context.Context, vm fleet.VM) error {
 	host, registered := d.Fleet.Host(vm.Host)
 	if !registered {
@@ -162,7 +165,7 @@ func (d *Driver) confirmAbsent(ctx context.Context, vm fleet.VM) error {
 	return outcome.FromAgent("confirm that "+vm.Name+" is stopped", vm.Host, err)
 }
 
-// handOver is steps 2 and 3 for a drain, which leaves the VM stopped.
+// handOver gives a stopped VM to another host for a drain, and leaves it stopped (steps 2 and 3).
 func (d *Driver) handOver(ctx context.Context, vm fleet.VM, to string) (fleet.VM, error) {
 	if err := d.proof.CheckRunsNowhereElse(ctx, vm, false); err != nil {
 		return vm, err
@@ -190,11 +193,11 @@ func (d *Driver) handOver(ctx context.Context, vm fleet.VM, to string) (fleet.VM
 	return next, err
 }
 
-// renew replaces the record of a VM that does not run by one with a higher sequence, a new
-// permit and no move, as edited. It fails if the record has changed, as it does when a
-// destination settles its move.
+// renew replaces the record of a VM that does not run. The new record has a higher sequence, a new
+// permit, no move, and the changes that edit makes. renew fails if the record has changed, as it
+// does when a destination settles its move.
 //
-// No VM changes hosts without a move, or gets a permit to boot again, by any other way.
+// This is the only way in which a VM changes hosts without a move, or gets a permit to boot again.
 func (d *Driver) renew(ctx context.Context, vm fleet.VM, edit func(next *fleet.VM)) (fleet.VM, error) {
 	next := handover.Reboot(handover.Record{VM: vm, Exists: true, Incarnation: d.Fleet.Incarnation()})
 	edit(&next)

@@ -21,8 +21,9 @@ import (
 // This file finds another host for a VM whose chosen host cannot run it. Only a host knows its
 // CPU's flags, its QEMU and its files, so the first choice is made without those.
 
-// findFitHosts names other hosts of a place that have room for the VM, and say that they could boot it.
-// It names none if the VM's own host could, whose refusal then had another cause.
+// findFitHosts names the other hosts of the goal's place that have room for the VM, and say that
+// they could boot it. It names none if the VM's own host says so too, because that host's refusal
+// then had another cause.
 func (d *Driver) findFitHosts(ctx context.Context, p *pursuit) []string {
 	if obstacle, _ := d.obstacleToBoot(ctx, p.vm.Host, p); obstacle == "" {
 		return nil
@@ -31,7 +32,8 @@ func (d *Driver) findFitHosts(ctx context.Context, p *pursuit) []string {
 	return hosts
 }
 
-// askHosts also returns the reason of one host that could not boot the VM.
+// askHosts asks some other hosts whether they could boot the VM. It returns the hosts that could,
+// and the reason of one host that could not.
 func (d *Driver) askHosts(ctx context.Context, p *pursuit) (fit []string, why string) {
 	hosts := d.hostsToAsk(p.vm.VM, p.goal)
 	ctx, cancel := context.WithTimeout(ctx, fitHostsTimeout)
@@ -62,7 +64,8 @@ func (d *Driver) hostsToAsk(vm fleet.VM, goal lifecycle.Goal) (hosts []string) {
 	return hosts[:min(len(hosts), maxHostsAskedToBoot)]
 }
 
-// keepToSharers is for a guest whose host cannot say whether its disk is local.
+// keepToSharers limits a boot to the VM's own host and the hosts that have the VM's disk on shared
+// storage. It is for a guest whose host cannot say whether the disk is local.
 func (d *Driver) keepToSharers(ctx context.Context, p *pursuit) error {
 	ctx, cancel := context.WithTimeout(ctx, fitHostsTimeout)
 	defer cancel()
@@ -82,7 +85,8 @@ func (d *Driver) keepToSharers(ctx context.Context, p *pursuit) error {
 func (d *Driver) obstacleToBoot(ctx context.Context, host string, p *pursuit) (string, error) {
 	vm := p.vm.Name
 	answer, err := d.Fleet.AgentOf(host).Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{
-		Vms: []string{vm}, ToBoot: true, Needs: map[string][]byte{vm: p.definition.GetPacked()}, MayBeOutdated: !p.goal.LoseState && d.isGone(p.definition.GetHost()),
+		Vms: []string{vm}, ToBoot: true, Needs: map[string][]byte{vm: p.definition.GetPacked()},
+		MayBeOutdated: p.mayBeOutdated, FromEarlierHost: p.fromEarlierHost, SavedAtShutdown: p.goal.Ends && !d.isGone(p.vm.Host),
 	}))
 	if err != nil {
 		return "", outcome.FromAgent("check that "+vm+" could boot", host, err)

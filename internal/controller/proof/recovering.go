@@ -10,11 +10,12 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// This file takes a store that has begun again to one of two ends. Either it is shown to be intact,
-// or it recovers once every host has reported or is fenced. See package recovery.
+// This file follows up a new incarnation of the store. Either the store is shown to be intact, or
+// it recovers once every host has reported or is fenced. See package recovery.
 
-// KeepRecovering does that without waiting for a command, so that the death of a host afterwards
-// stops nothing. It returns when the term ends.
+// KeepRecovering keeps trying to prove the store intact, or else to complete its recovery, until
+// the term ends. It does not wait for a command to need the result, because a host that died in the
+// meantime would then block that command.
 func (p *Prover) KeepRecovering(ctx context.Context, restoreAddresses func(context.Context) error) {
 	for rest := leader.ReportsInterval; ; rest = min(2*rest, recoveryInterval) {
 		if err := p.proveIntact(ctx); err != nil {
@@ -36,7 +37,8 @@ func (p *Prover) KeepRecovering(ctx context.Context, restoreAddresses func(conte
 	}
 }
 
-// AdvanceRecovery returns the State, once it has taken in all that the hosts have reported.
+// AdvanceRecovery merges the hosts' reports into the State, completes the recovery if every host
+// has reported, and returns the State.
 func (p *Prover) AdvanceRecovery(ctx context.Context) (recovery.State, error) {
 	current, err := p.Checkpoints.ReadLists(ctx)
 	if err != nil || !current.Recovering() {

@@ -1,8 +1,10 @@
-// Package proof says what may be relied on after the store has begun again.
+// Package proof decides whether the ledger may be relied on after the store has begun a new
+// incarnation.
 //
-// A missing record proves nothing. So whatever could lead to a second copy of a VM, or to two VMs
-// with one address or device, needs evidence from every host that could be running one: the host
-// has reported, or an operator has fenced it, or the store has been shown to be intact.
+// The store may have lost records, so a missing record proves nothing. Any command that could cause
+// a second copy of a VM, or give two VMs one address or device, therefore needs evidence about
+// every host that could be running a forgotten VM. Either the host has reported, or an operator has
+// fenced it, or the store has been shown to be intact.
 package proof
 
 import (
@@ -22,15 +24,16 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// A Prover gathers that evidence during one term. It is safe for concurrent use.
+// A Prover gathers evidence about the ledger's completeness during one term. It is safe for
+// concurrent use.
 type Prover struct {
 	*leader.Term
 	savingVouched sync.Mutex
 }
 
-// CheckLedgerIsWhole must pass before a name, an address or a device is taken to be free because no
-// record has it. subject is what the caller is about to give out. It waits a little for hosts that
-// are about to report.
+// CheckLedgerIsWhole fails if the store may have forgotten a VM. Call it before taking a name, an
+// address or a device to be free because no record has it. subject is what the caller is about to
+// give out. The check waits a little for hosts that are about to report.
 func (p *Prover) CheckLedgerIsWhole(ctx context.Context, subject string) error {
 	return awaitReports(ctx, func() (bool, error) { return p.FindGapInLedger(ctx, subject) })
 }
@@ -45,7 +48,8 @@ func awaitReports(ctx context.Context, check func() (mayPass bool, err error)) e
 	}
 }
 
-// FindGapInLedger also says whether the gap may close without an operator.
+// FindGapInLedger is one try of CheckLedgerIsWhole. mayPass reports whether a failure may clear
+// without an operator.
 func (p *Prover) FindGapInLedger(ctx context.Context, subject string) (mayPass bool, err error) {
 	current, err := p.AdvanceRecovery(ctx)
 	if err == nil && !current.Recovering() && !current.Searched { // any host may have a newer list
@@ -81,7 +85,8 @@ func (p *Prover) FindGapInLedger(ctx context.Context, subject string) (mayPass b
 	return false, nil
 }
 
-// CheckGroupsAreWhole must pass before a command on a group takes its records for all of its VMs.
+// CheckGroupsAreWhole fails if a name may stand for a group of which the store has forgotten a VM.
+// Call it before a command acts on a whole group.
 func (p *Prover) CheckGroupsAreWhole(ctx context.Context, names []string) error {
 	for _, name := range names {
 		if _, isVM := p.Fleet.VM(name); !isVM {
@@ -91,8 +96,9 @@ func (p *Prover) CheckGroupsAreWhole(ctx context.Context, names []string) error 
 	return nil
 }
 
-// CheckSettingsAreLatest must pass before settings are changed. A change to a restored record would
-// sign the rest of the backup's settings as the latest, although the VM's host may have later ones.
+// CheckSettingsAreLatest fails if a VM's host may have later settings than the VM's record. Call it
+// before changing settings. A change to a restored record would otherwise sign the backup's other
+// settings as the latest.
 func (p *Prover) CheckSettingsAreLatest(ctx context.Context, vms []fleet.VM) error {
 	for _, vm := range vms {
 		if vm.Incarnation != p.Fleet.Incarnation() {
@@ -151,9 +157,12 @@ func (p *Prover) IsUnvouched(host string) bool {
 	return slices.ContainsFunc(p.Fleet.Unvouched(), func(h inventory.Host) bool { return h.Name == host })
 }
 
-// CheckRunsNowhereElse must pass before a VM is booted afresh, and before its record gets a new
-// permit to run, which no host with an older one can overrule. A restored record does not show
-// where its VM has been started or moved since, and a host that is declared down may only be cut off.
+// CheckRunsNowhereElse fails if the VM may be running on a host that its record does not name. A
+// restored record does not show where its VM has been started or moved since, and a host that is
+// declared down may only be cut off.
+//
+// Call it before booting a VM afresh, and before giving its record a new permit to run, which no
+// host with an older permit can overrule.
 func (p *Prover) CheckRunsNowhereElse(ctx context.Context, vm fleet.VM, fenced bool) error {
 	if p.Fleet.IsUnproven(vm) {
 		_ = p.proveIntact(ctx) // without the proof, every host must have reported

@@ -125,8 +125,9 @@ func (c *Creator) findDomains(ctx context.Context, place string, names []string)
 	return found, nil
 }
 
-// takeAdoptionTurn keeps an operator's adoption of a domain and Ferry's own from undoing each
-// other's steps. If one is under way, it returns only a channel that is closed when that has ended.
+// takeAdoptionTurn locks a domain for one adoption, so that an operator's adoption and Ferry's own
+// do not undo each other's steps. If another adoption is under way, done is nil, and other is
+// closed when that adoption ends.
 func (c *Creator) takeAdoptionTurn(name string) (done func(), other <-chan struct{}) {
 	ended := make(chan struct{})
 	if earlier, busy := c.adopting.LoadOrStore(name, ended); busy {
@@ -216,8 +217,8 @@ func (c *Creator) draftDomain(ctx context.Context, domain foundDomain, wishes ad
 	return vm, err
 }
 
-// adoptAgain is for a domain that has a record. If libvirt has started the domain anew, or has moved
-// it, the record follows.
+// adoptAgain adopts a domain that already has a record. If libvirt has started the domain anew, or
+// has moved it, adoptAgain updates the record to match.
 func (c *Creator) adoptAgain(ctx context.Context, vm inventory.VM, domain foundDomain) error {
 	owner, _ := c.Fleet.Host(vm.Host)
 	if held := owner.Report.CopyOf(vm.Name) != nil && owner.Report.Answered(); held && vm.Host == domain.host {

@@ -1,12 +1,12 @@
 // Package reach hands the lead to the controller that can reach more of the fleet.
 //
-// A controller wins an election by reaching the store, which says nothing about the
-// hosts. So a leader that gets no answer from some hosts asks the standbys, and yields
-// to one that is strictly and lastingly better off. If the hosts are dead, or every controller is cut
-// off from them, the leader stays.
+// A controller wins an election by reaching the store, which says nothing about the hosts. So a
+// leader that gets no answer from some hosts asks the standbys, and yields to a standby that
+// reaches strictly more hosts, and keeps doing so. If the hosts are dead, or every controller is
+// cut off from them, the leader stays.
 //
-// The controllers talk through the ledger, which both must reach in order to lead. No
-// promise depends on any of this: a needless change of leader costs only time.
+// The controllers talk through the ledger, which both must reach in order to lead. No promise
+// depends on this package: a needless change of leader costs only time.
 package reach
 
 import (

@@ -3,23 +3,25 @@ package recovery
 import "slices"
 
 const (
-	// deletionEditions is how far a deletion raises the edition. A leader that has missed the deletion begins far
-	// fewer editions than that before the hosts have reported, so its own cannot hide the list that tells of it.
+	// deletionEditions is how far a deletion raises the edition. A leader that has missed the
+	// deletion begins far fewer editions than this before the hosts have reported, so its editions
+	// cannot overtake the list that records the deletion.
 	deletionEditions = 1 << 20
 
 	// maxInterimVMs holds four racks of 1,200 VMs, in under a fifth of the largest document.
 	maxInterimVMs = 5000
 )
 
-// An Interim names the VMs that were deleted while the store was recovering, and the backups stood still.
-// It goes wherever LastDeletion does, and says that no other VM has been deleted after Since. Without one, only
-// a backup that has the last deletion is used.
+// An Interim names the VMs that were deleted while the store was recovering, when the backups were
+// not being updated. No other VM has been deleted after Since. The Interim is stored wherever
+// LastDeletion is. Without an Interim, a backup is used only if it includes the last deletion.
 type Interim struct {
 	Since int64    `json:"since,omitzero"`
 	VMs   []string `json:"vms,omitempty"`
 }
 
-// lastUnnamed returns the last deletion whose VMs are not named, given the last of all.
+// lastUnnamed returns the number of the last deletion whose VMs the Interim does not name. last is
+// the number of the latest deletion.
 func (i Interim) lastUnnamed(last int64) int64 {
 	if len(i.VMs) == 0 {
 		return last
@@ -27,8 +29,8 @@ func (i Interim) lastUnnamed(last int64) int64 {
 	return i.Since
 }
 
-// NoteDeletion must follow the deletion of VMs, and come before anybody is told of it. No backup that
-// still has them puts them back.
+// NoteDeletion records that VMs were deleted, so that no older backup restores them. Call it after
+// the deletion, and before anybody is told of the deletion.
 func (s *State) NoteDeletion(vms []string) {
 	s.Raise()
 	var interim Interim
@@ -39,20 +41,22 @@ func (s *State) NoteDeletion(vms []string) {
 	s.OutrunLostEditions()
 }
 
-// OutrunLostEditions raises the edition beyond the reach of a leader that will have missed what it tells.
+// OutrunLostEditions raises the edition by deletionEditions, so that a leader which misses this
+// edition cannot overtake it with editions of its own.
 func (s *State) OutrunLostEditions() {
 	if !s.Recovering() && s.Heard && s.Edition.Number > 0 { // or else this might hide a lost edition
 		s.Edition.Number += deletionEditions
 	}
 }
 
-// noteEarlierDeletions takes in those of an earlier incarnation.
+// noteEarlierDeletions merges the deletions of an earlier incarnation into the State.
 func (s *State) noteEarlierDeletions(last int64, interim Interim) {
 	s.addDeletions(last, interim)
 	s.DeletionBefore = max(s.DeletionBefore, last)
 }
 
-// addDeletions leaves an interim that is true of both the State's deletions and the given ones.
+// addDeletions merges the given deletions with the State's own. It drops the Interim if that would
+// name more than maxInterimVMs.
 func (s *State) addDeletions(last int64, interim Interim) {
 	since := max(s.Interim.lastUnnamed(s.LastDeletion), interim.lastUnnamed(last))
 	vms := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Interim.VMs, interim.VMs))))
@@ -62,12 +66,14 @@ func (s *State) addDeletions(last int64, interim Interim) {
 	}
 }
 
-// HasMissedDeletion reports whether a backup, with that last deletion, may have deleted VMs that nothing names.
+// HasMissedDeletion reports whether a backup may still hold deleted VMs that the Interim does not
+// name. backup is the last deletion that the backup includes.
 func (s State) HasMissedDeletion(backup int64) bool {
 	return backup < min(s.DeletionBefore, s.Interim.lastUnnamed(s.LastDeletion))
 }
 
-// MayHaveDeleted reports whether such a backup's VM may have been deleted under an earlier incarnation.
+// MayHaveDeleted reports whether a VM in a backup may have been deleted under an earlier
+// incarnation. backup is the last deletion that the backup includes.
 func (s State) MayHaveDeleted(vm string, backup int64) bool {
 	return s.HasMissedDeletion(backup) || backup < s.DeletionBefore && slices.Contains(s.Interim.VMs, vm)
 }

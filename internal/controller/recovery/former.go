@@ -6,10 +6,12 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// After a wipe, a record rests on the word of its host, which may be a former one that lies. A move
-// would lock the true host out, so it must wait for every host to report. A controller that has kept
-// running can do better, because it saw where the VMs were. It may have missed the last changes, so
-// its memory counts only once every controller remembers the same.
+// This file lets VMs move after a wipe, before every host has reported.
+//
+// After a wipe, a record rests on the word of the host that claimed it, which may be a lying former
+// host. Moving the VM would lock out its true host, so normally a move must wait for every host to
+// report. But a controller that has kept running remembers where the VMs were. It may have missed
+// the last changes, so its memory counts only once every controller remembers the same.
 
 // A Former is where a VM was before the store began again.
 type Former struct {
@@ -39,9 +41,9 @@ func (f Former) IsLaterThan(other Former) bool {
 	return f.Serial > other.Serial || f.Serial == other.Serial && f.To == "" && other.To != ""
 }
 
-// A Recollection is what one controller tells the others of its Formers.
+// A Recollection is what one controller tells the other controllers about where the VMs were.
 type Recollection struct {
-	Digest string   `json:"digest"`           // of all
+	Digest string   `json:"digest"`           // of all its Formers
 	Latest []Former `json:"latest,omitempty"` // those that another is the most likely to have missed
 }
 

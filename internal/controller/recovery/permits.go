@@ -7,8 +7,8 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// reserveAhead is how far above the latest permit's serial others are reserved with it, which
-// covers the permits that are issued until the next checkpoint. It is a guess.
+// reserveAhead is how far the reserved serials reach beyond the latest permit's serial, which is a
+// time. The reserve covers the permits that are issued until the next checkpoint. It is a guess.
 const reserveAhead = 10 * time.Second
 
 // A Permitted is a move whose permit may have gone to its source, and that the record does not show yet.
@@ -32,8 +32,9 @@ func (s *State) Reserve(serial int64) {
 	s.Reserved = max(s.Reserved, serial+reserveAhead.Microseconds())
 }
 
-// NotePermit is for a permit that no host has seen yet. Any later copy of the ledger then names the
-// move's destination, in the State or in the VM's record.
+// NotePermit reserves a permit's serial, and records the permit's move. Call it before any host
+// sees the permit. Any later copy of the ledger then names the move's destination, in the State or
+// in the VM's record.
 func (s *State) NotePermit(vm string, permit fleet.Permit) {
 	s.Reserve(permit.Serial)
 	if permit.To == "" {
@@ -43,8 +44,8 @@ func (s *State) NotePermit(vm string, permit fleet.Permit) {
 	s.Permitted = append(s.Permitted, Permitted{VM: vm, To: permit.To, Serial: permit.Serial})
 }
 
-// NoteMoves makes the copies of the ledger from before the latest moves and boots recognisably old,
-// and forgets the permits that the records have come to show.
+// NoteMoves raises Moves, so that a copy of the ledger from before the latest moves and boots can
+// be recognised as old. It also drops the entries of Permitted that the VMs' records already show.
 func (s *State) NoteMoves(record func(vm string) (fleet.VM, bool)) {
 	s.Moves++
 	s.Permitted = slices.DeleteFunc(s.Permitted, func(p Permitted) bool {

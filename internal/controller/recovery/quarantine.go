@@ -20,7 +20,8 @@ type Quarantine struct {
 	VMs          map[string]Quarantined `json:"vms,omitempty"`
 }
 
-// A Quarantined tells one record from any later one of that name.
+// A Quarantined is one record in quarantine. Its incarnation and serial distinguish the record from
+// any later record of the same name.
 type Quarantined struct {
 	Incarnation  string `json:"incarnation"`
 	PermitSerial int64  `json:"permit_serial"`

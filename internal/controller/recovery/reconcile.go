@@ -100,7 +100,8 @@ func (e Evidence) putBack(kept fleet.VM) (swap handover.Swap, needed bool) {
 	return swap, needed
 }
 
-// laterSettings leaves a moving VM alone, because its hosts must find the record as they left it.
+// laterSettings returns the write that gives a record the backup's settings, if those are newer. It
+// skips a moving VM, whose hosts must find the record as they left it.
 func (e Evidence) laterSettings(kept fleet.VM) (swap handover.Swap, needed bool) {
 	found, exists := e.Records[kept.Name]
 	swap = handover.Swap{Old: handover.Record{VM: found, Exists: exists, Incarnation: e.State.Incarnation}, New: found}
@@ -108,7 +109,9 @@ func (e Evidence) laterSettings(kept fleet.VM) (swap handover.Swap, needed bool)
 	return swap, exists && swap.New != found && !found.Move.UnderWay()
 }
 
-// hasPlaceFor reports whether a speaker is in the ledger, or has only been forgotten.
+// hasPlaceFor reports whether a backup's third-party speaker is in the ledger or may be restored to
+// it. That is not so if another host has the speaker's name or address, or an operator has
+// overruled it.
 func (e Evidence) hasPlaceFor(speaker fleet.Host) bool {
 	for _, h := range e.Hosts { // any order
 		if (h.Name == speaker.Name) != (h.Addr == speaker.Addr) || h.Name == speaker.Name && !h.ThirdParty {
@@ -121,17 +124,19 @@ func (e Evidence) hasPlaceFor(speaker fleet.Host) bool {
 // isConfirmed reports whether a host or a controller has written the record under this incarnation.
 func (e Evidence) isConfirmed(vm fleet.VM) bool { return vm.Incarnation == e.State.Incarnation }
 
-// hostDeniesStop reports whether the VM's host has reported, and has left its record as that of a
-// running VM. A host puts back a stop that still holds, so the backup has missed a start, unless
-// the backup has a later disk than the host knew of.
+// hostDeniesStop reports whether the VM's host has reported, and has left the record saying that
+// the VM runs. A host restores any stop that still holds. So if the backup says that the VM is
+// stopped, the backup has missed a start, unless it has a later disk generation than the host knew
+// of.
 func (e Evidence) hostDeniesStop(found, kept fleet.VM) bool {
 	h, known := e.Hosts[kept.Host]
 	leftRunning := found.Host == kept.Host && !found.Stopped && !found.Move.UnderWay()
 	return known && !h.Down && leftRunning && found.DiskGeneration >= kept.DiskGeneration
 }
 
-// mayHaveCopy reports whether one of the VM's own hosts holds a copy. No other host has a say. A
-// standby has no answers, and a host that has vouched may still hold a paused copy.
+// mayHaveCopy reports whether the VM's host, or either host of its move, may hold a copy of the VM.
+// A host without an answer, as every host is to a standby, is assumed to hold a copy of a moving
+// VM: even a host that has vouched may still hold a paused copy.
 func (e Evidence) mayHaveCopy(vm fleet.VM) bool {
 	return slices.ContainsFunc([]string{vm.Host, vm.Move.From, vm.Move.To}, func(name string) bool {
 		h, known := e.Hosts[name]

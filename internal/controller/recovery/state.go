@@ -1,13 +1,14 @@
-// Package recovery decides what to do about a store that has begun again, and may have forgotten.
+// Package recovery decides what to do when the store has begun a new incarnation, and may have lost
+// writes.
 //
-// A store cannot tell whether it has lost writes. So the leader takes checkpoints, which are kept
-// in the ledger, on the controllers' disks and by the hosts. State compares them. If the store has
-// lost anything it is Recovering, and gives out no name, address or disk until every host has
-// reported or is fenced. Reconcile says which records the controllers' backups must put back, and
-// which records the routes contradict.
+// A store cannot tell by itself whether it has lost writes. So the leader takes checkpoints, which
+// are kept in the ledger, on the controllers' disks and on the hosts. State compares these copies.
+// A store that has lost anything is Recovering, and gives out no name, address or disk until every
+// host has reported or is fenced. Reconcile says which records to restore from the controllers'
+// backups, and which records the hosts' routes contradict.
 //
 // The package does no I/O and reads no clock. Package backup keeps the State and a controller's
-// disk in step, and package checkpoint tells the hosts.
+// disk in step, and package checkpoint sends checkpoints to the hosts.
 package recovery
 
 import (
@@ -21,8 +22,8 @@ import (
 // StateKey names the ledger's document that holds the State.
 const StateKey = "census"
 
-// A State is what is known of the store's present incarnation. Every controller adds to it what
-// its own backup shows. The names in JSON are shared with controllers of the last release.
+// A State is what is known of the store's present incarnation. Every controller adds what its own
+// backup shows. Controllers of the last release read the same JSON names.
 type State struct {
 	Incarnation string `json:"incarnation"`
 
@@ -36,8 +37,9 @@ type State struct {
 	Moves      int64 `json:"moves,omitzero"`
 	MovesFound int64 `json:"moves_found,omitzero"`
 
-	// Confirmed means that a controller's backup agrees with what was found, and Short that a backup
-	// or a host has more. Short lasts, through later incarnations, until all hosts have reported.
+	// Confirmed means that a controller's backup agrees with the ledger as this incarnation found
+	// it. Short means that a backup or a host has a later checkpoint, so the store has lost writes.
+	// Short lasts, through later incarnations, until all hosts have reported.
 	Confirmed bool `json:"confirmed,omitzero"`
 	Short     bool `json:"short,omitzero"`
 
@@ -57,18 +59,20 @@ type State struct {
 	// incarnation. See package checkpoint.
 	Heard bool `json:"heard,omitzero"`
 
-	// No permit has a serial above Reserved. No earlier incarnation's has one above ReservedBefore.
+	// Reserved bounds the serials of all permits, and ReservedBefore bounds the serials of permits
+	// from earlier incarnations.
 	Reserved       int64 `json:"reserved,omitzero"`
 	ReservedBefore int64 `json:"reserved_before,omitzero"`
 
-	// LastDeletion rises after each deletion of VMs. It was DeletionBefore when the earlier
-	// incarnations ended. The store's tombstones cover the deletions since.
+	// LastDeletion rises after each deletion of VMs. DeletionBefore is its value when the earlier
+	// incarnations ended. The store's tombstones cover the deletions since then.
 	LastDeletion   int64   `json:"last_deletion,omitzero"`
 	DeletionBefore int64   `json:"deletion_before,omitzero"`
 	Interim        Interim `json:"interim,omitzero"`
 
 	// Unimported names the controllers whose backups have yet to be reconciled with the ledger.
-	// Importing means that they may be now, and Completed that it is too late in this incarnation.
+	// Importing means that the controllers may reconcile them. Completed means that the recovery
+	// has ended, so this incarnation imports no more backups.
 	Unimported []string `json:"witnesses,omitempty"`
 	Importing  bool     `json:"putting_back,omitzero"`
 	Completed  bool     `json:"completed,omitzero"`
@@ -121,8 +125,9 @@ func (s State) Checkpoint(hosts []fleet.Host) Checkpoint {
 // Recovering reports whether a VM may be running whose name, addresses or disk the ledger lacks.
 func (s State) Recovering() bool { return !s.Confirmed || s.Short }
 
-// SeemsIntact reports whether the store has begun again with all that the checkpoints show it had.
-// The heralds need not be heard if every controller has kept running, and so cannot have gone back.
+// SeemsIntact reports whether the new incarnation has everything that the checkpoints show the
+// store to have had. The heralds must have been heard, unless every controller has kept running and
+// so cannot have lost a checkpoint.
 func (s State) SeemsIntact() bool {
 	outlived := len(s.Controllers) > 0 && s.AllRecall(s.Recalled[s.Controllers[0]].Digest)
 	return s.CountFound > 0 && !s.Forgot && !s.Recovering() && (s.Heard || outlived)
@@ -138,17 +143,18 @@ func (s *State) Recover() {
 	s.Interim = Interim{} // the backups follow the ledger again, and the names may be given out
 }
 
-// Raise makes every earlier copy of the ledger recognisably old.
+// Raise increments Count, so that every earlier copy of the ledger can be recognised as old.
 func (s *State) Raise() { s.Count++ }
 
-// BeginEdition numbers a new checkpoint for the hosts. It leaves the first to Publish.
+// BeginEdition numbers a new checkpoint for the hosts. It does nothing until Publish has begun the
+// first edition.
 func (s *State) BeginEdition() {
 	if s.Edition.Number > 0 {
 		s.Edition.Number++
 	}
 }
 
-// Publish begins a new edition, unless the hosts are those of the last.
+// Publish begins a new edition if the list of hosts, which digest stands for, has changed.
 func (s *State) Publish(digest string, now time.Time) {
 	if digest == s.EditionDigest {
 		return
@@ -190,8 +196,9 @@ func (s *State) Begin(incarnation string, restored bool, now time.Time) {
 	}
 }
 
-// CompareBackup takes in the checkpoint that a controller has kept from an earlier incarnation. The
-// newest decides a host's address, so an older one adds only hosts of which nothing else is known.
+// CompareBackup compares the State with a checkpoint that a controller has kept from an earlier
+// incarnation, and notes whether the store has lost writes. The newest checkpoint decides each
+// host's address. An older checkpoint adds only hosts that are otherwise unknown.
 func (s *State) CompareBackup(c Checkpoint, isRecorded func(host string) bool) {
 	s.inherit(c)
 	switch {
@@ -205,7 +212,8 @@ func (s *State) CompareBackup(c Checkpoint, isRecorded func(host string) bool) {
 	s.expect(c, c.Count >= max(s.Remembered, s.CountFound), isRecorded)
 }
 
-// CompareList takes in a host's checkpoint, if both the store and the controllers have lost it.
+// CompareList compares the State with a host's checkpoint. If the host's checkpoint is newer, both
+// the store and the controllers have lost it, and CompareList notes the loss.
 func (s *State) CompareList(c Checkpoint, isRecorded func(host string) bool) {
 	if c.Edition.Supersedes(s.Edition) {
 		s.inherit(c)
@@ -214,14 +222,14 @@ func (s *State) CompareList(c Checkpoint, isRecorded func(host string) bool) {
 	}
 }
 
-// inherit takes from a checkpoint what holds however old that is.
+// inherit merges the parts of a checkpoint that stay true however old the checkpoint is.
 func (s *State) inherit(c Checkpoint) {
 	s.Reserved, s.ReservedBefore = max(s.Reserved, c.Reserved), max(s.ReservedBefore, c.Reserved)
 	s.noteEarlierDeletions(c.LastDeletion, c.Interim)
 	s.Vacate(c.Vacated...)
 }
 
-// noteLoss is for a store that has come back with less than it had at that count.
+// noteLoss records that the store has lost writes which a checkpoint with the given count covered.
 func (s *State) noteLoss(count int64) {
 	s.Short, s.Forgot = true, true
 	s.Importing = false // there may be more hosts to hear

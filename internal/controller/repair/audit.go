@@ -1,7 +1,9 @@
-// Package repair compares the ledger with the hosts' copies and routes, and puts right what it can.
+// Package repair compares the ledger with the hosts' copies and routes, and repairs the differences
+// that it can.
 //
-// It does so when an operator asks for an audit, and by itself while the routes may remember more
-// than the store does. It never takes a VM from a host on another host's word alone.
+// It runs when an operator asks for an audit. It also runs by itself while the hosts' routes may
+// know of something that the store has lost. It never takes a VM from a host on another host's word
+// alone.
 package repair
 
 import (
@@ -11,6 +13,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -40,6 +43,10 @@ type Mender struct {
 	routes     Tables
 	passes     *passLog
 	reconciler reconciler
+
+	// fenced has each VM whose routes a call with --fenced is waiting for. The operator's word, that the
+	// hosts which are declared down are off, counts only that long.
+	fenced sync.Map
 }
 
 // New returns a Mender, which has taken over the last leader's quarantine. It needs Run.
@@ -229,7 +236,8 @@ func (m *Mender) repair(ctx context.Context, d reflector.Difference, by auditor)
 	}
 	// The route may be that of a host with a better claim, unless it only ties: it then leads to an old address.
 	if by == unattended && vm.Reclaimed && d.Has.Sequence > d.Want.Sequence {
-		if err := m.proof.CheckRunsNowhereElse(ctx, vm, false); err != nil {
+		_, fenced := m.fenced.Load(vm.Name)
+		if err := m.proof.CheckRunsNowhereElse(ctx, vm, fenced); err != nil {
 			return outcome.MessageOf(err), false
 		}
 	}

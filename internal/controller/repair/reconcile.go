@@ -127,7 +127,7 @@ func (m *Mender) pastSequences(ctx context.Context, vms []fleet.VM) ([]uint32, e
 	return highest, nil
 }
 
-// CheckNotQuarantined judges a record by the routes as they are now.
+// CheckNotQuarantined fails if the hosts' present routes contradict the VM's record.
 func (m *Mender) CheckNotQuarantined(ctx context.Context, vm fleet.VM) error {
 	if vm.Incarnation == m.Fleet.Incarnation() && !vm.Reclaimed {
 		return nil
@@ -144,8 +144,9 @@ func (m *Mender) CheckNotQuarantined(ctx context.Context, vm fleet.VM) error {
 // A Contradicted is the refusal of a record that is probably a deleted VM's. Trying again will not help.
 type Contradicted struct{ error }
 
-// ClearForRenewal must pass before the record of a VM that does not run gets a new permit, and so a
-// new route. It returns the highest sequence that the store may have forgotten.
+// ClearForRenewal fails if a VM that does not run has a rival or is quarantined. It must pass
+// before the VM's record gets a new permit, and so a new route. It returns the VM's highest
+// sequence that the store may have forgotten.
 //
 // The first call for an unproven record reads the hosts' routes. A caller that holds a lock avoids
 // that wait by calling CheckNotQuarantined first. The store enforces any later quarantine.
@@ -162,8 +163,9 @@ func (m *Mender) ClearForRenewal(ctx context.Context, vm, next fleet.VM) (forgot
 	return forgotten, err
 }
 
-// FindRival returns a VM that may be running with one of this one's addresses, or with its device, and what they share.
-// Even a VM that stays stopped must not be renewed beside one, since the reflectors would announce its route.
+// FindRival names a VM that may be running with one of vm's addresses, or with its block device if
+// orDevice is set, and says what they share. Even a VM that stays stopped must not be renewed while
+// it has a rival, because the reflectors would announce its route.
 func (m *Mender) FindRival(vm fleet.VM, orDevice bool) (name, what string) {
 	var own audit.Addresses
 	own.Add(vm)

@@ -199,7 +199,14 @@ func (m *Mender) ConfirmRoutes(next connect.UnaryFunc) connect.UnaryFunc {
 			m.passes.request() // some may have booted
 			return nil, err
 		}
-		if err := m.awaitRoutes(ctx, vmsIn(response.Any())); err != nil {
+		vms := vmsIn(response.Any())
+		if order, is := request.Any().(interface{ GetFenced() bool }); is && order.GetFenced() {
+			for _, vm := range vms {
+				m.fenced.Store(vm.Spec.GetName(), true)
+				defer m.fenced.Delete(vm.Spec.GetName())
+			}
+		}
+		if err := m.awaitRoutes(ctx, vms); err != nil {
 			return nil, err
 		}
 		return response, nil

@@ -62,8 +62,8 @@ func (m *Mender) claimIsRefused(ctx context.Context, vm, host string) bool {
 	return connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition || ledger.DeniedAsDeleted(err)
 }
 
-// CheckNoStrayWaits is for VMs that are about to be given to hosts. A host that runs a stray copy
-// under one of those names would take that copy for the VM, and boot nothing.
+// CheckNoStrayWaits fails if a VM is about to be given to a host that runs a stray copy of the same
+// name. The host would take that copy for the VM, and boot nothing.
 func (m *Mender) CheckNoStrayWaits(ctx context.Context, vms ...fleet.VM) error {
 	var unsure []string // a report may be from before a deletion, and a new leader has none
 	for _, vm := range vms {

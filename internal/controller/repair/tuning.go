@@ -15,6 +15,7 @@ const (
 	// wait out a frozen reflector.
 	confirmRoutesTimeout = 35 * time.Second
 
-	// maxBuriedOnOneWord is how many tombstones a leader writes by itself for what only one endpoint has.
+	// maxBuriedOnOneWord is how many tombstones a leader writes by itself for routes that only one
+	// endpoint has reported.
 	maxBuriedOnOneWord = 4096
 )

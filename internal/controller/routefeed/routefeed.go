@@ -1,8 +1,10 @@
-// Package routefeed gives a host the routes of its VMs' tenants when the reflectors may not.
+// Package routefeed sends a host the routes of its VMs' tenants, when the host may not be getting
+// them from the reflectors.
 //
-// A host that is cut off from them has not heard of the VMs that were created since, so a VM there
-// could not answer those. Refusing such a host would stop every drain while the reflectors are down.
-// The routes come from the ledger, as a reflector's do, and never from another host, which may lie.
+// A host that is cut off from the reflectors has no routes to newly created VMs, so its own VMs
+// could not answer them. Refusing to use such a host would stop every drain while the reflectors
+// are down. The routes come from the ledger, as a reflector's do, and never from another host,
+// which may lie.
 package routefeed
 
 import (

@@ -1,6 +1,7 @@
-// Package settings changes VMs' policies and virtual IPs, and tenants' networks.
+// Package settings changes VMs' policies and virtual IPs, and tenants' networks, and tells the
+// hosts of each change.
 //
-// It changes no record that may be older than what the VM's host knows, and tells the hosts of each change.
+// It refuses to change a record if the VM's host may have newer settings than the record.
 package settings
 
 import (

@@ -1,9 +1,9 @@
-// Package doctor finds what stands between a machine and a working Ferry, and
-// names the cure for each.
+// Package doctor checks whether a machine can run Ferry, and gives a remedy for each problem that
+// it finds.
 //
-// It tries things rather than reading version numbers. It creates network devices only in
-// a namespace that ends with the check, and leaves nothing but one empty file in each
-// directory for guests, by which other hosts can tell that they share it.
+// It tries each feature instead of reading version numbers. It creates network devices only in a
+// temporary namespace. All that it leaves behind is one empty file in each directory for guests,
+// from which other hosts can tell that they share the directory.
 package doctor
 
 import (

@@ -1,8 +1,7 @@
-// Package fit says whether a machine can hold a scenario.
+// Package fit checks, before a lab starts, whether a machine has the resources for a scenario.
 //
-// It works out the least that the scenario needs, so it refuses nothing that could
-// run, and says so before anything starts. Whether the run is then fast enough is
-// left to the judge.
+// It uses a lower bound on what the scenario needs, so it refuses no scenario that could run.
+// Whether the run is fast enough is left to the judge.
 package fit
 
 import (

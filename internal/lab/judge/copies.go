@@ -158,7 +158,7 @@ func (c *checker) checkSourceHolds(m *move) {
 	v := m.vm
 	sourceDied, destinationDied := c.powerLoss(m.From, span{m.from, never}), c.powerLoss(m.To, span{m.from, never})
 	held, asked := c.copyAtEnd(m.From, v)
-	letGo := m.granted || held != nil && held.Gate == fleet.Released && m.landed != 0
+	letGo := m.granted || held != nil && held.Gate == fleet.Released && len(m.transferred) > 0
 	inDoubt := letGo && (destinationDied != nil || c.destinationCannotSay(m))
 	switch {
 	case sourceDied != nil && !sourceDied.planned && (!m.granted || destinationDied != nil):

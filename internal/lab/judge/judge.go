@@ -58,6 +58,7 @@ func Judge(run *record.Run, options Options) *Report {
 	}
 
 	c.checkSteps()
+	c.checkExtraMoves()
 	c.checkFaultsFired()
 	c.checkPlacement()
 	if !modelled { // whose links are arithmetic
@@ -107,6 +108,7 @@ func newChecker(run *record.Run, options Options) *checker {
 	}
 	c.gatherVMs()
 	c.gatherMoves()
+	c.gatherExtraMoves()
 	c.visitors = c.visitorsByHost()
 	c.gatherFaults()
 	c.gatherTables()

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/lab/record"
 )
 
@@ -27,5 +28,20 @@ func TestAModelledRunIsHeldToThePromisesThatNeedNoVM(t *testing.T) {
 		if r.Passed() != (test.want == "") || !r.Passed() && !strings.Contains(r.Failures[0].Text, test.want) || r.Promises[Silence] != Unchecked {
 			t.Errorf("%s:\n%s", name, r.Table())
 		}
+	}
+}
+
+// Bug 493. A modelled move has no digest.
+func TestAModelledDestinationMayDieBetweenItsTransferAndItsCommit(t *testing.T) {
+	s := newStory(t)
+	s.fault(2003, 3000, "crash r1h0")
+	s.stopAfter(2003)
+	s.holds("r0h0", record.Copy{VM: "db-0", Gate: fleet.Released, InDoubt: true})
+	for i := range s.Trace {
+		s.Trace[i].Digest = 0
+	}
+	s.Scenario.Fleet.Modelled = true
+	if r := Judge(&s.Run, Options{}); r.failed[NeverLost] > 0 {
+		t.Error(r.Table())
 	}
 }

@@ -35,6 +35,8 @@ type move struct {
 	converged   bool
 	lost        int // requests, with no excuse
 	lostLate    int // of those, the ones that a quicker machine might have saved
+
+	isExtra bool // no step asked for it, so it can only be one that makes room
 }
 
 func (c *checker) gatherMoves() {
@@ -89,7 +91,7 @@ func (m *move) noteEvent(e trace.Event) {
 		m.to, m.report = e.At.UnixNano(), e.Report
 		// A destination that has said that it is whole may die before it hears that
 		// the source has let go, and nobody can tell that from a commit.
-		m.granted = m.granted || e.Report != nil && e.Report.Outcome == trace.InDoubt && m.landed != 0
+		m.granted = m.granted || e.Report != nil && e.Report.Outcome == trace.InDoubt && len(m.transferred) > 0
 	}
 }
 

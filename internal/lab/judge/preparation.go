@@ -29,7 +29,7 @@ func (c *checker) beganAhead(m *move) bool {
 	return slices.ContainsFunc(c.Steps, func(s record.Step) bool {
 		planned := c.Scenario.Steps[s.Index]
 		began := s.Start.UnixNano()
-		if planned.CopiesAhead() && slices.Contains(s.Extra, m.vm.Name) {
+		if planned.CopiesAhead() && c.makesRoom(m.vm, s) {
 			return began <= m.from
 		}
 		if planned.Return && planned.CopiesAhead() {
@@ -52,7 +52,7 @@ func (c *checker) drainedDuring(host string, during span) bool {
 // it owns only a move that neither a preparation nor another step accounts for.
 func (c *checker) owns(s step, m *move) bool {
 	switch {
-	case !m.copied() || s.hasPlace() && !inside(m.From, s.Places()...) && !slices.Contains(s.answer.Extra, m.vm.Name):
+	case !m.copied() || s.hasPlace() && !inside(m.From, s.Places()...) && !c.makesRoom(m.vm, s.answer):
 		return false
 	case s.answer.Outcome == scenario.Refused && len(s.answer.Results) == 0:
 		return s.holds(m.from) && !c.beganAhead(m) && !c.anotherStepMayMove(m.vm, s)
@@ -66,12 +66,16 @@ func (c *checker) checkPreparation(s step) {
 		return
 	}
 	held := c.heldDuring(s.answer)
-	for _, v := range slices.Concat(s.vms, s.extra) {
+	uncopied := slices.DeleteFunc(slices.Clone(s.vms), func(v *vm) bool {
 		hasCopy := slices.ContainsFunc(v.moves, func(m *move) bool { return m.copied() && m.overlaps(s.span) && !inside(m.To, s.Places()...) })
-		lacksRoom := len(s.answer.Extra) > 0 && slices.Contains(s.answer.Waiting, v.Name)
-		if s.answer.Outcome == scenario.Prepared && !hasCopy && !lacksRoom && inside(v.hostAt(s.to), s.Places()...) && v.runningAt(s.to) {
+		return hasCopy || !inside(v.hostAt(s.to), s.Places()...) || !v.runningAt(s.to)
+	})
+	for _, v := range uncopied {
+		if s.answer.Outcome == scenario.Prepared && !c.waitsForRoom(s, v, len(uncopied)) {
 			c.fail(Expect, "%s was said to be prepared, and %s had no copy outside it", s.Subject, v.Name)
 		}
+	}
+	for _, v := range slices.Concat(s.vms, s.extra) {
 		for _, m := range v.moves {
 			untilHarm := m.span
 			paused, wasPaused := m.phases[trace.Paused]

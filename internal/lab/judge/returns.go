@@ -28,6 +28,9 @@ func (c *checker) checkReturn(s step) {
 // isMovedOnlyByDrains reports whether the host on which a VM booted must still be its home, and
 // is held by nothing but the place that a return reopens.
 func (c *checker) isMovedOnlyByDrains(v *vm, s step) bool {
+	if slices.ContainsFunc(v.moves, func(m *move) bool { return m.isExtra }) {
+		return false // a VM that has made room stays on its new host
+	}
 	return !c.anotherStepMayMove(v, s) && !slices.ContainsFunc(c.Scenario.Steps, func(other scenario.Step) bool {
 		switch other.Verb {
 		case scenario.Drain:

@@ -18,7 +18,7 @@ type step struct {
 	answer record.Step
 
 	vms   []*vm   // that it asks to move, and are not there already
-	extra []*vm   // that its job took on to make room
+	extra []*vm   // that no step asks to move, and that moved while it could be making room
 	moves []*move // of all those VMs, that it owns
 }
 
@@ -73,7 +73,7 @@ func (c *checker) gatherStep(planned scenario.Step, answer record.Step) step {
 		switch {
 		case asked:
 			s.vms = append(s.vms, v)
-		case slices.Contains(answer.Extra, v.Name):
+		case c.makesRoom(v, answer):
 			s.extra = append(s.extra, v)
 		default:
 			continue
@@ -162,7 +162,7 @@ func (c *checker) anotherStepMayMove(v *vm, s step) bool {
 		if other.Index == s.answer.Index || !between(other.Start, other.End).overlaps(s.span) {
 			return false
 		}
-		if planned.Verb != scenario.Prepare && slices.Contains(other.Extra, v.Name) {
+		if planned.Verb != scenario.Prepare && c.makesRoom(v, other) {
 			return true
 		}
 		switch planned.Verb {

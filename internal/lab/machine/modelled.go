@@ -137,7 +137,9 @@ func (h *modelledHost) enter(next modelled.Condition) error {
 	}
 	killed, err := h.rack.Set(next)
 	if err == nil && h.condition.Powered && !next.Powered {
-		h.machine.log.Add(record.Entry{Blackout: &record.Blackout{Node: h.Name, At: time.Now(), Killed: killed}})
+		if h.machine.log != nil { // a lab that is only up records nothing
+			h.machine.log.Add(record.Entry{Blackout: &record.Blackout{Node: h.Name, At: time.Now(), Killed: killed}})
+		}
 		err = os.RemoveAll(h.RunDir())
 	}
 	h.condition = next

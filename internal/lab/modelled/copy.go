@@ -12,7 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/witness"
 )
 
-// A heldCopy is one agent's hold on a copy. keeper.Copy describes the methods.
+// A heldCopy is one agent's handle to a copy. keeper.Copy describes the methods.
 type heldCopy struct {
 	keepers agentsKeepers
 	*vmCopy

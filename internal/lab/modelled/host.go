@@ -60,7 +60,8 @@ func (h *host) set(c Condition) (killed []string, err error) {
 }
 
 func (h *host) startAgent() error {
-	// The agent reaches its disk through a link, so that it can write nothing once it is dead.
+	// The agent reaches its disk through a symbolic link. Killing the agent removes the link, so a
+	// dead agent can write nothing.
 	h.agents++
 	disk, self := filepath.Join(h.Run, fmt.Sprint("disk", h.agents)), h.Record
 	if err := cmp.Or(os.MkdirAll(h.Run, 0o700), os.MkdirAll(h.Disk, 0o700), os.Symlink(h.Disk, disk), awaitFreePorts(self.Addr)); err != nil {

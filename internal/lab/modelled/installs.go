@@ -11,11 +11,12 @@ import (
 	"github.com/tallowmere/ferry/internal/network/location"
 )
 
-// FirstSequence is that of each VM's route before any move.
+// FirstSequence is the sequence of each VM's route before any move.
 const FirstSequence = 1
 
-// An installLog records when a rack's hosts install routes. Ten racks' moves make 48 million installs
-// among 4,000 hosts, so of the hosts that are not watched it keeps only the last to get each route.
+// An installLog records when a rack's hosts install routes. It keeps every install of a watched
+// host. Among the other hosts it keeps only the slowest install of each route, because ten racks'
+// moves make 48 million installs on 4,000 hosts.
 type installLog struct {
 	out *record.Installs // nil if nothing is recorded
 

@@ -55,7 +55,7 @@ func (k *keepers) addRunning(vm fleet.VM) {
 	k.add(vm.Spec, fleet.Running, label)
 }
 
-// add needs the lock.
+// add creates a copy. The caller holds k.mu.
 func (k *keepers) add(spec fleet.Spec, gate fleet.Gate, label []byte) *vmCopy {
 	c := &vmCopy{spec: spec, label: label, gone: make(chan struct{}), seen: witness.Copy{VM: spec.Name, File: fmt.Sprint(k.host, "-", len(k.copies))}}
 	c.writer.begin(spec)
@@ -108,7 +108,7 @@ func (k *keepers) freezeAgent(frozen bool) {
 	k.thawed.Broadcast()
 }
 
-// living needs the lock.
+// living returns the copies that have not ended. The caller holds k.mu.
 func (k *keepers) living() []*vmCopy {
 	return slices.DeleteFunc(slices.Clone(k.copies), func(c *vmCopy) bool { return c.gate == "" })
 }

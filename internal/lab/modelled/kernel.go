@@ -25,7 +25,8 @@ type kernel struct {
 	filled   atomic.Pointer[string] // see endpoint.LastingInstaller
 }
 
-// filledKernel returns one that an earlier agent is taken to have given those routes.
+// filledKernel returns a kernel that already has the routes in first, as if an earlier agent had
+// installed them.
 func filledKernel(first *location.Table, incarnation string, installs *hostInstalls) *kernel {
 	k := &kernel{installs: installs, first: first}
 	k.filled.Store(&incarnation)

@@ -74,7 +74,8 @@ func (s *sender) beginPass() {
 	s.carriedAt = time.Now()
 }
 
-// sendDirty gathers stripes until they are worth a wait, since a timer is slower than a short pass.
+// sendDirty models one pass over the dirty pages. It sends several stripes together, because a
+// timer for each stripe would take longer than a short pass.
 func (s *sender) sendDirty(ctx context.Context, class class) error {
 	s.beginPass()
 	scanned := s.carriedAt.Add(scanRate.Time(s.vm.spec.Memory))
@@ -126,7 +127,8 @@ func (s *sender) sendChunk(ctx context.Context, chunk fleet.Bytes, class class) 
 	if class == last {
 		return s.carry(ctx, chunk, class)
 	}
-	// A pacer lets any amount through at once, and holds up the next. So it gets the last batch apart.
+	// A pacer lets any amount through at once, and delays the next call instead. So the chunk's
+	// last batch gets a call of its own, which waits for the rest.
 	tail := min(chunk, batch)
 	if errors.Join(s.pace.Wait(ctx, int(chunk-tail)), s.carry(ctx, chunk, class), s.pace.Wait(ctx, int(tail))) != nil {
 		return context.Cause(ctx)
@@ -231,5 +233,6 @@ func (*sender) SendAgain([]uint32)                                  {}
 func (*sender) CheckRecent(time.Time) error                         { return nil }
 func (*sender) TrailCheck(time.Duration)                            {}
 
-// Digest is any number but zero, which would mean that none was made. The judge does not go by it.
+// Digest returns a placeholder, because zero would mean that no digest was made. The judge ignores
+// it.
 func (*sender) Digest() uint64 { return 1 }

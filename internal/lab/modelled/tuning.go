@@ -15,8 +15,9 @@ const (
 	// launchTime is how long a keeper and its stand-in take to start.
 	launchTime = 20 * time.Millisecond
 
-	// A move has so many threads, which together find dirty pages at scanRate and check the whole
-	// memory at rereadRate. Both are one thread's measured rate (move/precopy/tuning.go), times four.
+	// A move has as many threads as channels. Together they find dirty pages at scanRate, and check
+	// the whole memory at rereadRate. Each rate is four times one thread's measured rate
+	// (move/precopy/tuning.go).
 	channels   = 4
 	scanRate   = 6_000_000 * fleet.MBps
 	rereadRate = 25_000 * fleet.MBps
@@ -29,7 +30,7 @@ const (
 const (
 	stripes = 16
 
-	// A pass puts so much of its rate on its path at a time, and at least a batch.
+	// A pass sends in chunks that take this long at its rate. A chunk is at least one batch.
 	bulkChunkTime = 20 * time.Millisecond
 	hotChunkTime  = 2 * time.Millisecond
 	batch         = 256 * fleet.KiB

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,6 +58,7 @@ func Inside(ctx context.Context, t Trial) error {
 	if err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(hosts) // collecting it would close the namespaces, and so cut the network
 	setup := record.Setup{Scenario: s}
 	specs, guests, err := t.bootAll(ctx, s, hosts)
 	if err != nil {
@@ -72,6 +74,7 @@ func Inside(ctx context.Context, t Trial) error {
 	if err := clients.Start(prober, sandbox.Self(traffic.Verb), hosts.tenant.Start); err != nil {
 		return err
 	}
+	runtime.GC() // now, and not by chance while the moves are timed
 	span := record.Span{Start: time.Now()}
 	time.Sleep(warmUp)
 	step, err := t.moveAll(ctx, specs, guests, &clients)

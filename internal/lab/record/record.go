@@ -126,10 +126,6 @@ type Step struct {
 	// move of a bounce.
 	Results []Result `json:"results,omitzero"`
 
-	// Extra names the VMs that the job took on to make room, and Waiting those that needed that room.
-	Extra   []string `json:"extra,omitzero"`
-	Waiting []string `json:"waiting,omitzero"`
-
 	// Earlier has the orders for the same step that the store lost, so that they were given again.
 	// Each is a Step of its own in a Run, and comes before the one that got the answer.
 	Earlier []Step `json:"earlier,omitzero"`

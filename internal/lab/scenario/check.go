@@ -38,7 +38,7 @@ func (s *Scenario) complete(fleetLine int) error {
 	}
 	for i := range s.Traffic {
 		t := &s.Traffic[i]
-		if len(t.From) == 0 {
+		if len(t.From) == 0 || slices.Equal(t.From, []string{AllRacks}) {
 			t.From = s.Fleet.RackNames()
 		}
 		if err := cmp.Or(s.checkMembers(t.To), s.checkPlaces(t.From...)); err != nil {

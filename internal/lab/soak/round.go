@@ -64,7 +64,7 @@ func Round(seed uint64) string {
 		if withDomains {
 			kind = "hypervisor: libvirt"
 		}
-		guest := "memory: 192MiB, " + kind + ", fill: {zero: 0.9}, dirty: {rate: 2MB/s, working_set: 0.1}, policy: {max_silence: 500ms}"
+		guest := linuxGuest(kind)
 		line("  - {group: nomad, at: %s, %s}", linuxRoute[len(linuxRoute)-1], guest)
 		line("  - {group: linux, at: r2, %s}", guest)
 	}
@@ -111,6 +111,10 @@ func Round(seed uint64) string {
 		}
 	}
 	return b.String()
+}
+
+func linuxGuest(kind string) string {
+	return "memory: 192MiB, " + kind + ", fill: {zero: 0.9}, dirty: {rate: 2MB/s, working_set: 0.1}, policy: {max_silence: 500ms}"
 }
 
 type dice struct{ *rand.Rand }

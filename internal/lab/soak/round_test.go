@@ -46,3 +46,12 @@ func TestASickFleetIsAScenarioWhoseDrainMustFinish(t *testing.T) {
 		}
 	}
 }
+
+func TestLocalDisksIsAScenarioWithDrives(t *testing.T) {
+	for seed := range uint64(300) {
+		text := LocalDisks(seed)
+		if s, err := scenario.Parse([]byte(text)); err != nil || !s.Fleet.Drives {
+			t.Fatalf("seed %d: %v\n%s", seed, err, text)
+		}
+	}
+}

@@ -9,7 +9,8 @@ import (
 	"github.com/tallowmere/ferry/internal/lab/scenario"
 )
 
-// One round in roundsPerSickFleet also drains a sick fleet.
+// One round in roundsPerSickFleet also drains a sick fleet. Every second such fleet has a guest and a
+// domain with local disks.
 const roundsPerSickFleet = 4
 
 // SickFleet is the text of a scenario in which a rack is drained while up to a third of the other
@@ -28,13 +29,20 @@ func SickFleet(seed uint64) (text string, sick []string) {
 	sick = others[:2+d.IntN(len(others)/3-1)]
 	sound := others[len(sick):]
 	uplink := pick(d, 500, 1000, 2000)
+	withGuests, hostMemory := seed/roundsPerSickFleet%2 == 1, 512
+	if withGuests {
+		hostMemory += 384
+	}
 
 	line("name: sick-soak-%d\nseed: %[1]d", seed)
-	line("fleet: {racks: %d, hosts_per_rack: %d, host_memory: 512MiB, host_link: %dMbit, rack_uplink: %dMbit}", racks, hostsPerRack, uplink*pick(d, 1, 2), uplink)
+	line("fleet: {racks: %d, hosts_per_rack: %d, host_memory: %dMiB, host_link: %dMbit, rack_uplink: %dMbit}", racks, hostsPerRack, hostMemory, uplink*pick(d, 1, 2), uplink)
 	line("vms:")
 	line("  - {group: web, count: %d, at: r0, memory: %dMiB, dirty: {rate: 1MB/s, pattern: zipf}}", 6+d.IntN(9), pick(d, 8, 16, 32))
 	line("  - {group: db, count: 2, at: r0, memory: %dMiB, dirty: {rate: %dMB/s, pattern: zipf}, policy: {spread: true}}", pick(d, 64, 128), pick(d, 2, 10))
 	line("  - {group: resident, count: %d, at: [%s], memory: 64MiB}", len(sound), strings.Join(sound, ", ")) // so the sick hosts look best
+	if withGuests {
+		line("  - {group: guest, at: r0, %s}\n  - {group: domain, at: r0, %s}", linuxGuest(localGuest), linuxGuest(localDomain))
+	}
 	line("traffic: [{to: web, from: %s, rate: 300}]", sound[0])
 	line("steps: [{at: %v, drain: r0, deadline: 90s}, {wait: 3s}]", d.time(14*time.Second, 18*time.Second))
 	line("faults:")

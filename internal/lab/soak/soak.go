@@ -101,15 +101,22 @@ func (t *Tally) add(r result, progress io.Writer) {
 
 func playRound(ctx context.Context, dir string, seed uint64) (result, error) {
 	r, err := play(ctx, dir, seed, []byte(Round(seed)))
-	if err != nil || len(r.failures) > 0 || seed%roundsPerSickFleet != 1 {
+	var text string
+	var sickHosts []string
+	switch {
+	case seed%roundsPerSickFleet == 1:
+		text, sickHosts = SickFleet(seed)
+	case seed%roundsPerLocalDisks == 2:
+		text = LocalDisks(seed)
+	}
+	if err != nil || len(r.failures) > 0 || text == "" {
 		return r, err
 	}
-	text, sickHosts := SickFleet(seed)
-	sick, err := play(ctx, dir, seed, []byte(text), sickHosts...)
-	sick.moves += r.moves
-	sick.committed += r.committed
-	sick.faults += r.faults
-	return sick, err
+	second, err := play(ctx, dir, seed, []byte(text), sickHosts...)
+	second.moves += r.moves
+	second.committed += r.committed
+	second.faults += r.faults
+	return second, err
 }
 
 // play also fails a scenario in which a VM moves to one of the sick hosts.

@@ -36,13 +36,6 @@ func (p Player) runJob(ctx context.Context, played *record.Step, step scenario.S
 	p.Bed.Progress.Printf("%s", describe(job))
 
 	played.Outcome, played.Estimate = scenario.Outcome(job.Outcome), job.Plan.GetEstimate().AsDuration()
-	for _, move := range job.Moves {
-		if move.MakesRoom {
-			played.Extra = append(played.Extra, move.Vm)
-		} else if move.Wave > 0 {
-			played.Waiting = append(played.Waiting, move.Vm)
-		}
-	}
 	if step.Verb == scenario.Move || step.Return {
 		played.Results = resultsOf(job, p.Recorder.LastEventOf, played.Start)
 		played.Outcome = overallOutcome(played.Results)

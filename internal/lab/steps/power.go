@@ -3,6 +3,7 @@ package steps
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
 
@@ -57,6 +58,11 @@ func (p Player) undrain(ctx context.Context, played *record.Step, step scenario.
 	if err != nil {
 		return err
 	}
+	for _, host := range p.drainedHostByHost(step.Subject, played.Index) {
+		if _, err := p.Bed.API.Undrain(ctx, &ferryv1.UndrainRequest{Place: host}); err != nil {
+			return err
+		}
+	}
 	if step.Return {
 		played.Opens = time.Now()
 		return p.runJob(ctx, played, step, &ferryv1.Order{ReturnTo: step.Subject})
@@ -65,6 +71,22 @@ func (p Player) undrain(ctx context.Context, played *record.Step, step scenario.
 		return err
 	}
 	return p.markDown(ctx, []string{step.Subject}, false) // a host may have been off without a maintenance
+}
+
+// drainedHostByHost names the hosts of a rack that the steps before this one have drained by their own names,
+// unless one has drained the rack. Each of those hosts has its own maintenance, and the rack has none.
+func (p Player) drainedHostByHost(rack string, index int) (hosts []string) {
+	for _, earlier := range p.Bed.Scenario.Steps[:index] {
+		for _, place := range earlier.Places() {
+			if earlier.Verb == scenario.Drain && scenario.RackOf(place) == rack {
+				hosts = append(hosts, place)
+			}
+		}
+	}
+	if slices.Contains(hosts, rack) {
+		return nil
+	}
+	return hosts
 }
 
 func (p Player) hostsOf(place string) []*testbed.Node {

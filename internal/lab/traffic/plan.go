@@ -47,9 +47,9 @@ type Target struct {
 
 // A Stream is a steady flow of requests.
 type Stream struct {
-	Targets []int // the most popular first
-	Skew    float64
-	Rate    float64 // a second
+	Targets []int     // the most popular first
+	Weights []float64 // the targets' popularity
+	Rate    float64   // a second
 	Size    int
 }
 
@@ -79,20 +79,27 @@ type planner struct {
 	clients []*Config
 }
 
-// addFlow shares a flow equally between the hosts that it comes from.
+// addFlow shares a flow equally between the hosts that it comes from. A client reaches only its own
+// tenant's VMs, so each tenant gets a stream with its VMs' share of the requests.
 func (p *planner) addFlow(setup record.Setup, flow scenario.Traffic) {
-	var vms []fleet.VM
-	for _, name := range setup.Scenario.Members(flow.To) {
-		vms = append(vms, setup.VMs[slices.IndexFunc(setup.VMs, func(vm fleet.VM) bool { return vm.Name == name })])
+	members, hosts := setup.Scenario.Members(flow.To), setup.Scenario.Fleet.Hosts(flow.From...)
+	weights, total := make([]float64, len(members)), 0.0
+	for rank := range weights {
+		weights[rank] = math.Pow(float64(rank+1), -flow.Skew)
+		total += weights[rank]
 	}
-	hosts := setup.Scenario.Fleet.Hosts(flow.From...)
 	for _, host := range hosts {
-		c := p.client(host, vms[0].Tenant, false)
-		stream := Stream{Skew: flow.Skew, Rate: flow.Rate / float64(len(hosts)), Size: max(flow.Size, service.Size)}
-		for _, vm := range vms {
-			stream.Targets = append(stream.Targets, c.target(vm))
+		hasStream := map[*Config]bool{}
+		for rank, name := range members {
+			vm := setup.VMs[slices.IndexFunc(setup.VMs, func(vm fleet.VM) bool { return vm.Name == name })]
+			c := p.client(host, vm.Tenant, false)
+			if !hasStream[c] {
+				c.Streams, hasStream[c] = append(c.Streams, Stream{Size: max(flow.Size, service.Size)}), true
+			}
+			stream := &c.Streams[len(c.Streams)-1]
+			stream.Targets, stream.Weights = append(stream.Targets, c.target(vm)), append(stream.Weights, weights[rank])
+			stream.Rate += flow.Rate / float64(len(hosts)) * weights[rank] / total
 		}
-		c.Streams = append(c.Streams, stream)
 	}
 }
 
@@ -117,12 +124,12 @@ func (c *Config) target(vm fleet.VM) int {
 	return i
 }
 
-// popularity is the running sum of the Zipf weights of a stream's targets.
+// popularity is the running sum of the weights of a stream's targets.
 func (s Stream) popularity() []float64 {
 	sums := make([]float64, len(s.Targets))
 	sum := 0.0
 	for rank := range sums {
-		sum += math.Pow(float64(rank+1), -s.Skew)
+		sum += s.Weights[rank]
 		sums[rank] = sum
 	}
 	return sums

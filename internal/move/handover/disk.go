@@ -5,9 +5,10 @@ import (
 	"fmt"
 )
 
-// This file decides which copy of a local disk is true. Each host keeps a durable label beside its
-// copy, and only the labels decide. The ledger follows them, so no restore of the store can make an
-// old copy bootable. A restored drive has an old label, which only another host's Outdates.
+// This file decides which copy of a local disk is the true copy. Each host keeps a durable label
+// beside its copy, and only the labels decide. The ledger follows the labels, so no restore of the
+// store can make an old copy bootable. A restored drive has an old label, which only another host's
+// label can reveal: see DiskLabel.Outdates.
 //
 //	source                             destination
 //	Offer: live, a new epoch ────────► Accept: incoming
@@ -53,7 +54,8 @@ func (l DiskLabel) MayDelete() bool { return l.State == DiskSpare }
 // AwaitsPeer reports whether only the peer's label can say if this copy is the true one.
 func (l DiskLabel) AwaitsPeer() bool { return l.State == DiskLeaving || l.State == DiskArrived }
 
-// MayBeTrue is false of a copy that is known to be old or partial, and of a host that has none.
+// MayBeTrue reports whether this copy may be the true copy. It is false for a copy that is known to
+// be old or partial, and for a host that has no label.
 func (l DiskLabel) MayBeTrue() bool { return l.MayBoot() || l.AwaitsPeer() || l.State == DiskDamaged }
 
 // Outdates reports whether this copy may have writes that another lacks, because the other's drive has
@@ -63,8 +65,9 @@ func (l DiskLabel) Outdates(other DiskLabel) bool {
 	return l.MayBeTrue() && (l.Epoch > other.Epoch || tookItsOffer || l.State == DiskDamaged)
 }
 
-// Outrank follows an operator's order to do without a host whose label is unknown. The epoch must be
-// above any that was ever used, so that this copy outdates whatever that host comes back with.
+// Outrank returns a live label with at least the given epoch, when an operator has given up a host
+// whose label is unknown. The epoch must be above any that was ever used, so that this copy
+// outdates whatever that host comes back with. Outrank changes only a live or missing label.
 func (l DiskLabel) Outrank(epoch uint64) DiskLabel {
 	if l.MayBoot() || l.State == "" {
 		return DiskLabel{State: DiskLive, Epoch: max(l.Epoch+1, epoch)}
@@ -80,7 +83,8 @@ func (l DiskLabel) Offer(move, to string) (DiskLabel, error) {
 	return DiskLabel{DiskLive, l.Epoch + 1, move, to}, nil
 }
 
-// Accept comes before the destination overwrites any of its copy. It takes the source's label.
+// Accept returns the destination's label for an incoming disk, given the source's label. The new
+// label must be durable before the destination overwrites any of its copy.
 func (l DiskLabel) Accept(offer DiskLabel, from string) (DiskLabel, error) {
 	switch {
 	case offer.State != DiskLive || offer.Move == "":
@@ -96,7 +100,8 @@ func (l DiskLabel) Accept(offer DiskLabel, from string) (DiskLabel, error) {
 
 var errDiskMoveIsOver = errors.New("the move of the disk has ended")
 
-// Leave comes before the source lets the destination have the disk.
+// Leave marks the source's copy as leaving. It must come before the source lets the destination
+// have the disk.
 func (l DiskLabel) Leave(move string) (DiskLabel, error) {
 	return l.advance(move, DiskLive, DiskLeaving)
 }
@@ -124,7 +129,8 @@ func (l DiskLabel) Drop() DiskLabel {
 	return l
 }
 
-// Settle returns the label that follows from one that the peer has shown, however long ago.
+// Settle returns this host's next label, given a label that the peer has shown. It is safe however
+// old the peer's label is.
 func (l DiskLabel) Settle(peer DiskLabel) DiskLabel {
 	switch sameMove := peer.Epoch == l.Epoch && peer.Move == l.Move; {
 	case !l.AwaitsPeer():
@@ -167,8 +173,9 @@ func (l DiskLabel) Before(action Action, move string) (DiskLabel, error) {
 	return l, nil
 }
 
-// TakeBack is for a source whose VM runs and is in no move. That proves that the destination's copy
-// will never arrive. An operator may Recover a released copy only once its disk's label is live.
+// TakeBack makes a leaving copy live again. Call it only on a source whose VM runs and is in no
+// move, which proves that the destination's copy will never arrive. An operator may Recover a
+// released copy only once its disk's label is live.
 func (l DiskLabel) TakeBack() DiskLabel {
 	if l.State == DiskLeaving || l.State == DiskLive {
 		return DiskLabel{State: DiskLive, Epoch: l.Epoch}

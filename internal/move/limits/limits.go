@@ -2,11 +2,12 @@
 //
 // A step that exceeds its limit aborts the attempt, with the VM running on its source, and the
 // controller tries again. No promise about safety depends on these numbers. They are guesses, far
-// above what a step takes on a loaded host, because a slow step is no fault.
+// above what a step takes on a loaded host, because a slow step is not a fault.
 //
-// The pause is limited by the VM's policy instead (package precopy). The first pass is limited by
-// its rate: the controller calls off a move that crawls, and the source one that would miss its
-// deadline. Only a source that has let go waits without a limit: see Doubt.
+// Three steps are not in the table. The VM's policy limits the pause (package precopy). The first
+// pass is limited by its rate: the controller cancels a move that is too slow, and the source
+// aborts a move that would miss its deadline. A source that has released its VM waits without a
+// limit: see Doubt.
 package limits
 
 import (
@@ -38,8 +39,8 @@ const (
 	// StalledPass is how long a hot pass may send nothing. Its VM may be throttled meanwhile.
 	StalledPass = 20 * time.Second
 
-	// Hold is how long a keeper tries to have its guest take the frames that came before the
-	// pause. That is time to find several queues deaf, one after another.
+	// Hold is how long a keeper tries to have its guest take the frames that came before the pause.
+	// It allows for finding, one after another, that the guest reads nothing from several queues.
 	Hold = 30 * time.Second
 
 	// Hypervisor is how long a keeper waits for each answer of its hypervisor. A stand-in pauses in
@@ -50,8 +51,9 @@ const (
 	// known. It outlasts a keeper that waits twice for its hypervisor, as in a pause that fails.
 	Keeper = 2*Hypervisor + time.Second
 
-	// Doubt is how long a source that has let go waits for the destination before it shows the VM
-	// as in doubt. The source goes on waiting, because the VM may be running there.
+	// Doubt is how long a source that has released its VM waits for the destination, before it
+	// shows the VM as in doubt. The source goes on waiting, because the VM may be running on the
+	// destination.
 	Doubt = 2 * time.Second
 )
 

@@ -14,8 +14,8 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// A digest sums a hash of every page of a memory, and follows pages as they are
-// replaced, so that the pause pays only for its own. Package keyed says why a tenant
+// A digest is the sum of the hashes of all the pages of a memory. It is updated as pages are
+// replaced, so the pause hashes only the pages that it sends. Package keyed says why a tenant
 // cannot make two memories have the same sum.
 type digest struct {
 	// tables holds each page's hash, which is zero for a page of zeros. A table is made when it is
@@ -69,7 +69,7 @@ func (d *digest) set(index []uint32, hashes []uint64) {
 
 func (d *digest) setOne(index int, hash uint64) { d.set([]uint32{uint32(index)}, []uint64{hash}) }
 
-// value is never zero, which a report uses for "not known".
+// value returns the sum. It is never zero, because zero in a report means "not known".
 func (d *digest) value() uint64 { return max(d.sum.Load(), 1) }
 
 // changed reads a span, and appends to runs the pages that do not have the recorded hash.
@@ -89,7 +89,8 @@ func (d *digest) changed(check *keyed.Hasher, from Source, span memory.Span, run
 
 var zeros [page]byte
 
-// hashPage depends on where the page is, so that swapped pages show. Nil data stands for zeros.
+// hashPage hashes a page together with its index, so that swapped pages are noticed. It returns
+// zero only for a page of zeros, for which data may be nil.
 func hashPage(check *keyed.Hasher, index uint32, data []byte) uint64 {
 	if data == nil || bytes.Equal(data, zeros[:]) {
 		return 0
@@ -163,8 +164,9 @@ func readPages(from Source, span memory.Span, each func(index int, data []byte))
 	})
 }
 
-// Digest reads all of a source that nothing writes to. Unlike the digest of the pages
-// that were sent, it does not depend on tracking, so it shows a missed write.
+// Digest reads a whole source, which must not be changing, and returns its digest. The result does
+// not depend on dirty page tracking, so comparing it with the digest of the pages that were sent
+// reveals a missed write.
 func Digest(ctx context.Context, from Source, key keyed.Key, threads int) (uint64, error) {
 	var whole digest
 	err := sweep(ctx, []memory.Span{{End: from.Pages()}}, key, threads, false, func(check *keyed.Hasher, piece memory.Span) error {
@@ -190,8 +192,9 @@ func DigestRegion(ctx context.Context, region memory.Region, key keyed.Key, thre
 	return Digest(ctx, mapped, key, threads)
 }
 
-// sweep deals some spans to threads in pieces, so that a thread that gets no core holds up only one
-// piece. Each thread has a hasher of its own, and ordinary priority unless a paused VM waits for it.
+// sweep calls do for each piece of some spans, on several threads. The pieces are small, so that a
+// thread that gets no core holds up little. Each thread has its own hasher, and has ordinary
+// priority unless the VM is paused.
 func sweep(ctx context.Context, spans []memory.Span, key keyed.Key, threads int, paused bool, do func(*keyed.Hasher, memory.Span) error) error {
 	var dealing sync.Mutex
 	var rest memory.Span

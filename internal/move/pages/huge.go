@@ -12,13 +12,17 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/memory"
 )
 
-// Allocating, mapping and freeing a small page costs several times as much as copying it. So before
-// its first pass, a source names the blocks of its memory that have no holes, and the destination
-// gives each a huge page just ahead of the channels. The copy then takes no more memory than its
-// source. Only speed depends on this file. See journal/load-each-byte-once.md.
+// This file gives the destination's copy huge pages, because allocating, mapping and freeing a
+// small page costs several times as much as copying it.
+//
+// Before its first pass, the source names the blocks of its memory that have no holes. The
+// destination gives each such block a huge page, just ahead of the channels, so the copy takes no
+// more memory than the original. Only speed depends on this file. See
+// journal/load-each-byte-once.md.
 
-// announceFullBlocks prefers the blocks with the fewest pages of zeros. Those pages are never sent, and
-// the pause has to read them: see unsent.go.
+// announceFullBlocks tells the destination which blocks should get huge pages. It prefers the
+// blocks with the fewest pages of zeros, because such pages are never sent, and the pause has to
+// read them: see unsent.go.
 func (s *Sender) announceFullBlocks() error {
 	if s.mapped == nil || !s.channels[0].conn.Format().Has(format.HugePages) {
 		return nil
@@ -64,7 +68,8 @@ func (s *Sender) announceFullBlocks() error {
 // A fullBlock is a block without holes, and how many of its pages are zeros.
 type fullBlock struct{ number, zeros int }
 
-// withFewestZeros returns as many blocks as have no more than so many pages of zeros together.
+// withFewestZeros returns the blocks with the fewest pages of zeros, as long as those pages total
+// no more than allowed.
 func withFewestZeros(blocks []fullBlock, allowed int) []fullBlock {
 	slices.SortFunc(blocks, func(a, b fullBlock) int { return a.zeros - b.zeros })
 	for i, block := range blocks {
@@ -75,8 +80,8 @@ func withFewestZeros(blocks []fullBlock, allowed int) []fullBlock {
 	return blocks
 }
 
-// countZeros stops once it has passed mostZerosPerBlock. It reads little of a page of data, since a
-// comparison ends at the first byte that is not zero.
+// countZeros counts a block's pages of zeros, but stops counting above mostZerosPerBlock. It is
+// cheap, because comparing a page ends at the first byte that is not zero.
 func (c *channelSender) countZeros(block memory.Span) (count int) {
 	err := readPages(c.source, block, func(_ int, data []byte) {
 		if count <= mostZerosPerBlock && bytes.Equal(data, zeros[:]) {
@@ -89,7 +94,8 @@ func (c *channelSender) countZeros(block memory.Span) (count int) {
 	return count
 }
 
-// expectFullBlocks takes a fullBlocksRequest's numbers.
+// expectFullBlocks starts to allocate huge pages for a fullBlocksRequest. bounds has the first and
+// end page of each run of blocks.
 func (m *stagedCopy) expectFullBlocks(bounds []uint32, channels int) error {
 	sink, isMemory := m.sink.(*MemorySink)
 	if !isMemory || len(bounds)%2 != 0 || !slices.IsSorted(bounds) {

@@ -18,10 +18,10 @@ func (r *recentRuns) beginPass() {
 	r.earlier = len(r.runs)
 }
 
-// CheckRecent is CheckPaused for a pause that cannot read the whole memory. It reads the pages that
-// the VM has written most recently, until the given time at most: a device that writes late, or through a
-// stale mapping, hits pages that were lately writable. It leaves out the last pass, which has read
-// its pages in the pause already.
+// CheckRecent is a partial CheckPaused, for a pause that is too short to read the whole memory. It
+// checks the pages that the VM has written most recently, and stops at until. Those pages are where
+// a late device, or a stale mapping, would write. It skips the pages of the last pass, which were
+// read in the pause already.
 func (s *Sender) CheckRecent(until time.Time) error {
 	return s.eachChannel(func(c *channelSender) error {
 		checked := make(map[memory.Span]bool, min(c.recent.earlier, mostRecentPieces)) // the hottest pages are in every pass

@@ -17,9 +17,9 @@ import (
 // maxRewritten pages fit in one message. KVM writes about two for each vCPU.
 const maxRewritten = 1024
 
-// FindRewritten reads the whole of a sealed memory, and returns the pages that no longer hold what
-// was stored. The digest then covers what they do hold, so it matches the source's only after
-// SendAgain has had them replaced.
+// FindRewritten reads the whole of a sealed memory, and returns the pages that have changed since
+// they were stored. It updates the digest to match, so the digest equals the source's only after
+// the source has sent those pages again: see Sender.SendAgain.
 func (r *Receiver) FindRewritten(ctx context.Context) (rewritten []uint32, err error) {
 	var listing sync.Mutex
 	sink, stored := r.staged.sink, r.staged.digest

@@ -21,12 +21,14 @@ type trailingCheck struct {
 	err     error
 }
 
-// TrailCheck is for a memory that no pause could read, so that nobody needs to time CheckTracking.
-// That check then reads in place, and begins when the first pass has the given time left. TrailCheck
-// must be called before the first pass.
+// TrailCheck lets most of CheckTracking's reading overlap the end of the first pass. takes is how
+// long the check needs, and the reading begins when the pass has that long left. Call TrailCheck
+// before the first pass, and only for a memory that no pause could read whole, because
+// CheckTracking's duration then measures nothing.
 func (s *Sender) TrailCheck(takes time.Duration) { s.trailing = &trailingCheck{takes: takes} }
 
-// notePassed follows each stripe of the first pass.
+// notePassed records that the first pass has finished a stripe, and starts the trailing check when
+// that is due.
 func (c *channelSender) notePassed(ctx context.Context, stripe memory.Span) {
 	passed := stripe.End
 	if len(c.index) > 0 {
@@ -51,7 +53,8 @@ func (c *channelSender) notePassed(ctx context.Context, stripe memory.Span) {
 	})
 }
 
-// end waits for the reading. It returns how many pages the caller need not read, but only once.
+// end waits for the trailing check, and returns how many pages it has covered. A second call
+// returns zero.
 func (t *trailingCheck) end() (checked int, err error) {
 	t.reading.Wait()
 	checked, err = t.checked, t.err

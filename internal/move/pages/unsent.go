@@ -25,7 +25,8 @@ func (m *MemorySink) unsentPages() []memory.Span {
 	return m.unsent.runs(memory.Span{End: m.Pages()})
 }
 
-// withData leaves out of some pages those that are seen to be zeros. It has up to a thread for each channel.
+// withData returns those of the pages that may hold data, and drops the pages that it finds to be
+// zeros. It uses up to one thread for each channel.
 func (m *MemorySink) withData(pages []memory.Span) []memory.Span {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -62,8 +63,9 @@ func (m *MemorySink) hasTooManyUnsent() bool {
 	return int(m.unsent.count.Load()) > len(m.views)*zerosPerChannel+spareUnsentPages
 }
 
-// limitUnsent begins with the blocks that have the most unsent pages. It must follow a check of those
-// pages, or it would erase a stray write unreported.
+// limitUnsent turns unsent pages back into holes until a pause could read the rest. It begins with
+// the blocks that have the most unsent pages. It must follow a check of those pages, or it would
+// erase a stray write unreported.
 func (m *stagedCopy) limitUnsent() error {
 	sink, isMemory := m.sink.(*MemorySink)
 	if !isMemory || !sink.hasTooManyUnsent() {

@@ -23,10 +23,12 @@ type Source struct {
 	// SetBuffer sets how many bytes QEMU can write before it has to wait for a read.
 	SetBuffer func(size int) error
 
-	// TakesLeave means that QEMU knows the message switchover-ack, and NeedsLeave that it does not pause without it.
+	// Leave is permission to pause, which the relay gives with the message switchover-ack.
+	// TakesLeave means that QEMU understands that message, and NeedsLeave means that QEMU does not
+	// pause without it.
 	TakesLeave, NeedsLeave bool
 
-	// ReadRate is the most at which the caller will read the stream once QEMU may pause.
+	// ReadRate is the highest rate at which the caller will read the stream once QEMU may pause.
 	ReadRate fleet.Rate
 
 	// NoteOwnStop is called once the stream shows that the migration has stopped the guest, before it may complete.
@@ -48,11 +50,12 @@ func NewDestination(memory []Block, key keyed.Key) *Destination {
 
 // A Relay reads one migration's stream, as far as it is asked to. It is safe for concurrent use.
 //
-// QEMU logs writes to a page before it sends the page. So whoever reads a page after Take has
-// named it either sees a write, or will be told of the page again.
+// QEMU starts to log writes to a page before it sends the page. So a caller that reads a page after
+// Take has named it misses no write: either the read sees the write, or Take names the page again.
 //
-// QEMU is kept short of the end of its first pass until Advance, and does not pause a running guest
-// before AllowPause. Afterwards it pauses only during Advance, or a moment later.
+// The relay holds QEMU just short of the end of its first pass until Advance is called. QEMU does
+// not pause a running guest before AllowPause. After AllowPause, it pauses only during Advance or a
+// moment later.
 type Relay struct {
 	source      Source
 	destination *Destination
@@ -168,7 +171,9 @@ func (r *Relay) run() {
 	r.devices = devices
 }
 
-// complete needs the whole device state. Any sooner, and QEMU would close its stream.
+// complete checks that the migration has stopped the guest itself, and tells QEMU that the
+// migration has succeeded. Call it only with the whole device state, because QEMU closes its stream
+// when it is told.
 func (r *Relay) complete(devices []byte) error {
 	var witness StopWitness
 	witness.See(devices)
@@ -216,7 +221,7 @@ func (r *Relay) noteWritten(span memory.Span) {
 	}
 }
 
-// noteUnnamed counts the pages as written that the first pass has not come past.
+// noteUnnamed marks as written all the pages that the first pass has not reached.
 func (r *Relay) noteUnnamed() {
 	for i, b := range r.blocks {
 		if b.first >= 0 && r.firstPass {
@@ -225,7 +230,8 @@ func (r *Relay) noteUnnamed() {
 	}
 }
 
-// keepPage keeps a page of zeros too, since a new QEMU has filled its ROMs.
+// keepPage queues a page that is not the guest's memory for the destination, unless the destination
+// already has it. It queues pages of zeros too, because a new QEMU has filled its ROMs.
 func (r *Relay) keepPage(block, index int, data []byte) {
 	place, hash := r.blocks[block].place+index, uint64(0)
 	if data != nil {
@@ -248,7 +254,8 @@ func (r *Relay) endPass() {
 	r.shortPasses, r.inPass = r.shortPasses || r.inPass < shortPass, 0
 }
 
-// read is called when the parser has dealt with every whole record that it had.
+// read gives the parser more of the stream, and is where the relay holds QEMU back. The parser
+// calls it after dealing with every whole record that it has.
 func (r *Relay) read(into []byte) (n int, err error) {
 	buffer, rests := lastBuffer, false
 	if r.inFirstPhase && !r.paused && !r.draining {
@@ -303,11 +310,13 @@ func (r *Relay) mayRead() bool {
 	return r.err != nil || r.paused || r.draining || (r.inFirstPhase || r.credit > 0) && len(r.others) < maxUntaken
 }
 
-// approachHold returns the size of the next read and of QEMU's socket, so that QEMU cannot get past
-// the hold even if all its next pages are zeros.
+// approachHold returns the size for the next read and for QEMU's socket buffer. The size shrinks
+// near the point at which the relay holds QEMU, so that QEMU cannot get past that point even if all
+// its next pages are zeros.
 //
-// QEMU pauses by the rate of its stream, which must therefore not be the rate of memory. So the relay
-// rests once, lets QEMU measure that, and rests again before it holds.
+// QEMU decides when to pause from its stream's measured rate, which must therefore be below the
+// speed of memory. So the relay rests once, lets QEMU measure the lower rate, and rests again
+// before it holds.
 func (r *Relay) approachHold() (buffer int, rests bool) {
 	const buffersAhead = 4 // the brake reads two, and a socket takes up to half more than its size
 	narrowest := min(max(r.total/heldShare*smallestRecord/buffersAhead, narrowestBuffer), widestHeldBuffer)
@@ -338,8 +347,8 @@ func (r *Relay) await(met func() bool) error {
 	return r.err
 }
 
-// AwaitFirstPass waits for something to Take. It reports whether the relay has read all of the first
-// pass that it will before Advance.
+// AwaitFirstPass waits until there is something to Take. done reports that the relay will read no
+// more of the first pass until Advance is called.
 func (r *Relay) AwaitFirstPass() (done bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -365,8 +374,8 @@ func (r *Relay) MayPause() bool {
 	return r.allowed || !r.source.NeedsLeave
 }
 
-// Advance reads about so many pages, or up to the end of a pass. Zero is no limit. It reads nothing
-// of a QEMU that needs no leave before AllowPause.
+// Advance reads about the given number of pages, and stops early at the end of a pass. Zero means
+// no limit. Before AllowPause, it reads nothing from a QEMU that could pause without leave.
 func (r *Relay) Advance(pages int) (read fleet.Bytes, passesEnded int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -381,14 +390,16 @@ func (r *Relay) Advance(pages int) (read fleet.Bytes, passesEnded int, err error
 	return r.advanced, r.passes, err
 }
 
-// HasYetToPass reports whether the relay is still reading the first pass by itself, and is short of so many pages.
+// HasYetToPass reports whether the relay is still reading the first pass by itself, and has not yet
+// reached the given page.
 func (r *Relay) HasYetToPass(pages int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.err == nil && r.inFirstPhase && !r.waiting && r.place < pages
 }
 
-// MayHaveSynced reports whether QEMU can have cleared its log a second time, before it sent the latest page.
+// MayHaveSynced reports whether QEMU may have cleared its dirty log a second time before it sent
+// the latest page.
 func (r *Relay) MayHaveSynced() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -410,14 +421,15 @@ func (r *Relay) Paused() bool {
 	return r.paused || r.draining
 }
 
-// AwaitLastPage returns once the next Take leaves no write of the paused guest out.
+// AwaitLastPage waits until the stream has named the paused guest's last page. The next Take then
+// covers every remaining write.
 func (r *Relay) AwaitLastPage() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.await(func() bool { return r.logged })
 }
 
-// Devices waits for the end of the destination's stream.
+// Devices waits for the device state, which ends the destination's stream, and returns it.
 func (r *Relay) Devices() ([]byte, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -1,15 +1,17 @@
 // Package relay reads QEMU's migration stream as a dirty log, so that Ferry's own engine can carry
 // a domain's memory.
 //
-// A [Relay] takes the pages of the guest's memory out of the source's stream, and only notes which
-// they were. It keeps the pages of ROMs and video memory, and the device state, for the
-// destination's QEMU. That QEMU gets one stream of Ferry's making, however many the source's begins:
+// A [Relay] discards the pages of the guest's memory in the source's stream, and only notes which
+// pages they were. It keeps the pages of ROMs and video memory, and the device state, for the
+// destination's QEMU. However many migrations the source's QEMU begins, the destination's QEMU gets
+// a single stream, which Ferry builds from:
 //
 //	the preamble of the source's first stream
 //	sections of pages that are not the guest's memory
 //	the device state of the pause that is handed over
 //
-// This file is the stream's format. Sections have no lengths, so nothing that is unknown can be skipped.
+// This file is the stream's format. Sections have no lengths, so an unknown section cannot be
+// skipped.
 package relay
 
 import (
@@ -260,10 +262,11 @@ func (p *parser) readRecords(each func(block, index int, data []byte)) {
 	}
 }
 
-// readDevices returns the rest of the destination's stream.
+// readDevices returns the device state, which is the rest of the destination's stream.
 //
-// QEMU keeps its stream open until it is answered, so only the description shows the end. A guest
-// could imitate one inside a device's state. That state would then lack its footer, and no QEMU would load it.
+// QEMU keeps its stream open until it is answered, so only the JSON description marks the end. A
+// guest could imitate a description inside a device's state. The truncated state would then lack
+// its footer, and no QEMU would load it.
 func (p *parser) readDevices() []byte {
 	state := append(make([]byte, 0, usualDevices), p.commands...)
 	for p.err == nil {
@@ -282,7 +285,8 @@ func (p *parser) readDevices() []byte {
 	return nil
 }
 
-// findDescription returns where the length is of a description that ends just where state does, or -1.
+// findDescription looks for a description that ends exactly at the end of state. It returns the
+// offset of the description's length field, or -1.
 func findDescription(state []byte) int {
 	// JSON has no zero byte, and the length begins with one.
 	lastZero := bytes.LastIndexByte(state, 0)

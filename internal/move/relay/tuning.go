@@ -20,30 +20,35 @@ const (
 	// usualDevices spares a pause the growing of its buffer. A q35 machine has about 400 kB.
 	usualDevices = 2 << 20
 
-	// takenAtOnce is how many pages of the first pass make one of the engine's. Each costs a round trip.
+	// takenAtOnce is how many pages of QEMU's first pass make one pass of Ferry's engine. Each of
+	// the engine's passes costs a round trip.
 	takenAtOnce = 4096
 
 	// maxUntaken is how much of ROMs and video memory may wait for the link.
 	maxUntaken = 4 << 20
 )
 
-// These keep a QEMU that needs no leave from its pause. See journal/relay.md.
+// These keep a QEMU that does not wait for switchover-ack from pausing too soon. See
+// journal/relay.md.
 const (
-	// smallestRecord is that of a page of zeros.
+	// smallestRecord is the size of the record for a page of zeros.
 	smallestRecord = 9
 
-	// heldPages are still in QEMU while it is held. It pauses once the rest would take a millisecond,
-	// and these would take that at 16 GB/s, five times the best that was measured.
+	// heldPages is how many pages QEMU has yet to send while it is held. QEMU pauses once the rest
+	// would take a millisecond. These pages would take that long at 16 GB/s, five times the best
+	// rate that was measured.
 	heldPages = 4096
 
-	// QEMU measures its rate when it ends a section, over rateWindow or more. Once it has been held up,
-	// it ends one within brakePages or brakeBytes: those empty its own buffer, with 64 pages to spare.
+	// QEMU measures its rate when it ends a section, over rateWindow or more. After it has been
+	// held up, QEMU ends a section within brakePages or brakeBytes, which empty its own buffer with
+	// 64 pages to spare.
 	rateWindow = 105 * time.Millisecond
 	brakePages = 5000
 	brakeBytes = 512 << 10
 
-	// QEMU writes 1 to 2.2 GB/s to a relay that does not hold it up. So a caller that reads at nearMemorysRate
-	// gains little from having QEMU forget that.
+	// QEMU writes 1 to 2.2 GB/s to a relay that does not hold it up. If the caller will read at
+	// nearMemorysRate or more, lowering QEMU's measured rate gains little, so the relay does not
+	// rest.
 	nearMemorysRate = 1000 * fleet.MBps
 
 	// QEMU's socket holds widestBuffer in most of its first pass, and lastBuffer after the hold. Near the hold it
@@ -55,8 +60,9 @@ const (
 	narrowestBuffer  = 4608
 	lastBuffer       = 256 << 10
 
-	// It holds shortPassBuffer from a pass of under shortPass pages until one of longPass. Each pass is
-	// an event for libvirt, which would otherwise be hundreds behind when the guest is paused.
+	// QEMU's socket shrinks to shortPassBuffer after a pass of under shortPass pages, until a pass
+	// reaches longPass pages. Each pass is an event for libvirt, which would otherwise be hundreds
+	// of events behind when the guest is paused.
 	shortPassBuffer     = 16 << 10
 	shortPass, longPass = 64, 1024
 )

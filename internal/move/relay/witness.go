@@ -16,18 +16,20 @@ const (
 	runStateSize    = len(runStateSection) + len(wasRunning)
 )
 
-// A StopWitness tells from a migration's stream whether the migration has stopped the guest itself.
-// QEMU records that under the lock with which it stops the guest, so no suspend can come in between.
+// A StopWitness tells from a migration's stream whether the migration itself has stopped the guest.
+// QEMU records that under the lock with which it stops the guest, so no suspend can come in
+// between.
 //
-// A migration must not complete unless the stop is its own. QEMU undoes its own stop after any
-// failure and no other, so Ferry and libvirt need resume a guest only if its migration has completed.
-// See journal/bug-270-a-suspend-just-before-the-pause.md.
+// A migration may complete only if it has stopped the guest itself. After a failure, QEMU undoes
+// its own stop, and leaves any other stop alone. Ferry and libvirt therefore need to resume a guest
+// only if its migration has completed. See journal/bug-270-a-suspend-just-before-the-pause.md.
 type StopWitness struct {
 	tail          []byte // the end of what it has seen
 	stoppedBefore bool
 }
 
-// See takes the next part of the stream. The last section counts, since a guest can imitate earlier ones.
+// See scans the next part of the stream. Only the last run state section counts, because a guest
+// can imitate earlier sections.
 func (w *StopWitness) See(part []byte) {
 	w.tail = append(w.tail, part[:min(len(part), runStateSize)]...)
 	w.look(w.tail)
@@ -47,7 +49,9 @@ func (w *StopWitness) look(part []byte) {
 	}
 }
 
-// Vouch fails unless a migration whose whole stream has been seen may complete. See Source.NoteOwnStop.
+// Vouch returns ErrStoppedBefore if something else had stopped the guest, and otherwise calls
+// noteOwnStop. Call it once the whole stream has been seen. The migration may complete only if
+// Vouch succeeds.
 func (w *StopWitness) Vouch(noteOwnStop func() error) error {
 	if w.stoppedBefore {
 		return ErrStoppedBefore

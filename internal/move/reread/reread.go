@@ -1,8 +1,9 @@
-// Package reread hashes the whole memory of a VM that has left, in a process of its own.
+// Package reread hashes the source's whole copy of a VM's memory after a move, in a separate
+// process.
 //
-// That is seconds of work on several cores, and no VM waits for it. The kernel shares the cores
-// among processes' groups, so the work can give way to the host's VMs, and to the agent's other
-// moves, only from outside the agent.
+// That takes seconds on several cores, and no VM waits for it, so it should give way to the host's
+// VMs and to the agent's other moves. The kernel shares the cores among groups of processes, so the
+// work can give way only from outside the agent's process.
 package reread
 
 import (

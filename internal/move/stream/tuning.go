@@ -60,7 +60,8 @@ const (
 	bulkRetransmitTimeout = 200 * time.Millisecond
 	hotRetransmitTimeout  = 8 * time.Millisecond
 
-	// resizeWindowEvery is about one round trip of a path with a queue. Before each write, it took 4% of a source's time.
+	// resizeWindowEvery is about one round trip of a path with a queue. Resizing before each write
+	// would take 4% of a source's time.
 	resizeWindowEvery = time.Millisecond
 
 	// A reader that expects bulk sleeps until gatheredBytes have arrived, which is three batches, or

@@ -9,8 +9,9 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// The kernel cannot resize a table, so an agent copies those that it inherits too small. Only agents
-// write to such tables, so the old programs forward by the same entries until they are replaced.
+// The kernel cannot resize an eBPF map, so an agent that inherits too small a table copies it into
+// a larger table. Only agents write to these tables, so the old programs forward by the same
+// entries until they are replaced.
 
 // Outgrown reports whether an upgraded agent will replace the table, which must then be opened again.
 func (t *Table) Outgrown() bool { return t.routes.MaxEntries() < fleet.MaxInterfaces }
@@ -49,8 +50,9 @@ func copyTable(from *ebpf.Map, spec *ebpf.MapSpec) (*ebpf.Map, error) {
 	return to, nil
 }
 
-// reattachPorts gives every port the program with the new tables, even a port that this agent will
-// not adopt. The tunnel gets its program afterwards, so the next agent repeats a growth that was cut short.
+// reattachPorts attaches the program that uses the new tables to every port, even a port that this
+// agent will not adopt. The tunnel's program is replaced last, so if the agent dies midway, the
+// next agent grows the tables again.
 func (f *Forwarder) reattachPorts() error {
 	links, err := f.links.LinkList()
 	if err != nil {

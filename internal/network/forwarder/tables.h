@@ -204,19 +204,23 @@ static __always_inline int is_broadcast(const struct mac *mac) { return mac->byt
 // one first in its bucket and unlinking the old, and a lookup between the two can
 // miss both. It then reuses the old one at once, so the value that a lookup found
 // may be another key's by the time it is read. So an answer counts only when two
-// lookups in a row give it, and no pointer into a table is ever kept.
+// lookups in a row give the same value at the same address. To be wrong then, that
+// memory must go to another key, come back and go again, during the two lookups.
+// No pointer into a table is ever kept.
 static __always_inline int read_entry(void *table, const void *key, void *out, const int size)
 {
 	enum { UNKNOWN, ABSENT, COPIED } last = UNKNOWN;
+	const void *copied_from = NULL;
 #pragma unroll
 	for (int i = 0; i < MOST_LOOKUPS; i++) {
 		const void *value = bpf_map_lookup_elem(table, key);
 		if (value) {
-			if (last == COPIED && same_value(value, out, size))
+			if (last == COPIED && value == copied_from && same_value(value, out, size))
 				return 1;
 			__builtin_memcpy(out, value, size);
 			keep_whole(out);
 			last = COPIED;
+			copied_from = value;
 		} else {
 			keep_whole(out); // or the compiler joins the two tests in a way that the verifier refuses
 			if (last == ABSENT)

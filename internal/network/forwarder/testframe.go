@@ -10,9 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// SendTestFrame sends another host a frame of no tenant, through the tunnel. That host counts it as dropped.
+// SendTestFrame tests the tunnel by sending another host a frame that belongs to no tenant. The
+// other host counts the frame as dropped.
 //
-// Only a program can address the tunnel, so this runs one that does what send in route.h does.
+// Only an eBPF program can set the tunnel's destination, so SendTestFrame runs a small program that
+// imitates send in route.h.
 func (f *Forwarder) SendTestFrame(to netip.Addr) error {
 	const key, keySize, remote, ttl, local = -48, 44, 4, 21, 28 // a struct bpf_tunnel_key on the stack, and its fields
 	number := func(addr netip.Addr) int64 { return int64(int32(binary.BigEndian.Uint32(addr.AsSlice()))) }

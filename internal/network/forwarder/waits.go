@@ -24,10 +24,12 @@ func newWaitMeter(now time.Time, given, taken, waiting int64) waitMeter {
 	return waitMeter{excess: taken - given + waiting, lead: taken - given, arrivals: []arrival{{given: given - waiting}, {given, now, now}}}
 }
 
-// observe takes a reading, whose count of frames taken was read first, at the time now.
+// observe updates the meter with a reading of both counters, and returns how many of the frames
+// given have been taken. The caller read taken first, at the time now, and then latest.
 func (m *waitMeter) observe(latest arrival, taken int64, now time.Time) (served int64) {
 	given := latest.given
-	// A frame is counted just after it is queued, so it may be taken first. Only a lead that lasts is an excess.
+	// A frame is counted as given just after it is queued, so it can be counted as taken first. A
+	// lead therefore counts as excess only if two readings in a row show it.
 	m.excess, m.lead = max(m.excess, min(m.lead, taken-given)), taken-given
 	served = taken - m.excess
 	if last := &m.arrivals[len(m.arrivals)-1]; given > last.given && len(m.arrivals) < maxArrivals {

@@ -42,10 +42,11 @@ type watch struct {
 	droppedBefore, dropped int64
 }
 
-// Watch measures the port's drops and waits until end is called. The first watch after Expect counts
-// from the port's making. hypervisor is the process that reads the frames, or zero if it reads the port itself.
+// Watch measures the port's drops and waits until end is called. The first watch after Expect
+// counts from the port's creation. hypervisor is the pid of the process that reads the frames, or
+// zero if that process reads the port directly.
 //
-// The function end returns once the hypervisor has taken every frame, or its context ends.
+// end returns once the hypervisor has taken every frame, or when end's context ends.
 func (p *Port) Watch(hypervisor int) (end func(context.Context) fleet.Frames) {
 	w := &watch{port: p, reader: p.name, droppedBefore: p.droppedEarlier}
 	if name, found := tapOf(hypervisor); found {
@@ -80,8 +81,9 @@ func (p *Port) framesWait() bool {
 	return tap[0].Revents&unix.POLLIN != 0
 }
 
-// begin trusts the counters' whole history only if frames may be waiting. A guest that resets its
-// NIC loses frames uncounted, and those would seem to wait for ever.
+// begin starts a watch. It takes the difference between the counters for a backlog only if
+// mayHaveBacklog is set: a guest that resets its NIC loses frames uncounted, and those frames would
+// seem to wait for ever.
 func (r *watcher) begin(w *watch, isNew, mayHaveBacklog bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -1,8 +1,9 @@
-// Package liveness finds out whether other hosts' kernels answer, whatever their agents do.
+// Package liveness finds out whether other hosts' kernels are running, even if their agents are
+// dead or frozen.
 //
-// It opens TCP connections to a port on which nothing usually listens. A kernel that runs refuses
-// them, and that refusal is the answer. A frozen agent's own port would fill its backlog, and then
-// fall silent.
+// It opens TCP connections to a port on which nothing usually listens. A running kernel refuses the
+// connection, and the refusal proves that the host is alive. The agent's own port would not do: a
+// frozen agent's backlog fills up, and the kernel then stops answering.
 package liveness
 
 import (
@@ -26,13 +27,15 @@ const (
 	// Window is how long a probe waits for answers. It is a guess.
 	Window = 2 * time.Second
 
-	// MostTries is how many connections a silent host is offered, in the first half of the window. If half
-	// of all packets are lost each way, all their first packets fail one time in a hundred.
+	// MostTries is the most connections that a probe tries to a silent host, all in the first half
+	// of the window. If half of all packets are lost each way, every try fails in one probe in a
+	// hundred.
 	MostTries = 16
 )
 
-// Probe reports, for each address, whether a kernel answered there. It takes Window. It fails if
-// this host could not send, since silence would then prove nothing.
+// Probe reports, for each address, whether a kernel answered there. It always waits for the whole
+// Window. It returns an error if this host could not send, because silence would then prove
+// nothing.
 func Probe(ctx context.Context, from netip.Addr, addrs []netip.Addr, tries int) ([]bool, error) {
 	window, cancel := context.WithTimeout(ctx, Window)
 	defer cancel()
@@ -63,6 +66,7 @@ func dial(ctx context.Context, from, to netip.Addr, heard *atomic.Bool) error {
 		conn.Close()
 	case errors.Is(err, syscall.ECONNREFUSED):
 		heard.Store(true)
+	case errors.Is(err, syscall.EINVAL): // a blackhole route, such as the aggregate of a host that speaks BGP
 	case !os.IsTimeout(err) && !errors.Is(err, syscall.EHOSTUNREACH) && !errors.Is(err, syscall.ENETUNREACH):
 		return fmt.Errorf("probe %s: %w", to, err)
 	}

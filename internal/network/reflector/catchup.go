@@ -10,6 +10,25 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
+// A downloadQueue lets only so many downloads go on at once.
+type downloadQueue struct {
+	active chan struct{} // a token for each that is under way
+	slow   chan struct{} // a token for each more that has made way for another
+}
+
+func newDownloadQueue() downloadQueue {
+	return downloadQueue{make(chan struct{}, maxDownloads), make(chan struct{}, maxSlowDownloads)}
+}
+
+// queueFor keeps empty tables apart from those that need only a repair. A host with an empty table
+// cannot forward, and after a reflector's restart the whole fleet may be waiting for repairs.
+func (r *Reflector) queueFor(has *location.Digest, buckets []int) downloadQueue {
+	if hasMostOf(has, buckets) {
+		return r.repairs
+	}
+	return r.fills
+}
+
 // catchUp starts sending the buckets in which the peer's digest differs from the
 // table, or all of them if it has given none. Any later change is in the log,
 // which the peer has been following since it joined.
@@ -30,7 +49,7 @@ func (p *peer) catchUp(has *location.Digest) error {
 		return nil
 	}
 	p.catchingUp.Store(true)
-	go p.download(buckets)
+	go p.download(p.r.queueFor(has, buckets), buckets)
 	return nil
 }
 
@@ -85,15 +104,15 @@ func (p *peer) waitForQuota() bool {
 	}
 }
 
-func (p *peer) download(buckets []int) {
+func (p *peer) download(queue downloadQueue, buckets []int) {
 	p.waitOutLag()
 	if !p.waitForQuota() {
 		return
 	}
 	for len(buckets) > fewBuckets && p.Err() == nil {
 		select {
-		case p.r.downloads <- struct{}{}:
-			buckets = p.takeTurn(buckets)
+		case queue.active <- struct{}{}:
+			buckets = p.takeTurn(queue, buckets)
 		case <-p.Done():
 		}
 	}
@@ -118,18 +137,18 @@ func (p *peer) download(buckets []int) {
 // A download that does not fill the link makes way for another: one that has stalled,
 // or whose peer installs routes more slowly than they arrive. Only so many do at once. If
 // the reflector's own link is full, every download stalls, and more would make it worse.
-func (p *peer) takeTurn(buckets []int) []int {
+func (p *peer) takeTurn(queue downloadQueue, buckets []int) []int {
 	over := make(chan struct{})
 	defer close(over)
-	giveBack := sync.OnceFunc(func() { <-p.r.downloads })
+	giveBack := sync.OnceFunc(func() { <-queue.active })
 	defer giveBack()
 	makeWay := sync.OnceFunc(func() {
 		go func() {
 			select {
-			case p.r.slowDownloads <- struct{}{}:
+			case queue.slow <- struct{}{}:
 				giveBack()
 				<-over
-				<-p.r.slowDownloads
+				<-queue.slow
 			case <-over:
 			}
 		}()

@@ -73,3 +73,19 @@ func TestAnEmptyTableIsFilledByTheStandbyWhenItsFirstChoiceIsDown(t *testing.T) 
 		h.awaits(r.route(vm))
 	}
 }
+
+// Bug 395. After a reflector has restarted during a drain, every endpoint asks it for a repair.
+func TestAnEmptyTableDoesNotWaitBehindRepairs(t *testing.T) {
+	r := newRig(t)
+	s := r.reflector(Config{})
+	last := flood(s, addrNamed("A"), 10*location.Buckets, 1)
+	var outdated location.Digest
+	for bucket := range outdated {
+		outdated[bucket] = 1
+	}
+	repairs := s.queueFor(&outdated, outdated.Differs(new(location.Digest)))
+	for range maxDownloads {
+		repairs.active <- struct{}{}
+	}
+	r.host("rebooted", s).awaits(last)
+}

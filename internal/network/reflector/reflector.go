@@ -83,32 +83,31 @@ type Reflector struct {
 	dropped   atomic.Pointer[drop]
 	outlived  atomic.Bool // the table may have what the store has since forgotten
 
-	rightChanges  rightChanges
-	egress        egress
-	quota         downloadQuota
-	workers       []*sendWorker
-	downloads     chan struct{} // a token for each that is under way
-	slowDownloads chan struct{} // a token for each more that has made way for another
-	routesParked  chan struct{} // wakes resolve
-	hostsChanged  chan struct{} // wakes spreadHosts
-	auditing      sync.Mutex
+	rightChanges   rightChanges
+	egress         egress
+	quota          downloadQuota
+	workers        []*sendWorker
+	fills, repairs downloadQueue // see queueFor
+	routesParked   chan struct{} // wakes resolve
+	hostsChanged   chan struct{} // wakes spreadHosts
+	auditing       sync.Mutex
 }
 
 // New makes a reflector that knows nothing yet.
 func New(config Config) *Reflector {
 	r := &Reflector{
-		egress:        egress{nextDownload: make(chan struct{}, 1)},
-		config:        config,
-		caughtUp:      make(chan struct{}),
-		registry:      newRegistry(),
-		rights:        newRightLister(),
-		routes:        routes{cluster: config.Addr},
-		peers:         make(map[netip.Addr]*peer),
-		workers:       newSendWorkers(),
-		downloads:     make(chan struct{}, maxDownloads),
-		slowDownloads: make(chan struct{}, maxSlowDownloads),
-		routesParked:  make(chan struct{}, 1),
-		hostsChanged:  make(chan struct{}, 1),
+		egress:       egress{nextDownload: make(chan struct{}, 1)},
+		config:       config,
+		caughtUp:     make(chan struct{}),
+		registry:     newRegistry(),
+		rights:       newRightLister(),
+		routes:       routes{cluster: config.Addr},
+		peers:        make(map[netip.Addr]*peer),
+		workers:      newSendWorkers(),
+		fills:        newDownloadQueue(),
+		repairs:      newDownloadQueue(),
+		routesParked: make(chan struct{}, 1),
+		hostsChanged: make(chan struct{}, 1),
 	}
 	r.log.Store(newLog())
 	r.dropped.Store(new(drop))

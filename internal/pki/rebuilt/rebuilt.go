@@ -1,12 +1,13 @@
-// Package rebuilt keeps a control machine that remembers no revocations from admitting people who
-// may have been revoked.
+// Package rebuilt stops a rebuilt control machine, which has lost its list of revoked certificates,
+// from admitting a revoked operator or viewer.
 //
-// A member of the store or a controller that starts without pki.RevokedFile may be a first
-// installation, or may have been rebuilt. Until the hosts have shown their signed lists, which hold
-// the revocations, it admits no operator or viewer whose certificate is older than its own first start.
+// A store member or controller that starts without pki.RevokedFile is either new or rebuilt. The
+// hosts' signed lists hold the revocations. Until those lists have been read, the daemon rejects
+// every operator or viewer whose certificate is older than the daemon's first start.
 //
-// The certificates that `ferry init` made are exempt unless the store is known to have had a past,
-// because a first installation has no others. See journal/bug-155-revocations-and-rebuilt-machines.md.
+// The certificates that `ferry init` made are exempt, because a new installation has no others. The
+// exemption ends if the store is known to have been wiped or restored. See
+// journal/bug-155-revocations-and-rebuilt-machines.md.
 package rebuilt
 
 import (
@@ -33,7 +34,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// sinceFile has the time of the machine's first start, for as long as its gate is closed.
+// sinceFile holds the time of the daemon's first start. It is removed when the gate opens.
 const sinceFile = "uninformed-since"
 
 // A call waits for patience before it is refused, and the ledger is read every checkInterval. Both are guesses.
@@ -45,7 +46,8 @@ const (
 // A Read reads records of the ledger at one instant.
 type Read func(ctx context.Context, keys ...string) (*ledgerv1.ReadResponse, error)
 
-// A Gate stands before the handlers of one daemon. It is safe for concurrent use.
+// A Gate guards one daemon's handlers until the daemon has learnt the revocations. It is safe for
+// concurrent use.
 type Gate struct {
 	id    *pki.Identity
 	dir   string
@@ -70,7 +72,8 @@ func NewGate(id *pki.Identity, dir string, read Read) *Gate {
 	return g
 }
 
-// Run opens the gate for good once the hosts have been heard. It returns then, or when ctx ends.
+// Run waits until the hosts' lists have been read, opens the gate for good, and returns. It also
+// returns when ctx ends.
 func (g *Gate) Run(ctx context.Context) {
 	for !g.open.Load() && wait.For(ctx, checkInterval) {
 		if heard, _, err := g.look(ctx, ledgerv1.RevokedKey); err != nil || !heard {
@@ -87,8 +90,9 @@ func (g *Gate) Run(ctx context.Context) {
 	}
 }
 
-// look says whether the hosts' lists have been read, and whether the store is known to have had a
-// past. It has the daemon distrust what the records at those keys revoke.
+// look reports whether the hosts' lists have been read, and whether the store is known to have been
+// wiped or restored. It also reads the records at the keys in revoked, and applies their
+// revocations.
 func (g *Gate) look(ctx context.Context, revoked ...string) (heard, hadPast bool, err error) {
 	found, err := g.read(ctx, append([]string{ledgerv1.DocumentPrefix + recovery.StateKey, ledgerv1.DocumentPrefix + ledgerv1.RestoreMark}, revoked...)...)
 	if err != nil {

@@ -14,9 +14,12 @@ import (
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 )
 
-// grants are the changes by which a leader gives a VM something that a forgotten VM may have. Every
-// command's writes carry their leader's term, so these rules hold whatever the command has checked.
-// Hosts' claims, and the records that a controller puts back from its backup, carry no term.
+// grants are the changes in a write that could conflict with a VM which the store has forgotten:
+// they give a VM a name, an address, a disk or a permit.
+//
+// Only writes that carry a leader's term count. Every command's writes do, so the rules hold
+// whatever the command has checked. Hosts' claims carry no term, and nor do records that a
+// controller restores from its backup.
 type grants struct {
 	gainer  string     // a VM that gets a new name, virtual IP or disk
 	renewed []fleet.VM // the unconfirmed records that get a new permit
@@ -44,7 +47,8 @@ func grantsOf(req *ledgerv1.WriteRequest) (g grants) {
 	return g
 }
 
-// check refuses a gain while the store is recovering, and the renewal of a quarantined record.
+// check refuses a new name, address or disk while the store is recovering. It also refuses a new
+// permit for a quarantined record.
 func (g grants) check(ctx context.Context, r Records, incarnation string) error {
 	if g.gainer == "" && len(g.renewed) == 0 {
 		return nil
@@ -54,7 +58,7 @@ func (g grants) check(ctx context.Context, r Records, incarnation string) error 
 		return err
 	}
 	var state recovery.State
-	_ = json.Unmarshal(found.Records[0].Value, &state) // with none, the store is recovering
+	_ = json.Unmarshal(found.Records[0].Value, &state) // a missing state counts as recovering
 	if g.gainer != "" && (state.Incarnation != incarnation || state.Recovering()) {
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the store may have forgotten VMs, and gives %s no name, address or disk until every host has reported or is fenced; see `ferry host list`", g.gainer))
 	}

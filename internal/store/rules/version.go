@@ -16,12 +16,12 @@ import (
 	"github.com/tallowmere/ferry/internal/pki"
 )
 
-// A permit of release 0.1.0 is bound to no settings, and a host keeps its old permits. The rules
-// here make such a permit void without signed settings, from when the host has been given those.
-// See package migration.
+// These rules stop a host from choosing a VM's settings. A permit of release 0.1.0 is not bound to
+// any settings, and a host keeps its old permits. So once a host has been given signed settings,
+// the store rejects such a permit unless signed settings come with it. See package migration.
 
-// unsignedVMOf names a VM to which a host's write gives unsigned settings that its record lacks.
-// The write must have passed checkWrite.
+// unsignedVMOf returns the name of a VM whose record a host's write creates or changes with
+// unsigned settings, or "". The write must have passed checkWrite.
 func unsignedVMOf(caller pki.Peer, req *ledgerv1.WriteRequest) string {
 	if caller.Role != pki.Host {
 		return ""
@@ -36,8 +36,9 @@ func unsignedVMOf(caller pki.Peer, req *ledgerv1.WriteRequest) string {
 	return ""
 }
 
-// checkNotMigrated fails unless the host may have only unsigned settings for a VM. A store that has
-// begun again may have lost the version, so the host must wait until a controller has put that back.
+// checkNotMigrated checks that a host may still write unsigned settings, because it has not been
+// given signed settings. A new incarnation of the store may have lost the ledger.Version that says
+// so. The host must then wait until a controller has restored that version.
 func checkNotMigrated(ctx context.Context, r Records, incarnation, host, vm string) error {
 	found, err := r.Read(ctx, []string{ledgerv1.DocumentPrefix + ledger.VersionKey, ledgerv1.DocumentPrefix + recovery.StateKey})
 	if err != nil {
@@ -54,10 +55,11 @@ func checkNotMigrated(ctx context.Context, r Records, incarnation, host, vm stri
 	return nil
 }
 
-// checkPlausible is all that can be checked of the unsigned settings from a host that has not been migrated.
+// checkPlausible rejects unsigned settings that no operator could have set. The store can check no
+// more for a host that has not been migrated.
 func checkPlausible(old handover.Record, next fleet.VM) error {
-	// The store has forgotten nothing since it began, so the record knows them at least as well
-	// as the holder of a permit from since then.
+	// If the permit and the record are of one incarnation, the store has forgotten nothing since
+	// the permit was issued. The record's settings are then at least as new as the host's.
 	policy := next.Policy
 	if old.Exists && next.Permit.Incarnation == old.Incarnation && next.Settings() != old.VM.Settings() {
 		return errors.New("a host may not change a VM's policy or virtual IPs")

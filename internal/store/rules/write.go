@@ -1,8 +1,8 @@
-// Package rules decides which writes the store takes.
+// Package rules decides which writes the store accepts.
 //
-// A host may only describe itself and take the steps of a handover. Nobody may bring back a
-// deleted VM, or send a VM to a host that is held. While the store recovers from a loss, no command
-// may give out a name, an address or a disk. How the records are kept is left to package store.
+// A host may only describe itself and take the steps of a handover. Nobody may bring back a deleted
+// VM, or send a VM to a closed host. While the store recovers from a loss, no command may give out
+// a name, an address or a disk. Storing the records is left to package store.
 package rules
 
 import (

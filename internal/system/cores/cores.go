@@ -1,8 +1,9 @@
 // Package cores keeps an agent's copying off the cores that its busy or pinned guests use.
 //
-// The agent has a large weight, so that a pause is short. A guest's thread that shares a core with
-// the copy would get a tenth of that core. The package changes only the agent's own affinity, and
-// never a guest's or the host's. Only speed depends on it, so it ignores failures.
+// The agent has a high CPU weight, to keep pauses short, so a guest's thread that shared a core
+// with the copying would get only a tenth of that core. The package changes only the agent's own
+// CPU affinity, and never a guest's or the host's. It ignores failures, because only speed is at
+// stake.
 package cores
 
 import (
@@ -18,7 +19,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/priority"
 )
 
-// Of lists the cores on which a thread may run: the calling thread, if the id is 0.
+// Of lists the cores on which a thread may run. Thread 0 is the calling thread.
 func Of(thread int) (cores []int) {
 	var set unix.CPUSet
 	if unix.SchedGetaffinity(thread, &set) != nil {
@@ -32,7 +33,7 @@ func Of(thread int) (cores []int) {
 	return cores
 }
 
-// Pin lets a thread run only on those cores: the calling thread, if the id is 0.
+// Pin restricts a thread to the given cores. Thread 0 is the calling thread.
 func Pin(thread int, cores []int) {
 	var set unix.CPUSet
 	for _, core := range cores {
@@ -66,7 +67,8 @@ func allowed() []int {
 	return Of(os.Getpid())
 }
 
-// Avoid moves every thread of this process off those cores, and gives it back all the others.
+// Avoid keeps every thread of this process off the given cores, and allows all the process's other
+// cores. It does nothing while a child is starting, so call it repeatedly.
 func Avoid(cores []int) {
 	all := allowed()
 	rest := without(all, cores)
@@ -74,7 +76,7 @@ func Avoid(cores []int) {
 		rest = nil
 	}
 	c := &confinement
-	if !c.TryLock() { // waiting for a child's start would hold up every other; the caller repeats itself
+	if !c.TryLock() { // waiting for one child's start would hold up the starts of all others
 		return
 	}
 	defer c.Unlock()
@@ -91,8 +93,8 @@ func without(cores, unwanted []int) []int {
 	return slices.DeleteFunc(slices.Clone(cores), func(core int) bool { return slices.Contains(unwanted, core) })
 }
 
-// Start starts a child that may use all the cores. A keeper that inherited the agent's confinement would
-// pass it to its guest for life.
+// Start starts a child process that may use all the cores, even while Avoid is in force. Otherwise
+// a keeper would inherit the agent's affinity, and pass it to its guest for life.
 func Start(cmd *exec.Cmd) error {
 	c := &confinement
 	c.RLock()

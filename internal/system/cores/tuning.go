@@ -4,7 +4,7 @@ import "time"
 
 // These are guesses. journal/busy-vms.md has what they gave.
 const (
-	// busyShare is how much of a core a guest's thread must use to be left that core.
+	// A guest's thread has its core reserved if it uses at least busyShare of the core.
 	busyShare = 1.0 / 3
 
 	// A thread is pinned if it may use at most mostPinnedCores, which is a core's two hardware
@@ -12,6 +12,7 @@ const (
 	mostPinnedCores = 2
 	pinningLifetime = 5 * time.Second
 
-	// leastCores is how many the agent keeps, whatever its guests use. On a host with no more, it shares them all.
+	// leastCores is how many cores the agent keeps, whatever its guests use. On a host with no more
+	// cores than that, the agent shares them all with the guests.
 	leastCores = 2
 )

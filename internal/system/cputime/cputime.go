@@ -1,9 +1,9 @@
-// Package cputime says which of a process's moves its CPU time was spent on.
+// Package cputime attributes a process's CPU time to its moves. Each move has an account.
 //
-// Work that never waits is timed exactly, by its thread's clock. A channel's work passes through
-// sockets, the scheduler and the collector, and has no thread of its own. So all the rest of the
-// process's time is shared among the open accounts, by the bytes that each has moved meanwhile. That
-// includes the process's other work. No account pays for a spell in which none has moved a byte.
+// Work that never blocks is timed exactly, by its thread's clock. A channel's work cannot be,
+// because it passes through sockets, the scheduler and the garbage collector. So all the rest of
+// the process's time, including unrelated work, is shared among the open accounts in proportion to
+// the bytes that each has moved. A period in which no account has moved a byte is charged to none.
 package cputime
 
 import (
@@ -35,7 +35,7 @@ type Timer struct{ spent atomic.Int64 }
 // timed is the sum of all timers.
 var timed atomic.Int64
 
-// Time does some work. No Account pays for it.
+// Time calls work, and adds its CPU time to t. No Account is charged for that time.
 func (t *Timer) Time(work func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -87,7 +87,7 @@ func (a *Account) Close() time.Duration {
 	defer books.Unlock()
 	shareOut()
 	delete(books.open, a)
-	a.moved = nil // which would keep the transfer's tables alive
+	a.moved = nil // the closure would keep the transfer's tables alive
 	return a.spent
 }
 

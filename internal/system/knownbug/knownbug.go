@@ -10,7 +10,7 @@
 //	bug.Errorf("the virtual IP answered %d of 3 pings", answers)
 //
 // The test passes only if the bug shows, for the stated reason. Once the bug is fixed, the test
-// fails until the mark is removed. The README lists the open bugs under "Known issues".
+// fails until the mark is removed. docs/known-issues.md lists the open bugs.
 package knownbug
 
 import (
@@ -36,7 +36,7 @@ func Expect(t testing.TB, number int, reason string) *Mark {
 	m := &Mark{TB: t, number: number, reason: regexp.MustCompile(reason)}
 	t.Cleanup(func() {
 		if !m.shown.Load() && !t.Failed() {
-			t.Errorf("bug %d did not show; if it is fixed, remove this test's mark and the bug's line in README.md", number)
+			t.Errorf("bug %d did not show; if it is fixed, remove this test's mark and the bug's row in docs/known-issues.md", number)
 		}
 	})
 	return m

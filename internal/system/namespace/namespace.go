@@ -1,4 +1,4 @@
-// Package namespace runs a function inside another network namespace.
+// Package namespace runs a function inside another network or mount namespace.
 //
 // Sockets and processes that the function makes stay there, but goroutines that it
 // starts are never in it. Its thread comes back, and lives on: a child's
@@ -35,6 +35,28 @@ func Fresh(f func() error) error {
 		}
 		return f()
 	})
+}
+
+// InsideMounts calls f in the mount namespace of a process, on a thread that then ends.
+func InsideMounts(pid int, f func() error) error {
+	ns, err := os.Open(fmt.Sprintf("/proc/%d/ns/mnt", pid))
+	if err != nil {
+		return err
+	}
+	defer ns.Close()
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() == os.Getpid() { // the main thread cannot end, so another must do it
+			defer runtime.UnlockOSThread()
+			done <- InsideMounts(pid, f)
+		} else if err := errors.Join(unix.Unshare(unix.CLONE_FS), unix.Setns(int(ns.Fd()), unix.CLONE_NEWNS)); err != nil {
+			done <- fmt.Errorf("enter a mount namespace: %w", err)
+		} else {
+			done <- f()
+		}
+	}()
+	return <-done
 }
 
 // andBack lets f change its thread's namespace, and changes it back.

@@ -20,7 +20,8 @@ func ErrorAt(line int, format string, args ...any) error {
 	return fmt.Errorf("line %d: %s", line, fmt.Sprintf(format, args...))
 }
 
-// Read gives the top of a file to read. Errors call the whole file by the name what.
+// Read parses a YAML file, and passes its top-level value to read. Errors refer to the whole file
+// as what.
 func Read(file []byte, what string, read Reader) error {
 	document, err := Parse(file)
 	if err != nil {

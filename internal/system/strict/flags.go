@@ -20,8 +20,9 @@ func Repeatable(flags *pflag.FlagSet, name, usage string, add func(string) error
 	flags.Lookup(name).Annotations = map[string][]string{repeatable: {}}
 }
 
-// CommandLine finishes the reading of args, which flags has parsed. It refuses a flag that takes one
-// value and was given two, and any value to which check objects.
+// CommandLine checks args, which flags has already parsed. It rejects a flag that takes one value
+// and was given two, and any value for which check fails. It also reads whole numbers as decimal,
+// and trims the items of lists.
 func CommandLine(flags *pflag.FlagSet, args []string, check func(flag, value string) error) error {
 	given := map[string]string{}
 	return flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
@@ -104,7 +105,7 @@ func setFlag(flag *pflag.Flag, value *yaml.Node) error {
 	return trimItems(flag)
 }
 
-// blame gives a flag's objection, if it has one, the line and the key of its value.
+// blame adds the value's line and the flag's name to err. It returns nil for nil.
 func blame(flag *pflag.Flag, value *yaml.Node, err error) error {
 	if err == nil {
 		return nil

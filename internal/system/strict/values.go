@@ -10,7 +10,7 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-// A Reader takes one value of a file, and puts it where it belongs. The YAML library's own decoding
+// A Reader decodes one value of a YAML file, and stores the result. The YAML library's own decoding
 // into structs would not do: it forgets the line once a value is read, and cannot tell a zero from
 // a key that was left out.
 type Reader func(key string, value *yaml.Node) error

@@ -1,6 +1,7 @@
-// Package uptime reads the machine's one clock that nobody can set, and that outlasts any process.
+// Package uptime reads the time since the machine booted. Nobody can set that clock, and it
+// survives the restart of a process.
 //
-// Two readings can be compared only if they are of the same boot.
+// Two readings can be compared only if they are from the same boot.
 package uptime
 
 import (

@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// A Batcher does one piece of work for all the items that were added while it did the last.
-// It is safe for concurrent use.
+// A Batcher processes items in batches. Items that are added while one batch runs form the next
+// batch. It is safe for concurrent use.
 type Batcher[T any] struct {
 	ctx  context.Context
 	work func([]T) error
@@ -17,7 +17,7 @@ type Batcher[T any] struct {
 	next  *Batch // nil while there are no items
 }
 
-// A Batch is one piece of a Batcher's work.
+// A Batch is one call of a Batcher's work function.
 type Batch struct {
 	batcher context.Context
 	done    chan struct{}
@@ -29,7 +29,7 @@ func NewBatcher[T any](ctx context.Context, work func([]T) error) *Batcher[T] {
 	return &Batcher[T]{ctx: ctx, work: work, wake: make(chan struct{}, 1)}
 }
 
-// Add returns the item's batch, whose work has yet to begin.
+// Add adds an item to the next batch, and returns that batch.
 func (b *Batcher[T]) Add(item T) *Batch {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -41,7 +41,7 @@ func (b *Batcher[T]) Add(item T) *Batch {
 	return b.next
 }
 
-// Run returns when the Batcher's context ends.
+// Run processes batches until the Batcher's context ends.
 func (b *Batcher[T]) Run() {
 	for {
 		select {

@@ -1,5 +1,5 @@
-// Package wait is how a goroutine rests between turns of its loop, and how
-// another ends that rest.
+// Package wait has helpers for goroutines that wait: sleeping until a context ends, waking a loop,
+// backing off, and batching work.
 package wait
 
 import (

@@ -79,7 +79,8 @@ func (c *Copy) ExpectLeave(ctx context.Context, move fleet.Move, offer libvirt.O
 	return c.config.Hook.ExpectLeave(ctx, hookMove(c.spec, move), movehook.Definitions{Live: offer.Running, Persistent: offer.Persistent})
 }
 
-// AskHook is for a dry run. It takes a domain's Needs as JSON, and returns them as the hook's prepare would leave them.
+// AskHook asks the move hook, in a dry run, how it would edit a domain. It takes the domain's Needs
+// as JSON, and returns them as the hook's prepare would leave them.
 func (c Config) AskHook(ctx context.Context, vm fleet.Spec, move fleet.Move, text []byte) ([]byte, error) {
 	var needs libvirt.Needs
 	if json.Unmarshal(text, &needs) != nil || len(needs.Running) == 0 {

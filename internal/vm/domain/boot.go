@@ -18,10 +18,11 @@ import (
 
 // This file shuts a domain down on one host, and boots it on another.
 
-// Adoptions returns the host's.
+// Adoptions returns the host's record of its adopted domains.
 func (c Config) Adoptions() libvirt.Adoptions { return libvirt.AdoptionsOf(c.Daemon, c.Markers) }
 
-// NoteAdopted has the hook hold a domain back after the host's next boot. An arriving domain is not yet this host's.
+// NoteAdopted records that Ferry manages a domain, so that libvirt's hook stops the domain from
+// starting after the host's next boot. arriving means that the domain is not yet this host's.
 func (c Config) NoteAdopted(vm fleet.Spec, arriving bool) error {
 	return c.Adoptions().Add(libvirt.Marker{Name: vm.Name, UUID: vm.Domain.UUID, Arriving: arriving})
 }
@@ -39,10 +40,15 @@ func (c Config) Describe(ctx context.Context, vm fleet.Spec) (p libvirt.Portable
 	if adopted, found := c.Adoptions().Find(vm.Domain.UUID); !found || adopted.Arriving {
 		return p, about, ErrNoDefinition
 	}
-	err = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
+	err = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error {
+		log, err := libvirt.ImageLogger{Agent: c.Addr, Dirs: c.Arrivals.GuestDirs, Adoptions: c.Adoptions()}.Mark(daemon, domain)
+		if err != nil {
+			return err
+		}
 		if p, about, err = daemon.DescribePortable(domain, c.Addr); err != nil {
 			return err
 		}
+		p.Log = log
 		if err = daemon.CheckHookHolds(c.Markers); err != nil && !errors.Is(err, libvirt.ErrNoAnswer) {
 			about.Obstacle, err = err.Error(), nil
 		}
@@ -54,7 +60,8 @@ func (c Config) Describe(ctx context.Context, vm fleet.Spec) (p libvirt.Portable
 	return p, about, err
 }
 
-// HoldBack keeps libvirt from starting a domain on this host, and fails if it has done so already.
+// HoldBack keeps libvirt from starting a domain on this host. It fails if the domain is running
+// already.
 func (c Config) HoldBack(ctx context.Context, vm fleet.Spec) error {
 	if err := c.Adoptions().Hold(vm.Domain.UUID); err != nil {
 		return err
@@ -106,8 +113,8 @@ func (c Config) admitBoot(daemon *libvirt.Conn, reception *libvirt.Reception, vm
 // installing keeps two domains that arrive at once from choosing the same device.
 var installing sync.Mutex
 
-// Boot has libvirt start a domain that the ledger gives to this host. It first defines the domain from packed,
-// unless that comes from this very host, which still has the definition.
+// Boot has libvirt start a domain that the ledger gives to this host. It first defines the domain
+// from packed, unless packed came from this same host and the host still has the definition.
 func (c Config) Boot(ctx context.Context, vm fleet.Spec, packed []byte, move fleet.Move) error {
 	if err := c.awaitVacancy(ctx, vm.Name); err != nil {
 		return err
@@ -200,7 +207,8 @@ func (c Config) install(daemon *libvirt.Conn, vm fleet.Spec, text string, p libv
 	return daemon.SetAutostart(domain, p.Autostart)
 }
 
-// startError tells the daemon's own refusal from an answer that was lost, or a start that another has made.
+// startError describes libvirt's failure to start a domain. It wraps ErrMayRun if libvirt's answer
+// was lost, or if something else has started the domain.
 func startError(err error) error {
 	if refusal, isAnswer := errors.AsType[virt.Error](err); isAnswer && virt.ErrorNumber(refusal.Code) != virt.ErrOperationInvalid {
 		return fmt.Errorf("libvirt cannot start the domain: %w", err)
@@ -210,7 +218,8 @@ func startError(err error) error {
 	return nil
 }
 
-// Confirm lets libvirt start a domain again, and starts it if the hook has put a start off.
+// Confirm lets libvirt start a held domain again. If the hook has refused a start in the meantime,
+// Confirm starts the domain.
 func (c Config) Confirm(ctx context.Context, vm fleet.Spec) error {
 	if err := c.NoteAdopted(vm, false); err != nil || !c.Adoptions().TakeDeferred(vm.Domain.UUID) {
 		return err
@@ -218,8 +227,9 @@ func (c Config) Confirm(ctx context.Context, vm fleet.Spec) error {
 	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error { return daemon.DomainCreate(domain) })
 }
 
-// Disown is for a domain whose record went while this host was away. It may have been booted elsewhere
-// before that, so only an operator may start it here.
+// Disown forgets a domain whose record was deleted while this host was away, and turns off its
+// autostart. The domain may have booted elsewhere before the deletion, so only an operator may
+// start it here.
 func (c Config) Disown(ctx context.Context, vm fleet.Spec) error {
 	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error {
 		if err := daemon.SetAutostart(domain, libvirt.Autostart{}); err != nil {

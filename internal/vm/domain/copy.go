@@ -1,9 +1,11 @@
-// Package domain holds a libvirt domain behind a gate, as package keeper holds a VM that Ferry has booted.
+// Package domain holds a libvirt domain behind a gate, as package keeper holds a VM that Ferry has
+// booted.
 //
 // libvirt owns the domain's definition and its QEMU. A domain's keeper is a small process that
 // makes all of Ferry's calls to libvirt in a move. It promises that a copy is released only once
-// libvirt will not resume it, and that an agent which dies or freezes leaves no guest paused, unless it
-// had let go of it. The gate is in a file, so a keeper that dies is replaced and the guest is unharmed.
+// libvirt will not resume the copy. It also promises that a dead or frozen agent leaves no guest
+// paused, unless the agent had released the guest. The gate is in a file, so a dead keeper can be
+// replaced without harm to the guest.
 //
 // This file and stream.go are the agent's end; keeper.go is the process.
 package domain

@@ -39,7 +39,8 @@ func (c Config) EndWriteLog(ctx context.Context, vm fleet.Spec) error {
 	})
 }
 
-// AllowSeal follows the last reading of the log, in an attempt whose limits had HoldsSeal.
+// AllowSeal lets the keeper seal QEMU, in an attempt whose limits had HoldsSeal. Call it after the
+// last reading of the write log.
 func (s *Sending) AllowSeal() { _ = s.keeper.Send(request{Op: opSeal}) } // or else the attempt has ended
 
 // revealCopies gives the disks that have been copied here their real names, once libvirt's hook would refuse to boot them.
@@ -62,7 +63,8 @@ func (k *domainKeeper) revealCopies(job *libvirt.Conn, n note, offer libvirt.Off
 	return err
 }
 
-// concealCopies is for a domain that does not run, and whose marker is about to go.
+// concealCopies hides the disks that a move has copied here. Call it for a domain that does not
+// run, before its marker is removed.
 func concealCopies(daemon *libvirt.Conn, domain virt.Domain) error {
 	text, err := daemon.DomainGetXMLDesc(domain, virt.DomainXMLInactive)
 	if err != nil {

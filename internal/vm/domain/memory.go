@@ -29,7 +29,7 @@ type Layout struct {
 	Emulated bool `json:"emulated,omitzero"`
 }
 
-// Memory is a guest's, in the QEMU of its source.
+// Memory gives access to a guest's memory in the source's QEMU.
 type Memory struct {
 	Layout Layout
 	Blocks []ram.Block
@@ -50,7 +50,8 @@ func (m *Memory) ReadPage(index int, into []byte) error {
 	return fmt.Errorf("the domain has no page %d", index)
 }
 
-// OpenMemory is for a domain that runs. The error is libvirt.ErrOpaqueMemory if only QEMU can copy it.
+// OpenMemory opens the memory of a running domain. The error is libvirt.ErrOpaqueMemory if only
+// QEMU can copy that memory.
 func (c *Copy) OpenMemory(ctx context.Context) (*Memory, error) {
 	layout, err := c.Locate(ctx)
 	if err != nil {
@@ -63,7 +64,8 @@ func (c *Copy) OpenMemory(ctx context.Context) (*Memory, error) {
 	return n.QEMU.openMemory(layout)
 }
 
-// OpenSentMemory is for a copy that has been released, whose QEMU answers nobody.
+// OpenSentMemory opens the memory of a released copy. A released copy's QEMU answers nobody, so
+// this uses the layout that the keeper has noted.
 func (c *Copy) OpenSentMemory() (*Memory, error) {
 	n, err := c.files.read()
 	if err != nil {
@@ -75,7 +77,7 @@ func (c *Copy) OpenSentMemory() (*Memory, error) {
 	return n.QEMU.openMemory(n.Layout)
 }
 
-// Locate asks QEMU.
+// Locate asks QEMU where the guest's memory is.
 func (c *Copy) Locate(ctx context.Context) (layout Layout, err error) {
 	ctx, hangUp := context.WithTimeout(ctx, libvirt.CallTimeout)
 	defer hangUp()

@@ -2,6 +2,7 @@ package domain
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -85,13 +86,13 @@ func (k *domainKeeper) takeMonitor() (monitor net.Conn) {
 }
 
 // standInForLibvirt is for a QEMU that is not stopped, and whose gate is open. If libvirt may have leases to take
-// for the guest, that runs only for the moment which makes its disks active.
-func (k *domainKeeper) standInForLibvirt(n note) {
+// for the guest, that runs only for the moment which makes its disks active. After an error the keeper
+// still has the monitor, and must try again.
+func (k *domainKeeper) standInForLibvirt(n note) error {
 	monitor := k.takeMonitor()
 	if monitor == nil {
-		return
+		return nil
 	}
-	defer monitor.Close()
 	ask := greet(monitor, monitorWait)
 	mayRun := !libvirt.MayTakeLeases() && !n.Owed.Suspend
 	if mayRun && n.Disks.CheckUnchanged() == nil {
@@ -101,11 +102,12 @@ func (k *domainKeeper) standInForLibvirt(n note) {
 	for status == "finish-migrate" {
 		status = ask("query-status")
 	}
+	wasSent := status == "postmigrate" && ask("query-migrate") == "completed"
 	switch {
 	case status == "paused":
 		k.noteStoppedByCommand()
 	case status != "postmigrate" || n.Disks.CheckUnchanged() != nil:
-	case ask("query-migrate") != "completed": // and QEMU has not resumed the guest, so it had not stopped it
+	case !wasSent: // and QEMU has not resumed the guest, so it had not stopped it
 		k.noteStoppedByCommand()
 	case mayRun:
 		ask("cont")
@@ -113,7 +115,13 @@ func (k *domainKeeper) standInForLibvirt(n note) {
 		ask("cont")
 		ask("stop")
 	}
-	if ask("query-status") == "running" {
+	switch status = ask("query-status"); {
+	case status == "running":
 		k.update(func() { k.suspended = false })
+	case status == "postmigrate" && wasSent:
+		k.update(func() { k.monitor = monitor })
+		return errors.New("QEMU cannot yet make its disks active, as while another process has an image open")
 	}
+	monitor.Close()
+	return nil
 }

@@ -18,7 +18,7 @@ import (
 
 // This file is the agent's end of an attempt whose stream a relay reads.
 
-// StartRelayed is Start for a stream that does not go to the destination as it is.
+// StartRelayed is like Start, but returns the stream for a relay to read.
 func (s *Sending) StartRelayed(cookie []byte, noteHeld func(bool)) (relay.Source, error) {
 	stream, n, err := s.start(cookie, noteHeld)
 	if err != nil {
@@ -32,8 +32,9 @@ func (s *Sending) StartRelayed(cookie []byte, noteHeld func(bool)) (relay.Source
 	}, nil
 }
 
-// AwaitFitToPause returns once the keeper and libvirt have both answered, and the guest runs. A pause
-// needs both of them to end, and libvirt never notices the pause of a guest that has powered off.
+// AwaitFitToPause returns once the keeper and libvirt have both answered, and the guest is running.
+// Ending a pause needs both the keeper and libvirt, and libvirt never notices the pause of a guest
+// that has powered off.
 func (s *Sending) AwaitFitToPause() error {
 	ctx, cancel := context.WithTimeout(s.copying, libvirt.CallTimeout)
 	defer cancel()
@@ -71,8 +72,8 @@ func (s *Sending) runState(ctx context.Context) (libvirt.RunState, error) {
 	return daemon.RunState(s.copy.handle())
 }
 
-// cutIfGuestEnds stands in for a keeper that is stuck. libvirt kills a guest that it is to restart,
-// unless the move's job ends within 30 s.
+// cutIfGuestEnds closes the stream if the guest has ended and the keeper, which may be stuck, has
+// not reacted. libvirt kills a guest that it is to restart, unless the move's job ends within 30 s.
 func (s *Sending) cutIfGuestEnds(stream *net.UnixConn) {
 	for wait.For(s.copying, stuckTimeout) {
 		if state, _ := s.runState(s.copying); state.GuestHasEnded() && wait.For(s.copying, replyTimeout) {

@@ -80,7 +80,9 @@ func (k *domainKeeper) callOff(now situation) error {
 		return err
 	}
 	_ = k.signal(unix.SIGCONT) // fails only if QEMU has ended
-	k.standInForLibvirt(now.note)
+	if err := k.standInForLibvirt(now.note); err != nil {
+		return err
+	}
 	if now.daemon == nil {
 		return libvirt.ErrNoAnswer
 	}

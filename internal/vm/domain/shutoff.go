@@ -16,7 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// This file has the definition of a domain that is shut off follow its local disks.
+// This file moves the definition of a shut-off domain together with its local disks.
 
 func (c Config) withDaemon(ctx context.Context, vm fleet.Spec, do func(*libvirt.Conn, virt.Domain) error) error {
 	ctx, hangUp := context.WithTimeout(ctx, libvirt.CallTimeout)
@@ -28,7 +28,8 @@ func (c Config) withDaemon(ctx context.Context, vm fleet.Spec, do func(*libvirt.
 	return do(daemon, libvirt.Handle(vm.Name, vm.Domain.UUID))
 }
 
-// DescribeShutOff returns no files if the domain writes no local disk. With files, an error says why the domain must stay.
+// DescribeShutOff returns a shut-off domain's local files and its description. It returns no files
+// if the domain writes no local disk. An error that comes with files says why the domain must stay.
 func (c Config) DescribeShutOff(ctx context.Context, vm fleet.Spec) (files []libvirt.File, s libvirt.ShutOff, err error) {
 	err = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
 		if files, err = daemon.LocalFiles(domain); len(files) > 0 && err == nil {
@@ -51,7 +52,8 @@ type Arrival struct {
 	ReadOnly []string        `json:"read_only,omitzero"` // those of them that other domains may use
 	Move     fleet.Move      `json:"move,omitzero"`      // for the move hook
 
-	// Ran means that the domain was running, so that its move brings the definition, unless the domain dies in that.
+	// Ran means that the domain was running when its disks were copied. Its live move then brings
+	// the definition, unless the domain dies during that move.
 	Ran bool `json:"ran,omitzero"`
 }
 
@@ -74,7 +76,8 @@ func (c Config) AdmitShutOff(ctx context.Context, a Arrival, find func(path stri
 	})
 }
 
-// forHook vets the definition, and misses nothing that the hook may yet provide.
+// forHook returns the vetted definition to give the move hook. It does not check the domain's
+// surroundings, which the hook may yet provide.
 func (c Config) forHook(ctx context.Context, a Arrival, find func(string) string) (offered movehook.Definitions, err error) {
 	a.ShutOff.Origin.Surroundings = nil
 	err = c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
@@ -175,7 +178,8 @@ func (c Config) define(ctx context.Context, a Arrival) error {
 	})
 }
 
-// restoreFirmware does its work once for each arrival. Define may be repeated after the domain has run here.
+// restoreFirmware restores the domain's firmware state, but only once for each arrival, because
+// Define may be repeated after the domain has run here.
 func (c Config) restoreFirmware(daemon *libvirt.Conn, a Arrival, definition string) error {
 	done := filepath.Join(c.Departed, a.VM.Name+".arrival")
 	if last, _ := os.ReadFile(done); len(a.ShutOff.Firmware) == 0 || string(last) == a.ID { // there may be none

@@ -13,12 +13,13 @@ type stopWatcher struct {
 	ended      bool // the migration has, and so stops nothing any more
 	guestEnded bool // the guest has powered off or panicked
 
-	// The caller sets streamIsCut if it cuts the stream of a running guest. Without that, a stop that
-	// the migration's failure follows may be QEMU's own, as when a disk cannot be flushed.
+	// streamIsCut is set by the caller if it cuts the stream of a running guest. Otherwise, a stop
+	// just before the migration fails may be QEMU's own, as when a disk cannot be flushed.
 	streamIsCut bool
 
-	// A stop after the migration's end counts only if libvirt takes it for the move's too. Otherwise
-	// the job is over, and the stop may be that of a snapshot which has been waiting.
+	// earlyStops and lateStops count the stops before and after the migration's end. A late stop
+	// matters only if libvirt also takes it for part of the move. Otherwise the job is over, and
+	// the stop may belong to a snapshot that has been waiting.
 	earlyStops, lateStops, pausesInJob int
 
 	last libvirt.QEMUEvent
@@ -63,9 +64,9 @@ func (w *stopWatcher) hear(event libvirt.QEMUEvent) (byCommand bool) {
 
 func (w *stopWatcher) stoppedLateInJob() bool { return w.lateStops > 0 && w.pausesInJob > w.earlyStops }
 
-// isSuspendedAfter reports whether an operator wants a guest suspended, by the events that a dead
-// keeper has missed. libvirt resumes a guest once as its migration fails, and any later resume is
-// the operator's.
+// isSuspendedAfter reports whether the events that a dead keeper has missed show that an operator
+// wants the guest suspended. libvirt resumes a guest once when its migration fails, and any later
+// resume is the operator's.
 func isSuspendedAfter(missed []libvirt.QEMUEvent) (suspended bool) {
 	w := stopWatcher{streamIsCut: true}
 	for _, event := range missed {

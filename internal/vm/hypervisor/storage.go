@@ -46,6 +46,7 @@ type DiskStatus struct {
 	WaitedInPause time.Duration // for the storage, in the latest pause
 
 	MayBeCopied bool `json:",omitzero"` // the disk is local, and the keeper can log its writes
+	NotLocal    bool `json:",omitzero"` // an older keeper sets neither
 }
 
 // Diskless is the Storage of a driver whose guests have none.

@@ -1,13 +1,13 @@
-// Package keeper holds each copy of a VM behind its gate.
+// Package keeper holds each copy of a VM behind a gate, which says whether the copy may run.
 //
-// A keeper is a small process, one for each copy, that outlives the agent. It
-// is the hypervisor's parent and holds the VM's memory and TAP. It promises
-// that the copy runs only while its gate says so, and that an agent which dies
-// or freezes leaves no VM paused or throttled, unless it had let go of it.
-// A guest outlives its keeper too, and an agent then starts another (reattach.go).
+// A keeper is a small process, one for each copy, that outlives the agent. It is the hypervisor's
+// parent, and holds the VM's memory and TAP. It promises that the copy runs only while its gate
+// says so. It also promises that a dead or frozen agent leaves no VM paused or throttled, unless
+// the agent had released the VM. If a keeper dies, its guest keeps running, and gets another keeper
+// (reattach.go).
 //
-// When a gate may be opened is the handover's business. This file is the
-// agent's end; keeper.go is the process.
+// Package handover decides when a gate may be opened. This file is the agent's end; keeper.go is
+// the process.
 package keeper
 
 import (

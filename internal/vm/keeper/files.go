@@ -37,7 +37,8 @@ func listen(o order) (*os.File, error) {
 	return listener, nil
 }
 
-// removeFiles may fail: the next agent finds that the copy has ended, and tries again.
+// removeFiles removes a copy's files. It stops silently at a failure: the next agent finds that the
+// copy has ended, and tries again.
 func removeFiles(socket string) {
 	for _, suffix := range []string{stateSuffix, socketSuffix, specSuffix} {
 		if err := os.Remove(beside(socket, suffix)); err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -15,7 +15,7 @@ import (
 // it again if the keeper dies. A keeper of 0.1.0 gives nothing.
 type previousKeeper struct{ will, program *os.File }
 
-// newPreviousKeeper takes a pidfd of the keeper.
+// newPreviousKeeper opens the program of a running keeper. keeper is a pidfd.
 func newPreviousKeeper(keeper, will *os.File) *previousKeeper {
 	// The kernel gives the number of a pidfd's process nowhere else before Linux 6.13.
 	info, _ := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", ipc.Descriptor(keeper)))

@@ -44,13 +44,14 @@ type progress struct {
 	CutAt time.Duration // the end of a shutdown's grace, as hypervisor.SinceBoot counts; or zero
 }
 
-// exported is the message in the store. The same rule holds for its fields.
+// exported is the message in the descriptor store. A newer keeper may read it, so fields may be
+// added but never changed.
 type exported struct {
 	TAP    ipc.Slot
 	Driver json.RawMessage
 }
 
-// A storeAddress says where a hypervisor holds its store.
+// A storeAddress says where a hypervisor holds its descriptor store.
 type storeAddress struct {
 	Pid, Fd int
 	Cookie  uint64 // no other socket has the same, whereas the numbers are used again
@@ -71,8 +72,9 @@ type saved struct {
 // bootTime converts between this process's clock and the one that all keepers share.
 var bootTime = time.Now().Add(-hypervisor.SinceBoot())
 
-// save costs nothing unless the state has changed. If it fails, it empties the store: the guest
-// would then die with this keeper, and no other can act on a state that is out of date.
+// save writes the keeper's state to the state file, if the state has changed. If the write fails,
+// save empties the descriptor store, so that no later keeper can act on stale state. The guest
+// would then die with this keeper.
 func (k *keeper) save() {
 	if k.gate.state == fleet.Staged {
 		return
@@ -91,7 +93,7 @@ func (k *keeper) save() {
 	}
 }
 
-// reexport brings the store up to date.
+// reexport brings the descriptor store up to date, or empties it if the state file is stale.
 func (k *keeper) reexport() {
 	s := &k.saved
 	if s.inStore = s.inFile && s.store.Put(k.export()) == nil; !s.inStore {
@@ -105,8 +107,8 @@ func (k *keeper) export() (e exported, files ipc.Descriptors) {
 	return e, files
 }
 
-// rehearseSaving is for a staged copy, whose first save comes in the pause. Package json is slow
-// the first time that it meets a type.
+// rehearseSaving encodes a staged copy's state once, and discards the result. Package json is slow
+// the first time that it meets a type, and the copy's first real save comes in the pause.
 func (k *keeper) rehearseSaving() {
 	e, _ := k.export()
 	_, _ = json.Marshal([]any{state{Order: k.order}, e}) // only speed depends on it
@@ -151,8 +153,9 @@ func (a storeAddress) kill() {
 	}
 }
 
-// reattach is the start of a keeper that replaces another, for the agent that its order
-// names. After an error the guest is as it was, unless the state file is clear.
+// reattach takes over a running copy whose keeper has died. agent is the number of the agent that
+// has started this keeper, if any. After an error the guest is unchanged, unless the state file has
+// been cleared.
 func (k *keeper) reattach(file stateFile, agent int, orders *ipc.Conn) error {
 	if err := file.lock(); err != nil {
 		return err

@@ -9,11 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A stateFile holds one value, which a writer that is killed at any instant leaves whole. It is
-// written in place, so that costs a pause only microseconds, and works in a directory that has
-// filled up or been deleted. It need not outlast its host's power, since the guest does not.
+// A stateFile holds one value, and stays valid even if its writer is killed midway. It is written
+// in place, which costs a pause only microseconds, and works even if the directory is full or has
+// been deleted. It need not survive a power cut, since the guest does not.
 //
-// Its first byte is the number of the slot that holds the value: 1 or 2, or 0 if there is none.
+// The file has two slots. Its first byte is the number of the slot that holds the value: 1 or 2, or
+// 0 if there is no value.
 type stateFile struct{ *os.File }
 
 const stateSlotSize = 32 << 10
@@ -40,7 +41,7 @@ func (f stateFile) lock() error {
 	return nil
 }
 
-// keeperPid is zero if the copy has no keeper.
+// keeperPid returns the pid of the copy's keeper, or zero if it has none.
 func (f stateFile) keeperPid() int { return lockHolder(f.Fd()) }
 
 // lockForLife takes a POSIX lock, which belongs to the process and not to an open file that others
@@ -79,7 +80,7 @@ func (f stateFile) read() (s state, found bool, err error) {
 	return s, err == nil, err
 }
 
-// write leaves the last value after an error.
+// write replaces the value. After an error, the file still holds the previous value.
 func (f stateFile) write(s state) error {
 	text, err := json.Marshal(s)
 	if err != nil || len(text) > stateSlotSize {

@@ -19,10 +19,10 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
 
-// The supervisor is one process on each host. It starts a keeper for any copy that has lost its
-// own, so that no guest waits for an agent that is dead or frozen. It holds nothing that a guest
-// needs and decides nothing: the new keeper goes by the state file, whose lock admits only one.
-// See journal/bug-219-a-guest-without-keeper-or-agent.md.
+// The supervisor is one process on each host. It starts a new keeper for any copy whose keeper has
+// died, so that no guest waits for an agent that is dead or frozen. It holds nothing that a guest
+// needs, and decides nothing: the new keeper follows the state file, whose lock admits only one
+// keeper. See journal/bug-219-a-guest-without-keeper-or-agent.md.
 
 const (
 	supervisorName = "ferry-supervisor"
@@ -37,7 +37,7 @@ func init() {
 }
 
 // Supervise keeps a supervisor running for the copies in dir, until ctx ends. The supervisor then
-// lasts as long as any of those copies, unless the next agent's replaces it.
+// runs for as long as any of those copies exists, or until the next agent's supervisor replaces it.
 func Supervise(ctx context.Context, dir string, log *slog.Logger) {
 	for again := true; again; again = wait.For(ctx, successorRetryInterval) {
 		if err := runSupervisor(ctx, dir); ctx.Err() == nil {
@@ -94,13 +94,13 @@ func superviseCopies(dir string) {
 	}
 	findCopies()
 	for agentLives := true; agentLives; findCopies() { // only an agent makes copies
-		agentLives = !ipc.AwaitFor(unix.Stdin, findCopiesInterval)
+		agentLives = !ipc.Await(unix.Stdin, time.Now().Add(findCopiesInterval))
 	}
 	watching.Wait()
 }
 
-// replaceLastSupervisor ends an earlier agent's, whose program may be older than the keepers'. If
-// that fails, two supervisors do no harm.
+// replaceLastSupervisor kills the supervisor of an earlier agent, whose program may be older than
+// the keepers' program. If that fails, two supervisors do no harm.
 func replaceLastSupervisor(dir string) {
 	lock, err := unix.Open(filepath.Join(dir, supervisorLock), unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
 	if err != nil {
@@ -128,7 +128,8 @@ func openLockHolder(file uintptr) *os.File {
 	return os.NewFile(uintptr(handle), "lock holder")
 }
 
-// superviseCopy returns once a state file has neither a keeper nor a state.
+// superviseCopy starts a new keeper whenever a copy's keeper has died. It returns once the state
+// file has neither a keeper nor a state.
 func superviseCopy(path string) {
 	file, err := openStateFile(path)
 	if err != nil {

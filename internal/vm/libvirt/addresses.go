@@ -11,7 +11,8 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
 
-// This file gives a console that listens on an address of the source the like address of the destination.
+// This file handles a console that listens on one of the source's addresses. The console gets the
+// corresponding address of the destination.
 
 // Listeners are the addresses of its own host that a domain listens on, by how its definitions spell them.
 type Listeners map[string]HostAddress

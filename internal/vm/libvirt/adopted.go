@@ -5,22 +5,25 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
 // This file keeps a host that has been away from booting a domain which Ferry has since booted elsewhere.
 
-// Adoptions are the files by which the hook knows Ferry's domains. An adopted domain starts only while
-// it is also confirmed, and a confirmation ends when the host loses power.
+// Adoptions are the files from which libvirt's hook learns which domains Ferry manages. The hook
+// lets an adopted domain start only while the domain is also confirmed. A confirmation ends when
+// the host loses power.
 type Adoptions struct{ adopted, confirmed, deferred Markers }
 
-// AdoptionsOf returns those of one host. The hook knows these paths too.
+// AdoptionsOf returns one host's Adoptions. libvirt's hook uses the same paths.
 func AdoptionsOf(d Daemon, m Markers) Adoptions {
 	if d == "" || m == "" {
 		return Adoptions{}
 	}
 	beside := func(path, name string) Markers { return Markers(filepath.Join(filepath.Dir(path), name)) }
-	// They must last as long as the definitions do, even if the agent loses its data. A daemon
-	// with another /run, as in the lab, has an /etc that the agent does not see.
+	// The files must last as long as libvirt's definitions do, even if the agent loses its data.
+	// But a daemon with another /run, as in the lab, has an /etc that the agent does not see.
 	adopted := beside(definitions, "ferry-adopted")
 	if dir := filepath.Dir(string(d)); strings.TrimPrefix(dir, "/var") != "/run/libvirt" && !isSameFile(dir, "/run/libvirt") {
 		adopted = beside(string(m), "adopted")
@@ -77,5 +80,26 @@ func (a Adoptions) TakeDeferred(id string) bool {
 // Remove leaves the domain to libvirt alone.
 func (a Adoptions) Remove(id string) error {
 	a.TakeDeferred(id)
-	return errors.Join(a.adopted.Remove(id), a.Hold(id))
+	if err := removeImageLog(a.imageLog(id)); err != nil {
+		return err
+	}
+	return errors.Join(a.adopted.Remove(id+logSuffix), a.adopted.Remove(id), a.Hold(id))
+}
+
+// logSuffix names the file that tells the hook where a domain's ImageLog is.
+const logSuffix = ".log"
+
+// imageLog is empty if the domain has never had a log on this host.
+func (a Adoptions) imageLog(id string) string {
+	path, _ := os.ReadFile(a.adopted.path(id + logSuffix))
+	return string(path)
+}
+
+// replaceImageLog deletes the domain's log, and notes where the next one will be.
+func (a Adoptions) replaceImageLog(id, path string) error {
+	old := a.imageLog(id)
+	if err := errors.Join(removeImageLog(old), removeImageLog(path)); err != nil || old == path {
+		return err
+	}
+	return durable.WriteFile(a.adopted.path(id+logSuffix), []byte(path))
 }

@@ -143,8 +143,9 @@ var (
 	demandInCookie = regexp.MustCompile(`<feature name='[^']*'/>`) // which only a destination can meet
 )
 
-// OwnAnswer returns the cookie with which a daemon just like this one would take the offer. A QEMU that
-// speaks only to a relay needs no other. It is nil if the destination must say where SPICE's clients are to go.
+// OwnAnswer returns the cookie with which an identical daemon would accept the offer. That cookie
+// is enough for a QEMU that migrates only to a relay. It is nil if the real destination must say
+// where SPICE's clients are to go.
 func (o Offer) OwnAnswer() []byte {
 	if strings.Contains(o.Running, "<graphics type='spice'") || !hostInCookie.Match(o.Cookie) {
 		return nil

@@ -168,8 +168,9 @@ func (c *Conn) checkClaims(rules vet.Rules, ours claims, planned []claims) error
 	return cmp.Or(c.checkNeighbours(rules, ours), ours.checkFree(planned))
 }
 
-// CheckNeighbours is for an arriving domain whose QEMU has started. Of two that arrive at once and
-// collide, it refuses the later.
+// CheckNeighbours fails if an arriving domain needs a pinned CPU, a port or a vsock address that
+// another domain has. Call it once the domain's QEMU has started. If two domains arrive at once and
+// collide, it refuses the domain that started later.
 func (c *Conn) CheckNeighbours(rules vet.Rules, offer Offer) error {
 	return c.checkNeighbours(rules, claimsOf(offer.Running, offer.Persistent))
 }

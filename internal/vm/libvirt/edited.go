@@ -10,7 +10,8 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
 
-// This file carries the edits of a move hook over to the rest of what a source has said of its domain.
+// This file applies a move hook's edits of a definition to the rest of the source's description of
+// the domain.
 
 // Edited returns the offer with other definitions, which have yet to be vetted. A disk that has another
 // path in them must still be the one that the source has open.
@@ -36,7 +37,8 @@ func (o Offer) Edited(running, persistent string) Offer {
 	return o
 }
 
-// Edited is Offer.Edited for a dry run, which is not to miss the files, bridges and so on that will be provided.
+// Edited is like Offer.Edited, for a dry run. provided names the files, bridges and so on that the
+// hook will provide, which the dry run then does not look for.
 func (n Needs) Edited(running, persistent string, provided []string) Needs {
 	offer := n.offer().Edited(running, persistent)
 	offer.Origin.Surroundings.forget(provided)

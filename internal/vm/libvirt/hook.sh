@@ -17,7 +17,7 @@ refuse_if_moving() {
 
 	# Ferry locks the marker while it starts the domain's QEMU for a move to this host.
 	flock --shared --nonblock --conflict-exit-code 75 3 3<"$marker"
-	[ $? = 75 ] && exit 0
+	[ $? = 75 ] && remove_image_log "$1" && exit 0
 
 	# Ferry's test of the hook has an empty marker, and looks for these words.
 	[ ! -s "$marker" ] && cmp -s "$0" "${0%/*}/../daemon.d/ferry" && echo "This hook is also the daemon's. It holds adopted domains." >&2
@@ -30,8 +30,7 @@ refuse_if_moving() {
 # While this host was away, Ferry may have booted one of its domains on another. The agent confirms a
 # domain within seconds of its own start, so only the first refusal after a boot waits for that.
 refuse_unless_confirmed() {
-	adopted=/etc/libvirt/ferry-adopted/$id confirmed=/run/libvirt/ferry-confirmed/$id deferred=/run/libvirt/ferry-deferred
-	[ -f "$adopted" ] || adopted=${markers%/*}/adopted/$id
+	confirmed=/run/libvirt/ferry-confirmed/$id deferred=/run/libvirt/ferry-deferred
 	for _ in $(seq 50); do
 		[ -f "$adopted" ] && [ ! -f "$confirmed" ] || return 0
 		[ -d "$deferred" ] && break
@@ -43,6 +42,21 @@ refuse_unless_confirmed() {
 	echo "Ferry has yet to confirm that $1 is still this host's, and may have booted it on another. If not, Ferry's agent will start it; see \`ferry vm list $1\`." \
 		"If you know that it runs nowhere, remove $adopted" >&2
 	exit 1
+}
+
+# The log of the domain's last QEMU proves that no image has been switched since Ferry saved the
+# definition. The next QEMU logs nothing until Ferry tells it to, so the proof must go first. Storage
+# that squashes root takes that from the log's owner, or from the owner of a closed directory above it.
+remove_image_log() {
+	[ -f "$adopted.log" ] || return 0
+	log=$(cat "$adopted.log")
+	at=$log
+	until owner=$(stat -c '--reuid=%u --regid=%g' "$at" 2>/dev/null); do at=$(dirname "$at"); done
+	if ! rm -f "$log" 2>/dev/null && ! setpriv $owner --clear-groups rm -f "$log"; then
+		echo "Ferry cannot delete $log, without which an evacuation of $1 could lose writes. Mend its storage." >&2
+		exit 1
+	fi
+	touch "$adopted.log" || true # the agent then makes another, even if this start fails
 }
 
 # A new libvirtd would leave a guest that has been sent paused, and obey commands on which its QEMU aborts. Told
@@ -100,8 +114,11 @@ leave_bridges() {
 
 if [ "$2/$3" = prepare/begin ]; then
 	id=$(uuid)
+	adopted=/etc/libvirt/ferry-adopted/$id
+	[ -f "$adopted" ] || adopted=${markers%/*}/adopted/$id
 	refuse_if_moving "$1"
 	refuse_unless_confirmed "$1"
+	remove_image_log "$1"
 elif [ "$2/$3" = start/begin ]; then
 	leave_bridges
 elif [ "$1/$2" = -/start ]; then

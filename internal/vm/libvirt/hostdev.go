@@ -12,7 +12,8 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt/vet"
 )
 
-// This file gives a domain that boots on another host the like of each PCI device that it has passed through.
+// This file handles the PCI devices that are passed through to a domain. When the domain boots on
+// another host, each is replaced by a device of the same model.
 
 // A HostDevice is one PCI function.
 type HostDevice struct {

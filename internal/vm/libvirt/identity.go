@@ -123,8 +123,10 @@ func (u User) hasLock(path string, start, length int64) (bool, error) {
 // sharedFileSystems are those that several hosts can mount: NFS, SMB, CephFS, FUSE (as for Gluster), GFS2, OCFS2, GPFS and Lustre.
 var sharedFileSystems = []uint32{
 	unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC,
-	0x01161970, unix.OCFS2_SUPER_MAGIC, 0x47504653, 0x0bd00bd0,
+	gfs2Magic, unix.OCFS2_SUPER_MAGIC, gpfsMagic, lustreMagic,
 }
+
+const gfs2Magic, gpfsMagic, lustreMagic = 0x01161970, 0x47504653, 0x0bd00bd0
 
 func (u User) isShared(path string) (bool, error) {
 	var system unix.Statfs_t

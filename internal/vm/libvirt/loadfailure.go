@@ -13,8 +13,9 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// LoadFailure ends the job of a QEMU that has ended, or has rejected its stream, and returns why.
-// QEMU's own words are in the domain's log: the daemon often says only that the domain no longer runs.
+// LoadFailure finishes libvirt's job for an incoming QEMU that has exited or has rejected its
+// stream, and returns the reason. It looks for QEMU's own message in the domain's log, because the
+// daemon often says only that the domain no longer runs.
 func (c *Conn) LoadFailure(domain virt.Domain, rejected bool) error {
 	verdict := cmp.Or(c.Finish(domain), errors.New("its QEMU has failed"))
 	log, _ := os.ReadFile(filepath.Join("/var/log/libvirt/qemu", domain.Name+".log")) // the daemon may keep it elsewhere

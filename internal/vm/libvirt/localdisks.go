@@ -22,7 +22,7 @@ func (d *Definition) isLocal(f File) bool {
 	return err == nil && status.Mode().IsRegular() && disk.IsLocal(f.Path) && (f.ReadOnly || !d.shares(f.Path))
 }
 
-// A LocalFile is such an image.
+// A LocalFile is an image that Ferry copies for a running domain.
 type LocalFile struct {
 	Path            string
 	ReadOnly, Qcow2 bool

@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -35,6 +36,7 @@ type Portable struct {
 	LocalFiles []string     `json:"local_files,omitzero"` // those of Files that are on the host's own drives, if the domain writes any of them
 	Devices    []HostDevice `json:"devices,omitzero"`
 	SharedTPM  bool         `json:"shared_tpm,omitzero"` // its state is on shared storage
+	Log        ImageLog     `json:"log,omitzero"`
 }
 
 // A Portability says what stands in the way of booting a domain on another host.
@@ -47,7 +49,8 @@ type Portability struct {
 	NVRAMPath string // if that is local
 }
 
-// DescribePortable takes the address of this host's agent.
+// DescribePortable returns what another host needs in order to boot the domain, and what stands in
+// the way. agent is the address of this host's agent.
 func (c *Conn) DescribePortable(domain virt.Domain, agent netip.Addr) (p Portable, about Portability, err error) {
 	if p.Definition, err = c.DomainGetXMLDesc(domain, virt.DomainXMLInactive|virt.DomainXMLSecure|virt.DomainXMLMigratable); err != nil {
 		return p, about, err
@@ -163,9 +166,13 @@ func addTPM(user User, p *Portable, about *Portability, active bool) (err error)
 	return err
 }
 
-// Version changes whenever a domain's Portable is likely to. It asks no daemon, and no shared storage.
-func (d Daemon) Version(name, nvramPath string) uint64 {
+var imagesInStatus = regexp.MustCompile(`<nodename index='\d+'|<blockjob name='[^']*'`)
+
+// Version returns a hash that changes whenever a domain's Portable is likely to have changed. It
+// needs neither the daemon nor shared storage.
+func (d Daemon) Version(domain Marker, a Adoptions, nvramPath string) uint64 {
 	const state = "/var/lib/libvirt/qemu/"
+	name := domain.Name
 	definition := definitionFile(name)
 	if _, err := os.Lstat(definition); err != nil {
 		definition = filepath.Join(d.pidFiles(), name+".xml")
@@ -173,16 +180,19 @@ func (d Daemon) Version(name, nvramPath string) uint64 {
 	sum := fnv.New64a()
 	for _, path := range []string{
 		definition, nvramPath, always.link(name), once.link(name), filepath.Join(d.pidFiles(), name+".pid"), HookPath,
-		state + "snapshot/" + name, state + "checkpoint/" + name, savedMemories + name + ".save",
+		state + "snapshot/" + name, state + "checkpoint/" + name, savedMemories + name + ".save", a.adopted.path(domain.UUID + logSuffix),
 	} {
 		if file, err := os.Lstat(path); err == nil {
 			fmt.Fprintln(sum, path, file.Size(), file.ModTime().UnixNano())
 		}
 	}
+	// The daemon numbers the images that it has QEMU open, and lists its block jobs.
+	status, _ := os.ReadFile(filepath.Join(d.pidFiles(), name+".xml")) // the domain may be shut off
+	fmt.Fprintf(sum, "%s", imagesInStatus.FindAll(status, -1))
 	return sum.Sum64()
 }
 
-// Pack gives equal bytes for equal values.
+// Pack encodes and compresses p. Equal values give equal bytes.
 func (p Portable) Pack() []byte {
 	var packed bytes.Buffer
 	packer := gzip.NewWriter(&packed)
@@ -203,8 +213,8 @@ func Unpack(packed []byte) (p Portable, err error) {
 	return p, nil
 }
 
-// AdmitPortable returns the definition with which this host would boot a domain, beside those that it has
-// admitted. It takes the files in Coming for granted.
+// AdmitPortable checks that this host could boot a domain beside the domains that r has already
+// admitted, and returns the definition to boot. It assumes that the files in Coming will exist.
 func (r *Reception) AdmitPortable(c *Conn, p Portable) (string, error) {
 	host, err := c.thisHost()
 	if err != nil {
@@ -221,15 +231,15 @@ func (r *Reception) AdmitPortable(c *Conn, p Portable) (string, error) {
 	if err := cmp.Or(err, host.vetFiles(r.Rules, p.Files)); err != nil {
 		return "", err
 	}
-	if r.MayBeOutdated {
-		if err := host.checkImagesAreLatest(p.Files); err != nil {
+	definition, _ := Parse(text) // as AdmitShutOff has
+	if r.MayBeOutdated && (p.Log.Mark != "" || !r.SavedAtShutdown) {
+		if err := host.checkImagesAreLatest(p, definition, r.FromEarlierHost); err != nil {
 			return "", err
 		}
 	}
 	if _, err := c.CheckFiles(p.Files); err != nil {
 		return "", err
 	}
-	definition, _ := Parse(text) // as AdmitShutOff has
 	if dir := TPMState(definition.UUID()); p.SharedTPM && !host.IsShared(dir) {
 		return "", fmt.Errorf("it lacks the shared storage with the state of the domain's TPM, %s", dir)
 	}

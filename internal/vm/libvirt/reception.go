@@ -25,13 +25,16 @@ type Reception struct {
 	// Coming lists, for a dry run, the images that the moves will copy here.
 	Coming []string
 
-	// MayBeOutdated means that the Portables are a dead host's, which may have changed its domains since.
-	MayBeOutdated bool
+	// MayBeOutdated means that the Portables are the ledger's copies, and the domains may have changed
+	// since. FromEarlierHost means that the domains may also have run on another host since.
+	// SavedAtShutdown means that a reboot has just saved them, so one that has no ImageLog will do.
+	MayBeOutdated, FromEarlierHost, SavedAtShutdown bool
 
 	planned []claims // of the domains that have passed so far
 }
 
-// Admit is the dry run. It says why this host could not run a domain beside those that it has admitted.
+// Admit makes a dry run's checks. It fails if this host could not run a domain beside the domains
+// that r has already admitted.
 func (r *Reception) Admit(c *Conn, needs Needs) error {
 	if _, err := c.capabilities(needs); err != nil {
 		return fmt.Errorf("its libvirt cannot run a %s domain on the machine type %s: %w", needs.Type, needs.Machine, err)
@@ -54,7 +57,8 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 	return err
 }
 
-// Receive checks a move's offer. It returns that with the definitions that this host is to use.
+// Receive checks a real move's offer. It returns the offer with the definitions that this host is
+// to use.
 func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
 	for _, f := range offer.Copied {
 		offer.Origin.Surroundings.forget([]string{f.Path})
@@ -117,8 +121,9 @@ func checkNoSavedMemory(offer Offer) error {
 	return nil
 }
 
-// MarkIfLasting marks this host's refusal of a domain as [fleet.Incompatible], unless it may pass by
-// itself: if the daemon has gone, the storage has failed, or an earlier copy is still ending.
+// MarkIfLasting marks this host's refusal of a domain as [fleet.Incompatible]. It does not mark a
+// transient refusal: when the daemon has gone, the storage has failed, or an earlier copy is still
+// ending.
 func (c *Conn) MarkIfLasting(domain virt.Domain, refusal error) error {
 	errno, isErrno := errors.AsType[unix.Errno](refusal)
 	if refusal == nil || isErrno && !errno.Is(os.ErrNotExist) && !errno.Is(os.ErrPermission) {
@@ -133,7 +138,7 @@ func (c *Conn) MarkIfLasting(domain virt.Domain, refusal error) error {
 	return fleet.Incompatible(refusal)
 }
 
-// IsUnsupported reports whether the daemon has refused a definition for what that says.
+// IsUnsupported reports whether the daemon has rejected a definition as invalid or unsupported.
 func IsUnsupported(err error) bool {
 	return hasCode(err, virt.ErrConfigUnsupported, virt.ErrXMLError, virt.ErrXMLDetail)
 }

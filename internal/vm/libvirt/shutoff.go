@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -23,7 +24,7 @@ const ImagesDir = "/var/lib/libvirt/images"
 // maxChain is libvirt's own limit on an image's backing files.
 const maxChain = 200
 
-// A ShutOff is all that another host needs of such a domain, besides its files' contents.
+// A ShutOff is all that another host needs of a shut-off domain, besides the contents of its files.
 type ShutOff struct {
 	Definition string        `json:"definition"`
 	Autostart  Autostart     `json:"autostart,omitzero"`
@@ -86,7 +87,8 @@ func (c *Conn) imagesOf(d *Definition) (files []File, failures error) {
 	return files, failures
 }
 
-// DescribeShutOff fails if the domain would leave some of its state behind, or take another's file with it.
+// DescribeShutOff describes a shut-off domain for a move with its local files. It fails if the
+// domain would leave some of its state behind, or take another domain's file with it.
 func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []File) (s ShutOff, err error) {
 	definition, err := c.Definition(domain)
 	active, errActive := c.DomainIsActive(domain)
@@ -133,7 +135,8 @@ func (c *Conn) describeDefinition(domain virt.Domain, agent netip.Addr, files []
 // forget leaves out the files that are to be copied to the other host.
 func (s Surroundings) forget(paths []string) {
 	maps.DeleteFunc(s, func(name string, _ Properties) bool {
-		return slices.ContainsFunc(paths, func(path string) bool { return strings.HasSuffix(name, " "+path) })
+		_, named, isFile := strings.Cut(name, " /")
+		return isFile && slices.ContainsFunc(paths, func(path string) bool { return filepath.Clean(path) == filepath.Join("/", named) })
 	})
 }
 

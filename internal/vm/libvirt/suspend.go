@@ -15,8 +15,10 @@ import (
 // Begin notes that the guest runs, and the daemon then resumes it after any failure, whoever has
 // stopped it. QEMU needs no such help: it resumes just those guests that it has stopped itself.
 
-// ForgetThatGuestRuns ends the job that Begin has opened, by a Perform that fails. Nothing else makes the
-// daemon forget. The next Perform opens a job again, and commands can come in between: see CheckUnchanged.
+// ForgetThatGuestRuns makes the daemon forget that the guest was running, so that the daemon does
+// not resume the guest after a failure. The only way is to end the job that Begin has opened, with
+// a Perform that fails. The next Perform opens a job again, and other commands can run in between:
+// see CheckUnchanged.
 func (c *Conn) ForgetThatGuestRuns(domain virt.Domain, cookie []byte) error {
 	if err := c.perform(domain, cookie, "/proc/ferry-means-this-to-fail", migration); !errors.As(err, new(virt.Error)) {
 		return fmt.Errorf("%w: %v", ErrNoAnswer, err)
@@ -39,8 +41,9 @@ func (c *Conn) WasResumedByFailure(domain virt.Domain) (bool, error) {
 	return virt.DomainState(state) == virt.DomainRunning && virt.DomainRunningReason(reason) == virt.DomainRunningMigrationCanceled, err
 }
 
-// TakeBack has QEMU make the disks of a guest that it has sent active again, which it does only to
-// run the guest. Unless that is to go on, it is stopped again at once. This needs no job to end.
+// TakeBack reactivates the disks of a guest that QEMU has sent. QEMU does that only when it resumes
+// the guest, so TakeBack resumes the guest, and stops it again at once unless keepRunning is set.
+// It does not wait for libvirt's job to end.
 func (c *Conn) TakeBack(domain virt.Domain, keepRunning bool) error {
 	if err := c.askQEMU(domain, `{"execute": "cont"}`, new(struct{})); err != nil || keepRunning {
 		return err

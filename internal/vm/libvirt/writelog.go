@@ -18,11 +18,13 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
-// This file learns which blocks of its local files a running domain writes. See journal/local-disks-of-domains.md.
+// This file finds out which blocks of its local files a running domain writes. See
+// journal/local-disks-of-domains.md.
 //
-// QEMU keeps a dirty bitmap of each file, below its format, and the guest never waits for that. Only
-// NBD can read a bitmap, and QEMU aborts if a file grows while its own is exported. So each reading moves
-// the bits to an empty node of the file's present size, and exports that node.
+// QEMU keeps a dirty bitmap of each file, below the image's format, which never makes the guest
+// wait. Only NBD can read a bitmap, and QEMU aborts if a file grows while the file's bitmap is
+// exported. So each reading moves the bits to an empty node of the file's present size, and exports
+// that node.
 
 const (
 	bitmapName = "ferry-writes"
@@ -33,7 +35,8 @@ const (
 	growthTries = 8
 )
 
-// ErrGrowing means that the log has kept its blocks for a later reading.
+// ErrGrowing means that the log could not be read because an image keeps growing. A later reading
+// will return the blocks.
 var ErrGrowing = errors.New("the image has grown too often for its new writes to be listed")
 
 // A WriteLog is the bitmaps of one move. It is not safe for concurrent use.
@@ -45,7 +48,7 @@ type WriteLog struct {
 	socket  string // as QEMU sees it
 	root    string // of QEMU's mount namespace
 	serving bool
-	added   []string // the nodes of the last reading
+	added   []string // the nodes of the readings since the last Tidy
 }
 
 type object = map[string]any
@@ -86,7 +89,8 @@ func (l *WriteLog) nodes() (all []blockNode, err error) {
 	return all, err
 }
 
-// LogWrites first removes whatever an earlier log has left in the domain's QEMU. Without paths, that is all it does.
+// LogWrites starts a log of the domain's writes to the files at paths. It first removes whatever an
+// earlier log has left in the domain's QEMU, so a call without paths only cleans up.
 func (c *Conn) LogWrites(domain virt.Domain, paths []string) (*WriteLog, error) {
 	pid, err := c.daemon.Pid(domain.Name)
 	if err != nil {
@@ -122,11 +126,6 @@ func (c *Conn) LogWrites(domain virt.Domain, paths []string) (*WriteLog, error) 
 // Take lists for each file the blocks whose writes have ended since the last call. After any error but
 // ErrGrowing, some may be lost.
 func (l *WriteLog) Take() ([][]int64, error) {
-	if len(l.added) > 0 {
-		if err := l.Tidy(true); err != nil {
-			return nil, err
-		}
-	}
 	written, err := l.moveBits()
 	blocks := make([][]int64, len(l.files))
 	for i, file := range written {
@@ -211,8 +210,8 @@ func (l *WriteLog) serve() (err error) {
 	return err
 }
 
-// Tidy does ahead of the next Take whatever need not wait for that, since it may come in a pause. Unless
-// that is soon, it leaves QEMU's one NBD server free for the operator's backups.
+// Tidy removes the nodes that Take has added, and must follow each Take outside a pause. Unless the
+// next Take is soon, it leaves QEMU's one NBD server free for the operator's backups.
 func (l *WriteLog) Tidy(takesSoon bool) error {
 	if l.serving && (len(l.added) > 0 || !takesSoon) {
 		if err := l.order("nbd-server-stop", object{}); err != nil { // unlike block-export-del, this waits for the exports to end

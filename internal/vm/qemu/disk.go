@@ -112,7 +112,10 @@ func (d *driver) DiskStatus() hypervisor.DiskStatus {
 		d.faults.record("read", failure.Err.Error(), failure.At)
 	}
 	identity, _ := json.Marshal(d.disk.Identity()) // of plain fields, so it cannot fail
-	return hypervisor.DiskStatus{Identity: identity, Fault: d.faults.current(), Faults: d.faults.count, WaitedInPause: d.disk.WaitedInPause(), MayBeCopied: d.disk.IsLocal()}
+	return hypervisor.DiskStatus{
+		Identity: identity, Fault: d.faults.current(), Faults: d.faults.count, WaitedInPause: d.disk.WaitedInPause(),
+		MayBeCopied: d.disk.IsLocal(), NotLocal: !d.disk.IsLocal(),
+	}
 }
 
 // TakeDiskWrites is described at hypervisor.Storage.

@@ -16,7 +16,6 @@ const (
 // checkTraffic looks for requests that were lost and replies that were late, where no promise yields.
 func (j *judge) checkTraffic(v VM) {
 	excuses := slices.Concat(j.excusedByFaults(v), j.excusedByOrders(v), j.Stalls)
-	slices.SortFunc(excuses, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
 	var lost, replies []Time
 	for _, r := range j.Requests[v.Name] {
 		if !j.overlaps(r.Sent, r.Sent) {
@@ -74,9 +73,9 @@ func (j *judge) clientIn(vm string, gap Span) string {
 	return fmt.Sprintf("the client sent it %d requests, and heard %d replies from others", sent, heard)
 }
 
-// unexcused is how much of a span lies outside the excuses, which are sorted.
+// unexcused is how much of a span lies outside the excuses.
 func unexcused(s Span, excuses []Span) (left Time) {
-	for _, e := range excuses {
+	for _, e := range slices.SortedFunc(slices.Values(excuses), func(a, b Span) int { return cmp.Compare(a.From, b.From) }) {
 		if e.To > s.From && e.From < s.To {
 			left, s.From = left+max(0, e.From-s.From), e.To
 		}
@@ -179,14 +178,15 @@ func (j *judge) checkSequences() {
 // checkConvergence times each move's route to each endpoint that P22 does not except.
 func (j *judge) checkConvergence(v VM) {
 	routes := slices.DeleteFunc(slices.Clone(j.Routes), func(route Route) bool { return route.VM != v.Name })
-	for _, r := range j.Runs[v.Name] {
+	for i, r := range j.Runs[v.Name] {
 		if r.move == "" || r.To < r.From+0.7 || r.From > j.To-0.7 {
 			continue
 		}
+		earliest := min(r.From-0.1, j.Runs[v.Name][i-1].To) // a source gets the route in the pause, which the audit may prolong
 		for _, endpoint := range j.Endpoints {
 			arrived := r.To
 			if i := slices.IndexFunc(routes, func(route Route) bool {
-				return route.Endpoint == endpoint && route.Host == r.Host && route.At >= r.From-0.1
+				return route.Endpoint == endpoint && route.Host == r.Host && route.At >= earliest
 			}); i >= 0 {
 				arrived = min(arrived, routes[i].At)
 			}

@@ -9,8 +9,7 @@ import (
 // Tuning: no promise depends on these numbers.
 
 // When a move counts as slow. These are guesses, which were tried together on
-// scenarios/bad-destinations.yaml: that drain took 3.0 times its wire bound while a
-// slow destination was simply retried, and 1.2 times afterwards (journal/schedule.md).
+// scenarios/bad-destinations.yaml. journal/schedule.md has the results.
 const (
 	lagFraction   = 0.6  // a move lags below this part of its share
 	crawlFraction = 0.25 // and crawls below this part

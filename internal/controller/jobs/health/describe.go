@@ -49,8 +49,9 @@ func (t *Tracker) Describe(host string, now time.Time) *ferryv1.HostHealth {
 	return described
 }
 
-// TakeChanged returns the records that the ledger has yet to be given, by host. One that is to be
-// deleted is empty. A failure is held back for as long as it may still be pardoned as shared.
+// TakeChanged returns the records that have yet to be written to the ledger, by host. An empty
+// record is to be deleted. A new failure is held back while PardonSharedFailures may still pardon
+// it.
 func (t *Tracker) TakeChanged(now time.Time) map[string]*ferryv1.HostHealth {
 	unjudged := map[string]bool{}
 	for _, o := range t.onsets {

@@ -72,6 +72,8 @@ func (t *Tracker) NotePoll(p Poll) {
 	restarted := p.Answered && last.run != 0 && p.Run != last.run
 	r := t.records[p.Host]
 	switch {
+	case !last.heldAt.IsZero() && last.silent && p.Answered && p.Run == last.run && r.isOnProbation(p.Ended) && r.last().kind != crash:
+		t.charge(p.Host, failure{absence, p.Asked, p.Ended}, p.Ended) // it was not switched off, and still flaps
 	case !known && r == nil, p.Held, !last.heldAt.IsZero():
 	case restarted && p.AfterStop && r.isAway():
 		t.pardon(p.Host, r.last().began)
@@ -107,7 +109,8 @@ func (t *Tracker) NotePoll(p Poll) {
 	t.sightings[p.Host], t.racks[p.Rack] = next, true
 }
 
-// suspendProbation is for a host that is switched off. That time does not show that it has stopped crashing.
+// suspendProbation stops a crashed host's probation from running out while the host is powered off.
+// That time does not show that the host has stopped crashing.
 func (t *Tracker) suspendProbation(host string, now time.Time) {
 	r := t.records[host]
 	if r.isOnProbation(now) && r.last().kind == crash && now.Sub(r.last().ended) > suspensionStep {
@@ -116,8 +119,9 @@ func (t *Tracker) suspendProbation(host string, now time.Time) {
 	}
 }
 
-// NoteFailedMove is for a move that has lost its destination. One source's word counts only
-// against the path, since the source may be at fault itself, or be lying.
+// NoteFailedMove records that a move has lost its destination. The destination is charged with a
+// failure only once two sound sources have said so, because a single source may be at fault itself,
+// or be lying.
 func (t *Tracker) NoteFailedMove(path Path, now time.Time) {
 	if t.Health(path.From, now) != plan.Sound {
 		return
@@ -136,8 +140,8 @@ type accuser struct {
 	at   time.Time
 }
 
-// charge adds a failure to a host's record, or to the last one if they overlap. A late answer only
-// prolongs a probation, since one busy minute can bring dozens.
+// charge adds a failure to a host's record, or merges it with the last failure if they overlap. A
+// late answer only prolongs a probation, because one busy minute can bring dozens.
 func (t *Tracker) charge(host string, f failure, now time.Time) {
 	r := t.edit(host)
 	prolongs := f.kind == stall && len(r.failures) > 1 && r.isOnProbation(now)
@@ -173,8 +177,9 @@ func (t *Tracker) edit(host string) *record {
 	return t.records[host]
 }
 
-// PardonSharedFailures takes back the failures that hosts all over the fleet had at once. It is then
-// far likelier that the controller was cut off, or was short of CPU. That cannot explain a crash.
+// PardonSharedFailures removes the failures that hosts all over the fleet had at once, because it
+// is far likelier that the controller itself was cut off, or short of CPU. It keeps crashes, which
+// the controller cannot have caused.
 func (t *Tracker) PardonSharedFailures(now time.Time) {
 	firstAt := func(at time.Time) int {
 		i, _ := slices.BinarySearchFunc(t.onsets, at, func(o onset, at time.Time) int { return o.noticed.Compare(at) })
@@ -209,7 +214,7 @@ func (t *Tracker) areEverywhere(together []onset) bool {
 	})
 }
 
-// last is nil if the record is, or has no failure.
+// last returns the latest failure, or nil if there is none. r may be nil.
 func (r *record) last() *failure {
 	if r == nil || len(r.failures) == 0 {
 		return nil
@@ -219,7 +224,8 @@ func (r *record) last() *failure {
 
 func (r *record) isAway() bool { return r.last() != nil && r.last().ended.IsZero() }
 
-// hasFailed is false after a single late answer, which any host gives now and then.
+// hasFailed reports whether the record has more than a single late answer, which any host gives now
+// and then.
 func (r *record) hasFailed() bool {
 	return r.last() != nil && (len(r.failures) > 1 || r.last().kind != stall)
 }
@@ -245,7 +251,8 @@ func (t *Tracker) HasOnlyStalled(host string) bool {
 	return t.records[host] != nil && t.records[host].outages() == 0 && !t.IsSlow(host)
 }
 
-// probationEnds is for a host that has failed and is back. Each failure doubles the probation.
+// probationEnds returns the end of the probation of a host that has failed and is back. Each
+// failure doubles the probation.
 func (r *record) probationEnds() time.Time {
 	return r.last().ended.Add(firstProbation << (len(r.failures) - 1))
 }
@@ -265,7 +272,7 @@ func (t *Tracker) Health(host string, now time.Time) plan.Health {
 	return plan.Sound
 }
 
-// ShowHealth sets the health of the fleet's hosts, and names those that had another.
+// ShowHealth sets the health of the fleet's hosts, and names the hosts whose health has changed.
 func (t *Tracker) ShowHealth(f plan.Fleet, now time.Time) (changed []string) {
 	for name := range t.records { // any order
 		if h, health := f[name], t.Health(name, now); h != nil && h.Health != health {

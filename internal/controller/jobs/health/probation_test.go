@@ -65,6 +65,8 @@ func TestProbation(t *testing.T) {
 		{"counts no more than two", strings.Repeat(".l", 30) + calm(65), plan.Sound},
 		{"late answers that are far apart", ".l" + calm(100) + "l...", plan.Sound},
 		{"a maintenance", ".HhhHhhH...", plan.Sound},
+		{"a host that goes on flapping in its maintenance", ".x." + strings.Repeat("hHHHHHHHHHHHHHHHHHH", 3) + ".", plan.Failing},
+		{"but its reboot does not count", ".x.Hhhc.", plan.Suspect},
 		{"a host that is reopened before it has booted", ".Hhhxxxc...", plan.Sound},
 		{"a failure after a maintenance", ".Hhc.x...", plan.Suspect},
 		{"a host that is only starting", "xx...", plan.Sound},

@@ -14,7 +14,7 @@ import (
 // This file keeps the plan.Book in step with the tasks, and does what its schedule says. The book is
 // made anew from the tasks every so often, so no booking can leak.
 
-// holder is the one task that may have room booked for the VM, or nil.
+// holder returns the one task that may have room booked for the VM, or nil.
 func (s *State) holder(vm string) *Task {
 	if t := s.moving[vm]; t != nil {
 		return t
@@ -129,8 +129,8 @@ func (s *State) measureDelay(t turn) {
 	s.bookings.SetDelay(s.delay)
 }
 
-// startIfStillGood reviews the task once more, since its last review may be some time ago, and
-// another move of its group may have started in this very turn.
+// startIfStillGood starts a task's move or restart, after reviewing the task once more. Its last
+// review may be old, and another move of its group may have started in this same turn.
 func (s *State) startIfStillGood(task *Task, grant plan.Grant, t turn) {
 	s.reviewWaiting(task, t)
 	switch {

@@ -18,8 +18,8 @@ type CheckReported struct {
 
 func (CheckReported) action() {}
 
-// memoryCheck is what is known of the memory that the task's VM has moved with. It is empty unless
-// one of the task's own attempts has moved the VM.
+// memoryCheck returns the result of the memory check for the task's move. It is empty unless one of
+// the task's own attempts has moved the VM.
 func (t *Task) memoryCheck() string {
 	result := t.lastAttempt().GetMemoryCheck()
 	if result == "" && t.State == TaskCommitted && (t.Attempt != nil || t.hadMoved) {
@@ -28,8 +28,8 @@ func (t *Task) memoryCheck() string {
 	return result
 }
 
-// unlessPiped turns a pending check into none at all for a domain that QEMU has copied. Its source
-// reports a pause and no digest. The attempt may be nil.
+// unlessPiped returns result, but turns "pending" into "unverified" for a domain that QEMU has
+// copied. The source of such a domain reports a pause and no digest. The attempt may be nil.
 func (t *Task) unlessPiped(result string, a *ferryv1.Attempt) string {
 	isDomain := t.VM.Hypervisor.Abilities().Engine == fleet.StreamEngine
 	if result == ferryv1.MemoryPending && a.GetDigest() == 0 && (t.Piped() || isDomain && a.GetPauses() > 0) {
@@ -54,7 +54,8 @@ func (t *Task) PendingCheck() *ferryv1.Attempt {
 	return nil
 }
 
-// DamagedLineage is the lineage of the copies that the task's move has left without a write, or zero.
+// DamagedLineage returns the lineage of the VM's copies if the task's move has missed a write, and
+// otherwise zero.
 func (t *Task) DamagedLineage() uint64 { return t.lastAttempt().GetLineage() }
 
 // RecordCheck stores the result of a pending check, if the source's report of the move has one.
@@ -64,7 +65,7 @@ func (s *State) RecordCheck(t *Task, move string, report trace.Report) {
 	}
 }
 
-// RecordDamage ends a pending check by the word of the VM's new host, which the source has told.
+// RecordDamage ends a pending check as damaged, because the VM's new host has reported the damage.
 func (s *State) RecordDamage(t *Task, move string) {
 	s.endCheck(t, move, &ferryv1.Attempt{MemoryCheck: ferryv1.MemoryDamaged})
 }

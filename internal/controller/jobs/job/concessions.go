@@ -24,8 +24,8 @@ func (p trialPlan) try() trialPlan {
 	return p
 }
 
-// admit plans the trial's moves. While anything blocks them, it gives up one more of the things that are
-// only desirable, and it takes the first plan with the fewest blockers.
+// admit plans the trial's moves. While anything blocks them, it makes one more concession, and
+// plans again. It keeps the first plan with the fewest blockers.
 func (t *Trial) admit() {
 	next := trialPlan{hosts: t.view.Fleet, booked: plan.Clone(t.clones), wanted: plan.Clone(t.wanted)}
 	best := next.try()
@@ -59,7 +59,8 @@ func (p *trialPlan) assumeHealth() (differs bool) {
 	return differs
 }
 
-// dropPreferences is for a job that the links of its preferred hosts make late.
+// dropPreferences ignores the job's preferred and avoided hosts, because the preferred hosts' links
+// can make the job late.
 func (p *trialPlan) dropPreferences() (differs bool) {
 	for _, m := range p.wanted {
 		differs = differs || m.Job.Preferences != nil

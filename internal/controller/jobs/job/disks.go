@@ -21,7 +21,8 @@ type stoppedDisks struct {
 	times map[string]time.Duration // by host
 }
 
-// AddStoppedDisks counts those of one VM. Their destination is chosen later, so this takes it to have no spare, and to be as fast as their host.
+// AddStoppedDisks adds one stopped VM's local disks to the estimate. Their destination is chosen
+// later, so it is assumed to have no spare, and to be as fast as their present host.
 func (a *Admission) AddStoppedDisks(host fleet.Host, disks plan.Disks) {
 	if disks.Size == 0 || host.Link <= 0 {
 		return

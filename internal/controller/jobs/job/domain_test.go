@@ -100,3 +100,21 @@ func TestADomainIsCopiedAheadAndThrottledOnlyIfFerryCarriesItsPages(t *testing.T
 		}
 	}
 }
+
+// Bug 402. A profile only serves forecasts: the source keeps the VM's limits without it.
+func TestAVMMovesAlthoughItsHostNeverGivesAProfile(t *testing.T) {
+	s := newStory(&ferryv1.Order{Drain: "r0"})
+	s.task.Profiled = false
+	for range 3 {
+		s.turn(time.Second)
+	}
+	if s.task.Attempt != nil {
+		t.Fatal("the move has not waited for its profile")
+	}
+	for range profilePatience / time.Second {
+		s.turn(time.Second)
+	}
+	if s.task.Attempt == nil || !s.task.WholePath {
+		t.Errorf("the move has not begun with its whole path: %v", s.task.Describe())
+	}
+}

@@ -7,8 +7,8 @@ import (
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
-// This file handles a host that cannot run a VM. That counts against the one VM: the job does not
-// offer it to that host again, and other VMs go on using the host and the path.
+// This file handles a host that cannot run a particular VM. Only that VM is affected: the job does
+// not offer it to the host again, and other VMs go on using the host and the path.
 
 // maxWastedCopies is how many hosts may be sent a VM's memory and then fail to load it, before its
 // task is given up. Each such attempt can pause the guest. It is a guess.
@@ -30,8 +30,9 @@ func (t *Task) ruleOut(host string, report trace.Report) {
 	}
 }
 
-// whyNoHostIsLeft is empty unless attempts have shown that the task should try no other host. A
-// host that is only silent, slow or full is worth waiting for.
+// whyNoHostIsLeft says why the task should try no other host, after hosts have turned out unable to
+// run its VM. It returns "" if some host is left. A host that is only silent, slow or full is worth
+// waiting for.
 func (t *Task) whyNoHostIsLeft(v *View) string {
 	if t.lastObstacle == "" || t.To != "" {
 		return ""

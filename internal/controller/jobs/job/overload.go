@@ -8,10 +8,10 @@ import (
 
 // A throttle limits how many moves are open while the fleet is overloaded.
 //
-// When the store, the network or the hosts are short of capacity, moves time out. Each is retried,
-// which takes more of that capacity. A throttle knows overload from a fault by its being everywhere:
-// many of the moves fail, between many different hosts. It then halves the open moves, and
-// lets their number grow again once the failures have stopped.
+// When the store, the network or the hosts are short of capacity, moves time out. Each move is
+// retried, which takes more of that capacity. The throttle recognises overload, as opposed to a
+// local fault, when many moves fail between many different hosts. It then halves the number of open
+// moves, and lets that number grow again once the failures have stopped.
 type throttle struct {
 	limit int // zero for none
 
@@ -29,7 +29,7 @@ func (t *throttle) noteFailure(from, to string) {
 	t.sources[from], t.destinations[to] = true, true
 }
 
-// review returns how many moves may be open. It calls countOpen only when it lowers that.
+// review returns how many moves may be open. It calls countOpen only when it lowers the limit.
 func (t *throttle) review(countOpen func() int, now time.Time) int {
 	if now.Sub(t.began) >= throttlePeriod {
 		switch isWidespread := min(len(t.sources), len(t.destinations)) >= widespreadHosts; {

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -86,7 +87,7 @@ func (s *State) updateJobs(t turn) {
 }
 
 // fetchMissingProfiles asks for the profiles that tasks lack. Until it has one, a queued
-// task is held, and a move that is under way gets its whole path.
+// task is held for up to profilePatience, and a move that is under way gets its whole path.
 func (s *State) fetchMissingProfiles(t turn) {
 	lacking := map[string][]*Task{}
 	for _, name := range t.vms {
@@ -95,6 +96,8 @@ func (s *State) fetchMissingProfiles(t turn) {
 			continue
 		}
 		task.WholePath = task.NeedsWholePath || !task.Profiled && task.Attempt != nil
+		since := task.unprofiledSince
+		task.unprofiledSince = time.Time{}
 		if task.Profiled || task.Over() || task.Stage == plan.Paused || !s.needsRoom(task, t.view) {
 			continue
 		}
@@ -103,6 +106,7 @@ func (s *State) fetchMissingProfiles(t turn) {
 		}
 		if !t.now.Before(task.NotBefore) && t.view.Fleet[task.From].CanSend() {
 			lacking[task.From] = append(lacking[task.From], task)
+			task.unprofiledSince = cmp.Or(since, t.now)
 		}
 	}
 	for host, tasks := range fleet.InOrder(lacking) {

@@ -69,7 +69,8 @@ func (t *Task) planRestart(why string) {
 	t.MarkChanged()
 }
 
-// planRestarts is for a trial whose blockers no calmer profile will lift. It returns the tasks that it has changed.
+// planRestarts plans a restart for each blocked VM that cannot move live and may be restarted. It
+// returns those VMs' tasks. Call it only when a new profile could not remove the trial's blockers.
 func (a *Admission) planRestarts(t *Trial) (stuck []*Task) {
 	for _, b := range t.Blockers {
 		if b.Transfer == nil || !slices.Contains([]plan.Kind{plan.Policy, plan.Hypervisor}, b.Kind) {
@@ -83,7 +84,8 @@ func (a *Admission) planRestarts(t *Trial) (stuck []*Task) {
 	return stuck
 }
 
-// canShutDown is false of a guest that is paused, and would lose what it has yet to write.
+// canShutDown reports whether the guest can shut down cleanly. A paused guest cannot, and would
+// lose what it has yet to write.
 func canShutDown(vm VM) bool { return vm.State != ferryv1.Suspended && vm.State != ferryv1.DiskError }
 
 // graceWithin returns how long the task's guest may take to shut down, and the least time that its restart needs.
@@ -110,7 +112,8 @@ func (t *Trial) restartsOutsideWindow() (blockers []plan.Blocker) {
 	return blockers
 }
 
-// restartIfStuck is for a task whose VM has turned out not to move live after all.
+// restartIfStuck plans a restart for a task if its VM has turned out unable to move live, and may
+// be restarted.
 func (s *State) restartIfStuck(task *Task, vm VM, t turn) {
 	var why string
 	switch {
@@ -167,7 +170,8 @@ func (s *State) beginRestart(task *Task, t turn) {
 	task.Held = true
 }
 
-// followRestart reports whether it has dealt with the task.
+// followRestart updates a task whose VM is being restarted, or has been restarted. It reports
+// whether it has dealt with the task.
 func (s *State) followRestart(task *Task, vm VM, t turn) bool {
 	_, restarting := t.view.Restarting[vm.Name]
 	hasLeft := task.Cold && vm.Name != "" && !vm.Stale && !task.Parent.Has(vm.Host) && vm.Move.ID == ""
@@ -196,7 +200,7 @@ func (s *State) followRestart(task *Task, vm VM, t turn) bool {
 	return true
 }
 
-// NoteRestart takes in the end of a Restart. The failure is empty if the VM was booted, on whatever host.
+// NoteRestart records the end of a Restart. failure is empty if the VM was booted, on any host.
 func (s *State) NoteRestart(r Restart, failure string, wasShutDown bool, now time.Time) {
 	task := r.Task
 	s.Touch(r.VM.Name)

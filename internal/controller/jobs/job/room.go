@@ -9,9 +9,9 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// A drain or a return may move other VMs to make room for its own. Each gets an extra task, at
-// admission or when a fault has spoilt the plan. An extra task is only a means: if it fails or is no
-// longer needed, it is skipped, and the planner looks for other room.
+// A drain or a return may move other VMs to make room for its own VMs. Each such VM gets an extra
+// task, at admission or when a fault has spoilt the plan. If an extra task fails or is no longer
+// needed, it is skipped, and the planner looks for other room.
 
 // allowExtraMoves lets the planner make room for the drains and returns among some tasks, given copies of their moves.
 func allowExtraMoves(tasks []*Task, clones []*plan.Transfer, now time.Time) {
@@ -136,7 +136,8 @@ func (s *State) skipExtra(t *Task) {
 	s.Touch(t.VM.Name)
 }
 
-// endExtras is for a job whose other tasks are all over. It reports whether its extra tasks are too.
+// endExtras skips or cancels the extra tasks of a job whose other tasks are all over. It reports
+// whether the extra tasks are over too.
 func (s *State) endExtras(j *Job) (over bool) {
 	over = true
 	for _, t := range j.Tasks {

@@ -27,7 +27,7 @@ func (s *State) reviewHealth(now time.Time) {
 	}
 }
 
-// examineHosts asks for the polls and probes that hosts in question are due for.
+// examineHosts orders the polls and probes that are due for hosts whose health is in question.
 func (s *State) examineHosts(t turn) {
 	for _, host := range s.health.WatchList(t.now) {
 		s.out.add(PollHost{host})
@@ -37,8 +37,8 @@ func (s *State) examineHosts(t turn) {
 	}
 }
 
-// awaitsProbe reports whether the task's destination has to be probed before its move begins, and
-// sees to that. A host that the order names is used whatever it carries.
+// awaitsProbe reports whether the task must wait for a probe of its destination, and orders that
+// probe. A host that the order names is not probed, because it is used however slow it is.
 func (s *State) awaitsProbe(task *Task, path fleet.Rate, t turn) bool {
 	if task.To == task.Within {
 		return false
@@ -53,7 +53,7 @@ func (s *State) awaitsProbe(task *Task, path fleet.Rate, t turn) bool {
 	return !mayBegin
 }
 
-// RecordProbe takes in the answer to ProbePath. The rate is zero if there was none.
+// RecordProbe records the result of a ProbePath. rate is zero if the probe got no answer.
 func (s *State) RecordProbe(p health.Probe, rate fleet.Rate, now time.Time) {
 	s.touchArrivals(p.Subject)
 	wasSlow := s.health.IsSlow(p.Subject)
@@ -63,7 +63,8 @@ func (s *State) RecordProbe(p health.Probe, rate fleet.Rate, now time.Time) {
 }
 
 // leaveIfSick cancels a move whose destination's health has become worse, if a healthier host would
-// take the VM. A single failure is not worth a copy that has begun, and slowness not one that is half done.
+// take the VM. A single failure of the host does not cancel a copy that has begun. Slowness does
+// not cancel a copy that is half done.
 func (s *State) leaveIfSick(task *Task, t turn) {
 	to := t.view.Fleet[task.To]
 	if to == nil || to.Health <= task.toHealth || task.To == task.Within || task.Stage == plan.Paused {

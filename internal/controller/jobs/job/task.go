@@ -40,6 +40,8 @@ type Task struct {
 	LastFailure    string            // the reason for the latest of those that was not short of time
 	BlockedSince   time.Time         // zero unless it is unable even to try
 
+	unprofiledSince time.Time // when its host was first asked for the profile that it lacks
+
 	lastObstacle string // why the latest attempt that met an incompatible host failed
 	wastedCopies int    // how many such attempts had sent memory
 
@@ -193,6 +195,11 @@ func (t *Task) ClearBlocked() { t.BlockedSince = time.Time{} }
 
 // Blocked reports whether the task is unable even to try.
 func (t *Task) Blocked() bool { return !t.BlockedSince.IsZero() }
+
+// awaitsProfile turns false in the end, since a profile only serves forecasts.
+func (t *Task) awaitsProfile(now time.Time) bool {
+	return !t.Profiled && (t.unprofiledSince.IsZero() || now.Sub(t.unprofiledSince) < profilePatience)
+}
 
 // AssumeIdle plans for a VM that has not been profiled as if it wrote nothing. That
 // books the VM's room at a destination, and refuses nothing.

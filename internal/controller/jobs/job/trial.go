@@ -163,6 +163,9 @@ func findUnmovable(t *Task, vm VM) (b plan.Blocker, found bool) {
 		b.Kind = plan.Hypervisor
 		b.Reason = name + " is external: Ferry connects its network, but does not run it and cannot move it"
 		b.Cure = "delete " + name + ", and create it again on the other host"
+	case t.Pinned != "" && vm.DisksCameFrom != "": // nor could it boot, so no restart is planned
+		b.Reason = fmt.Sprintf("%s has not confirmed that it has given the local disks of %s up, so they cannot move on", vm.DisksCameFrom, name)
+		b.Cure = fmt.Sprintf("bring %s back; if that host or its drive is lost, ferry recover %s --lose-writes %[1]s", vm.DisksCameFrom, name)
 	case t.Pinned != "":
 		b.Kind = plan.Hypervisor
 		b.Reason = name + " cannot be moved"
@@ -184,6 +187,9 @@ func findUnmovable(t *Task, vm VM) (b plan.Blocker, found bool) {
 	case vm.State == ferryv1.Stopped && t.Parent.byHand():
 		b.Reason = name + " is stopped, so there is nothing to move"
 		b.Cure = "ferry vm start " + name + " --at " + cmp.Or(t.Within, "HOST")
+		if t.VM.Guest.Disk != "" {
+			b.Cure += "; or, if its disk is local, ferry drain " + t.From
+		}
 	}
 	return b, b.Reason != ""
 }

@@ -107,6 +107,10 @@ const (
 	// maxPlacementsInARow bounds the urgent checks between two routine turns.
 	maxPlacementsInARow = 8
 
+	// profilePatience is how long a move waits for a profile from a host that answers otherwise. It
+	// is a guess: a profile takes a quarter of a second, and a busy host can miss several calls.
+	profilePatience = 20 * time.Second
+
 	// reprofileDelay is how long a VM that has become too hot to move is left to calm down.
 	reprofileDelay = 500 * time.Millisecond
 

@@ -104,6 +104,9 @@ type VM struct {
 	// MissedWrite means that Host refuses to move its copy, because tracking has missed a write.
 	MissedWrite bool
 
+	// DisksCameFrom names a host that has sent the VM's local disks to Host, and has yet to confirm that.
+	DisksCameFrom string
+
 	SpareAt string // the host that has kept the memory of its last move, if one has
 }
 

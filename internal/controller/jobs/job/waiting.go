@@ -140,7 +140,7 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 		s.failIfStuck(task, TaskAborted, reason, t)
 		return
 	}
-	task.Held = misplaced || task.To == "" || !task.Profiled || task.Parent.windowInDoubt || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) ||
+	task.Held = misplaced || task.To == "" || task.awaitsProfile(t.now) || task.Parent.windowInDoubt || t.now.Before(task.NotBefore) || s.mustNotCopyAhead(task, t.now) ||
 		s.mightPauseWithItsGroup(task) || s.restartIsInTheWay(task) || task.To != task.Within && s.health.IsInQuestion(task.To, t.now)
 	switch {
 	case !task.Blocked():

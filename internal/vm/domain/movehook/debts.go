@@ -16,12 +16,13 @@ import (
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
-// This file remembers the calls that are owed after a move. Each domain has a directory, in which all
-// the calls of one move run. Its debt is on the disk before the move changes anything.
+// This file remembers the calls of the hook that are still owed after a move, which it calls debts.
+// Each domain has a directory, in which all the calls of one move run. The debt is written to that
+// directory before the move changes anything.
 
 const debtFile = ".ferry-debt"
 
-// A Debt is a move of which the program has yet to be told the end.
+// A Debt is a move whose end has yet to be reported to the hook's program.
 type Debt struct {
 	Move
 	Leaving bool `json:"leaving,omitzero"` // this host is the source
@@ -31,7 +32,7 @@ type Debt struct {
 	ShutOff bool `json:"shut_off,omitzero"`
 	Defined bool `json:"defined,omitzero"`
 
-	// Failure is that of the last call, if there has been one.
+	// Failure is the error of the last call, if that call failed.
 	Failure string `json:"-"`
 }
 
@@ -179,8 +180,9 @@ func (h *Hook) Prepared(move Move, offered Definitions) (Definitions, error) {
 	return offered.readEdits(h.dirOf(move.UUID))
 }
 
-// ExpectLeave must come before a domain is sent from this host. It fails until the domain's last move
-// has been committed, or that commit could overwrite the next host's.
+// ExpectLeave records that the program must be told if the domain leaves this host. Call it before
+// sending the domain. It fails until the commit of the domain's previous move has succeeded,
+// because a late commit could overwrite the next host's commit.
 func (h *Hook) ExpectLeave(ctx context.Context, move Move, sent Definitions) error {
 	if !h.IsSet() {
 		return nil

@@ -45,7 +45,8 @@ func (c Config) Check() error {
 	return nil
 }
 
-// A Hook is one host's. It is safe for concurrent use. A nil Hook has no program, and owes nothing.
+// A Hook is one host's move hook. It is safe for concurrent use. A nil Hook has no program, and
+// owes no calls.
 type Hook struct {
 	Config
 	dir   string // outlasts a reboot; see debts.go

@@ -4,8 +4,8 @@ import "time"
 
 // All these numbers are guesses.
 const (
-	// DefaultTimeout leaves time to log in to a SAN. The source's libvirt holds commands back during a
-	// prepare, and fails each after as long.
+	// DefaultTimeout leaves time to log in to a SAN. During a prepare, the source's libvirt holds
+	// back other commands, and fails each of them after the same 30 s.
 	DefaultTimeout = 30 * time.Second
 	MaxTimeout     = 5 * time.Minute
 

@@ -69,7 +69,8 @@ type Block struct {
 	anonymous bool // so a page that is neither present nor swapped out is zeros
 }
 
-// Block fails unless the process has a writable mapping that begins there.
+// Block returns the block at a location. It fails unless the process has a writable mapping that
+// begins there.
 func (p *Process) Block(at Location) (Block, error) {
 	mappings, err := p.writableMappings()
 	if err != nil {

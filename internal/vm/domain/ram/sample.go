@@ -22,8 +22,9 @@ import (
 
 // This file measures how a guest uses its memory, by reading a sample of its pages again and again.
 
-// LikelyBlocks returns the largest mappings of a QEMU, up to the size of its guest's memory. Only a
-// forecast may rely on them. Asking QEMU would have libvirt call the domain tainted after a mere dry run.
+// LikelyBlocks guesses which of a QEMU's mappings are its guest's memory: the largest, up to the
+// memory's size. Only a forecast may rely on the guess. Asking QEMU would be exact, but libvirt
+// would then mark the domain as tainted after a mere dry run.
 func (p *Process) LikelyBlocks(memory fleet.Bytes) (blocks []Block, _ error) {
 	mappings, err := p.writableMappings()
 	slices.SortFunc(mappings, func(a, b *procfs.ProcMap) int { return cmp.Compare(b.EndAddr-b.StartAddr, a.EndAddr-a.StartAddr) })
@@ -36,7 +37,8 @@ func (p *Process) LikelyBlocks(memory fleet.Bytes) (blocks []Block, _ error) {
 	return blocks, err
 }
 
-// Profile watches some blocks for lastPoint. It misses a write that leaves its page as it was.
+// Profile measures how fast the guest writes some blocks, and how well they compress, by sampling
+// their pages for lastPoint. It misses a write that leaves its page unchanged.
 func Profile(ctx context.Context, blocks []Block) (profile precopy.Profile, err error) {
 	for _, block := range blocks {
 		profile.Memory += block.Size
@@ -88,7 +90,8 @@ func (s sample) read(visit func(data []byte)) (hashes []uint64, at time.Time, _ 
 	return hashes, began.Add(time.Since(began) / 2), nil
 }
 
-// ratio is how many times the pages that are not zeros shrink. It takes the sample's size.
+// ratio estimates the compression ratio of the pages that are not zeros. size is the number of
+// pages in the sample.
 func (s sample) ratio(size int) (float64, error) {
 	var nonZero []byte
 	s.stride *= max(int64(size/compressedSamples), 1)

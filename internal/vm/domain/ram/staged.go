@@ -25,9 +25,9 @@ type Store interface {
 	IsHole(offset, length int64) bool
 }
 
-// Staged is the memory of a domain that is moving to this host. It is in a cache, which is a memfd,
-// until libvirt has started a QEMU for it. So a copy can wait for days with no job open in libvirt.
-// It is safe for concurrent use.
+// Staged is the memory of a domain that is moving to this host. The memory stays in a cache, which
+// is a memfd, until libvirt has started a QEMU for the domain. A copy can therefore wait for days
+// with no job open in libvirt. It is safe for concurrent use.
 type Staged struct {
 	cache *os.File
 
@@ -98,8 +98,8 @@ func (s *Staged) InQEMU() bool {
 	return s.inQEMU
 }
 
-// Salvage gives the memory up, and returns a spare with as much of it as could still be read.
-// The host holds the memory twice until its QEMU has ended.
+// Salvage ends the use of the memory, and returns a spare with as much of the memory as could still
+// be read. If the memory was in QEMU, the host holds it twice until that QEMU has ended.
 func (s *Staged) Salvage() (spare *os.File, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -216,7 +216,8 @@ func (b cachedBlock) ReadAt(into []byte, offset int64) (int, error) {
 	return b.file.ReadAt(into, b.start+offset)
 }
 
-// WriteAt has other writers wait for the first to a piece, since the kernel collapses no page that is in use.
+// WriteAt writes to the cache. The first write to a piece also puts the piece on a huge page. Other
+// writers wait for that, because the kernel collapses no page that is in use.
 func (b cachedBlock) WriteAt(data []byte, offset int64) (int, error) {
 	piece := offset / pieceSize
 	b.begun[piece].Do(func() {
@@ -227,8 +228,8 @@ func (b cachedBlock) WriteAt(data []byte, offset int64) (int, error) {
 	return b.file.WriteAt(data, b.start+offset)
 }
 
-// collapse puts one piece of a cache on a huge page. QEMU then gets the huge pages that pouring frees,
-// whereas small ones would first have to be compacted.
+// collapse puts one piece of a cache on a huge page. When Pour frees the piece, QEMU can reuse the
+// huge page, whereas small pages would first have to be compacted.
 func collapse(fd int, offset int64) error {
 	room, err := unix.Mmap(-1, 0, 2*pieceSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
@@ -247,7 +248,7 @@ func (b cachedBlock) IsHole(offset, length int64) bool {
 	return errors.Is(err, unix.ENXIO) || err == nil && data >= b.start+offset+length
 }
 
-// free takes the offset of a piece.
+// free frees the piece that begins at offset.
 func (b cachedBlock) free(offset int64) error {
 	b.begun[offset/pieceSize] = sync.Once{}
 	return control(b.file, func(fd int) error {

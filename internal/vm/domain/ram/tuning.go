@@ -9,7 +9,8 @@ const (
 	// pieceSize is a huge page, so that no two threads fault on the same one.
 	pieceSize = 2 << 20
 
-	// shortestHole spares a hot pass, whose runs are short and never holes, a system call for each.
+	// shortestHole is the shortest range that IsHole checks. A hot pass's runs are short and are
+	// never holes, so this saves a system call for each.
 	shortestHole = 64 << 10
 
 	// copySize stays in a core's cache from the read to the write.
@@ -21,7 +22,8 @@ const (
 	// A profile's first point is taken after firstPoint, and each later one after twice as long.
 	firstPoint, lastPoint = 40 * time.Millisecond, 160 * time.Millisecond
 
-	// QEMU's own measurement has as much memory for each page of its sample. The bounds are guesses.
+	// A sample has one page for each memoryPerSample, as in QEMU's own measurement. The bounds are
+	// guesses.
 	memoryPerSample            = 2 << 20
 	fewestSamples, mostSamples = 4096, 32768
 

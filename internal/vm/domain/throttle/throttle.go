@@ -1,8 +1,8 @@
 // Package throttle slows a domain's guest, by stalling its vCPUs for a millisecond at a time.
 //
-// No failure can leave the guest stalled. A process of its own holds the vCPUs' threads by ptrace,
-// which the kernel undoes when that process ends. The process ends when its orders stop coming, and
-// the kernel kills it if one stall lasts too long, even while it is frozen.
+// No failure can leave the guest stalled. A helper process stops the vCPUs' threads with ptrace,
+// which the kernel undoes when the helper ends. The helper ends when its orders stop coming. The
+// kernel also kills the helper if one stall lasts too long, even while the helper is frozen.
 package throttle
 
 import (

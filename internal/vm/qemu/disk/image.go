@@ -30,7 +30,7 @@ func openImage(dirs guestfile.Dirs, path string, access int) (*image, error) {
 	case refused && access == unix.O_RDWR:
 		return nil, fmt.Errorf("the disk cannot be written: %w (the agent's user must be able to write it: on NFS, export it with no_root_squash, or give the image to the export's anonymous user)", err)
 	case errors.As(err, new(*os.PathError)):
-		return nil, fmt.Errorf("%w (the disk must be on storage that every host sees)", err)
+		return nil, fmt.Errorf("%w (a drain of its host moves a local disk, so do not copy one by hand; any other disk must be on storage that every host sees)", err)
 	case err != nil:
 		return nil, fmt.Errorf("the disk %w", err)
 	}

@@ -1,0 +1,54 @@
+package agent
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
+	"github.com/tallowmere/ferry/internal/vm/hypervisor"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
+)
+
+func guestWithLocalDisk(t *testing.T) (localFiles, fleet.VM) {
+	t.Setenv("TMPDIR", "/var/tmp") // which is not in memory
+	files := localFiles{dirs: guestfile.Dirs{t.TempDir()}}
+	vm := fleet.VM{Spec: fleet.Spec{Name: "db", Memory: 64 * fleet.MiB, Hypervisor: fleet.QEMU, Guest: fleet.DefaultGuest}}
+	vm.Guest.Disk = filepath.Join(files.dirs[0], "db.raw")
+	must.Do(t, os.WriteFile(vm.Guest.Disk, make([]byte, fleet.MiB), 0o600))
+	vm.Guest.DiskID = must.Get(disk.Identify(files.dirs, vm.Guest.Disk))
+	return files, vm
+}
+
+func TestARefusalSaysWhyAGuestsLocalDiskCannotBeCopied(t *testing.T) {
+	for cause, status := range map[string]hypervisor.DiskStatus{
+		"ferry vm reboot db":           {},
+		"another hard link":            {MayBeCopied: true},
+		"storage that every host sees": {NotLocal: true},
+	} {
+		files, vm := guestWithLocalDisk(t)
+		must.Do(t, os.Link(vm.Guest.Disk, vm.Guest.Disk+".link"))
+		needs := must.Get(json.Marshal(files.ofRunningGuest(vm.Spec, status)))
+		must.Do(t, os.Remove(vm.Guest.Disk))
+		if err := (&api{guestDirs: files.dirs}).admitGuest(vm, needs); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("got %v, want a refusal that says %q", err, cause)
+		}
+	}
+}
+
+func TestAGuestsLocalDiskPassesForSharedOnlyWithItsSourcesLabel(t *testing.T) {
+	files, vm := guestWithLocalDisk(t)
+	for _, label := range []handover.DiskLabel{{}, {State: handover.DiskLive, Peer: "r1h0"}} { // of equal epochs
+		offered := files.ofRunningGuest(vm.Spec, hypervisor.DiskStatus{MayBeCopied: true})
+		isShared := offered.Beside == label
+		offered.Beside = label
+		if admit := must.Get(files.expectRunning(vm, &offered)); (admit == nil) != isShared {
+			t.Errorf("that a disk with the label %+v is copied is %v", label, admit != nil)
+		}
+	}
+}

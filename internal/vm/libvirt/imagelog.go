@@ -1,0 +1,244 @@
+package libvirt
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	virt "github.com/digitalocean/go-libvirt"
+	"golang.org/x/sys/unix"
+	"libvirt.org/go/libvirtxml"
+)
+
+// This file proves that a dead host's saved definition of a domain still names the images that the
+// guest wrote last. See journal/bug-321-an-unseen-snapshot.md.
+//
+// A snapshot or a block copy can switch images while no process of Ferry's runs. So QEMU itself
+// logs each step towards a switch, on shared storage, before it takes the step. Ferry has QEMU log
+// a random mark, and then reads the definition. The definition is valid for as long as that mark is
+// the log's last entry. A new QEMU does not write to the log, so libvirt's hook deletes the log
+// before any QEMU starts.
+
+// An ImageLog says where a domain's log is, and how it ended when the definition was read.
+type ImageLog struct {
+	Path    string `json:"path,omitzero"`
+	Mark    string `json:"mark,omitzero"`
+	Failure string `json:"failure,omitzero"` // why the domain has no log
+
+	user User // on the host that has made the log
+}
+
+// IsSpoilt reports whether a log that Mark has returned no longer proves anything.
+func (l ImageLog) IsSpoilt() bool {
+	mark, _ := l.user.lastMark(l.Path) // the log may have been deleted
+	return mark != l.Mark
+}
+
+// switchEvents are QEMU's trace events for the opening of an image, and for a block job's pivot.
+var switchEvents = []string{"bdrv_open_common", "qmp_job_complete", "qmp_block_job_complete"}
+
+const (
+	// A mark is an image that QEMU tries to open, and that cannot exist.
+	markPrefix = "/proc/ferry-mark-"
+
+	// logTail is how much of a log is searched for its last entry.
+	logTail = 1 << 20
+)
+
+var markInEntry = regexp.MustCompile(`"` + markPrefix + `(\w+)"`)
+
+// lastMark is empty unless the log's last entry is a mark.
+func (u User) lastMark(path string) (mark string, err error) {
+	if stat, err := u.stat(path); err != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		return "", err
+	}
+	log, err := u.open(path)
+	if err != nil {
+		return "", err
+	}
+	defer log.Close()
+	size, errSize := log.Seek(0, io.SeekEnd)
+	tail, err := io.ReadAll(io.NewSectionReader(log, max(0, size-logTail), logTail))
+	if err := cmp.Or(errSize, err); err != nil {
+		return "", err
+	}
+	for entry := range strings.Lines(string(tail)) {
+		if match := markInEntry.FindStringSubmatch(entry); match != nil {
+			mark = match[1]
+		} else if slices.ContainsFunc(switchEvents, func(event string) bool { return strings.Contains(entry, event) }) {
+			mark = ""
+		}
+	}
+	return mark, nil
+}
+
+// writesDisks reports whether the domain has a disk whose writes a stale definition could lose.
+func (d *Definition) writesDisks() bool {
+	return slices.ContainsFunc(d.xml.Devices.Disks, func(disk libvirtxml.DomainDisk) bool {
+		return disk.ReadOnly == nil && disk.Source != nil
+	})
+}
+
+// checkImagesAreLatest fails unless the guest's last writes are in the images of a saved definition.
+func (h thisHost) checkImagesAreLatest(p Portable, d *Definition, fromEarlierHost bool) error {
+	for _, f := range p.Files {
+		// A block commit between two backing files needs no pivot. CheckFiles judges other changes.
+		stat, err := h.user.stat(f.Path)
+		if err == nil && f.ReadOnly && stat.Ino == f.Inode && f.Digest == "" && stat.Mtim.Nano() != f.Modified {
+			return fmt.Errorf("%s has been written since the domain's definition was saved, as by a block commit; define and adopt the domain by hand", f.Path)
+		}
+	}
+	if !d.writesDisks() {
+		return nil
+	}
+	var doubt string
+	switch mark, err := h.user.lastMark(p.Log.Path); {
+	case fromEarlierHost:
+		doubt = "that definition is from before it came to its last host"
+	case p.Log.Mark == "":
+		doubt = "its QEMU kept no log of the images that it opened: " + cmp.Or(p.Log.Failure, "none was asked for")
+	case errors.Is(err, os.ErrNotExist):
+		doubt = p.Log.Path + " is gone, so it may have been started again since its definition was saved"
+	case err != nil:
+		doubt = err.Error()
+	case mark != p.Log.Mark:
+		doubt = p.Log.Path + " shows that it has opened or switched to another image since its definition was saved, as in a snapshot or a block copy"
+	default:
+		return nil
+	}
+	return fmt.Errorf("the domain's saved definition may lack the image with its last writes: %s; define and adopt the domain by hand, "+
+		"or boot it from the saved definition with `ferry vm start %s --fenced --new-disk`", doubt, d.Name())
+}
+
+// An ImageLogger makes the logs of one host's domains.
+type ImageLogger struct {
+	Agent     netip.Addr
+	Dirs      []string // for a domain that has no image on a shared file system
+	Adoptions Adoptions
+}
+
+// errChanging means that a domain is to be described again in a moment.
+var errChanging = errors.New("the domain is starting, switching to another image, or paused for a move")
+
+// marking has a mutex for each domain, or one call could delete the log that another is making.
+var marking sync.Map
+
+// Mark has QEMU write a new mark to the domain's log. Call it before reading the definition. If the
+// domain can have no log, the result has a Failure.
+func (l ImageLogger) Mark(c *Conn, domain virt.Domain) (ImageLog, error) {
+	turn, _ := marking.LoadOrStore(domain.UUID, new(sync.Mutex))
+	turn.(*sync.Mutex).Lock()
+	defer turn.(*sync.Mutex).Unlock()
+	before, err := c.Definition(domain)
+	host, errHost := c.thisHost()
+	if err := cmp.Or(err, errHost); err != nil || !before.writesDisks() {
+		return ImageLog{}, err
+	}
+	log := ImageLog{user: host.user}
+	if log.Path, err = l.pathFor(host, before); err == nil {
+		log.Mark, err = l.markAt(log.Path, host, domain, before)
+	}
+	after, errAfter := c.Definition(domain) // which also shows that the daemon has not gone
+	if errAfter != nil {
+		return log, errAfter
+	}
+	isPivoting := func(disk libvirtxml.DomainDisk) bool { return disk.Mirror != nil && disk.Mirror.Ready == "pivot" }
+	if errors.Is(err, errChanging) || hasCode(err, virt.ErrOperationTimeout) ||
+		after.run() != before.run() || slices.ContainsFunc(after.xml.Devices.Disks, isPivoting) {
+		return log, errChanging
+	}
+	if err != nil {
+		return ImageLog{Failure: err.Error()}, nil
+	}
+	return log, nil
+}
+
+// run is the daemon's number for this run of the domain, or zero if the domain is shut off.
+func (d *Definition) run() int {
+	if d.xml.ID == nil {
+		return 0
+	}
+	return *d.xml.ID
+}
+
+// pathFor prefers the storage of an image, since a guest that cannot reach that has stopped writing.
+func (l ImageLogger) pathFor(host thisHost, d *Definition) (string, error) {
+	files, err := host.conn.pathsOf(d)
+	if err != nil {
+		return "", err
+	}
+	var dirs []string
+	for _, f := range files {
+		if stat, _ := host.user.stat(f.Path); f.ReadOnly || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+			continue
+		}
+		image, err := host.Resolve(f.Path)
+		if err != nil || !host.IsShared(image) {
+			return "", cmp.Or(err, fmt.Errorf("%s is not on shared storage", f.Path))
+		}
+		dirs = append(dirs, filepath.Dir(image))
+	}
+	dirs = append(dirs, l.Dirs...)
+	i := slices.IndexFunc(dirs, host.IsShared)
+	if i < 0 {
+		return "", errors.New("neither its disks nor any of guest-dirs are on a shared file system")
+	}
+	return filepath.Join(dirs[i], fmt.Sprintf(".ferry-%s-%s.log", d.UUID(), l.Agent)), nil
+}
+
+// markAt keeps a mark that still holds, since the definition in the ledger may rest on it.
+func (l ImageLogger) markAt(path string, host thisHost, domain virt.Domain, d *Definition) (string, error) {
+	pid, _ := host.conn.daemon.Pid(domain.Name) // a domain that is shut off has none
+	mark, _ := host.user.lastMark(path)         // there may be no log yet
+	if mark != "" && l.Adoptions.imageLog(d.UUID()) == path && (d.run() == 0 || host.user.checkOpen(pid, path) == nil) {
+		return mark, nil
+	}
+	if status, _ := host.conn.Status(domain); status != Running && host.conn.daemon.Phase(domain.Name) != "" {
+		return "", errChanging // its QEMU may be stopped, and a command would hold up the daemon
+	}
+	if err := l.Adoptions.replaceImageLog(d.UUID(), path); err != nil {
+		return "", err
+	}
+	mark = rand.Text()
+	var err error
+	if d.run() == 0 {
+		err = host.user.look(func() error { return writeNewFile(path, fmt.Sprintf("shut off %q\n", markPrefix+mark)) })
+	} else {
+		err = loggingQEMU{host, domain, pid}.start(path, mark)
+	}
+	if logged, _ := host.user.lastMark(path); err == nil && logged != mark {
+		err = errors.New("QEMU has not logged Ferry's mark last; it may lack the trace backend `log`")
+	}
+	return mark, err
+}
+
+func writeNewFile(path, text string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_SYNC, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text)
+	return errors.Join(err, file.Close())
+}
+
+// removeImageLog acts as the log's owner if the storage squashes root. So does the hook.
+func removeImageLog(path string) error {
+	var stat unix.Stat_t
+	for at := path; errors.Is(unix.Lstat(at, &stat), os.ErrPermission); { // or as a closed directory's
+		at = filepath.Dir(at)
+	}
+	err := User{int(stat.Uid), int(stat.Gid)}.look(func() error { return os.Remove(path) })
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
