@@ -3,6 +3,8 @@
 Ferry learns what a domain writes from a dirty bitmap on the *file's* node in its QEMU, below the format. The copy, the labels and the handover are then
 [those of its own guests](local-disks.md).
 
+The log as it is described here lost writes ([bug 501](bug-501-a-cleared-bitmap.md)) and could abort QEMU ([bug 502](bug-502-a-bitmap-that-aborts-qemu.md)). Those entries describe today's.
+
 ## The problem
 
 A guest's keeper serves its disk, and so can log its writes. A domain's writes pass no process of Ferry's, and libvirt's QEMU opens each disk by its real name.

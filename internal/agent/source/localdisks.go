@@ -193,9 +193,6 @@ func (f *localFiles) openLog() (_ localdisk.Log, err error) {
 	f.qemu, err = kept.LogWrites(f.move.copying, f.Paths())
 	return func() ([][]int64, error) {
 		blocks, err := f.qemu.Take()
-		if errors.Is(err, libvirt.ErrGrowing) {
-			return nil, localdisk.ErrLater
-		}
 		if err == nil && f.inPause.Load() {
 			f.allowSeal()
 		}
@@ -211,13 +208,11 @@ func (f *localFiles) round() error {
 		return nil
 	}
 	began := time.Now()
-	f.roundBegan.CompareAndSwap(nil, &began)
+	f.roundBegan.Store(&began)
 	err := f.Flush(f.move.ctx, true)
-	if !errors.Is(err, localdisk.ErrLater) { // or else the round goes on
-		f.roundTook.Store(int64(time.Since(*f.roundBegan.Load())))
-		if f.roundBegan.Store(nil); err != nil {
-			return err
-		}
+	f.roundTook.Store(int64(time.Since(began)))
+	if f.roundBegan.Store(nil); err != nil {
+		return err
 	}
 	if f.qemu == nil || f.inPause.Load() {
 		return nil
@@ -331,6 +326,9 @@ func (m *Outbound) endLocalFiles(outcome trace.Outcome) {
 		m.stats.DiskSent, m.diskWire = m.files.Sent()
 		m.files.asking.Lock()
 		defer m.files.asking.Unlock()
+		if m.files.qemu != nil {
+			m.files.qemu.Close()
+		}
 	}
 	if outcome == trace.Aborted || outcome == trace.Refused {
 		if err := m.host.Disks.TakeBack(m.spec.DisksID(), m.move.ID); err != nil {

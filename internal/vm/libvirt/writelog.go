@@ -8,7 +8,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -18,37 +17,38 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
-// This file finds out which blocks of its local files a running domain writes. See
-// journal/local-disks-of-domains.md.
+// This file learns from QEMU's dirty bitmaps which blocks of its local files a running domain writes.
 //
-// QEMU keeps a dirty bitmap of each file, below the image's format, which never makes the guest
-// wait. Only NBD can read a bitmap, and QEMU aborts if a file grows while the file's bitmap is
-// exported. So each reading moves the bits to an empty node of the file's present size, and exports
-// that node.
+// A transaction does not hold I/O threads back, so a bitmap that records is never read or cleared. Each
+// file has two, which take turns. See journal/bug-501-a-cleared-bitmap.md.
+//
+// QEMU aborts if a failed write or a discard lies past the end of a bitmap. So bitmaps are only on nodes whose
+// size bounds their requests, and never below qcow2. See journal/bug-502-a-bitmap-that-aborts-qemu.md.
+//
+// Only NBD can read a bitmap. Each reading moves the bits to an empty node, so that no disk is ever exported.
 
 const (
-	bitmapName = "ferry-writes"
-	nodePrefix = "ferry-writes-"
-	nbdSocket  = "ferry.sock" // beside the domain's monitor, where QEMU is allowed a socket
-
-	// growthTries is how often one reading begins again, because a file has grown under it. It is a guess.
-	growthTries = 8
+	logName   = "ferry-writes" // begins the names of all the log's bitmaps and nodes
+	nbdSocket = "ferry.sock"   // beside the domain's monitor, where QEMU is allowed a socket
 )
-
-// ErrGrowing means that the log could not be read because an image keeps growing. A later reading
-// will return the blocks.
-var ErrGrowing = errors.New("the image has grown too often for its new writes to be listed")
 
 // A WriteLog is the bitmaps of one move. It is not safe for concurrent use.
 type WriteLog struct {
-	conn   *Conn
-	domain virt.Domain
-	files  []string // the names of their nodes
+	domain string
+	ask    func(question string, result any) error // its QEMU
+	files  []*loggedFile
 
 	socket  string // as QEMU sees it
 	root    string // of QEMU's mount namespace
 	serving bool
 	added   []string // the nodes of the readings since the last Tidy
+}
+
+type loggedFile struct {
+	node            string
+	size            int64
+	recording, idle string       // the names of the node's bitmaps
+	layout          *disk.Layout // nil if the node's offsets are the file's
 }
 
 type object = map[string]any
@@ -58,7 +58,12 @@ type blockNode struct {
 	Drv   string
 	File  string
 	Image struct {
-		Size int64 `json:"virtual-size"`
+		Size   int64 `json:"virtual-size"`
+		Format struct {
+			Data struct {
+				File string `json:"data-file"`
+			}
+		} `json:"format-specific"`
 	}
 	Bitmaps []dirtyBitmap `json:"dirty-bitmaps"`
 }
@@ -69,10 +74,10 @@ type dirtyBitmap struct {
 	Recording bool
 }
 
-// bitmap is zero if the node has none of Ferry's.
-func (n blockNode) bitmap() dirtyBitmap {
+// bitmap is zero if the node has none of that name.
+func (n blockNode) bitmap(name string) dirtyBitmap {
 	for _, b := range n.Bitmaps {
-		if b.Name == bitmapName {
+		if b.Name == name {
 			return b
 		}
 	}
@@ -81,12 +86,17 @@ func (n blockNode) bitmap() dirtyBitmap {
 
 func (l *WriteLog) order(command string, arguments object) error {
 	text, _ := json.Marshal(object{"execute": command, "arguments": arguments}) // of plain values, so it cannot fail
-	return l.conn.askQEMU(l.domain, string(text), new(struct{}))
+	return l.ask(string(text), new(struct{}))
 }
 
-func (l *WriteLog) nodes() (all []blockNode, err error) {
-	err = l.conn.askQEMU(l.domain, `{"execute": "query-named-block-nodes", "arguments": {"flat": true}}`, &all)
-	return all, err
+func (l *WriteLog) nodes() (map[string]blockNode, error) {
+	var all []blockNode
+	err := l.ask(`{"execute": "query-named-block-nodes", "arguments": {"flat": true}}`, &all)
+	byName := map[string]blockNode{}
+	for _, node := range all {
+		byName[node.Name] = node
+	}
+	return byName, err
 }
 
 // LogWrites starts a log of the domain's writes to the files at paths. It first removes whatever an
@@ -96,95 +106,169 @@ func (c *Conn) LogWrites(domain virt.Domain, paths []string) (*WriteLog, error) 
 	if err != nil {
 		return nil, err
 	}
-	l := &WriteLog{conn: c, domain: domain, root: fmt.Sprintf("/proc/%d/root", pid), socket: filepath.Join(filepath.Dir(c.daemon.Monitor(domain.Name)), nbdSocket)}
-	_, errSocket := os.Lstat(l.root + l.socket) // QEMU removes it with the server
-	l.serving = errSocket == nil
-	nodes, err := l.nodes()
-	for _, node := range nodes {
-		if strings.HasPrefix(node.Name, nodePrefix) {
-			l.added = append(l.added, node.Name)
-		} else if node.bitmap().Name != "" {
-			err = errors.Join(err, l.order("block-dirty-bitmap-remove", object{"node": node.Name, "name": bitmapName}))
-		}
+	l := &WriteLog{
+		domain: domain.Name, ask: func(question string, result any) error { return c.askQEMU(domain, question, result) },
+		root: fmt.Sprintf("/proc/%d/root", pid), socket: filepath.Join(filepath.Dir(c.daemon.Monitor(domain.Name)), nbdSocket),
 	}
-	if err := cmp.Or(err, l.Tidy(false)); err != nil {
+	if err := l.begin(paths); err != nil {
+		l.Close()
 		return nil, err
-	}
-	for _, path := range paths {
-		found := slices.DeleteFunc(slices.Clone(nodes), func(n blockNode) bool { return n.Drv != "file" || filepath.Join("/", n.File) != path })
-		if len(found) != 1 {
-			return nil, fmt.Errorf("the QEMU of %s has %s open %d times, and Ferry can follow the writes of just one", domain.Name, path, len(found))
-		}
-		if err := l.order("block-dirty-bitmap-add", object{"node": found[0].Name, "name": bitmapName, "granularity": disk.LogBlockSize}); err != nil {
-			return nil, err
-		}
-		l.files = append(l.files, found[0].Name)
 	}
 	return l, nil
 }
 
-// Take lists for each file the blocks whose writes have ended since the last call. After any error but
-// ErrGrowing, some may be lost.
-func (l *WriteLog) Take() ([][]int64, error) {
-	written, err := l.moveBits()
-	blocks := make([][]int64, len(l.files))
-	for i, file := range written {
+// Close frees the log's descriptors, and asks QEMU nothing.
+func (l *WriteLog) Close() {
+	for _, f := range l.files {
+		if f.layout != nil {
+			f.layout.Close()
+		}
+	}
+}
+
+func (l *WriteLog) begin(paths []string) error {
+	nodes, err := l.nodes()
+	if err == nil {
+		err = l.removeEarlier(nodes)
+	}
+	for _, path := range paths {
 		if err == nil {
-			blocks[slices.Index(l.files, file.Name)], err = l.read(l.added[len(l.added)-len(written)+i], file.Image.Size)
+			err = l.follow(nodes, path)
+		}
+	}
+	return err
+}
+
+func (l *WriteLog) removeEarlier(nodes map[string]blockNode) (err error) {
+	_, errSocket := os.Lstat(l.root + l.socket) // QEMU removes it with the server
+	l.serving = errSocket == nil
+	for name, node := range nodes {
+		if strings.HasPrefix(name, logName) {
+			l.added = append(l.added, name)
+			continue
+		}
+		for _, bitmap := range node.Bitmaps {
+			if strings.HasPrefix(bitmap.Name, logName) {
+				err = errors.Join(err, l.order("block-dirty-bitmap-remove", object{"node": name, "name": bitmap.Name}))
+			}
+		}
+	}
+	return cmp.Or(err, l.Tidy(false))
+}
+
+func (l *WriteLog) follow(nodes map[string]blockNode, path string) error {
+	node, image, err := nodeToLog(nodes, path)
+	if err != nil {
+		return fmt.Errorf("the QEMU of %s %w", l.domain, err)
+	}
+	name := fmt.Sprint(logName, "-", len(l.files))
+	f := &loggedFile{node: node.Name, size: node.Image.Size, recording: name + "a", idle: name + "b"}
+	if image != "" {
+		if f.layout, err = disk.OpenLayout(image, path); err != nil {
+			return err
+		}
+	}
+	l.files = append(l.files, f)
+	return cmp.Or(l.order("block-dirty-bitmap-add", newBitmap(f.node, f.recording, true)), l.order("block-dirty-bitmap-add", newBitmap(f.node, f.idle, false)))
+}
+
+func newBitmap(node, name string, records bool) object {
+	return object{"node": node, "name": name, "granularity": disk.LogBlockSize, "disabled": !records}
+}
+
+// nodeToLog also returns the path of the node's image, if that is qcow2. libvirt calls the two nodes of
+// an image libvirt-N-storage and libvirt-N-format. Newer versions give a raw image only the first.
+func nodeToLog(nodes map[string]blockNode, path string) (node blockNode, qcow2 string, err error) {
+	var files []blockNode
+	var format blockNode
+	for _, n := range nodes {
+		if n.Drv == "file" && filepath.Join("/", n.File) == path { // QEMU runs in /
+			files = append(files, n)
+		} else if filepath.Join("/", n.Image.Format.Data.File) == path {
+			format = n
+		}
+	}
+	if len(files) != 1 {
+		return node, "", fmt.Errorf("has %s open %d times, and Ferry can follow the writes of just one", path, len(files))
+	}
+	if format.Name == "" {
+		image, isLibvirts := strings.CutSuffix(files[0].Name, "-storage")
+		if !isLibvirts {
+			return node, "", fmt.Errorf("has %s open as %s, which is no name of libvirt's, so Ferry cannot tell its format", path, files[0].Name)
+		}
+		format = nodes[image+"-format"]
+	}
+	switch format.Drv {
+	case "", "raw", "luks":
+		return files[0], "", nil
+	case "qcow2":
+		return format, filepath.Join("/", nodes[strings.TrimSuffix(format.Name, "-format")+"-storage"].File), nil
+	}
+	return node, "", fmt.Errorf("writes %s as %s, and Ferry can follow only raw and qcow2 images; convert the disk with virsh blockcopy", path, format.Drv)
+}
+
+// Take lists for each file the blocks whose writes have ended since the last call. A qcow2 image's new
+// cluster may be listed only once its tables name it. After an error, the log is of no more use.
+func (l *WriteLog) Take() ([][]int64, error) {
+	holders, err := l.moveBits()
+	blocks := make([][]int64, len(l.files))
+	for i, f := range l.files {
+		if err == nil && holders[f] != "" {
+			blocks[i], err = l.read(holders[f], f.size)
+		}
+		if err == nil && f.layout != nil {
+			blocks[i], err = f.layout.Written(blocks[i])
 		}
 	}
 	return blocks, err
 }
 
-// writtenFiles fails if a file is no longer logged, as after its disk is unplugged.
-func (l *WriteLog) writtenFiles() ([]blockNode, error) {
+// moveBits returns, for each file that has been written, the new node that holds its bits.
+func (l *WriteLog) moveBits() (map[*loggedFile]string, error) {
 	nodes, err := l.nodes()
-	nodes = slices.DeleteFunc(nodes, func(n blockNode) bool { return !slices.Contains(l.files, n.Name) || !n.bitmap().Recording })
-	if err == nil && len(nodes) != len(l.files) {
-		err = fmt.Errorf("the disks of %s were changed during its move", l.domain.Name)
+	if err != nil {
+		return nil, err
 	}
-	return slices.DeleteFunc(nodes, func(n blockNode) bool { return n.bitmap().Count == 0 }), err
+	holders := map[*loggedFile]string{}
+	var actions []object
+	for _, f := range l.files {
+		bitmap := nodes[f.node].bitmap(f.recording)
+		if !bitmap.Recording || nodes[f.node].Image.Size != f.size {
+			return nil, fmt.Errorf("the disks of %s were changed during its move", l.domain)
+		}
+		if bitmap.Count == 0 {
+			continue
+		}
+		holders[f] = fmt.Sprint(logName, "-", len(l.added))
+		if err := l.order("blockdev-add", object{"driver": "null-co", "node-name": holders[f], "size": f.size, "read-only": true}); err != nil {
+			return nil, err
+		}
+		l.added, actions = append(l.added, holders[f]), append(actions, f.changeTurns(holders[f])...)
+	}
+	if len(actions) == 0 {
+		return nil, nil
+	}
+	return holders, l.order("transaction", object{"actions": actions})
 }
 
-// moveBits returns the files that have been written. Their bits are then on the last nodes of l.added.
-func (l *WriteLog) moveBits() ([]blockNode, error) {
-	var before []blockNode
-	var refusal error
-	for range growthTries {
-		written, err := l.writtenFiles()
-		if err != nil || len(written) == 0 {
-			return nil, cmp.Or(err, refusal)
-		}
-		if slices.EqualFunc(written, before, func(a, b blockNode) bool { return a.Image == b.Image }) {
-			return nil, refusal
-		}
-		var actions []object
-		for _, file := range written {
-			node := fmt.Sprint(nodePrefix, len(l.added))
-			if err := l.order("blockdev-add", object{"driver": "null-co", "node-name": node, "size": file.Image.Size, "read-only": true}); err != nil {
-				return nil, err
-			}
-			l.added = append(l.added, node)
-			source := object{"node": file.Name, "name": bitmapName}
-			actions = append(actions,
-				object{"type": "block-dirty-bitmap-add", "data": object{"node": node, "name": bitmapName, "granularity": disk.LogBlockSize, "disabled": true}},
-				object{"type": "block-dirty-bitmap-merge", "data": object{"node": node, "target": bitmapName, "bitmaps": []object{source}}},
-				object{"type": "block-dirty-bitmap-clear", "data": source})
-		}
-		// Only this refusal shows that no bit has been cleared.
-		if refusal = l.order("transaction", object{"actions": actions}); refusal == nil || !strings.Contains(refusal.Error(), "different sizes") {
-			return written, refusal
-		}
-		before = written
+// changeTurns returns actions that QEMU takes in order. A write may end between any two.
+func (f *loggedFile) changeTurns(holder string) []object {
+	f.recording, f.idle = f.idle, f.recording
+	full := object{"node": f.node, "name": f.idle}
+	return []object{
+		{"type": "block-dirty-bitmap-enable", "data": object{"node": f.node, "name": f.recording}},
+		{"type": "block-dirty-bitmap-disable", "data": full},
+		{"type": "block-dirty-bitmap-add", "data": newBitmap(holder, logName, false)},
+		{"type": "block-dirty-bitmap-merge", "data": object{"node": holder, "target": logName, "bitmaps": []object{full}}},
+		{"type": "block-dirty-bitmap-clear", "data": full},
 	}
-	return nil, ErrGrowing
 }
 
 func (l *WriteLog) read(node string, size int64) ([]int64, error) {
 	if err := l.serve(); err != nil {
 		return nil, err
 	}
-	if err := l.order("block-export-add", object{"type": "nbd", "id": node, "node-name": node, "bitmaps": []string{bitmapName}}); err != nil {
+	if err := l.order("block-export-add", object{"type": "nbd", "id": node, "node-name": node, "bitmaps": []string{logName}}); err != nil {
 		return nil, err
 	}
 	// The whole path is too long for a socket's address, and QEMU could have put a link there.
@@ -199,7 +283,7 @@ func (l *WriteLog) read(node string, size int64) ([]int64, error) {
 	}
 	defer server.Close()
 	_ = server.SetDeadline(time.Now().Add(CallTimeout)) // fails only if it is closed
-	return disk.ReadBitmap(server, node, bitmapName, size)
+	return disk.ReadBitmap(server, node, logName, size)
 }
 
 func (l *WriteLog) serve() (err error) {

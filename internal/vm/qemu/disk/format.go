@@ -57,6 +57,9 @@ func (h header) uint64(offset int) uint64 { return be.Uint64(h[offset:]) }
 func (h header) hasFeatures() bool   { return h.uint32(4) >= 3 }
 func (h header) virtualSize() uint64 { return h.uint64(24) }
 
+// hasFeature asks about one of the incompatible features.
+func (h header) hasFeature(bit uint64) bool { return h.hasFeatures() && h.uint64(72)&bit != 0 }
+
 // clusterSize is at most the largest that QEMU accepts.
 func (h header) clusterSize() int64 { return 1 << min(h.uint32(20), 21) }
 
@@ -70,7 +73,7 @@ func (h header) check() error {
 	switch {
 	case string(h[:4]) != qcow2Magic || h.virtualSize() > maxVirtualSize:
 		return errors.New("the file is named as qcow2, but is not a qcow2 image")
-	case h.hasFeatures() && h.uint64(72)&externalDataFile != 0:
+	case h.hasFeature(externalDataFile):
 		return errors.New("the image has an external data file, which Ferry does not serve; " + cure)
 	case h.hasFeatures() && h.uint64(88)&bitmaps != 0:
 		return errors.New("the image has persistent bitmaps, which QEMU would write inside the pause; " + cure)
@@ -119,7 +122,7 @@ func DataFile(image io.ReaderAt) (string, error) {
 	if _, err := image.ReadAt(h, 0); err != nil && err != io.EOF {
 		return "", err
 	}
-	if string(h[:4]) != qcow2Magic || !h.hasFeatures() || h.uint64(72)&externalDataFile == 0 {
+	if string(h[:4]) != qcow2Magic || !h.hasFeature(externalDataFile) {
 		return "", nil
 	}
 	name := h.extension(dataFileExtension)
