@@ -36,7 +36,7 @@ const reportsSize = 4 * 512
 
 var imagesOfDomain = []string{"log.raw", "log.qcow2"}
 
-func newFlushingDomain(t *testing.T) flushingDomain {
+func newFlushingDomain(t *testing.T, edits ...func(*libvirtxml.Domain)) flushingDomain {
 	d := flushingDomain{flushingGuest: &flushingGuest{lab: newLab(t, `
 name: flushing-domain
 fleet: {racks: 2, hosts_per_rack: 1, host_memory: 1GiB, drives: true}
@@ -55,6 +55,9 @@ vms: [{group: db, at: [r0], memory: 192MiB, hypervisor: libvirt, disk: true, dis
 				Source: &libvirtxml.DomainDiskSource{File: &libvirtxml.DomainDiskSourceFile{File: d.dir + "/nodes/local/./" + imagesOfDomain[i]}}, // as a script may spell it
 				Target: &libvirtxml.DomainDiskTarget{Dev: "vd" + "bc"[i:i+1], Bus: "virtio"},
 			})
+		}
+		for _, edit := range edits {
+			edit(definition)
 		}
 	})
 	must.Get(d.virshOn("r0h0", "destroy", "db-0"))
