@@ -412,6 +412,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 411: a local disk's path is misread, and its directory loses its owner](bug-411-a-local-disks-path-and-directory.md) | Fixed. |
 | [Bug 412: a move blocks the labels that it waits for](bug-412-a-move-blocks-what-it-waits-for.md) | Fixed. |
 | [Bug 489: a VM cannot move on, and is not told why](bug-489-a-disk-whose-source-is-lost.md) | Fixed. |
+| [Bug 640: `--fenced` is believed while the host's kernel answers](bug-640-a-false-fence.md) | Fixed. |
 | [Bug 494: the judge expects a VM that has made room to go back](bug-494-the-judge-expects-a-first-home.md) | Fixed. |
 | [Bug 350: the case `tiny` gave Ferry a Linux guest](bug-350-the-wrong-guest.md) | Fixed. |
 | [Bug 360: a copy takes its time by a disk's virtual size](bug-360-holes-cost-time.md) | Fixed. |

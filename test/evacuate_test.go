@@ -50,7 +50,7 @@ func TestADeadHostsDomainsBootElsewhereAndNeverAgainThere(t *testing.T) {
 		return err == nil && bytes.Contains(must.Get(io.ReadAll(saved)), []byte("own-variable"))
 	})
 
-	here.cutPower()
+	here.powerOff()
 	l.expect(1, "host evacuate r0h0 --fenced", "partial: 2 VMs", "would lose the state of its TPM", "its disks are on the drives of r0h0")
 	there.awaitTicks("db")
 	there.sh("virsh list --transient --name | grep transient")
@@ -99,7 +99,7 @@ func TestAnEvacuatedDomainGoesThroughTheMoveHookAndOutlastsAFailedBoot(t *testin
 	there.kill(there.pids(l.bin)...)
 	there.startAgent()
 
-	here.cutPower()
+	here.powerOff()
 	l.expect(1, "host evacuate r0h0 --fenced", "libvirt cannot start the domain")
 	if state := there.state("db"); state != "" {
 		t.Errorf("the host that could not start the domain has it as %q", state)
@@ -116,7 +116,7 @@ func TestADomainAutostartsOnceTheControlPlaneIsBack(t *testing.T) {
 	l, here, _ := newLibvirtLab(t)
 	here.adoptOther("db", "")
 	store := l.kill("store0")
-	here.cutPower()
+	here.powerOff()
 	here.startLibvirt()
 	here.daemon("agent", here.agent...)
 	if said, _ := here.attempt("virsh start db"); !strings.Contains(said, "has yet to confirm") {
@@ -159,7 +159,7 @@ func TestAStoppedRecordAndAnEmptyDataDirectoryGiveNoSecondCopy(t *testing.T) {
 	l.eventuallyRuns("host", "down", "r0h0")
 	l.expect(3, "vm start db", "libvirt may have started db on r0h0")
 
-	here.cutPower()
+	here.powerOff()
 	l.expect(0, "vm start db --fenced")
 	there.awaitTicks("db")
 	here.sh("rm -r %s/*", here.data)
@@ -200,7 +200,7 @@ func TestNoDomainIsEvacuatedFromUnderASnapshot(t *testing.T) {
 	here.sh("virsh blockjob pivoted vda --pivot")
 	here.sh("virsh destroy restarted; virsh start restarted; "+farSnapshot, "restarted", l.shared)
 	here.sh("virsh qemu-monitor-command merged --hmp 'qemu-io -d virtio-disk0/virtio-backend \"write 512 512\"'; virsh blockcommit merged vda --pivot")
-	here.cutPower()
+	here.powerOff()
 	l.expect(1, "host evacuate r0h0 --fenced", "switched to another image", "may have been started again", "merged.raw has been written")
 	for _, name := range changed {
 		if there.state(name) != "" {
@@ -235,7 +235,7 @@ func TestNoDomainIsEvacuatedByTheDefinitionOfItsEarlierHost(t *testing.T) {
 	l.expect(0, "move db --to r1h0")
 	l.awaitDefinition("db", func(p libvirt.Portable) bool { return !here.succeeds("grep mark-%s /run/.ferry-*", p.Log.Mark) })
 	l.eventually("the source has deleted its log", func() bool { return here.sh("ls %s/.ferry-* | wc -l", l.shared) == "1" })
-	there.cutPower()
+	there.powerOff()
 	here.sh("cp /run/.ferry-* %s", l.shared)
 	must.Do(t, store.PutDocument(t.Context(), ledgerv1.DefinitionPrefix+"db", saved))
 	l.expect(1, "host evacuate r1h0 --fenced", "from before it came to its last host")
@@ -251,7 +251,7 @@ func TestADomainIsEvacuatedStraightAfterItsMove(t *testing.T) {
 	l.awaitDefinition("db", func(p libvirt.Portable) bool { return p.Log.Mark != first.Mark && p.Log.Mark != "" })
 
 	l.expect(0, "move db --to r1h0")
-	there.cutPower()
+	there.powerOff()
 	l.expect(0, "host evacuate r1h0 --fenced")
 	here.awaitTicks("db")
 }

@@ -27,7 +27,7 @@ func TestAnInDoubtDomainIsResumedOnlyOnADiskThatNobodyHasWritten(t *testing.T) {
 				// The guest prints a tick after each write.
 				for end := time.Now().Add(time.Minute); phase == trace.Resumed && len(there.ticks("db")) < 2 && time.Now().Before(end); {
 				}
-				there.cutPower()
+				there.powerOff()
 				close(cut)
 			})
 			l.moveUntil(cut)
@@ -49,7 +49,7 @@ func TestRecoveryDoesNotSayThatADomainRunsBeforeLibvirtHasResumedIt(t *testing.T
 	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))
 	cut := make(chan struct{})
 	l.at(trace.Committed, func() {
-		there.cutPower()
+		there.powerOff()
 		close(cut)
 	})
 	l.moveUntil(cut)
@@ -70,7 +70,7 @@ func (h *libvirtHost) continueInDoubt(isSealed func() bool) (console string) {
 	h.t.Helper()
 	cut := make(chan struct{})
 	h.at(trace.Committed, func() {
-		h.hosts["r1h0"].cutPower()
+		h.hosts["r1h0"].powerOff()
 		close(cut)
 	})
 	h.moveUntil(cut)

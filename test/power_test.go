@@ -95,7 +95,7 @@ func TestAVMOutlastsAWipeTogetherWithItsHost(t *testing.T) {
 	l.createStandIn("gone", "acme", "--at", "r0h1")
 	l.ferry("vm", "delete", "gone")
 	l.ferry("vm", "stop", "db", "--force")
-	l.kill("r0h1")
+	l.kill("r0h1").sh(silence)
 	store := l.kill("store0")
 	must.Do(t, os.RemoveAll(*store.flag("--data")))
 	store.start()

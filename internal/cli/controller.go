@@ -65,7 +65,7 @@ func controllerCommand() *cobra.Command {
 		c.UseDisk(backup.WithTimeout(backup.File(filepath.Join(node.Data, "hosts.json"))), backup.File(filepath.Join(node.Data, "vms.jsonl")))
 		c.Webhooks = webhooks
 		c.Reflectors = reflectors
-		c.Connects = controller.AgentConnects
+		c.Connects, c.Probes = controller.AgentConnects, controller.ProbeKernels
 		priority.SetLowLatency()
 		node.Check(c.Ready)
 		node.Check(store.Monitor(ctx))

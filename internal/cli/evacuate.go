@@ -23,7 +23,8 @@ you have mended the cause. The controller goes on if you interrupt the command.
 
 To empty a host that still runs, use "ferry drain".
 
-WARNING: Ferry cannot verify --fenced. If the host is only cut off, its VMs will run twice.`,
+WARNING: Ferry refuses --fenced while the host's kernel answers, but cannot tell a host that
+is cut off from one that is off. If the host is only cut off, its VMs will run twice.`,
 		Args: cobra.ExactArgs(1),
 	}
 	request := &ferryv1.EvacuateHostRequest{}

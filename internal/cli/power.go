@@ -65,8 +65,8 @@ needs that too if Ferry cannot prove that its saved definition names its latest 
 If the VM's host does not answer, first declare it down with "ferry host down". A VM that
 was running there also needs --fenced.
 
-Warning: Ferry cannot verify --fenced. If that host is still powered on, two copies of the
-VM will run.`,
+Warning: Ferry refuses --fenced while that host's kernel answers. If the host is cut off and
+still has power, two copies of the VM will run.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	request := &ferryv1.StartVMsRequest{}

@@ -35,8 +35,8 @@ no other copy has it.
 Either way, the destination must not be running the VM. Ferry checks that by itself
 if the destination has rebooted. Otherwise power it off, and pass --fenced.
 
-WARNING: Ferry cannot verify --fenced. If the destination is still powered on, two
-copies of the VM will run.
+WARNING: Ferry refuses --fenced while the destination's kernel answers. If the
+destination is cut off and still has power, two copies of the VM will run.
 
 A VM can neither start nor resume if a host vanished just as its local disks changed
 hands. Power that host on, and the disks' move ends by itself. If the host is lost for

@@ -48,6 +48,10 @@ type Controller struct {
 	// AgentConnects before Run. Otherwise every silent host counts as cut off.
 	Connects func(context.Context, fleet.Host) bool
 
+	// Probes refutes a false --fenced. On a real network, set it to ProbeKernels before Run.
+	// Otherwise only the agents probe.
+	Probes func(context.Context, []netip.Addr) ([]bool, error)
+
 	self   ledger.Leader
 	ledger *ledger.Client
 	fleet  *inventory.Inventory // a standby keeps it too, to take over at once

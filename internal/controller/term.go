@@ -92,7 +92,7 @@ func (c *Controller) lead(ctx context.Context) {
 }
 
 func (c *Controller) newTerm(shared *leader.Term) (t *term, err error) {
-	t = &term{Term: shared, controller: c, proof: &proof.Prover{Term: shared}}
+	t = &term{Term: shared, controller: c, proof: &proof.Prover{Term: shared, FindLiveKernel: c.findLiveKernel}}
 	t.Mender, err = repair.New(shared, t.proof, c.routes)
 	t.Registry = hosts.New(shared, t.proof)
 	t.Driver = power.New(shared, t.proof, t.Mender)

@@ -87,9 +87,6 @@ func (t *term) EvacuateHost(ctx context.Context, req *ferryv1.EvacuateHostReques
 		return nil, outcome.Refusef("the VMs of %s may still be running there\n  try: confirm that %[1]s is powered off, and add --fenced; if it still runs, use ferry drain %[1]s", req.Host)
 	}
 	t.Fleet.Insist(ctx, req.Host) // a host that is only slow must not pass for dead
-	if host, _ := t.Fleet.Host(req.Host); host.Report.Answered() {
-		return nil, outcome.Refusef("%s is not powered off: its agent answers\n  try: ferry drain %[1]s, which moves its VMs while they run", req.Host)
-	}
 	if _, err := t.MarkHosts(ctx, &ferryv1.MarkHostsRequest{Targets: []string{req.Host}, Down: new(true), Fenced: true}); err != nil {
 		return nil, err
 	}

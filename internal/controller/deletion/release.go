@@ -38,6 +38,9 @@ func (r *Deleter) checkMayDelete(ctx context.Context, req *ferryv1.DeleteVMsRequ
 			return outcome.Refusef("libvirt runs %s, and so only libvirt can destroy it\n  try: ferry vm release %[1]s, and then virsh destroy %[1]s", name)
 		}
 	}
+	if req.Fenced {
+		return r.proof.CheckFenceOf(ctx, req.Names...)
+	}
 	return nil
 }
 

@@ -157,18 +157,12 @@ func (r *Registry) recordForgottenHosts(ctx context.Context, hosts []inventory.H
 	return r.Ledger.RegisterHost(ctx, records...)
 }
 
-// checkMayFence refuses to fence a host that is not being declared down, or whose agent answers.
+// checkMayFence refuses to fence a host that is not being declared down, or that answers.
 func (r *Registry) checkMayFence(ctx context.Context, req *ferryv1.MarkHostsRequest, names []string) error {
 	if !req.GetDown() {
 		return outcome.Errorf(connect.CodeInvalidArgument, "only hosts that are being declared down can be fenced")
 	}
-	r.Fleet.Ask(ctx, names...)
-	for _, name := range names {
-		if h, _ := r.Fleet.Host(name); h.Report.Answered() {
-			return outcome.Refusef("%s is not powered off: its agent answers\n  try: power it off, or wait until it has reported", name)
-		}
-	}
-	return ctx.Err()
+	return r.proof.CheckPoweredOff(ctx, names...)
 }
 
 // MarkHosts cordons hosts or declares them down, or takes either back.

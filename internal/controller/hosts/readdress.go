@@ -66,8 +66,10 @@ func (r *Registry) checkOldMachineIsGone(ctx context.Context, host inventory.Hos
 	if host.Report.Answered() && len(host.Report.Copies) > 0 && !host.FalseAddress {
 		return outcome.Refusef("the agent of %s still answers at %s, and holds %s\n  try: set the new addr in its agent.yaml and restart it; or if %s is another machine, first drain %[1]s", host.Name, host.Addr, host.Report.Copies[0].Vm, addr)
 	}
-	if fenced {
+	if fenced && (host.Report.Answered() || host.FalseAddress) { // the machine at host.Addr is accounted for
 		return nil
+	} else if fenced {
+		return r.proof.CheckNoKernelAnswers(ctx, host)
 	}
 	const cure = "try: start the agent at the new address; or if that machine has rebooted or is another, confirm that no machine runs at the old address, and add --fenced"
 	there := r.Fleet.AskAt(ctx, host.Host, addr)

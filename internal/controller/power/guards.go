@@ -96,7 +96,7 @@ func (d *Driver) checkDestinationGone(ctx context.Context, vm inventory.VM, fenc
 	case answered && to.Report.CopyOf(vm.Name) != nil:
 		return outcome.Refusef("%s still holds a copy of %s, and its agent answers\n  try: restore the network between %[1]s and %[3]s, and the move finishes by itself", to.Name, vm.Name, vm.Host)
 	case fenced:
-		return nil
+		return d.checkNoOtherHostHolds(vm.VM, true)
 	case vm.Stale:
 		return d.checkHasNotMovedOn(ctx, vm.VM)
 	case !answered:

@@ -49,6 +49,11 @@ func (d *Driver) StartVMs(ctx context.Context, req *ferryv1.StartVMsRequest) (*f
 	if _, err := d.Fleet.HostsOf(req.At); err != nil {
 		return nil, err
 	}
+	if req.Fenced {
+		if err := d.proof.CheckFenceOf(ctx, req.Names...); err != nil {
+			return nil, err
+		}
+	}
 	vms, err := d.eachVM(ctx, req.Names, func(name string) error {
 		_, err := d.Reach(ctx, lifecycle.Goal{VM: name, Running: true, At: req.At, Fenced: req.Fenced, NewDisk: req.NewDisk, LoseState: req.LoseState})
 		return err

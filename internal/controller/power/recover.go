@@ -32,6 +32,11 @@ func (d *Driver) RecoverVM(ctx context.Context, req *ferryv1.RecoverVMRequest) (
 	if req.LoseWrites != "" && req.Name == "" {
 		return &ferryv1.RecoverVMResponse{LostWrites: true}, d.Disks.GiveUpHost(ctx, req.LoseWrites)
 	}
+	if req.Fenced {
+		if err := d.proof.CheckFenceOf(ctx, req.Name); err != nil {
+			return nil, err
+		}
+	}
 	vm, known := d.CurrentVMs(ctx, req.Name)[req.Name]
 	switch {
 	case !known:
@@ -107,7 +112,11 @@ func (d *Driver) recoverByResuming(ctx context.Context, vm fleet.VM, fenced bool
 	if err := d.checkNotStrayed(vm); err != nil {
 		return nil, err
 	}
-	if !fenced && vm.Move.UnderWay() && vm.Incarnation != d.Fleet.Incarnation() {
+	if fenced {
+		if err := d.checkNoOtherHostHolds(vm, true); err != nil {
+			return nil, err
+		}
+	} else if vm.Move.UnderWay() && vm.Incarnation != d.Fleet.Incarnation() {
 		if err := d.checkHasNotMovedOn(ctx, vm); err != nil {
 			return nil, err
 		}
@@ -149,10 +158,8 @@ func (d *Driver) checkHasNotMovedOn(ctx context.Context, vm fleet.VM) error {
 	if err := d.proof.CheckRunsNowhereElse(ctx, vm, false); err != nil {
 		return err
 	}
-	for _, h := range d.Fleet.Hosts("") {
-		if h.Name != vm.Host && h.Report.CopyOf(vm.Name) != nil {
-			return outcome.Refusef("%s holds a copy of %s\n  try: restore the network between %[1]s, %[3]s and the store, and the move finishes by itself", h.Name, vm.Name, vm.Host)
-		}
+	if err := d.checkNoOtherHostHolds(vm, false); err != nil {
+		return err
 	}
 	// A host that has vouched has first claimed the record of any copy that it runs.
 	if err := d.Fleet.Sync(ctx); err != nil {
@@ -160,6 +167,17 @@ func (d *Driver) checkHasNotMovedOn(ctx context.Context, vm fleet.VM) error {
 	}
 	if now, _ := d.Fleet.VM(vm.Name); now != vm {
 		return outcome.Refusef("the record of %s has just changed\n  try: check `ferry vm list %[1]s`, and repeat this command", vm.Name)
+	}
+	return nil
+}
+
+// checkNoOtherHostHolds fails if any host but a VM's source has reported a copy of it. A fence overrules
+// only the last report of a host that has since fallen silent.
+func (d *Driver) checkNoOtherHostHolds(vm fleet.VM, fenced bool) error {
+	for _, h := range d.Fleet.Hosts("") {
+		if h.Name != vm.Host && h.Report.CopyOf(vm.Name) != nil && (h.Report.Answered() || !fenced) {
+			return outcome.Refusef("%s holds a copy of %s\n  try: restore the network between %[1]s, %[3]s and the store, and the move finishes by itself", h.Name, vm.Name, vm.Host)
+		}
 	}
 	return nil
 }

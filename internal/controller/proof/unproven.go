@@ -28,6 +28,10 @@ import (
 // concurrent use.
 type Prover struct {
 	*leader.Term
+
+	// FindLiveKernel returns one of the hosts whose kernel answers, and who has heard it, if anybody has.
+	FindLiveKernel func(context.Context, []inventory.Host) (alive inventory.Host, witness string, err error)
+
 	savingVouched sync.Mutex
 }
 

@@ -37,6 +37,11 @@ const (
 // Window. It returns an error if this host could not send, because silence would then prove
 // nothing.
 func Probe(ctx context.Context, from netip.Addr, addrs []netip.Addr, tries int) ([]bool, error) {
+	return ProbePort(ctx, from, addrs, fleet.TrialPort, tries)
+}
+
+// ProbePort is Probe for a caller that firewalls let through only to another port.
+func ProbePort(ctx context.Context, from netip.Addr, addrs []netip.Addr, port uint16, tries int) ([]bool, error) {
 	window, cancel := context.WithTimeout(ctx, Window)
 	defer cancel()
 	heard := make([]atomic.Bool, len(addrs))
@@ -44,7 +49,7 @@ func Probe(ctx context.Context, from netip.Addr, addrs []netip.Addr, tries int) 
 	for range tries {
 		for i, addr := range addrs {
 			if !heard[i].Load() {
-				dials.Go(func() error { return dial(window, from, addr, &heard[i]) })
+				dials.Go(func() error { return dial(window, from, netip.AddrPortFrom(addr, port), &heard[i]) })
 			}
 		}
 		wait.For(window, Window/2/time.Duration(tries))
@@ -58,8 +63,8 @@ func Probe(ctx context.Context, from netip.Addr, addrs []netip.Addr, tries int) 
 	return answered, errors.Join(err, ctx.Err())
 }
 
-func dial(ctx context.Context, from, to netip.Addr, heard *atomic.Bool) error {
-	conn, err := new(net.Dialer).DialTCP(ctx, "tcp4", netip.AddrPortFrom(from, 0), netip.AddrPortFrom(to, fleet.TrialPort))
+func dial(ctx context.Context, from netip.Addr, to netip.AddrPort, heard *atomic.Bool) error {
+	conn, err := new(net.Dialer).DialTCP(ctx, "tcp4", netip.AddrPortFrom(from, 0), to)
 	switch {
 	case err == nil:
 		heard.Store(true)

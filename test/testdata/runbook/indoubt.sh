@@ -20,6 +20,7 @@ ferry move db --to r1h0 --id doomed &
 eventually reached resumed
 eventually ticks_past "$(sector 1)"
 powercut $r1h0
+ssh $r1h0 ip rule add pref 1 blackhole # or the kernel that these machines share would answer for it
 eventually is db in-doubt
 
 : 'Recovery neither guesses, nor boots while the destination may be running.'
@@ -35,6 +36,7 @@ if wait $!; then echo 'the move was reported as a success' && false; fi
 
 : 'The destination comes back, and the VM can move there.'
 for port in 7403 7400 7401; do ssh $r1h0 ip rule delete ipproto 6 dport $port blackhole; done
+ssh $r1h0 ip rule delete pref 1 blackhole
 start_agent $r1h0
 ferry move db --to r1h0
 eventually reaches 100.64.0.10

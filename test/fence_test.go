@@ -1,0 +1,38 @@
+package test
+
+import "testing"
+
+// A lab's hosts share one kernel, which answers for a host that has no process left. These scripts end that, and undo it.
+const (
+	silence   = "ip rule add pref 1 blackhole"
+	unsilence = "ip rule delete pref 1 blackhole"
+)
+
+// powerOff is cutPower for a host that is to be fenced. Its kernel answers nobody until libvirt starts again.
+func (h *libvirtHost) powerOff() {
+	h.cutPower()
+	h.sh(silence)
+}
+
+// Bug 640. Only the agent is dead, and the VM runs on.
+func TestNoHostIsFencedWhileItsKernelAnswers(t *testing.T) {
+	l := newLab(t, fourHosts).up()
+	l.createStandIn("db", "acme", "--at", "r0h1")
+	host := l.kill("r0h1")
+	l.eventuallyRuns("host", "down", "r0h1")
+	const refusal = "r0h1 is not powered off: its kernel answers"
+	for _, command := range []string{"host evacuate r0h1", "host down r0h1", "vm start db", "recover db --boot", "vm delete db", "host readdress r0h1 --addr 10.0.0.99"} {
+		l.expect(3, command+" --fenced", refusal, "start the agent of r0h1")
+	}
+	for _, port := range []string{"7401", "7408"} { // a firewall stops the leader's probes, or the hosts'
+		host.sh(silence + " ipproto 6 sport " + port)
+		l.expect(3, "vm start db --fenced", refusal)
+		host.sh(unsilence)
+	}
+	if now := l.vm("db"); now.Host != "r0h1" {
+		t.Errorf("the VM has gone to %s", now.Host)
+	}
+	if copies := l.countProcesses("ferry-keeper\x00db\x00"); copies != 1 {
+		t.Errorf("the VM has %d copies", copies)
+	}
+}
