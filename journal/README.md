@@ -429,6 +429,10 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 395: rebooted hosts wait behind repairs](bug-395-empty-tables-behind-repairs.md) | Fixed. |
 | [Bug 396: two lookups that are both wrong](bug-396-two-lookups-that-are-both-wrong.md) | Narrowed. |
 | [Bug 397: a drain prefers a host that refuses](bug-397-a-refusing-host-is-preferred.md) | Open. |
+| [Bug 508: a power cut after a live move loses the TPM and the UEFI variables](bug-508-firmware-state-is-not-flushed.md) | Fixed. |
+| [Bug 511: `virsh blockpull` early in a move kills the guest](bug-511-a-block-job-between-two-jobs.md) | Fixed. |
+| [Bug 512: a command on the destination leaves the guest running nowhere](bug-512-a-command-before-the-first-run.md) | Fixed. |
+| [Bug 513: a confirmed `virsh define` is lost in a move](bug-513-a-definition-lost-in-a-move.md) | Fixed. |
 | [Bug 501: a disk with an I/O thread loses flushed writes](bug-501-a-cleared-bitmap.md) | Fixed. |
 | [Bug 502: Ferry's bitmap aborts a domain's QEMU](bug-502-a-bitmap-that-aborts-qemu.md) | Fixed. |
 | [Bug 400: a guest stays paused because QEMU refused one resume](bug-400-one-try-at-the-monitor.md) | Fixed. |

@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/cputime"
+	"github.com/tallowmere/ferry/internal/vm/domain"
 )
 
 // A move is one attempt to receive a VM. It feeds a handover.Destination its
@@ -152,7 +153,11 @@ func (m *move) handleEventsWhile(stage handover.DestinationStage) error {
 
 func (m *move) step(event handover.Event) error {
 	for _, action := range m.machine.Step(event) {
-		if err := m.do(action); err != nil {
+		err := m.do(action)
+		if errors.Is(err, domain.ErrNeverRan) {
+			return m.giveBack(err)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -223,7 +228,12 @@ func (m *move) commit(label handover.Label) error {
 		m.reached(trace.Event{Phase: trace.Committed})
 		return m.step(handover.CommitResult{Taken: true})
 	}
-	m.noteError(fmt.Errorf("the staged copy failed before its commit: %w", err))
+	return m.giveBack(fmt.Errorf("the staged copy failed before its commit: %w", err))
+}
+
+// giveBack is for a copy whose source has let go, and that has never run.
+func (m *move) giveBack(cause error) error {
+	m.noteError(cause)
 	m.unwanted.Store(true)
 	if err := m.discard(); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/keyed"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/domain"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
 )
 
@@ -75,6 +76,10 @@ func (c *Copy) LabelDisks(action handover.Action) error {
 
 // resume asks for as long as the copy exists, if it has run before. It may be the VM's only one.
 func (c *Copy) resume(ctx context.Context, label Label) error {
+	// libvirt may have ended a staged domain since its commit. Its source can have it back until its disks have arrived.
+	if c.Domain() != nil && c.State().Gate == fleet.Staged && errors.Is(c.PingKeeper(), keeper.ErrGone) {
+		return domain.ErrNeverRan
+	}
 	if err := c.LabelDisks(handover.Resume{Label: label.Label}); err != nil {
 		return fmt.Errorf("the label of the VM's disk does not let it run: %w", err)
 	}

@@ -56,6 +56,9 @@ func (d Destination) Stage() DestinationStage { return d.stage }
 // Step takes one event, and returns what to do about it.
 func (d *Destination) Step(e Event) []Action {
 	switch {
+	case e == CommitResult{Taken: false}:
+		d.label.Committed = d.label.Committed || d.stage == DestinationResumed
+		return d.discard() // the copy has never run, so the source may have the VM back
 	case d.stage == DestinationResumed || d.stage == DestinationAborted:
 		return nil
 	case d.stage == DestinationDiscarding:
@@ -64,8 +67,6 @@ func (d *Destination) Step(e Event) []Action {
 		return d.discard()
 	case e == CommitResult{Taken: true}:
 		return d.arrive()
-	case e == CommitResult{Taken: false}:
-		return d.discard() // no resume was ever sent, so the source may have the VM back
 	case d.stage == DestinationAdopted:
 		return d.adopted(e)
 	}

@@ -477,6 +477,12 @@ func (s *stepper) faults() {
 		fault(i, "THE AGENT RESTARTS", func(w *world) { w.restart(i, s.bug) })
 		if s.bounds.deaths && (h.gate == fleet.Staged || h.starting) {
 			fault(i, "THE COPY DIES", func(w *world) { w.die(i) })
+			if h.role == arriving && h.destination.value().Stage() == DestinationResumed {
+				fault(i, "LIBVIRT ENDS THE COPY", func(w *world) {
+					w.die(i)
+					w.hosts[i].neverRan = true
+				})
+			}
 		}
 		fault(i, "POWER LOSS", func(w *world) {
 			w.noteLoss(i)

@@ -111,7 +111,8 @@ type (
 	// LetGoResult: the outcome of LetGo. The keeper's watchdog may have been first.
 	LetGoResult struct{ InTime bool }
 
-	// CommitResult: the outcome of Commit. A copy that did not take it has been destroyed.
+	// CommitResult: the outcome of Commit. A copy that did not take it has been destroyed. So has
+	// one whose Resume has failed with proof that it never ran, and the actions after that are dropped.
 	CommitResult struct{ Taken bool }
 
 	// Heard: a word from the other host, and the pause at which that host stood.

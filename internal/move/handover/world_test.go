@@ -72,6 +72,7 @@ type host struct {
 	fresh bool // the copy holds every write that the VM has ever made
 
 	starting bool // the gate is open, and the hypervisor has yet to run the guest for the first time
+	neverRan bool // the copy has died, and its agent will have proof that it never ran
 
 	job job // in libvirt
 
@@ -206,6 +207,12 @@ func (w *world) act(i int) {
 	h := &w.hosts[i]
 	action := h.todo[0].value()
 	h.todo = [5]interned[Action]{h.todo[1], h.todo[2], h.todo[3], h.todo[4]}
+	if _, resumes := action.(Resume); resumes && h.neverRan {
+		h.todo, h.neverRan = [5]interned[Action]{}, false
+		w.destroy(i)
+		w.feed(i, CommitResult{false}, bug{})
+		return
+	}
 	if !w.labelDiskFor(i, action, h.move) {
 		switch action.(type) {
 		case LetGo:

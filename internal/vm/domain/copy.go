@@ -402,8 +402,7 @@ func (c *Copy) Suspended() (bool, error) {
 // Relabel replaces the label and leaves the gate alone.
 func (c *Copy) Relabel(label []byte) error { return c.do(request{Op: opRelabel, Label: label}) }
 
-// Commit is Relabel for a staged copy, for which a paused guest may be waiting. Once its source has
-// let go, libvirt's job ends too, and `virsh resume` can run the copy.
+// Commit is Relabel for a staged copy, for which a paused guest may be waiting.
 func (c *Copy) Commit(label []byte, sourceHasLetGo bool) error {
 	return c.doWhileStaged(request{Op: opRelabel, Label: label, Commits: sourceHasLetGo})
 }

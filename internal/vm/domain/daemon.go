@@ -42,10 +42,10 @@ func (k *domainKeeper) loseDaemon(first bool) {
 	if k.daemon != nil || first { // libvirt may have died with the last keeper
 		k.queueAtMonitor()
 	}
-	if k.daemon != nil && k.note.Job == jobOpen && k.note.Gate == fleet.Staged {
+	if k.daemon != nil && k.note.Job == jobOpen && k.note.Gate == fleet.Staged && !k.note.Committed {
 		_ = k.edit(func(n *note) { n.Ending = true }) // as the next libvirt would, but the source need not wait for that
 	}
-	k.daemon = nil
+	k.daemon, k.arrivalJob = nil, nil
 	k.abortSending(libvirt.ErrNoAnswer)
 }
 
@@ -98,7 +98,7 @@ func (k *domainKeeper) hear(event virt.DomainEventLifecycleMsg) {
 	case virt.DomainEventSuspended, virt.DomainEventCrashed:
 		k.suspended = true
 	case virt.DomainEventResumed:
-		k.suspended = false
+		k.suspended, k.heardResume = false, true
 	case virt.DomainEventStopped:
 		k.lastStop = cmp.Or(k.lastStop, new(virt.DomainEventStoppedDetailType(event.Detail)))
 	}

@@ -63,6 +63,9 @@ type domainKeeper struct {
 	inbound   *os.File                   // the stream, while a staged copy is being loaded
 	staging   bool                       // a request is filling the staged copy
 
+	arrivalJob  *libvirt.Conn // on which this keeper has opened a destination's job
+	heardResume bool          // libvirt has told this keeper that the guest runs
+
 	reboot rebootWait
 
 	stoppedGuest bool      // the keeper has done so itself, since the last attempt began
@@ -270,6 +273,9 @@ func (k *domainKeeper) answer(q request) reply {
 	if q.Commits {
 		return replyOf(k.commit(q.Label))
 	}
+	if k.note.Ending && k.note.Job == jobOpen && q.Op == opResume {
+		return replyOf(ErrNeverRan)
+	}
 	if k.note.Ending && q.Op != opDestroy && q.Op != opHandOver {
 		return replyOf(keeper.ErrGone)
 	}
@@ -297,15 +303,18 @@ func (k *domainKeeper) answer(q request) reply {
 	return replyOf(errors.New("the domain's keeper is too old for this request; release the domain, and adopt it again"))
 }
 
-// inspect does not vouch for a guest that has died, or has yet to run here: its source deletes its
-// own copy on that word.
+// inspect does not vouch for a guest that has died, has yet to run here, or would lose its firmware's state
+// in a power cut: its source deletes its own copy on that word.
 func (k *domainKeeper) inspect() reply {
+	k.await(flushWait, func() bool { return !k.note.owesFlush() })
 	switch {
-	case k.note.Gate != fleet.Running:
-	case k.qemuGone:
+	case k.qemuGone && (k.note.Gate == fleet.Running || k.note.Committed):
 		return replyOf(keeper.ErrGone)
+	case k.note.Gate != fleet.Running:
 	case k.note.arriving():
 		return replyOf(errors.New("libvirt has yet to resume the guest"))
+	case k.note.owesFlush():
+		return replyOf(errors.New("the domain's UEFI variables and TPM have yet to reach this host's drive"))
 	}
 	return k.state()
 }
@@ -323,6 +332,9 @@ func (k *domainKeeper) release(label []byte) error {
 	k.await(fleet.Forever, func() bool { return s.sealed || s.failure != nil })
 	if k.isBeingDestroyed() {
 		k.abortSending(errors.New("the domain was destroyed during its move"))
+	}
+	if libvirt.EditionOf(k.note.Spec.Name) != s.edition { // a transient domain can be defined at any time
+		k.abortSending(libvirt.ErrEdited)
 	}
 	if s.failure != nil || !time.Now().Before(s.deadline) {
 		return keeper.ErrNotPaused
@@ -377,6 +389,9 @@ func (k *domainKeeper) resume(label []byte) error {
 		return err
 	}
 	k.await(fleet.Forever, func() bool { return !k.note.arriving() || k.qemuGone })
+	if k.note.arriving() && k.note.Job == jobOpen {
+		return ErrNeverRan
+	}
 	if k.note.arriving() {
 		return keeper.ErrGone
 	}

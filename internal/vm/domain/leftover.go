@@ -120,7 +120,7 @@ func (c Config) unmark(vm fleet.Spec) error {
 // markArrival notes any definition that this host has of its own. One that an earlier move has left is not that.
 func (c Config) markArrival(daemon *libvirt.Conn, vm fleet.Spec) error {
 	libvirt.AllowEdits(vm.Name) // a power cut may have left them forbidden
-	if _, marked := c.Markers.Read(vm.Domain.UUID); marked {
+	if marker, marked := c.Markers.Read(vm.Domain.UUID); marked && !marker.Transient {
 		return nil
 	}
 	marker := libvirt.Marker{Name: vm.Name, UUID: vm.Domain.UUID}
@@ -136,15 +136,29 @@ func (c Config) markArrival(daemon *libvirt.Conn, vm fleet.Spec) error {
 	return c.Markers.Write(marker)
 }
 
-// giveUpDefinition undefines a domain, or puts back the definition that its move has replaced.
+// markTransient is for a marked domain whose move carries no definition. See libvirt.Marker.
+func (c Config) markTransient(vm fleet.Spec) error {
+	return c.Markers.Write(libvirt.Marker{Name: vm.Name, UUID: vm.Domain.UUID, Transient: true})
+}
+
+func (c Config) movesAsTransient(vm fleet.Spec) bool {
+	marker, _ := c.Markers.Read(vm.Domain.UUID)
+	return marker.Transient
+}
+
+// giveUpDefinition removes the definition that a move has taken or brought, and puts back any that it has replaced.
 func (c Config) giveUpDefinition(daemon *libvirt.Conn, vm fleet.Spec) error {
 	marker, _ := c.Markers.Read(vm.Domain.UUID)
+	if marker.Transient {
+		return nil
+	}
 	if marker.Replaced == "" {
 		return daemon.Undefine(libvirt.Handle(vm.Name, vm.Domain.UUID))
 	}
 	if err := libvirt.ConcealCopies(marker.Replaced); err != nil {
 		return err
 	}
+	libvirt.AllowEdits(vm.Name)
 	if _, err := daemon.DomainDefineXML(marker.Replaced); err != nil {
 		return err
 	}

@@ -91,9 +91,12 @@ type note struct {
 	Defined bool `json:"defined,omitzero"`
 
 	// Job is how far libvirt's job for a loaded copy has come, and is empty once that has ended. Committed
-	// means that the source has let go, so that it may end.
+	// means that the source has let go.
 	Job       jobState `json:"job,omitzero"`
 	Committed bool     `json:"committed,omitzero"`
+
+	// Unflushed are the files of the firmware's state, from the guest's arrival until they are durable.
+	Unflushed []string `json:"unflushed,omitzero"`
 
 	// Unsettled means that the guest has come here, and the ledger does not show that yet. Its source may
 	// still be told to resume it, so the marker must stay, and autostart must stay parked.
@@ -110,7 +113,7 @@ type jobState string
 
 const (
 	jobOpen   jobState = "open"   // so the guest has not run here
-	jobEnding jobState = "ending" // it may have ended
+	jobEnding jobState = "ending" // it may have ended, and the guest may have run
 )
 
 // owed is what a move has left to be done for a domain, once its gate is open and no stream is being sent.
@@ -126,6 +129,10 @@ type owed struct {
 
 // arriving reports whether the guest has yet to run here for the first time.
 func (n note) arriving() bool { return n.Loaded && n.Owed.Resume }
+
+func (n note) owesFlush() bool {
+	return len(n.Unflushed) > 0 && n.Gate == fleet.Running && !n.arriving()
+}
 
 // leavesMarker reports whether a copy that has ended leaves a marker to its agent: one of a guest that has
 // run here before the ledger knew, or one that is not this copy's.

@@ -90,7 +90,8 @@ type reply struct {
 //	1: offers have an Origin, autostart is never turned off, and every source has a freezer
 //	2: the note says where the memory of a guest that is sent lies
 //	3: a guest counts as unsent until its migration may complete, and not just until it may pause; local disks move
-const keeperVersion = 3
+//	4: a block job that starts in a move ends the attempt, and a transient domain's new definition stays
+const keeperVersion = 4
 
 // News is how far QEMU has come with a stream. One field is set.
 type News struct {
@@ -107,7 +108,7 @@ func replyOf(err error) reply {
 }
 
 func (r reply) err() error {
-	for _, known := range []error{keeper.ErrNotPaused, keeper.ErrGone} {
+	for _, known := range []error{keeper.ErrNotPaused, keeper.ErrGone, ErrNeverRan} {
 		if r.Error == known.Error() {
 			return known
 		}

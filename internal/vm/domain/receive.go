@@ -16,9 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
-// This file is the keeper's part in taking a domain. libvirt never resumes a destination by
-// itself, but obeys `virsh resume` once its job has ended. So that job stays open until the commit, when the
-// source has let go. libvirt ends the QEMU of an open job if it restarts, or if the job's connection is lost.
+// This file is the keeper's part in taking a domain, until its copy holds the whole guest. See finish.go.
 
 // receive fills a staged copy. It returns once the copy holds the whole guest, or never will.
 func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (err error) {
@@ -48,6 +46,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	if err != nil {
 		return fleet.IncompatibleIf(n.Config.Daemon.IsAbsent(), err)
 	}
+	k.update(func() { k.arrivalJob = job })
 	if err := k.revealCopies(job, n, offer); err != nil {
 		return job.MarkIfLasting(n.handle(), err)
 	}
@@ -61,6 +60,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	if err := k.mark(job, n, offer); err != nil {
 		return err
 	}
+	found := libvirt.EditionOf(n.Spec.Name)
 	cookie, socket, err := startQEMU(job, n, offer)
 	if err != nil {
 		return err
@@ -74,7 +74,11 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	if err := job.CheckNeighbours(n.Config.Arrivals, offer); err != nil {
 		return err
 	}
-	if err := define(job, n, offer); err != nil {
+	if err := define(job, n, offer, found); err != nil {
+		return err
+	}
+	firmware, err := job.LocalFirmwareFiles(n.handle())
+	if err != nil {
 		return err
 	}
 	loaded, err := job.WatchLoad(n.handle())
@@ -99,7 +103,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	return k.lockAndEdit(func(n *note) {
 		n.Loaded, n.Unsettled, n.Disks = true, true, disks
 		n.Owed.Marker = true
-		n.Job = jobOpen
+		n.Job, n.Unflushed = jobOpen, firmware
 	})
 }
 
@@ -124,60 +128,6 @@ func (k *domainKeeper) awaitLoad(job *libvirt.Conn, n note, loaded <-chan libvir
 		case <-changed:
 		}
 	}
-}
-
-// commit returns once libvirt's job has ended, so that the guest no longer depends on it. An error means
-// that the copy has never run, and never will. The caller holds the lock.
-func (k *domainKeeper) commit(label []byte) error {
-	if !k.note.Ending {
-		if err := k.edit(func(n *note) { n.Label, n.Committed = label, true }); err != nil {
-			return err
-		}
-	}
-	k.await(fleet.Forever, func() bool { return k.note.Job == "" || k.note.Ending })
-	if k.note.Ending && (k.note.Job == jobOpen || !k.note.Committed) {
-		return keeper.ErrGone
-	}
-	return nil
-}
-
-// finish ends the job of a copy whose source has let go. A `virsh resume` that has been waiting may then run it.
-func (k *domainKeeper) finish(now situation) error {
-	if now.daemon == nil {
-		return libvirt.ErrNoAnswer
-	}
-	switch now.Config.Daemon.Arrival(now.Spec.Name) {
-	case libvirt.Prepared:
-		if err := now.Disks.CheckUnchanged(); err != nil {
-			return err
-		}
-		var err error
-		k.update(func() {
-			if err = keeper.ErrGone; !k.note.Ending { // or the source may be running again
-				err = k.edit(func(n *note) { n.Job = jobEnding })
-			}
-		})
-		if err != nil {
-			return err
-		}
-		if err := now.daemon.Finish(now.handle()); err != nil {
-			if errors.As(err, new(virt.Error)) || now.Config.Daemon.Arrival(now.Spec.Name) != "" {
-				err = errors.Join(err, k.lockAndEdit(func(n *note) { n.Job = jobOpen }))
-			}
-			return err
-		}
-	case "":
-		// An earlier keeper has ended the job, or else libvirt has restarted and is ending QEMU.
-		if now.Job == jobOpen {
-			return errors.New("libvirt has lost the job")
-		}
-	default:
-		return errors.New("libvirt is still obeying an earlier keeper")
-	}
-	if !k.closeJob() {
-		_ = now.daemon.DropAnchor(now.handle()) // or else it goes with the domain
-	}
-	return k.lockAndEdit(func(n *note) { n.Job = "" })
 }
 
 func (k *domainKeeper) openReceiving(q request) (note, error) {
@@ -225,6 +175,11 @@ func (k *domainKeeper) mark(job *libvirt.Conn, n note, offer libvirt.Offer) erro
 	if err := n.Config.markArrival(job, n.Spec); err != nil {
 		return err
 	}
+	if offer.Persistent == "" && libvirt.EditionOf(n.Spec.Name) == "" {
+		if err := n.Config.markTransient(n.Spec); err != nil {
+			return err
+		}
+	}
 	if err := k.lockAndEdit(func(n *note) { n.SharesFiles, n.Defined = offer.SharesFiles, true }); err != nil {
 		return err
 	}
@@ -255,14 +210,18 @@ func startQEMU(job *libvirt.Conn, n note, offer libvirt.Offer) (cookie []byte, s
 
 // define gives this host the persistent definition now, when a failure costs nothing. Any sooner, and
 // `virsh start` could boot it while the hook lets the move's own QEMU through.
-func define(job *libvirt.Conn, n note, offer libvirt.Offer) error {
+// It replaces only the edition that the move has found here: a later one is an operator's, and is newer than the offer.
+func define(job *libvirt.Conn, n note, offer libvirt.Offer, found libvirt.Edition) error {
+	name := n.Spec.Name
 	if offer.Persistent == "" {
 		return nil
 	}
-	if _, err := job.DomainDefineXML(offer.Persistent); err != nil {
-		return fleet.IncompatibleIf(libvirt.IsUnsupported(err), fmt.Errorf("libvirt cannot define %s: %w", n.Spec.Name, err))
+	if libvirt.EditionOf(name) == found {
+		if _, err := job.DomainDefineXML(offer.Persistent); err != nil {
+			return fleet.IncompatibleIf(libvirt.IsUnsupported(err), fmt.Errorf("libvirt cannot define %s: %w", name, err))
+		}
 	}
-	return libvirt.SyncDefinitions()
+	return errors.Join(libvirt.ForbidEdits(name, libvirt.EditionOf(name)), libvirt.SyncDefinitions())
 }
 
 // takeQEMU notes the process that libvirt has started, and takes its TAPs.

@@ -175,7 +175,7 @@ func (k *domainKeeper) endSealed(now situation) error {
 		defer close(confirmed)
 		daemon, err := now.Config.Daemon.Dial(ctx)
 		if err == nil && now.Config.keepDeparted(daemon, now.Spec) == nil {
-			_ = daemon.ConfirmMoved(now.handle()) // endCopy does what is left
+			_ = daemon.ConfirmMoved(now.handle(), now.Config.movesAsTransient(now.Spec)) // endCopy does what is left
 		}
 	}()
 	// A query that waits for the stopped QEMU holds libvirt up, too.

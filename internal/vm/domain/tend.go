@@ -25,7 +25,7 @@ func (k *domainKeeper) tend() (why string) {
 	backoff := wait.Backoff{First: retryInterval, Last: redialInterval}
 	for {
 		k.mu.Lock()
-		now := situation{note: k.note, daemon: k.daemon, freezer: k.freezer, qemuGone: k.qemuGone, suspended: k.suspended}
+		now := situation{note: k.note, daemon: k.daemon, arrivalJob: k.arrivalJob, freezer: k.freezer, qemuGone: k.qemuGone, suspended: k.suspended}
 		now.busy = k.sending != nil || k.cutting != nil || k.staging
 		changed := k.changed.Next()
 		if now.Ending && k.inbound != nil {
@@ -53,11 +53,12 @@ func (k *domainKeeper) tend() (why string) {
 // A situation is what a keeper knew at one instant.
 type situation struct {
 	note
-	daemon    *libvirt.Conn
-	freezer   freezer
-	qemuGone  bool
-	suspended bool
-	busy      bool // a request is sending or receiving the guest
+	daemon     *libvirt.Conn
+	arrivalJob *libvirt.Conn
+	freezer    freezer
+	qemuGone   bool
+	suspended  bool
+	busy       bool // a request is sending or receiving the guest
 }
 
 // tendOnce says why the copy has ended, if it has. After an error it must soon be called again.
@@ -67,6 +68,8 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 		return "", nil
 	case now.Ending && now.Gate != fleet.Running:
 		return "Ferry has ended the copy", k.endCopy(now)
+	case now.owesFlush(): // even if the guest has ended, since the note of that settles its move too
+		return "", k.flushFirmware(now)
 	case now.qemuGone && now.Gate == fleet.Running:
 		return "the domain has been shut down, destroyed or moved away, or its QEMU has died; see `virsh domstate --reason`", k.noteStop(now)
 	case now.qemuGone && now.Gate == fleet.Staged && !now.Loaded, now.Gate == fleet.Staged && now.QEMU == process{}:
@@ -75,7 +78,7 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 		return "", k.lockAndEdit(func(n *note) { n.Ending = n.Gate == fleet.Staged })
 	case now.qemuGone:
 		return "", nil // whether the definition stays depends on how the move ends
-	case now.Job != "" && (now.Committed || now.Gate == fleet.Running):
+	case now.Job != "" && now.Gate == fleet.Running:
 		return "", k.finish(now)
 	case now.Gate != fleet.Running:
 		return "", k.keepPaused(now)
@@ -94,8 +97,8 @@ func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
 	return "", nil
 }
 
-// keepPaused undoes a `virsh resume` of a copy whose gate is shut. libvirt's job lets that through only for a committed
-// copy, which is unharmed by it, or for one that an older keeper has staged, which may have run twice and is ended.
+// keepPaused undoes a `virsh resume` of a copy whose gate is shut. libvirt lets that through only if an older keeper
+// has ended its job. A committed copy is unharmed by it. Any other may have run twice, and is ended.
 func (k *domainKeeper) keepPaused(now situation) error {
 	if now.Gate == fleet.Released && now.QEMU.isStopped() {
 		_ = now.freezer.set(true) // not in the pause, since the kernel can take long; the stop seals the copy without it
@@ -296,7 +299,7 @@ func (k *domainKeeper) endCopy(now situation) error {
 	if err := now.Config.keepDeparted(now.daemon, now.Spec); err != nil {
 		return err
 	}
-	return now.daemon.Undefine(now.handle())
+	return now.Config.giveUpDefinition(now.daemon, now.Spec)
 }
 
 // endQEMU ends a paused QEMU whose guest runs on another host, or may. A released one is sealed, unless

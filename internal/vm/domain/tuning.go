@@ -69,6 +69,9 @@ const (
 	// replyTimeout is how long an agent waits for a keeper that has nothing to ask libvirt.
 	replyTimeout = 2 * time.Second
 
+	// flushWait is how long a keeper's answer waits for a flush. It is less than replyTimeout, and the agent asks again.
+	flushWait = time.Second
+
 	// stuckTimeout is how long the keeper of a staged copy may be silent before it is replaced.
 	stuckTimeout = 5 * time.Second
 

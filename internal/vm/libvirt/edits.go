@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// This file keeps `virsh define` and `virsh edit` from a source that has been sent. They are the only
-// changes that do not wait for libvirt's job, and the destination would never hear of them.
+// This file keeps `virsh define` and `virsh edit` from a source that has been sent, and from a destination that
+// may yet be given up. They are the only changes that do not wait for libvirt's job, and the other host would never hear of them.
 //
 // The daemon writes a definition to a new file, which it then renames. A directory of that name makes it refuse.
 
@@ -35,6 +35,9 @@ func EditionOf(name string) Edition {
 }
 
 // ForbidEdits fails unless the definition is still of that edition. It then stays so until AllowEdits.
+//
+// Nothing is forbidden for a transient domain, since a daemon that fails to define one forgets it, though it runs.
+// See Marker.Transient.
 func ForbidEdits(name string, sent Edition) error {
 	var err error
 	if sent != "" { // or else the domain is transient, or the daemon keeps its definitions elsewhere

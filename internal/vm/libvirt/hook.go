@@ -51,6 +51,9 @@ type Marker struct {
 	// Arriving is for Adoptions. It means that a move to this host has begun, and that the domain has yet to run here.
 	Arriving bool `json:"arriving,omitzero"`
 
+	// Transient means that the move has neither taken nor brought a definition. One that this host has is an operator's, and stays.
+	Transient bool `json:"transient,omitzero"`
+
 	// Replaced is a definition of the same UUID that this host had before the move. It comes back if the domain does not stay.
 	Replaced              string `json:"replaced,omitzero"`
 	ReplacedAutostart     bool   `json:"replaced_autostart,omitzero"`

@@ -3,6 +3,7 @@ package libvirt
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -15,6 +16,8 @@ import (
 
 	virt "github.com/digitalocean/go-libvirt"
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/system/durable"
 )
 
 // This file lets a move's job outlast the process that began it.
@@ -45,6 +48,41 @@ var arrivalInStatus = regexp.MustCompile(`<job [^>]*async='migration in'[^>]* ph
 
 // Arrival is Phase for a domain that is being received.
 func (d Daemon) Arrival(name string) Phase { return Phase(d.findInStatus(name, arrivalInStatus)) }
+
+// HandOnArrival is for a daemon that has died with a destination's job open. The next would end that QEMU. This
+// gives the job the last phase of the older protocol, from which it runs the guest instead, before it obeys any command.
+// It fails if the next daemon may have read the old phase, and reports whether it may have read the new one.
+func (d Daemon) HandOnArrival(name string) (mayRun bool, _ error) {
+	if err := d.checkDown(); err != nil {
+		return false, err
+	}
+	path := filepath.Join(d.pidFiles(), name+".xml")
+	status, err := os.ReadFile(path)
+	if err != nil {
+		return false, err
+	}
+	if at := arrivalInStatus.FindSubmatchIndex(status); at != nil {
+		err = durable.WriteFile(path, slices.Replace(status, at[2], at[3], []byte("finish2")...))
+	}
+	return true, errors.Join(err, d.checkDown())
+}
+
+// checkDown goes by the lock that a daemon takes before it reads the state of its domains.
+func (d Daemon) checkDown() error {
+	file, err := os.Open(filepath.Join(d.pidFiles(), "driver.pid"))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, &lock); err != nil || lock.Type == unix.F_UNLCK {
+		return err
+	}
+	return errors.New("libvirt is starting, or has yet to end")
+}
 
 var monitorInStatus = regexp.MustCompile(`<monitor path='([^']*)'`)
 

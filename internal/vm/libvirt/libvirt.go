@@ -206,9 +206,9 @@ func (c *Conn) Undefine(domain virt.Domain) error {
 
 // SyncDefinitions makes the definitions and autostart flags outlast a power cut. The daemon syncs the
 // files that it writes, but not their directories. One that keeps them elsewhere is not helped.
-func SyncDefinitions() error { return syncDirs(definitions, definitions+"/autostart") }
+func SyncDefinitions() error { return syncIfThere(definitions, definitions+"/autostart") }
 
-func syncDirs(paths ...string) error {
+func syncIfThere(paths ...string) error {
 	for _, path := range paths {
 		dir, err := os.Open(path)
 		if errors.Is(err, os.ErrNotExist) {

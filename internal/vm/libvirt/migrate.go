@@ -16,7 +16,7 @@ import (
 // This file is the phases of libvirt's migration protocol, version 3. The calls of one side must
 // be made on one connection, since the daemon ties its job to that.
 
-// migration leaves both copies paused at the end, and lets nobody change the domain meanwhile.
+// migration lets nobody change the domain meanwhile, and leaves both copies paused until Finish.
 const migration = virt.MigrateLive | virt.MigratePaused | virt.MigrateChangeProtection | virt.MigrateAbortOnError
 
 // An Offer is all that a destination needs of a domain besides its memory and the state of its devices.
@@ -227,7 +227,7 @@ func (c *Conn) WatchLoad(domain virt.Domain) (<-chan QEMUEvent, error) {
 	})
 }
 
-// Finish ends the destination's job once its QEMU has loaded the whole stream, and leaves the guest paused.
+// Finish runs a guest whose QEMU has loaded the whole stream, and then ends the destination's job.
 // Any connection will do. If libvirt refuses, it has ended that QEMU.
 func (c *Conn) Finish(domain virt.Domain) error { return c.finish(domain, 0) }
 
@@ -237,7 +237,8 @@ func (c *Conn) CancelArrival(domain virt.Domain) {
 }
 
 func (c *Conn) finish(domain virt.Domain, cancelled int32) error {
-	_, _, err := c.DomainMigrateFinish3Params([]virt.TypedParam{text("destination_name", domain.Name)}, nil, uint32(migration&^virt.MigrateChangeProtection), cancelled)
+	const flags = migration &^ (virt.MigrateChangeProtection | virt.MigratePaused)
+	_, _, err := c.DomainMigrateFinish3Params([]virt.TypedParam{text("destination_name", domain.Name)}, nil, uint32(flags), cancelled)
 	return err
 }
 
@@ -246,9 +247,14 @@ func (c *Conn) ConfirmFailure(domain virt.Domain) error {
 	return c.DomainMigrateConfirm3Params(domain, nil, nil, uint32(migration), 1)
 }
 
-// ConfirmMoved ends such a job, its QEMU, the domain's definition and the state of its TPM on this host.
-func (c *Conn) ConfirmMoved(domain virt.Domain) error {
-	return c.DomainMigrateConfirm3Params(domain, nil, nil, uint32(migration|virt.MigrateUndefineSource), 0)
+// ConfirmMoved ends such a job and its QEMU. Unless the domain was sent as a transient one, it also removes
+// the definition and the state of the TPM from this host.
+func (c *Conn) ConfirmMoved(domain virt.Domain, transient bool) error {
+	flags := migration
+	if !transient {
+		flags |= virt.MigrateUndefineSource
+	}
+	return c.DomainMigrateConfirm3Params(domain, nil, nil, uint32(flags), 0)
 }
 
 // TPMState is the directory in which the daemon keeps the state of a domain's TPM, if it has one.

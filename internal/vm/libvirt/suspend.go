@@ -28,6 +28,15 @@ func (c *Conn) ForgetThatGuestRuns(domain virt.Domain, cookie []byte) error {
 
 // CheckUnchanged fails unless an offer still describes the domain. It takes the address of this host's agent.
 func (c *Conn) CheckUnchanged(domain virt.Domain, agent netip.Addr, offer Offer) error {
+	// Of Begin's refusals, only this one does not show in a definition, and Perform repeats none.
+	// QEMU lists a job until the daemon has seen to its end, which waits for the move's own job.
+	var jobs []struct{}
+	if err := c.askQEMU(domain, `{"execute": "query-jobs"}`, &jobs); err != nil {
+		return err
+	}
+	if len(jobs) > 0 {
+		return fmt.Errorf("a block job was started during the move of %s; see `virsh blockjob`", domain.Name)
+	}
 	now, err := c.describe(domain, agent, Offer{Running: offer.Running})
 	if err == nil && !offer.DescribesSame(now) {
 		return ErrEdited

@@ -1,0 +1,108 @@
+package domain
+
+import (
+	"cmp"
+	"errors"
+
+	virt "github.com/digitalocean/go-libvirt"
+
+	"github.com/tallowmere/ferry/internal/vm/keeper"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
+)
+
+// This file runs a guest that has come here, for the first time.
+//
+// libvirt's job is its lock on the domain, as in seal.go. A command that has waited for the job's end must find a
+// guest that runs: QEMU aborts on some while its disks are inactive, and others would take the pause for an
+// operator's. So the job stays open until the gate opens, and libvirt runs the guest in that job.
+//
+// libvirt ends the QEMU of an open job if it restarts, if the job's connection is lost, or if it cannot run the
+// guest. The source may then have the guest back, but only if it is known never to have run here.
+
+// ErrNeverRan means that a staged copy has ended, and that its guest has never run in it.
+var ErrNeverRan = errors.New("libvirt has ended the staged copy before its guest could run")
+
+// commit fails if the copy has never run, and never will. The caller holds the lock.
+func (k *domainKeeper) commit(label []byte) error {
+	if k.note.Ending || k.qemuGone {
+		return keeper.ErrGone
+	}
+	return k.edit(func(n *note) { n.Label, n.Committed = label, true })
+}
+
+// finish runs the guest of a copy whose gate has opened, and ends its job.
+func (k *domainKeeper) finish(now situation) error {
+	phase := now.Config.Daemon.Arrival(now.Spec.Name)
+	if phase == libvirt.Prepared { // QEMU is about to open its disks again by their paths, and gets one try
+		if err := cmp.Or(now.Disks.CheckUnchanged(), now.Disks.CheckWritable()); err != nil {
+			return err
+		}
+	}
+	switch {
+	case phase == "" && now.Job == jobOpen: // libvirt has restarted, and is ending QEMU
+		return errors.New("libvirt has lost the job")
+	case phase == "": // an earlier keeper has ended the job, or the next libvirt has; pay sees whether the guest runs
+		return k.noteJobEnded(now)
+	case now.daemon == nil:
+		return k.finishWithoutLibvirt(now)
+	case phase != libvirt.Prepared:
+		return errors.New("libvirt is still ending the job")
+	}
+	if err := k.lockAndEdit(func(n *note) { n.Job = jobEnding }); err != nil {
+		return err
+	}
+	// A libvirt that is told to stop keeps the job's own connection, and so the QEMU, until it has answered on that.
+	if err := cmp.Or(now.arrivalJob, now.daemon).Finish(now.handle()); err != nil {
+		if k.hasFailedBeforeRunning(now, err) {
+			err = errors.Join(err, k.lockAndEdit(func(n *note) { n.Job = jobOpen }))
+		}
+		return err
+	}
+	// From here on a pause is an operator's, and pay must not undo it.
+	if err := k.lockAndEdit(func(n *note) { n.Owed.Resume, n.Loaded, n.Committed = false, false, false }); err != nil {
+		return err
+	}
+	return k.noteJobEnded(now)
+}
+
+// hasFailedBeforeRunning takes the error of Finish. QEMU tells of a resume before the guest runs, and libvirt's events keep their order.
+func (k *domainKeeper) hasFailedBeforeRunning(now situation, err error) bool {
+	if !errors.As(err, new(virt.Error)) {
+		k.update(func() { k.arrivalJob = nil })
+		return now.Config.Daemon.Arrival(now.Spec.Name) == libvirt.Prepared // it has died before it began
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return now.Job == jobOpen && k.await(stopEventWait, func() bool { return k.lastStop != nil }) && k.daemon == now.daemon && !k.heardResume
+}
+
+// finishWithoutLibvirt leaves the guest to pay, which runs it at QEMU's monitor, or else to the next libvirt.
+func (k *domainKeeper) finishWithoutLibvirt(now situation) error {
+	if err := k.lockAndEdit(func(n *note) { n.Job = jobEnding }); err != nil {
+		return err
+	}
+	mayRun, err := now.Config.Daemon.HandOnArrival(now.Spec.Name)
+	if !mayRun {
+		return errors.Join(err, k.lockAndEdit(func(n *note) { n.Job = now.Job }))
+	}
+	if err != nil {
+		return err
+	}
+	return k.noteJobEnded(now)
+}
+
+func (k *domainKeeper) noteJobEnded(now situation) error {
+	libvirt.AllowEdits(now.Spec.Name)
+	if !k.closeJob() && now.daemon != nil {
+		_ = now.daemon.DropAnchor(now.handle()) // or else it goes with the domain
+	}
+	return k.lockAndEdit(func(n *note) { n.Job = "" })
+}
+
+// flushFirmware is for a guest that has run here, since QEMU writes the UEFI variables only then.
+func (k *domainKeeper) flushFirmware(now situation) error {
+	if err := now.Config.Daemon.Flush(now.Unflushed); err != nil {
+		return err
+	}
+	return k.lockAndEdit(func(n *note) { n.Unflushed = nil })
+}

@@ -1,0 +1,40 @@
+package test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallowmere/ferry/internal/move/trace"
+)
+
+// In these tests something comes between a domain's commit and its first run.
+
+func TestAGuestGoesBackIfLibvirtEndsItsCommittedCopy(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	for _, h := range l.hosts {
+		h.confine("qemu:commandline") // for the witness
+	}
+	here.start("db", witnessed(domainXML("db", diskXML(l.image("db.raw", 'A'), "raw", "vda", ""))))
+	l.ferry("vm", "adopt", "db", "--at", here.name, "--max-silence", "10s")
+	if !here.moveOnce(there, trace.Committed, func() { domainFaults["stop libvirtd"](there) }) {
+		t.Error("the move has not ended by itself, with the guest on one host")
+	}
+}
+
+func TestAnArrivingGuestWaitsForAnImageThatIsLocked(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	image := here.qcow2("db", 'A')
+	here.adopt(diskXML(image, "qcow2", "vda", ""))
+	locked := make(chan struct{})
+	l.at(trace.Committed, func() {
+		there.sh("qemu-nbd --fork --read-only --format qcow2 --socket /run/reader %s >/dev/null 2>&1", image)
+		close(locked)
+	})
+	l.moveUntil(locked)
+	time.Sleep(time.Second) // for the keeper to come to the lock
+	there.kill(there.pids("qemu-nbd")...)
+	there.awaitTicks("db")
+	if starts := there.sh("grep -c 'starting up' /var/log/libvirt/qemu/db.log"); starts != "1" {
+		t.Errorf("the destination has started %s QEMUs, so it has given a committed copy up", starts)
+	}
+}
