@@ -435,6 +435,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 513: a confirmed `virsh define` is lost in a move](bug-513-a-definition-lost-in-a-move.md) | Fixed. |
 | [Bug 501: a disk with an I/O thread loses flushed writes](bug-501-a-cleared-bitmap.md) | Fixed. |
 | [Bug 502: Ferry's bitmap aborts a domain's QEMU](bug-502-a-bitmap-that-aborts-qemu.md) | Fixed. |
+| [Bug 517: a keeper's death ends a guest whose storage never failed](bug-517-returned-reads.md) | Fixed. |
 | [Bug 400: a guest stays paused because QEMU refused one resume](bug-400-one-try-at-the-monitor.md) | Fixed. |
 | [Bug 401: a domain's retry does not find its spare](bug-401-a-spare-lost-in-clearing-up.md) | Fixed. |
 | [Bug 402: a move waits until its deadline for a profile](bug-402-a-move-waits-for-its-profile.md) | Fixed. |

@@ -135,3 +135,5 @@ The same holds once a keeper has died after reads of 500 different blocks failed
 
 **Tests.** `reattach_test.go` and `randomkills_test.go` in `internal/vm/keeper`, `agent.TestAVMOutlivesItsKeeperAndAgentAtEveryPhase`, `ipc.TestAStoreIsNotBelievedOnceAnotherUserHasFilledIt` and `disk/unfinished_test.go`.
 In `test`: `TestALinuxGuestOutlivesItsKeepers`, and the keepers' deaths in `lostwrites_test.go`.
+
+Since [bug 517](bug-517-returned-reads.md), the next keeper ends no guest for its disk's sake.

@@ -108,8 +108,8 @@ func (d *driver) DiskStatus() hypervisor.DiskStatus {
 	if d.disk == nil {
 		return hypervisor.DiskStatus{}
 	}
-	if failure := d.disk.TakeFailedRead(); failure != nil {
-		d.faults.record("read", failure.Err.Error(), failure.At)
+	if failure := d.disk.TakeFailure(); failure != nil {
+		d.faults.record(failure.Operation, failure.Err.Error(), failure.At)
 	}
 	identity, _ := json.Marshal(d.disk.Identity()) // of plain fields, so it cannot fail
 	return hypervisor.DiskStatus{

@@ -26,7 +26,6 @@ type halt struct {
 	resumedAt time.Time
 	examined  time.Time // the last stop that QEMU has been asked about
 	state     string    // in which QEMU has halted the guest for good, if it has
-	unsafe    error     // why a guest that was inherited had to be ended, if it had
 }
 
 // Probe counts a guest as running if it has itself gone to sleep, or waits for its storage.
@@ -69,9 +68,6 @@ func (d *driver) tendHalt() time.Duration {
 }
 
 func (h halt) details() []string {
-	if h.unsafe != nil {
-		return []string{"the keeper ended the guest, because " + h.unsafe.Error()}
-	}
 	if h.state == "" {
 		return nil
 	}

@@ -73,8 +73,8 @@ func Reattach(m hypervisor.Machine, left hypervisor.Exported) (_ hypervisor.Driv
 		if d.disk, d.route.flusher, err = w.Disk.Reattach(m.GuestDirs, m.Spec.Guest.Disk, files); err != nil {
 			return nil, err
 		}
-		if d.halt.unsafe = d.disk.TakeOver(); d.halt.unsafe != nil {
-			d.Kill()
+		if err := d.disk.TakeOver(m.Dir); err != nil {
+			return nil, err
 		}
 		d.calls = delegatedCalls{listener: files[w.Calls], served: files.File(w.CallsServed, "calls")}
 		if err := d.calls.serve(d.Pid, d.disk); err != nil {

@@ -17,6 +17,7 @@ import (
 // answers. It returns a Busy error until both are done.
 func (d *Disk) Settle(work func()) error {
 	return d.poll(&d.settling, func() error {
+		d.awaitStrays() // or a switch would stop QEMU until they had ended
 		work()
 		d.mu.Lock()
 		c := d.chain
@@ -72,6 +73,7 @@ func (d *Disk) Allocate(mode uint32, offset, size int64) error {
 	if mode&unix.FALLOC_FL_PUNCH_HOLE == 0 && (offset < 0 || size > d.LargestSize()-offset) {
 		return unix.EFBIG
 	}
+	d.awaitStrays() // QEMU writes nothing in this range until it has the answer
 	d.unfinished.allocations.Add(1)
 	defer d.unfinished.allocations.Add(-1)
 	defer d.EndLog() // which has missed this change, if there is one
@@ -96,7 +98,7 @@ func (d *Disk) ReadBlocks(offset, size int64, like uintptr) ([]byte, error) {
 			return nil, err
 		case unix.EINTR:
 		default:
-			d.failedRead.Store(&Failure{err, time.Now()})
+			d.failure.Store(&Failure{"read", err, time.Now()})
 			time.Sleep(readRetryInterval)
 		}
 	}
@@ -104,9 +106,10 @@ func (d *Disk) ReadBlocks(offset, size int64, like uintptr) ([]byte, error) {
 
 // A Failure is an error of the storage's.
 type Failure struct {
-	Err error
-	At  time.Time
+	Operation string
+	Err       error
+	At        time.Time
 }
 
-// TakeFailedRead returns the latest error that ReadBlocks has kept from QEMU, once, or nil.
-func (d *Disk) TakeFailedRead() *Failure { return d.failedRead.Swap(nil) }
+// TakeFailure returns the latest error that the keeper has kept from QEMU, once, or nil.
+func (d *Disk) TakeFailure() *Failure { return d.failure.Swap(nil) }

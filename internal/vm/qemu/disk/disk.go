@@ -42,7 +42,7 @@ type Disk struct {
 
 	fileSystem int64 // the magic number of the one that holds the image
 	readTime   atomic.Int64
-	failedRead atomic.Pointer[Failure]
+	failure    atomic.Pointer[Failure]
 	unwritten  note
 
 	unfinished     *unfinished
@@ -58,6 +58,8 @@ type Disk struct {
 	strays   bool // an earlier keeper's writes may be on their way to the storage
 	unread   unreadBlocks
 	log      *writeLog // nil unless the disk is being copied
+
+	returnedOnce returnedWrites // nil unless the last keeper's list of unread blocks was full
 
 	hold       *hold // nil unless new requests wait
 	trials     trials
@@ -195,9 +197,8 @@ func (d *Disk) read(layer int, data []byte, offset int64) error {
 	defer d.mu.Unlock()
 	err := d.readOrRetry(layer, data, offset)
 	if layer == 0 {
-		d.unread.noteRead(offset, int64(len(data)), d.layers[0].alignment, err)
-		if err != nil {
-			d.unfinished.noteUnread(d.unread)
+		for _, block := range d.unread.noteRead(offset, int64(len(data)), d.layers[0].alignment, err) {
+			d.unfinished.noteUnread(block)
 		}
 	}
 	return err
@@ -230,7 +231,7 @@ func (d *Disk) write(layer int, data []byte, offset int64) error {
 		return err
 	case !d.writable || layer != 0:
 		return errReadOnly
-	case offset+int64(len(data)) > d.writeLimit:
+	case offset+int64(len(data)) > d.writeLimit, d.returnedOnce.add(span{offset, int64(len(data))}):
 		return errReturned
 	}
 	to := d.chain

@@ -36,8 +36,12 @@ const (
 	// the device state under a keeper's limit.
 	maxTable = 512 << 10
 
-	// maxUnread blocks fit in the page that a keeper leaves to the next. A pause can add two for each worker.
-	maxUnread = 500
+	// maxUnread blocks fit in the list that a keeper leaves to the next, which takes no room until it is used.
+	// A pause can add two for each request in the guest's queues, of 256 for each CPU.
+	maxUnread = 1 << 16
+
+	// strayPollInterval is how often a keeper asks whether the last one's calls have ended. It is a guess.
+	strayPollInterval = 50 * time.Millisecond
 
 	// readRetryInterval is how often a read that fails in a pause is tried again.
 	readRetryInterval = 5 * time.Millisecond

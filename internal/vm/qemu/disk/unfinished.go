@@ -1,9 +1,10 @@
 package disk
 
 import (
-	"errors"
+	"crypto/rand"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,26 +29,32 @@ type unfinished struct {
 }
 
 // noteUnread is called one at a time.
-func (u *unfinished) noteUnread(blocks unreadBlocks) {
-	for block := range blocks {
-		switch n := u.unreadCount.Load(); {
-		case n >= maxUnread:
-			u.unreadCount.Store(maxUnread + 1)
-			return
-		case !slices.Contains(u.unread[:n], block):
-			u.unread[n] = block
-			u.unreadCount.Store(n + 1)
-		}
+func (u *unfinished) noteUnread(block int64) {
+	switch n := u.unreadCount.Load(); {
+	case n >= maxUnread:
+		u.unreadCount.Store(maxUnread + 1)
+	case !slices.Contains(u.unread[:n], block):
+		u.unread[n] = block
+		u.unreadCount.Store(n + 1)
 	}
 }
 
 // mapUnfinished maps a file that newUnfinished has made.
 func mapUnfinished(file *os.File) (*unfinished, error) {
-	mapped, err := unix.Mmap(int(file.Fd()), 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	const size, earlierMaxUnread = int64(unsafe.Sizeof(unfinished{})), 500
+	status, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	mapped, err := unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, os.NewSyscallError("mmap", err)
 	}
-	return (*unfinished)(unsafe.Pointer(&mapped[0])), nil
+	u := (*unfinished)(unsafe.Pointer(&mapped[0]))
+	if status.Size() == int64(os.Getpagesize()) && u.unreadCount.Load() > earlierMaxUnread { // the full list of an earlier release
+		u.unreadCount.Store(maxUnread + 1)
+	}
+	return u, file.Truncate(size)
 }
 
 func newUnfinished() (*os.File, error) {
@@ -55,8 +62,7 @@ func newUnfinished() (*os.File, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
-	file := os.NewFile(uintptr(fd), "unfinished")
-	return file, file.Truncate(int64(os.Getpagesize()))
+	return os.NewFile(uintptr(fd), "unfinished"), nil
 }
 
 // callsEndFirst reports whether a process that is killed lasts until its calls to this storage have ended.
@@ -64,26 +70,24 @@ func (d *Disk) callsEndFirst() bool {
 	return d.layers[0].Device || d.fileSystem == unix.FUSE_SUPER_MAGIC || slices.Contains(localFileSystems, d.fileSystem)
 }
 
-var (
-	errStrayCall = errors.New("its last keeper died in a call to the disk's storage, which could still land on top of a later write")
-	errUnread    = errors.New("its last keeper died after many reads of the disk had failed, and only that keeper knew which writes must fail with them")
-)
-
-// TakeOver begins to serve an inherited disk. After an error the guest must write no more.
-func (d *Disk) TakeOver() error {
+// TakeOver begins to serve an inherited disk. If nothing can show that the last keeper's calls have ended,
+// requests wait until an operator says so, with a file in privateDir.
+func (d *Disk) TakeOver(privateDir string) error {
 	u := d.unfinished
-	if u.unreadCount.Load() > maxUnread {
-		return errUnread
-	}
-	for _, block := range u.unread[:u.unreadCount.Load()] {
-		d.unread[block] = errReturned
+	if count := u.unreadCount.Load(); count > maxUnread {
+		d.returnedOnce = returnedWrites{}
+	} else {
+		for _, block := range u.unread[:count] {
+			d.unread[block] = errReturned
+		}
 	}
 	switch {
 	case d.callsEndFirst():
 		u.writes.Store(0)
 		u.allocations.Store(0)
 	case u.allocations.Load() > 0, u.writes.Load() > 0 && d.fileSystem != unix.NFS_SUPER_MAGIC:
-		return errStrayCall
+		word := filepath.Join(privateDir, "go-on-"+rand.Text()[:10])
+		d.waitOutStrays(func() error { return takeOperatorsWord(word) })
 	case u.writes.Load() > 0:
 		d.waitOutStrays(d.chain.top().awaitDirectWrites)
 	}
@@ -95,7 +99,15 @@ func (d *Disk) TakeOver() error {
 	return nil
 }
 
-// waitOutStrays counts the last keeper's writes as this one's, and makes new requests wait, until await succeeds.
+func takeOperatorsWord(path string) error {
+	if os.Remove(path) != nil {
+		return fmt.Errorf("the last keeper died in a call to the storage, which could still land on top of a later write; "+
+			"once the storage's server has no request of this host's left, run `touch %s` on this host", path)
+	}
+	return nil
+}
+
+// waitOutStrays counts the last keeper's calls as writes of this one's, and makes new requests wait, until await succeeds.
 func (d *Disk) waitOutStrays(await func() error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -104,17 +116,27 @@ func (d *Disk) waitOutStrays(await func() error) {
 	trial := d.countActive()
 	go func() {
 		for err := await(); err != nil; err = await() {
-			d.failedRead.Store(&Failure{err, time.Now()})
-			time.Sleep(readRetryInterval)
+			d.failure.Store(&Failure{"takeover", err, time.Now()})
+			time.Sleep(strayPollInterval)
 		}
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		d.unfinished.writes.Store(0)
+		d.unfinished.allocations.Store(0)
 		d.strays = false
 		d.writing--
 		d.countFinished(trial)
 		d.changed.Broadcast()
 	}()
+}
+
+// awaitStrays is for a call that QEMU makes on the direct path.
+func (d *Disk) awaitStrays() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for d.strays {
+		d.changed.Wait()
+	}
 }
 
 // awaitDirectWrites is for NFS, whose client begins no read through the page cache while it has any write of
@@ -134,5 +156,6 @@ func (d *Disk) WentDirect() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	clear(d.unread)
+	d.returnedOnce = nil
 	d.unfinished.unreadCount.Store(0)
 }

@@ -3,6 +3,8 @@ package disk
 import (
 	"errors"
 	"os"
+	"os/exec"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -37,28 +39,64 @@ func eventually(t *testing.T, what string, holds func() bool) {
 	}
 }
 
-func TestNoGuestGoesOnWhileADeadKeepersDiscardCouldStillLand(t *testing.T) {
-	for fileSystem, want := range map[int64]error{unix.NFS_SUPER_MAGIC: errStrayCall, unknownFileSystem: errStrayCall, unix.EXT4_SUPER_MAGIC: nil, unix.FUSE_SUPER_MAGIC: nil} {
+// wantWaitForOperator also follows the advice that the operator is given.
+func wantWaitForOperator(t *testing.T, next *Disk, request func() error) {
+	t.Helper()
+	must.Do(t, next.TakeOver(t.TempDir()))
+	done := make(chan error, 1)
+	go func() { done <- request() }()
+	var failure *Failure
+	for range 3 {
+		eventually(t, "the operator is told", func() bool { failure = next.TakeFailure(); return failure != nil })
+	}
+	for range 20 {
+		if err := next.Settle(func() {}); !errors.As(err, new(Busy)) {
+			t.Fatalf("the test of the storage, as before a move, gave %v", err)
+		}
+	}
+	if len(done) > 0 {
+		t.Fatal("a request has not waited for the last keeper's call")
+	}
+	if next.unfinished.writes.Load()+next.unfinished.allocations.Load() == 0 {
+		t.Error("a third keeper would not wait")
+	}
+	must.Do(t, exec.Command("sh", "-c", strings.Split(failure.Err.Error(), "`")[1]).Run())
+	must.Do(t, <-done)
+	if next.unfinished.writes.Load() != 0 || next.unfinished.allocations.Load() != 0 {
+		t.Error("a third keeper would ask the operator again")
+	}
+}
+
+func TestAGuestWaitsWhileADeadKeepersDiscardCouldStillLand(t *testing.T) {
+	discard := func(d *Disk) error { return d.Allocate(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, 4096) }
+	for fileSystem, waits := range map[int64]bool{unix.NFS_SUPER_MAGIC: true, unknownFileSystem: true, unix.EXT4_SUPER_MAGIC: false, unix.FUSE_SUPER_MAGIC: false} {
 		d, _ := openRaw(t, make([]byte, 1<<20), false)
 		must.Get(d.Serve(0, os.TempDir()))
-		discard := func() { _ = d.Allocate(unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, 4096) }
-		discard()
 		next := inherit(t, d, fileSystem)
-		must.Do(t, next.TakeOver())
+		var seen atomic.Bool
+		var discarding sync.WaitGroup
+		discarding.Go(func() {
+			for !seen.Load() && !t.Failed() && discard(d) == nil {
+			}
+		})
+		eventually(t, "the next keeper could see a call", func() bool { return next.unfinished.allocations.Load() > 0 })
+		seen.Store(true)
+		discarding.Wait()
+		must.Do(t, next.TakeOver(t.TempDir()))
+		must.Do(t, discard(next))
 
-		d.mu.Lock() // which holds the call up
-		go discard()
-		eventually(t, "the next keeper could see the call", func() bool { return next.unfinished.allocations.Load() > 0 })
-		if err := next.TakeOver(); !errors.Is(err, want) {
-			t.Errorf("on the file system %#x, taking over gave %v", fileSystem, err)
+		d.unfinished.allocations.Add(1)
+		if next = inherit(t, d, fileSystem); waits {
+			wantWaitForOperator(t, next, func() error { return discard(next) })
+		} else {
+			must.Do(t, errors.Join(next.TakeOver(t.TempDir()), discard(next)))
 		}
-		d.mu.Unlock()
 	}
 }
 
 // QEMU overlooks the failed read, and repeats the write if it has had no answer.
 func TestAWriteFailsWithItsReadUnderTheNextKeeperToo(t *testing.T) {
-	d, sector := openRaw(t, make([]byte, 4<<20), false)
+	d, sector := openRaw(t, make([]byte, 8<<20), false)
 	must.Get(d.Serve(0, os.TempDir()))
 	failRead := func(block int) {
 		if d.Return(func() error { return d.read(0, sector, int64(block*len(sector))) }) == nil {
@@ -67,29 +105,59 @@ func TestAWriteFailsWithItsReadUnderTheNextKeeperToo(t *testing.T) {
 	}
 	failRead(0)
 	next := inherit(t, d, d.fileSystem)
-	if d.write(0, sector, 0) == nil || next.TakeOver() != nil || next.write(0, sector, 0) == nil {
+	if d.write(0, sector, 0) == nil || next.TakeOver(t.TempDir()) != nil || next.write(0, sector, 0) == nil {
 		t.Error("the write has not failed under both keepers")
 	}
 	must.Do(t, next.write(0, sector, 0))
 
-	for block := range maxUnread + 1 {
+	const queued = 2000
+	for block := range queued {
 		failRead(block)
 	}
-	if err := inherit(t, d, d.fileSystem).TakeOver(); !errors.Is(err, errUnread) {
-		t.Errorf("after more failures than can be listed, taking over gave %v", err)
+	next = inherit(t, d, d.fileSystem)
+	must.Do(t, next.TakeOver(t.TempDir()))
+	for block := range queued + 1 {
+		if err := next.write(0, sector, int64(block*len(sector))); (err != nil) != (block < queued) {
+			t.Fatalf("after a pause had returned %d reads, the write of block %d gave %v", queued, block, err)
+		}
 	}
-	d.WentDirect()
-	must.Do(t, inherit(t, d, d.fileSystem).TakeOver())
+}
+
+func TestEachWriteIsReturnedOnceIfTheListOfUnreadBlocksWasFull(t *testing.T) {
+	for release, fill := range map[string]func(*Disk){
+		"this": func(d *Disk) {
+			d.unfinished.unreadCount.Store(maxUnread)
+			d.unfinished.noteUnread(1 << 19)
+		},
+		"an earlier": func(d *Disk) {
+			d.unfinished.unreadCount.Store(501)
+			must.Do(t, d.unfinishedFile.Truncate(int64(os.Getpagesize())))
+		},
+	} {
+		d, sector := openRaw(t, make([]byte, 1<<20), false)
+		must.Get(d.Serve(0, os.TempDir()))
+		fill(d)
+		for range 2 {
+			d = inherit(t, d, d.fileSystem)
+			must.Do(t, d.TakeOver(t.TempDir()))
+			if err := d.write(0, sector, 1<<19); !errors.Is(err, errReturned) {
+				t.Errorf("after a keeper of %s release, a write gave %v", release, err)
+			}
+			must.Do(t, d.write(0, sector, 1<<19))
+		}
+		d.WentDirect()
+		must.Do(t, d.write(0, sector, 0))
+	}
 }
 
 func TestNothingOvertakesADeadKeepersWrite(t *testing.T) {
 	d, sector := openRaw(t, make([]byte, 1<<20), false)
 	must.Get(d.Serve(0, os.TempDir()))
 	d.unfinished.writes.Add(1)
-	if err := inherit(t, d, unix.CIFS_SUPER_MAGIC).TakeOver(); !errors.Is(err, errStrayCall) {
-		t.Errorf("where nothing shows when that write has ended, taking over gave %v", err)
-	}
+	onSMB := inherit(t, d, unix.CIFS_SUPER_MAGIC) // where nothing shows when that write has ended
+	wantWaitForOperator(t, onSMB, func() error { return onSMB.write(0, sector, 0) })
 
+	d.unfinished.writes.Add(1)
 	next, landed, wrote := inherit(t, d, unix.NFS_SUPER_MAGIC), make(chan error), make(chan error, 1)
 	next.waitOutStrays(func() error { return <-landed })
 	go func() { wrote <- next.write(0, sector, 0) }()
@@ -147,6 +215,6 @@ func TestTheNextKeeperSeesAWriteThatIsUnderWayAndWaitsItOut(t *testing.T) {
 	writing.Wait()
 
 	d.unfinished.writes.Add(1)
-	must.Do(t, next.TakeOver())
+	must.Do(t, next.TakeOver(t.TempDir()))
 	eventually(t, "the last keeper's write is over", func() bool { return next.unfinished.writes.Load() == 0 })
 }

@@ -17,16 +17,17 @@ const mostBlocksRead = 2
 // next write is suspect. If that one was innocent, it merely has to be tried again.
 type unreadBlocks map[int64]error
 
-// noteRead takes the outcome of a read of the top layer.
-func (u unreadBlocks) noteRead(offset, size, blockSize int64, outcome error) {
+// noteRead takes the outcome of a read of the top layer, and returns the blocks that it leaves unread.
+func (u unreadBlocks) noteRead(offset, size, blockSize int64, outcome error) (failed []int64) {
 	switch {
 	case outcome == nil:
 		u.forget(offset, size)
 	case size <= mostBlocksRead*blockSize:
 		for block := offset; block < offset+size; block += blockSize {
-			u[block] = outcome
+			u[block], failed = outcome, append(failed, block)
 		}
 	}
+	return failed
 }
 
 // checkWrite returns the error of a failed read on which a write may be based.
@@ -42,4 +43,17 @@ func (u unreadBlocks) checkWrite(offset, size int64) error {
 
 func (u unreadBlocks) forget(offset, size int64) {
 	maps.DeleteFunc(u, func(block int64, _ error) bool { return offset <= block && block < offset+size })
+}
+
+// returnedWrites stands in for a list of unread blocks that has been lost. Any write may then be based on a
+// failed read, so each goes back to QEMU once.
+type returnedWrites map[span]bool
+
+// add reports whether the write is new, and so must be returned.
+func (r returnedWrites) add(write span) bool {
+	if r == nil || r[write] {
+		return false
+	}
+	r[write] = true
+	return true
 }
