@@ -442,6 +442,18 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 423: a host's probation runs out while it flaps in a maintenance](bug-423-flaps-in-a-maintenance.md) | Fixed. |
 | [Bug 481: `vm stop` and `vm reboot` refuse a domain](bug-481-no-stop-for-a-domain.md) | Fixed. |
 | [Bug 491: a suspended domain passes the dry run](bug-491-a-suspended-domain-passes-the-dry-run.md) | Fixed. |
+| [Bug 422: after a restore, a rollout repeats or skips a command](bug-422-a-rollout-guesses-after-a-restore.md) | Fixed. |
+| [Bug 480: a rollout cancels a drain that is copying a large disk](bug-480-a-slow-drain-is-given-up.md) | Fixed. |
+| [Bug 520: after a restore, `undrain` reopens a rack under its command](bug-520-undrain-under-a-forgotten-command.md) | Fixed. |
+| [Bug 521: a drain exits 0 for a rack that runs VMs](bug-521-a-drain-answers-for-fewer-places.md) | Fixed. |
+| [Bug 525: a rollout reboots one rack of the control plane while another is off](bug-525-two-racks-of-the-control-plane.md) | Fixed. |
+| [Bug 526: the status calls a rack safe that its rollout then fills](bug-526-safe-inside-a-rollout.md) | Fixed. |
+| [Bug 527: `resume --retry` reopens a rack whose command failed](bug-527-a-retry-reopens-a-failed-rack.md) | Fixed. |
+| [Bug 528: a canary that fails during a pause stops nothing](bug-528-a-failure-during-a-pause.md) | Fixed. |
+| [Bug 529: a cancelled rollout resumes by itself](bug-529-a-rollout-resumes-by-itself.md) | Fixed. |
+| [Bug 530: "every host has rebooted", and one has not](bug-530-a-host-that-did-not-reboot.md) | Fixed. |
+| [Bug 531: a rollout leaves every rack closed, and exits 0](bug-531-every-rack-stays-closed.md) | Fixed. |
+| [Bug 650: a canary is reopened before its reboot](bug-650-a-late-reboot.md) | Fixed. |
 | [Bug 440: the comparison with QEMU cut QEMU's network](bug-440-a-collected-network.md) | Fixed. |
 | [Bug 441: a reflector's garbage delays routes](bug-441-a-reflectors-garbage.md) | Fixed. |
 | [Bug 442: a pause waits while the agent's table of files grows](bug-442-a-growing-table-of-files.md) | Fixed. |

@@ -146,7 +146,7 @@ func TestTheRunbookForUpgradingQEMU(t *testing.T) {
 	l.install()
 	l.eventually("the guest's QEMU is known to be old", func() bool { return strings.Contains(l.ferry("vm", "show", "guest"), "has since been replaced") })
 	l.expect(0, "host list --software", "(Debian ")
-	l.expect(0, "rollout --all --run true", "is done: 2 of 2 racks", "): 1 VM", "no VM there runs a QEMU that has been replaced")
+	l.expect(0, "rollout --all --no-reboot --run true", "is done: 2 of 2 racks", "): 1 VM", "no VM there runs a QEMU that has been replaced")
 	if running(l.program) != 1 || strings.Contains(l.ferry("vm", "list", "--json"), "qemu_replaced") {
 		t.Error("the guest does not run in the new QEMU")
 	}
@@ -159,7 +159,7 @@ func TestARolloutSendsNoVMToAHostThatTenantsCannotReach(t *testing.T) {
 	agent.sh("nft 'add table ip patch; add chain ip patch in { type filter hook input priority 0; }; add rule ip patch in udp dport 4789 drop'")
 	agent.start()
 	l.eventually("r1h0 answers", func() bool { return l.try("rollout", "r1h0", "--dry-run").code == 0 })
-	l.expect(1, "rollout r1h0 r0 --run true --return-within 10s", "the canary, r1h0, has failed", "gets no VXLAN packets")
+	l.expect(1, "rollout r1h0 r0 --no-reboot --run true --return-within 10s", "the canary, r1h0, has failed", "gets no VXLAN packets")
 	if host := l.vm("idle-0").Host; host != "r0h0" {
 		t.Errorf("idle-0 is on %s", host)
 	}

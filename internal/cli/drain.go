@@ -2,9 +2,13 @@ package cli
 
 import (
 	"context"
+	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 )
 
 func init() { verbs = append(verbs, drainCommand) }
@@ -67,6 +71,16 @@ that the memory check of a VM that has moved is pending.`,
 				order.Also = append(order.Also, place)
 			}
 		}
+		if !order.DryRun && order.At == nil && isClaimed(order.Places()) {
+			// A drain would take the rack from its rollout, which could then not reopen it.
+			return c.confirmSafe(ctx, jobResult{job: &ferryv1.Job{Order: order.Order, Outcome: ferryv1.Drained}})
+		}
 		return c.run(ctx, order)
 	})
+}
+
+// isClaimed reports whether this process is part of a rollout's command for all the places.
+func isClaimed(places []string) bool {
+	granted := append(strings.Fields(os.Getenv("FERRY_HOSTS")), os.Getenv("FERRY_RACK"))
+	return os.Getenv(claimVariable) != "" && !slices.ContainsFunc(places, func(place string) bool { return !slices.Contains(granted, place) })
 }

@@ -214,9 +214,28 @@ func (c *console) showConclusion(ctx context.Context, job *ferryv1.Job) error {
 	if !c.json && len(homes) > 0 {
 		show.Reopened(c.out, "back in service", job.Order.ReturnTo, homes)
 	}
-	result := jobResult{job: job}
+	if err := c.confirmSafe(ctx, jobResult{job: job}); err != nil {
+		return err
+	}
+	if job.Outcome == ferryv1.Committed && isInMaintenance(job.Order.ReturnTo, homes) {
+		return fmt.Errorf("job %s has ended, but %s has been drained again\n  try: ferry status; a new return needs another --id", job.Order.Id, job.Order.ReturnTo)
+	}
+	switch {
+	case job.Outcome == ferryv1.Refused:
+		return exitError{code: exitRefused}
+	case job.Outcome == ferryv1.TakenOver && job.Order.At != nil:
+		return exitError{code: exitFailed} // whoever waited for the moves must not take them for done
+	case slices.Contains([]string{ferryv1.Drained, ferryv1.Committed, ferryv1.Planned, ferryv1.Prepared, ferryv1.TakenOver}, job.Outcome):
+		return nil
+	}
+	return exitError{code: exitFailed}
+}
+
+// confirmSafe prints a result. If its job has drained, it fails unless every place is safe to power off.
+func (c *console) confirmSafe(ctx context.Context, result jobResult) error {
+	job := result.job
 	if job.Outcome == ferryv1.Drained {
-		for _, place := range job.Order.Places() {
+		for _, place := range result.places() {
 			check, err := c.awaitSafe(ctx, place)
 			if err != nil {
 				return exitError{exitNotSafe, fmt.Errorf("%s is drained, but may not be safe to power off: %v\n  try: ferry host check %[1]s", place, plain(err))}
@@ -231,22 +250,12 @@ func (c *console) showConclusion(ctx context.Context, job *ferryv1.Job) error {
 		return exitError{code: exitFailed} // the place is not empty, as the check has just said
 	}
 	if result.isUndone() {
-		return fmt.Errorf("job %s has ended, but %s is no longer empty and closed, or holds a copy that no drain can move\n  try: follow the advice above; a new drain needs another --id", job.Order.Id, show.Names(job.Order.Places()))
+		return fmt.Errorf("job %s has ended, but %s is no longer empty and closed, or holds a copy that no drain can move\n  try: follow the advice above; a new drain needs another --id", job.Order.Id, show.Names(result.unsafePlaces()))
 	}
-	if job.Outcome == ferryv1.Committed && isInMaintenance(job.Order.ReturnTo, homes) {
-		return fmt.Errorf("job %s has ended, but %s has been drained again\n  try: ferry status; a new return needs another --id", job.Order.Id, job.Order.ReturnTo)
-	}
-	switch {
-	case !result.powerOff().Safe:
+	if !result.powerOff().Safe {
 		return exitError{code: exitNotSafe}
-	case job.Outcome == ferryv1.Refused:
-		return exitError{code: exitRefused}
-	case job.Outcome == ferryv1.TakenOver && job.Order.At != nil:
-		return exitError{code: exitFailed} // whoever waited for the moves must not take them for done
-	case slices.Contains([]string{ferryv1.Drained, ferryv1.Committed, ferryv1.Planned, ferryv1.Prepared, ferryv1.TakenOver}, job.Outcome):
-		return nil
 	}
-	return exitError{code: exitFailed}
+	return nil
 }
 
 // awaitSafe checks a place that has just been drained. It waits for move hooks, and then longer if only endpoints are in the
@@ -309,6 +318,18 @@ type jobResult struct {
 	checks []*ferryv1.CheckPowerOffResponse // one for each place
 }
 
+// places names every place that the operator typed, whether or not the job has kept it.
+func (r jobResult) places() []string { return append(r.job.Order.Places(), r.job.Order.Dropped...) }
+
+func (r jobResult) unsafePlaces() (places []string) {
+	for i, check := range r.checks {
+		if !check.Safe {
+			places = append(places, r.places()[i])
+		}
+	}
+	return places
+}
+
 // powerOff is the answer for all the places together.
 func (r jobResult) powerOff() *ferryv1.CheckPowerOffResponse {
 	all := &ferryv1.CheckPowerOffResponse{}
@@ -328,7 +349,7 @@ func (r jobResult) isUndone() bool {
 
 func (r jobResult) showPowerOff(w io.Writer) {
 	for i, check := range r.checks {
-		show.PowerOff(w, r.job.Order.Places()[i], check)
+		show.PowerOff(w, r.places()[i], check)
 	}
 }
 

@@ -33,8 +33,9 @@ until its hosts are back and healthy, and reopens it. The first rack goes alone,
 canary. VMs go to racks that are done, so most move only once, and they stay there.
 
 The command gets the rack in FERRY_RACK, and its hosts in FERRY_HOSTS, separated by
-spaces. It must not return before its reboots have begun. It runs once for each rack. If
-it fails, the rack stays closed. Without --run, a rack is done at "ferry undrain".
+spaces. It runs once for each rack. The rack stays closed if the command fails, and
+otherwise until its hosts have rebooted. Give --no-reboot for a command that reboots
+nothing. Without --run, a rack is done at "ferry undrain".
 
 A rack that cannot be made safe is left out, and so is a host that is dead or does not
 return. The rollout stops by itself if the canary fails, or too many hosts do. You can
@@ -61,9 +62,11 @@ been replaced. Exit code 1 means that something old is left, which the command n
 	deadline := flags.Duration("deadline", ferryv1.DefaultRolloutDeadline, "pause no VM and start no command after this long")
 	returnWithin := flags.Duration("return-within", 0, "leave out a host that is not back this long after its command (default 20m, or a tenth of a shorter deadline)")
 	maxFailures := flags.Int32("max-failures", 0, "stop once more hosts than this have failed (default 2% of them, or the largest rack)")
-	// --reboots keeps VMs off the canary until it has rebooted, however late that is. It is off because some commands reboot
-	// nothing. Turn it on if the command may return before its reboots begin. See journal/rollout.md.
-	flags.BoolVar(&order.Reboots, "reboots", false, "take no host for done until it has rebooted, not even the canary's")
+	// --reboots is off because work by hand may need no reboot. Turn it on if it does. See journal/rollout.md.
+	flags.BoolVar(&order.Reboots, "reboots", false, "take no host for done until it has rebooted; that is the default with --run")
+	// --no-reboot lets a rack reopen a few seconds after its command. It is off because a reboot that came later would
+	// kill the VMs that had arrived. Turn it on for an upgrade of QEMU. See journal/bug-650-a-late-reboot.md.
+	flags.BoolVar(&order.NoReboot, "no-reboot", false, "the command reboots no host, so reopen each rack without waiting for that")
 	// For why --dry-run and --detach are off, and when to use them, see the same flags in order.go.
 	flags.BoolVar(&order.DryRun, "dry-run", false, "print the waves, the time and every blocker, and change nothing")
 	detach := flags.Bool("detach", false, "return as soon as the rollout is accepted")

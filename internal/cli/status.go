@@ -25,6 +25,7 @@ stage is one of:
   preparing  its VMs' memory is being copied ahead, and their room is reserved
   draining   its hosts are closed, and its VMs are leaving
   safe       its hosts may be powered off, until "ferry undrain" or until a VM is found there
+  in-rollout its hosts are empty but NOT safe to power off, since a rollout will reopen them
   partial    its hosts are closed but NOT safe to power off, and no job is draining them
   returning  a return of its VMs is scheduled, prepared or under way
 

@@ -43,15 +43,6 @@ func (t *term) Undrain(ctx context.Context, req *ferryv1.UndrainRequest) (*ferry
 	return t.Registry.Undrain(ctx, req)
 }
 
-// CheckPowerOff says whether a place is safe to power off, and will stay so until an operator reopens it.
-func (t *term) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerOffRequest) (*ferryv1.CheckPowerOffResponse, error) {
-	answer, err := t.Checker.CheckPowerOff(ctx, req)
-	if err != nil {
-		return nil, err
-	}
-	return answer, t.CheckStaysClosed(ctx, req, answer)
-}
-
 // WatchJob follows a job to its end.
 func (t *term) WatchJob(ctx context.Context, req *ferryv1.WatchJobRequest, stream *connect.ServerStream[ferryv1.WatchJobResponse]) error {
 	return t.Jobs.Watch(ctx, req.Id, func(job *ferryv1.Job) error { return stream.Send(&ferryv1.WatchJobResponse{Job: job}) })

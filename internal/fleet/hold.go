@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -27,6 +28,30 @@ func (h Hold) IsCordon() bool { return h.Maintenance == "" }
 // Same reports whether two values are versions of one hold.
 func (h Hold) Same(other Hold) bool {
 	return h.Maintenance == other.Maintenance && h.Place == other.Place && h.Owner == other.Owner
+}
+
+// rolloutMark ends a hold's reason, before the name of a rollout whose command may run on the host. Holds
+// outlast a restore, which may lose the rollout's own record. The mark is no field of its own, because
+// an agent of the last release would drop that when it registers, and the store would refuse it.
+const rolloutMark = "; closed for the command of "
+
+// KeptFor returns the hold with a rollout's mark, or without any if the name is empty.
+func (h Hold) KeptFor(rollout string) Hold {
+	if h.Reason, _, _ = strings.Cut(h.Reason, rolloutMark); rollout != "" {
+		h.Reason += rolloutMark + rollout
+	}
+	return h
+}
+
+// Rollout names the rollout whose command may run on the host, if any.
+func (h Hold) Rollout() string {
+	_, rollout, _ := strings.Cut(h.Reason, rolloutMark)
+	return rollout
+}
+
+// IsKeptBy reports whether other is a version of the hold that has not lost its rollout.
+func (h Hold) IsKeptBy(other Hold) bool {
+	return h.Same(other) && (h.Rollout() == "" || other.Rollout() != "")
 }
 
 // String names the hold for an operator: "dana's cordon of r0h1 (bad DIMM)".

@@ -39,6 +39,9 @@ func drawRollouts(seed int) script {
 	if s.steps[0].kind = rolloutCommands[0]; seed%5 == 0 {
 		s.spread, s.steps = false, []step{{kind: &kind{do: (*world).rollOutInPeace}, choice: d.Uint64()}}
 	}
+	if seed >= forgottenCommandSeeds {
+		s.spread, s.steps = false, []step{{kind: &kind{do: (*world).forgetACommand}, choice: d.Uint64()}}
+	}
 	return s
 }
 

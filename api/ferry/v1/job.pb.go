@@ -83,7 +83,10 @@ type Order struct {
 	IfStuck string `protobuf:"bytes,40,opt,name=if_stuck,json=ifStuck,proto3" json:"if_stuck,omitempty"`
 	// For a drain: a VM that could not leave otherwise may join others of its spread group. Requires
 	// `reason`.
-	IgnoreSpread  bool `protobuf:"varint,27,opt,name=ignore_spread,json=ignoreSpread,proto3" json:"ignore_spread,omitempty"`
+	IgnoreSpread bool `protobuf:"varint,27,opt,name=ignore_spread,json=ignoreSpread,proto3" json:"ignore_spread,omitempty"`
+	// Set by the controller: the places that the order named, and that another order or an undrain has
+	// taken from its job. The job's outcome says nothing about them.
+	Dropped       []string `protobuf:"bytes,50,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +273,13 @@ func (x *Order) GetIgnoreSpread() bool {
 		return x.IgnoreSpread
 	}
 	return false
+}
+
+func (x *Order) GetDropped() []string {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
 }
 
 // A Job is an order, and what has come of it.
@@ -1343,9 +1353,11 @@ type Progress struct {
 	// The time still needed, as forecast now.
 	Left *durationpb.Duration `protobuf:"bytes,7,opt,name=left,proto3" json:"left,omitempty"`
 	// The bytes of running VMs' local disks that are still expected to be sent.
-	DisksLeft     int64 `protobuf:"varint,60,opt,name=disks_left,json=disksLeft,proto3" json:"disks_left,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DisksLeft int64 `protobuf:"varint,60,opt,name=disks_left,json=disksLeft,proto3" json:"disks_left,omitempty"`
+	// The local disks of some stopped VM are being copied.
+	CopiesStoppedDisks bool `protobuf:"varint,61,opt,name=copies_stopped_disks,json=copiesStoppedDisks,proto3" json:"copies_stopped_disks,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -1432,6 +1444,13 @@ func (x *Progress) GetDisksLeft() int64 {
 		return x.DisksLeft
 	}
 	return 0
+}
+
+func (x *Progress) GetCopiesStoppedDisks() bool {
+	if x != nil {
+		return x.CopiesStoppedDisks
+	}
+	return false
 }
 
 // A Task is one VM's part in a job: its move, in as many attempts as that takes.
@@ -2213,7 +2232,7 @@ var File_api_ferry_v1_job_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\n" +
-	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x84\x05\n" +
+	"\x16api/ferry/v1/job.proto\x12\bferry.v1\x1a\x18api/ferry/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9e\x05\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05drain\x18\x02 \x01(\tR\x05drain\x12\x12\n" +
@@ -2237,7 +2256,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x06prefer\x18\x19 \x03(\tR\x06prefer\x12\x14\n" +
 	"\x05avoid\x18\x1a \x03(\tR\x05avoid\x12\x19\n" +
 	"\bif_stuck\x18( \x01(\tR\aifStuck\x12#\n" +
-	"\rignore_spread\x18\x1b \x01(\bR\fignoreSpread\"\x8a\b\n" +
+	"\rignore_spread\x18\x1b \x01(\bR\fignoreSpread\x12\x18\n" +
+	"\adropped\x182 \x03(\tR\adropped\"\x8a\b\n" +
 	"\x03Job\x12%\n" +
 	"\x05order\x18\x01 \x01(\v2\x0f.ferry.v1.OrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -2341,7 +2361,7 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x12\n" +
-	"\x04cure\x18\x05 \x01(\tR\x04cure\"\xd4\x01\n" +
+	"\x04cure\x18\x05 \x01(\tR\x04cure\"\x86\x02\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03vms\x18\x01 \x01(\x05R\x03vms\x12\x14\n" +
 	"\x05moved\x18\x02 \x01(\x05R\x05moved\x12\x16\n" +
@@ -2351,7 +2371,8 @@ const file_api_ferry_v1_job_proto_rawDesc = "" +
 	"\x04done\x18\x06 \x01(\x01R\x04done\x12-\n" +
 	"\x04left\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04left\x12\x1d\n" +
 	"\n" +
-	"disks_left\x18< \x01(\x03R\tdisksLeft\"\x9a\x05\n" +
+	"disks_left\x18< \x01(\x03R\tdisksLeft\x120\n" +
+	"\x14copies_stopped_disks\x18= \x01(\bR\x12copiesStoppedDisks\"\x9a\x05\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +

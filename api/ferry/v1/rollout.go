@@ -59,7 +59,21 @@ const ClaimLease = 30 * time.Second
 // Repeats reports whether an order asks for the same work as an earlier one, for the same reason.
 func (o *RolloutOrder) Repeats(earlier *RolloutOrder) bool {
 	return !o.DryRun && o.All == earlier.All && slices.Equal(o.Racks, earlier.Racks) && o.Command == earlier.Command &&
-		o.Reason == earlier.Reason && max(o.AtOnce, 1) == earlier.AtOnce && o.Reboots == earlier.Reboots
+		o.Reason == earlier.Reason && max(o.AtOnce, 1) == earlier.AtOnce && o.ExpectsReboots() == earlier.ExpectsReboots()
+}
+
+// ExpectsReboots reports whether the order keeps every host closed until it has rebooted.
+func (o *RolloutOrder) ExpectsReboots() bool { return o.Reboots || o.Command != "" && !o.NoReboot }
+
+// RackReady is shown in place of RackSafe if only the rollout's command may power the rack off.
+const RackReady = "ready"
+
+// ShownStage is a rack's stage as operators are told it.
+func (r *Rollout) ShownStage(rack *RolloutRack) string {
+	if rack.Stage == RackSafe && r.Order.GetCommand() != "" {
+		return RackReady
+	}
+	return rack.Stage
 }
 
 // Over reports whether the rollout has ended.

@@ -43,9 +43,11 @@ type RolloutOrder struct {
 	// What the caller runs for each rack that it has claimed. The controller only records the text.
 	// Empty: an operator does the work, and then undrains the rack.
 	Command string `protobuf:"bytes,8,opt,name=command,proto3" json:"command,omitempty"`
-	// A host is back only once it has rebooted. Without this, the rollout learns it from the first
-	// rack that reboots.
+	// A host counts as back only once it has rebooted. That is so anyway for an order with a command,
+	// unless it has `no_reboot`.
 	Reboots bool `protobuf:"varint,9,opt,name=reboots,proto3" json:"reboots,omitempty"`
+	// The command reboots no host, so a rack is reopened a few seconds after it.
+	NoReboot bool `protobuf:"varint,13,opt,name=no_reboot,json=noReboot,proto3" json:"no_reboot,omitempty"`
 	// How long a rack's hosts have to come back, once its command has ended. Left out: 20 minutes,
 	// or a tenth of the deadline if that is less.
 	ReturnWithin *durationpb.Duration `protobuf:"bytes,10,opt,name=return_within,json=returnWithin,proto3" json:"return_within,omitempty"`
@@ -152,6 +154,13 @@ func (x *RolloutOrder) GetReboots() bool {
 	return false
 }
 
+func (x *RolloutOrder) GetNoReboot() bool {
+	if x != nil {
+		return x.NoReboot
+	}
+	return false
+}
+
 func (x *RolloutOrder) GetReturnWithin() *durationpb.Duration {
 	if x != nil {
 		return x.ReturnWithin
@@ -212,7 +221,11 @@ type Rollout struct {
 	// A terminal has shown an operator how it ended.
 	Acknowledged bool `protobuf:"varint,21,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// How many hosts that were done had died when it was last resumed.
-	KnownDeaths   int32 `protobuf:"varint,22,opt,name=known_deaths,json=knownDeaths,proto3" json:"known_deaths,omitempty"`
+	KnownDeaths int32 `protobuf:"varint,22,opt,name=known_deaths,json=knownDeaths,proto3" json:"known_deaths,omitempty"`
+	// Why the rollout would have stopped, had it not been paused. Resuming it stops it for that reason.
+	StopReason string `protobuf:"bytes,23,opt,name=stop_reason,json=stopReason,proto3" json:"stop_reason,omitempty"`
+	// The first incarnation of the store under which this record was not known to be complete.
+	DoubtedUnder  string `protobuf:"bytes,24,opt,name=doubted_under,json=doubtedUnder,proto3" json:"doubted_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +414,20 @@ func (x *Rollout) GetKnownDeaths() int32 {
 	return 0
 }
 
+func (x *Rollout) GetStopReason() string {
+	if x != nil {
+		return x.StopReason
+	}
+	return ""
+}
+
+func (x *Rollout) GetDoubtedUnder() string {
+	if x != nil {
+		return x.DoubtedUnder
+	}
+	return ""
+}
+
 // A RolloutRack is one rack's part in a rollout.
 type RolloutRack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -435,8 +462,12 @@ type RolloutRack struct {
 	// The claim under which its command was started.
 	Claim string `protobuf:"bytes,18,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The VMs that cannot move live, and that its drain restarts elsewhere by their policy: how many, and the first ten.
-	Restarts      int32    `protobuf:"varint,19,opt,name=restarts,proto3" json:"restarts,omitempty"`
-	Restarted     []string `protobuf:"bytes,20,rep,name=restarted,proto3" json:"restarted,omitempty"`
+	Restarts  int32    `protobuf:"varint,19,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	Restarted []string `protobuf:"bytes,20,rep,name=restarted,proto3" json:"restarted,omitempty"`
+	// The rack has failed before, so only a command that succeeds, or an operator, may reopen it.
+	Retried bool `protobuf:"varint,21,opt,name=retried,proto3" json:"retried,omitempty"`
+	// The store may have forgotten the rack's command, and its hosts have not shown that none has run.
+	Doubted       bool `protobuf:"varint,22,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +640,20 @@ func (x *RolloutRack) GetRestarted() []string {
 		return x.Restarted
 	}
 	return nil
+}
+
+func (x *RolloutRack) GetRetried() bool {
+	if x != nil {
+		return x.Retried
+	}
+	return false
+}
+
+func (x *RolloutRack) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
 }
 
 // A RolloutHost is one host of such a rack.
@@ -1429,7 +1474,7 @@ var File_api_ferry_v1_rollout_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/ferry/v1/rollout.proto\x12\bferry.v1\x1a\x16api/ferry/v1/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x99\x03\n" +
+	"\x1aapi/ferry/v1/rollout.proto\x12\bferry.v1\x1a\x16api/ferry/v1/job.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\x03\n" +
 	"\fRolloutOrder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05racks\x18\x02 \x03(\tR\x05racks\x12\x10\n" +
@@ -1439,12 +1484,13 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x18\n" +
 	"\acommand\x18\b \x01(\tR\acommand\x12\x18\n" +
-	"\areboots\x18\t \x01(\bR\areboots\x12>\n" +
+	"\areboots\x18\t \x01(\bR\areboots\x12\x1b\n" +
+	"\tno_reboot\x18\r \x01(\bR\bnoReboot\x12>\n" +
 	"\rreturn_within\x18\n" +
 	" \x01(\v2\x19.google.protobuf.DurationR\freturnWithin\x12&\n" +
 	"\fmax_failures\x18\v \x01(\x05H\x00R\vmaxFailures\x88\x01\x01\x12#\n" +
 	"\rcontrol_plane\x18\f \x03(\tR\fcontrolPlaneB\x0f\n" +
-	"\r_max_failures\"\xe1\a\n" +
+	"\r_max_failures\"\xa7\b\n" +
 	"\aRollout\x12,\n" +
 	"\x05order\x18\x01 \x01(\v2\x16.ferry.v1.RolloutOrderR\x05order\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x124\n" +
@@ -1469,14 +1515,17 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"clockAhead\x12\x16\n" +
 	"\x06proven\x18\x14 \x01(\bR\x06proven\x12\"\n" +
 	"\facknowledged\x18\x15 \x01(\bR\facknowledged\x12!\n" +
-	"\fknown_deaths\x18\x16 \x01(\x05R\vknownDeaths\x1a:\n" +
+	"\fknown_deaths\x18\x16 \x01(\x05R\vknownDeaths\x12\x1f\n" +
+	"\vstop_reason\x18\x17 \x01(\tR\n" +
+	"stopReason\x12#\n" +
+	"\rdoubted_under\x18\x18 \x01(\tR\fdoubtedUnder\x1a:\n" +
 	"\fKernelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\x1a8\n" +
 	"\n" +
 	"QemusEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xf2\x04\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xa6\x05\n" +
 	"\vRolloutRack\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05stage\x18\x02 \x01(\tR\x05stage\x120\n" +
@@ -1499,7 +1548,9 @@ const file_api_ferry_v1_rollout_proto_rawDesc = "" +
 	"job_paused\x18\x11 \x01(\bR\tjobPaused\x12\x14\n" +
 	"\x05claim\x18\x12 \x01(\tR\x05claim\x12\x1a\n" +
 	"\brestarts\x18\x13 \x01(\x05R\brestarts\x12\x1c\n" +
-	"\trestarted\x18\x14 \x03(\tR\trestarted\"l\n" +
+	"\trestarted\x18\x14 \x03(\tR\trestarted\x12\x18\n" +
+	"\aretried\x18\x15 \x01(\bR\aretried\x12\x18\n" +
+	"\adoubted\x18\x16 \x01(\bR\adoubted\"l\n" +
 	"\vRolloutHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bleft_out\x18\x02 \x01(\tR\aleftOut\x12\x12\n" +

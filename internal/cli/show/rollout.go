@@ -68,7 +68,8 @@ func rackNews(r *ferryv1.Rollout, rack *ferryv1.RolloutRack) string {
 	news := rack.Name + " " + cmp.Or(map[string]string{
 		ferryv1.RackSafe: "is safe to power off", ferryv1.RackRunning: "has its command running", ferryv1.RackReturning: "waits for its hosts",
 		ferryv1.RackFailed: "has FAILED, and stays closed", ferryv1.RackLeftOut: "is left out",
-	}[rack.Stage], "is "+rack.Stage)
+		ferryv1.RackReady: "is ready for its command, after which the rollout reopens it",
+	}[r.ShownStage(rack)], "is "+rack.Stage)
 	if rack.Stage == ferryv1.RackSafe && r.Order.Command == "" {
 		news += "; afterwards, run: ferry undrain " + rack.Name
 	}
@@ -128,7 +129,7 @@ func rolloutProof(w io.Writer, r *ferryv1.Rollout) {
 	case r.Reboots:
 		fmt.Fprintln(w, "  nothing old is left: every host has rebooted, and no VM there runs a QEMU that has been replaced")
 	default:
-		fmt.Fprintln(w, "  the hosts have NOT rebooted; no VM there runs a QEMU that has been replaced")
+		fmt.Fprintln(w, "  the hosts did NOT have to reboot; no VM there runs a QEMU that has been replaced")
 	}
 	for _, old := range r.Leftovers {
 		fmt.Fprintf(w, "    %s: %s\n", old.Name, old.Reason)

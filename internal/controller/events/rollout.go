@@ -24,13 +24,13 @@ func (l *Log) noteRollout(r *ferryv1.Rollout) {
 		return // its end has been noted
 	}
 	for _, rack := range r.Racks {
-		event := &ferryv1.Event{Author: Ferry, Kind: RackStage, Subjects: []string{rack.Name, id}, Outcome: rack.Stage, Reason: rack.Reason}
+		event := &ferryv1.Event{Author: Ferry, Kind: RackStage, Subjects: []string{rack.Name, id}, Outcome: r.ShownStage(rack), Reason: rack.Reason}
 		key := stageKey(event)
 		last, known := l.stages[key]
-		if last != rack.Stage && (known || rack.Stage != ferryv1.RackWaiting) {
+		if last != event.Outcome && (known || rack.Stage != ferryv1.RackWaiting) {
 			l.add(event)
 			l.setDraft(key, event)
-			l.stages[key] = rack.Stage
+			l.stages[key] = event.Outcome
 		}
 		if r.Over() {
 			l.setDraft(key, nil)

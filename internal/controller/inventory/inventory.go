@@ -167,7 +167,7 @@ func (inv *Inventory) apply(u ledger.Update) {
 		record.SetHolds(record.AllHolds())
 		inv.setRecord(h, record)
 		h.forgotten = false
-		h.lostHolds = slices.DeleteFunc(slices.Clone(h.lostHolds), func(lost fleet.Hold) bool { return slices.ContainsFunc(record.Holds, lost.Same) })
+		h.lostHolds = slices.DeleteFunc(slices.Clone(h.lostHolds), func(lost fleet.Hold) bool { return slices.ContainsFunc(record.Holds, lost.IsKeptBy) })
 	}
 	for _, name := range u.RemovedHosts {
 		inv.setRecord(inv.host(name), fleet.Host{})

@@ -67,8 +67,32 @@ func (r *Runner) SafePlaces() (places []string) {
 }
 
 // NoteCheck takes in all that kept a place from being safe to power off, in a check that began at that time.
-func (r *Runner) NoteCheck(place string, blockers []*ferryv1.Blocker, began time.Time) {
-	r.with(func(s *job.State, now time.Time) { s.NoteCheck(place, blockers, began, now) })
+func (r *Runner) NoteCheck(place string, blockers []*ferryv1.Blocker, reopens bool, began time.Time) {
+	r.with(func(s *job.State, now time.Time) { s.NoteCheck(place, blockers, reopens, began, now) })
+}
+
+// NoteReopening takes in whether a rollout will reopen one of the SafePlaces.
+func (r *Runner) NoteReopening(place string, reopens bool) {
+	r.with(func(s *job.State, _ time.Time) { s.NoteReopening(place, reopens) })
+}
+
+// KeepFor returns once the holds on a place's hosts say that a rollout's command may run there.
+func (r *Runner) KeepFor(ctx context.Context, rollout, place string, hosts []string) error {
+	for {
+		var recorded bool
+		r.update(func(s *job.State, _ time.Time) {
+			recorded = s.KeepFor(rollout, place, hosts, r.fleet.View(job.Scope{Places: hosts}))
+		})
+		if recorded || !wait.For(ctx, tick/10) {
+			return ctx.Err()
+		}
+	}
+}
+
+// RolloutOf names the rollout with which KeepFor has marked a place, if any.
+func (r *Runner) RolloutOf(place string, hosts []string) (rollout string) {
+	r.with(func(s *job.State, _ time.Time) { rollout = s.RolloutOf(place, r.fleet.View(job.Scope{Places: hosts})) })
+	return rollout
 }
 
 // Reserved returns, by host, the memory that is set aside for moves and for copies made ahead.

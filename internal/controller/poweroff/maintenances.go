@@ -25,6 +25,7 @@ func (c *Checker) KeepCheckingMaintenances() {
 		}
 		for _, place := range c.Jobs.SafePlaces() {
 			c.checkStillSafe(place)
+			c.Jobs.NoteReopening(place, c.mayReopen(place))
 		}
 		rest = max(maintenanceCheckInterval, restPerCheck*time.Since(began))
 	}
@@ -38,9 +39,9 @@ func (c *Checker) checkMaintenance(place string) {
 	}
 	began := time.Now()
 	if copies, err := c.copiesAt(c.Ctx, place); err == nil && len(copies) > 0 {
-		c.Jobs.NoteCheck(place, copies, began)
+		c.Jobs.NoteCheck(place, copies, c.mayReopen(place), began)
 	} else if err == nil {
-		_, _ = c.checkPowerOff(c.Ctx, place)
+		_, _ = c.CheckNow(c.Ctx, place)
 	}
 }
 
@@ -55,6 +56,11 @@ func (c *Checker) checkStillSafe(place string) {
 		return
 	}
 	if copies, err := c.copiesAt(c.Ctx, place); err == nil && len(copies) > 0 {
-		c.Jobs.NoteCheck(place, copies, began)
+		c.Jobs.NoteCheck(place, copies, c.mayReopen(place), began)
 	}
+}
+
+func (c *Checker) mayReopen(place string) bool {
+	reopener, err := c.FindReopener(c.Ctx, place, "")
+	return reopener != nil || err != nil
 }

@@ -30,6 +30,11 @@ import (
 // A Checker checks places during one term. It is safe for concurrent use.
 type Checker struct {
 	*leader.Term
+
+	// FindReopener returns a blocker if a rollout may reopen the place, unless that claim's command runs there.
+	// It must be set before the first check.
+	FindReopener func(ctx context.Context, place, claim string) (*ferryv1.Blocker, error)
+
 	confirmed *confirm.Tracker
 	hosts     *hosts.Registry
 	checks    atomic.Int32
@@ -47,7 +52,8 @@ func (c *Checker) IsAwaited() bool { return c.checks.Load() > 0 }
 // KernelAnswers reports whether the last probes of a silent host have found its kernel alive.
 func (c *Checker) KernelAnswers(host string) bool { return c.confirmed.KernelAnswers(host) }
 
-// CheckPowerOff says whether a rack or host can be powered off without tenants noticing.
+// CheckPowerOff says whether a rack or host can be powered off without tenants noticing, and will
+// stay so until an operator reopens it.
 func (c *Checker) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerOffRequest) (*ferryv1.CheckPowerOffResponse, error) {
 	if req.Target == "" {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "name the host or rack to check")
@@ -57,19 +63,26 @@ func (c *Checker) CheckPowerOff(ctx context.Context, req *ferryv1.CheckPowerOffR
 	c.asked.Store(req.Target, true)
 	defer c.asked.Delete(req.Target)
 	for until := time.Now().Add(req.Wait.AsDuration()); ; time.Sleep(powerOffRecheckInterval) {
-		answer, err := c.checkPowerOff(ctx, req.Target)
+		answer, err := c.CheckNow(ctx, req.Target)
+		if answer.GetSafe() {
+			reopener, err := c.FindReopener(ctx, req.Target, req.Claim)
+			if reopener != nil || err != nil {
+				return &ferryv1.CheckPowerOffResponse{Blockers: []*ferryv1.Blocker{reopener}}, err
+			}
+		}
 		if err != nil || answer.Safe || time.Now().After(until) {
 			return answer, err
 		}
 	}
 }
 
-// checkPowerOff lists what keeps a place from being safe to power off, and tells its maintenance.
+// CheckNow lists what keeps a place from losing power now, and tells its maintenance. Only a rollout may
+// act on that alone, since it is the one that would reopen the place.
 //
 // Each question makes the next one complete: can no more moves be opened to the hosts, have the
 // open ones ended, are all the hosts known, have their copies gone, and does every endpoint that
 // could send to those VMs know where to?
-func (c *Checker) checkPowerOff(ctx context.Context, place string) (*ferryv1.CheckPowerOffResponse, error) {
+func (c *Checker) CheckNow(ctx context.Context, place string) (*ferryv1.CheckPowerOffResponse, error) {
 	began := time.Now()
 	hosts, err := c.Fleet.HostsOf(place)
 	if err != nil {
@@ -108,7 +121,7 @@ func (c *Checker) checkPowerOff(ctx context.Context, place string) (*ferryv1.Che
 	}
 
 	if len(blockers) == 0 || !c.blamesReturn(blockers[0]) {
-		c.Jobs.NoteCheck(place, blockers, began)
+		c.Jobs.NoteCheck(place, blockers, c.mayReopen(place), began)
 	}
 	return &ferryv1.CheckPowerOffResponse{Safe: len(blockers) == 0, Blockers: blockers, Warnings: c.vmsOnDownHosts(place), PassedOver: c.withDeadHosts(senders.PassedOver, hostsNow)}, nil
 }

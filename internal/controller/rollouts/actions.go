@@ -8,6 +8,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/controller/rollouts/rollout"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -68,7 +69,9 @@ func blockersOf(err error) []*ferryv1.Blocker {
 // plane also needs every member of the store to answer, so that the store keeps its majority.
 func (r *Roller) check(ctx context.Context, rack string) []*ferryv1.Blocker {
 	var holdsControlPlane bool
+	var order *ferryv1.RolloutOrder
 	err := r.with(ctx, func() error {
+		order = r.current.Order
 		holdsControlPlane = r.current.Rack(rack) != nil && r.current.HoldsControlPlane(rack, r.view())
 		return nil
 	})
@@ -80,7 +83,14 @@ func (r *Roller) check(ctx context.Context, rack string) []*ferryv1.Blocker {
 			return blockersOf(fmt.Errorf("%s holds part of the control plane, and the store's member at %s does not answer", rack, silent[0]))
 		}
 	}
-	answer, err := r.checker.CheckPowerOff(ctx, &ferryv1.CheckPowerOffRequest{Target: rack})
+	if order.Command != "" {
+		marking, cancel := context.WithTimeout(ctx, markTimeout)
+		defer cancel()
+		if err := r.Jobs.KeepFor(marking, order.Id, rack, inventory.Names(r.Fleet.Hosts(rack))); err != nil {
+			return blockersOf(fmt.Errorf("the store has yet to record that a command may run in %s", rack))
+		}
+	}
+	answer, err := r.checker.CheckNow(ctx, rack)
 	if err != nil {
 		return blockersOf(err)
 	}

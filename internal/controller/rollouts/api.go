@@ -126,10 +126,10 @@ func (r *Roller) change(ctx context.Context, use func() error) error {
 // GetRollout returns a rollout as the ledger has it.
 func (r *Roller) GetRollout(_ context.Context, req *ferryv1.GetRolloutRequest) (*ferryv1.GetRolloutResponse, error) {
 	record := r.find(req.Id)
+	r.renew(record, req.Claims)
 	if record == nil {
 		return nil, notFound(req.Id)
 	}
-	r.renew(record, req.Claims)
 	return &ferryv1.GetRolloutResponse{Rollout: r.describe(record)}, nil
 }
 
@@ -159,6 +159,7 @@ func (r *Roller) SteerRollout(ctx context.Context, req *ferryv1.SteerRolloutRequ
 	if !slices.Contains([]string{ferryv1.SteerPause, ferryv1.SteerResume, ferryv1.SteerRetry, ferryv1.SteerCancel, ferryv1.SteerAcknowledge}, req.Action) {
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "the action must be pause, resume, retry, cancel or acknowledge, and not %q", req.Action)
 	}
+	r.Fleet.AskUnasked(ctx) // a resume after a restore goes by the hosts' reports
 	err := r.change(ctx, func() error {
 		if r.isCurrent(req.Id) {
 			r.current.Steer(req.Action, daemon.Caller(ctx).Name, r.view(), r.now())

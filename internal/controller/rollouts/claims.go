@@ -2,9 +2,9 @@ package rollouts
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -57,22 +57,6 @@ func (r *Roller) ClaimRack(ctx context.Context, req *ferryv1.ClaimRackRequest) (
 	return granted, err
 }
 
-// CheckStaysClosed takes back an answer that a place is safe to power off, if a rollout will reopen it.
-func (r *Roller) CheckStaysClosed(ctx context.Context, req *ferryv1.CheckPowerOffRequest, answer *ferryv1.CheckPowerOffResponse) error {
-	return r.with(ctx, func() error {
-		if r.current == nil || r.current.Over() || !answer.Safe {
-			return nil
-		}
-		if host := r.current.WillReopen(req.Target, req.Claim, r.view()); host != "" {
-			answer.Safe, answer.Blockers = false, []*ferryv1.Blocker{{
-				Kind: ferryv1.BlockedByOpen, Subject: host, Cure: "ferry cordon " + req.Target + ", which keeps it closed",
-				Reason: fmt.Sprintf("%s is empty, but rollout %s will reopen it by itself", host, r.current.Order.Id),
-			}}
-		}
-		return nil
-	})
-}
-
 // ReleaseRack records how a rack's command has ended.
 func (r *Roller) ReleaseRack(ctx context.Context, req *ferryv1.ReleaseRackRequest) (*ferryv1.ReleaseRackResponse, error) {
 	if req.Claim == "" || !slices.Contains([]string{ferryv1.CommandSucceeded, ferryv1.CommandFailed, ferryv1.CommandSkipped}, req.Result) {
@@ -90,13 +74,15 @@ func (r *Roller) ReleaseRack(ctx context.Context, req *ferryv1.ReleaseRackReques
 	})
 }
 
-// renew notes claims without waiting for the turn.
+// renew notes claims without waiting for the turn. The record may be nil.
 func (r *Roller) renew(record *ferryv1.Rollout, claims []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, rack := range record.RacksIn(ferryv1.RackRunning) {
-		if slices.Contains(claims, rack.Claim) {
-			r.renewed[rack.Claim] = true
+	for _, claim := range claims {
+		if slices.ContainsFunc(record.GetRacks(), func(rack *ferryv1.RolloutRack) bool { return rack.Claim == claim }) {
+			r.renewed[claim] = true
+		} else {
+			r.strangeClaim = time.Now()
 		}
 	}
 }
@@ -135,15 +121,6 @@ func (r *Roller) KeepOff(ctx context.Context, places []string, reopens bool) (do
 		return nil, err
 	}
 	return func() { count(-1) }, nil
-}
-
-func (r *Roller) checkNoCommandRuns(places []string, reopens bool) error {
-	for _, place := range places {
-		if reopens && r.current != nil && r.current.Rack(place).GetStage() == ferryv1.RackRunning {
-			return outcome.Refusef("%s stays closed while rollout %s runs its command there\n  try: wait for the command, or end it in the terminal that runs it", place, r.current.Order.Id)
-		}
-	}
-	return nil
 }
 
 func (r *Roller) orderedPlaces() []string {

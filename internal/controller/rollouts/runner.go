@@ -41,6 +41,9 @@ type Roller struct {
 	stored  []*ferryv1.Rollout // newest first; each is replaced, never changed
 	renewed map[string]bool    // the claims that have been named since the last turn
 	ordered map[string]int     // by place: see KeepOff
+
+	// strangeClaim is when a terminal last named a claim that no record has, or else when the term began.
+	strangeClaim time.Time
 }
 
 // A task is an action that is being carried out. A rack has one of each kind at a time.
@@ -56,10 +59,12 @@ func (t task) changesHoldsOf(places []string) bool {
 
 // New returns the Roller of a term. The addresses are those of the control plane, as far as they are known.
 func New(t *leader.Term, registry *hosts.Registry, checker *poweroff.Checker, controlPlane []netip.Addr) *Roller {
-	return &Roller{
+	r := &Roller{
 		Term: t, registry: registry, checker: checker, controlPlane: controlPlane, changed: make(chan struct{}, 1), turn: make(chan struct{}, 1),
-		underWay: map[task]bool{}, renewed: map[string]bool{}, ordered: map[string]int{},
+		underWay: map[task]bool{}, renewed: map[string]bool{}, ordered: map[string]int{}, strangeClaim: time.Now(),
 	}
+	checker.FindReopener = r.findReopener
+	return r
 }
 
 // KeepRolling returns when the term ends.

@@ -17,6 +17,9 @@ const (
 	pathsTimeout    = 5 * time.Second
 	frameTravelTime = 50 * time.Millisecond
 
+	// markTimeout is how long a check waits for a write to the hosts' records.
+	markTimeout = 5 * time.Second
+
 	keptRollouts = 10
 )
 

@@ -54,6 +54,7 @@ func showHost(h *inventory.Host) rollout.Host {
 		if c.Memory == 0 && shown.VMs > 0 { // an external VM, which never moves
 			shown.VMs--
 		}
+		shown.RunsVMs = shown.RunsVMs || c.Memory > 0 && fleet.Gate(c.Gate) == fleet.Running && report.Answered()
 	}
 	if shown.Silent {
 		shown.SilentFor = time.Since(report.Failing)

@@ -118,6 +118,9 @@ func (j *Job) progress(now time.Time) *ferryv1.Progress {
 		j.fractionDone = max(j.fractionDone, done/all)
 	}
 	p.Done = j.fractionDone
+	for _, copy := range j.localDisks { // any order
+		p.CopiesStoppedDisks = p.CopiesStoppedDisks || copy != ""
+	}
 	if j.Outcome == "" {
 		p.Left = durationpb.New(max(j.Expected.Sub(now), 0))
 	}

@@ -196,3 +196,29 @@ func (s *State) Lifted(hosts []string, v *View) bool {
 	s.showHolds(v)
 	return !slices.ContainsFunc(hosts, v.isBeingEdited)
 }
+
+// KeepFor marks the holds of a place with a rollout whose command may run there. It reports whether the
+// records of the hosts, which the view must show, have the mark.
+func (s *State) KeepFor(rollout, place string, hosts []string, v *View) bool {
+	for _, m := range s.book.Live() {
+		if m.Place == place && m.Held() {
+			m.KeepFor(rollout)
+		}
+	}
+	s.showHolds(v)
+	isMarked := func(hold fleet.Hold) bool { return hold.Rollout() == rollout }
+	return !slices.ContainsFunc(hosts, func(host string) bool {
+		return slices.ContainsFunc(v.edits[host].Holds, isMarked) && !slices.ContainsFunc(v.edits[host].recorded, isMarked)
+	})
+}
+
+// RolloutOf names the rollout with which KeepFor has marked a place, if any. The view must show its hosts.
+func (s *State) RolloutOf(place string, v *View) string {
+	s.showHolds(v) // which brings back a maintenance that the store has lost
+	for _, m := range s.book.Live() {
+		if rollout := m.Hold().Rollout(); m.Place == place && m.Held() && rollout != "" {
+			return rollout
+		}
+	}
+	return ""
+}

@@ -46,6 +46,8 @@ func CheckOrder(order *ferryv1.Order) error {
 		return errors.New("an order must name exactly one of these: a rack or host to drain, VMs to move, or a rack or host to return VMs to")
 	case len(order.Move) == 0 && order.To != "":
 		return errors.New("only a move can name its destination; leave out `to`, and exclude the hosts that should not be used")
+	case len(order.Dropped) > 0:
+		return errors.New("only the controller sets `dropped`; name every place in `drain` and `also`")
 	case len(order.Also) > 0 && order.Drain == "":
 		return errors.New("only a drain can have `also`")
 	case slices.Contains(slices.Concat(order.Also, order.Exclude, order.Prefer, order.Avoid), ""):

@@ -86,11 +86,12 @@ func (s *State) release(j *Job, from func(*maintenance.Maintenance) bool, outcom
 	s.out.add(SaveJob{j})
 }
 
-// narrowToPlaces is for a drain that has lost some of its places. Its order must not name them
-// any more, or its outcome would be taken to hold for them too.
+// narrowToPlaces is for a drain that has lost some of its places. Its order lists them as
+// dropped, or its outcome would be taken to hold for them too.
 func (j *Job) narrowToPlaces() {
 	places := j.Places()
 	j.Order = proto.CloneOf(j.Order)
+	j.Order.Dropped = append(j.Order.Dropped, slices.DeleteFunc(j.Order.Places(), func(place string) bool { return slices.Contains(places, place) })...)
 	j.Order.Drain = places[0]
 	j.Order.Also = places[1:]
 	for _, t := range j.Tasks {
@@ -143,10 +144,10 @@ func (s *State) PlacesToCheck(now time.Time) (places []string) {
 	return places
 }
 
-// SafePlaces names the places that are said to be safe to power off.
+// SafePlaces names the places that are said to be safe to power off, or would be but for a rollout.
 func (s *State) SafePlaces() (places []string) {
 	for _, m := range s.book.Live() {
-		if m.Stage() == maintenance.Safe && !slices.Contains(places, m.Place) {
+		if m.IsClear() && !slices.Contains(places, m.Place) {
 			places = append(places, m.Place)
 		}
 	}
@@ -154,10 +155,19 @@ func (s *State) SafePlaces() (places []string) {
 }
 
 // NoteCheck takes in all that kept a place from being safe to power off, in a check that began at that time.
-func (s *State) NoteCheck(place string, blockers []*ferryv1.Blocker, began, now time.Time) {
+func (s *State) NoteCheck(place string, blockers []*ferryv1.Blocker, reopens bool, began, now time.Time) {
 	for _, m := range s.book.Live() {
-		if m.Place == place && (m.Stage() == maintenance.Safe || s.awaitsCheck(m, now)) && !began.Before(s.lastEnd) {
-			m.NoteCheck(blockers)
+		if m.Place == place && (m.IsClear() || s.awaitsCheck(m, now)) && !began.Before(s.lastEnd) {
+			m.NoteCheck(blockers, reopens)
+		}
+	}
+}
+
+// NoteReopening takes in whether a rollout will reopen one of the SafePlaces.
+func (s *State) NoteReopening(place string, reopens bool) {
+	for _, m := range s.book.Live() {
+		if m.Place == place && m.IsClear() {
+			m.NoteCheck(nil, reopens)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -23,7 +24,7 @@ func Restore(records []*ferryv1.Maintenance, incarnation string) *Book {
 	b := &Book{}
 	for _, record := range records {
 		m := restore(record)
-		if m.stage == Safe && record.Incarnation != incarnation {
+		if m.IsClear() && record.Incarnation != incarnation {
 			m.Enter(Draining, true)
 		}
 		b.all = append(b.all, m)
@@ -104,9 +105,10 @@ func (b *Book) Recover(host string, hold fleet.Hold) {
 	m := b.Named(hold.Maintenance)
 	if m == nil {
 		m = New(hold.Maintenance, hold.Place, hold.Owner, hold.Since)
-		m.SetJob("", hold.Reason)
+		m.SetJob("", hold.KeptFor("").Reason)
 		b.Add(m)
 	}
+	m.rollout = cmp.Or(m.rollout, hold.Rollout())
 	if !m.held && (m.stage == Scheduled || m.stage == Preparing) {
 		m.Enter(Draining, true)
 	}

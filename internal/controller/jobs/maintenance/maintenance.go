@@ -26,12 +26,13 @@ type Stage string
 
 // The stages.
 const (
-	Scheduled Stage = "scheduled" // nothing is copied or reserved yet
-	Preparing Stage = "preparing" // memory is copied ahead
-	Draining  Stage = "draining"  // the window is open, or the endpoints have yet to confirm the routes
-	Safe      Stage = "safe"      // to power off, until an operator ends the maintenance
-	Partial   Stage = "partial"   // held and not safe, and no job is changing that
-	Returning Stage = "returning" // a return is scheduled, prepared or under way
+	Scheduled Stage = "scheduled"  // nothing is copied or reserved yet
+	Preparing Stage = "preparing"  // memory is copied ahead
+	Draining  Stage = "draining"   // the window is open, or the endpoints have yet to confirm the routes
+	Safe      Stage = "safe"       // to power off, until an operator ends the maintenance
+	InRollout Stage = "in-rollout" // as empty as Safe, but a rollout will reopen it with no operator's word
+	Partial   Stage = "partial"    // held and not safe, and no job is changing that
+	Returning Stage = "returning"  // a return is scheduled, prepared or under way
 	Done      Stage = "done"
 	Cancelled Stage = "cancelled" // it was called off before it ever held its hosts
 	Expired   Stage = "expired"   // its time ran out before it ever held its hosts
@@ -50,6 +51,7 @@ type Maintenance struct {
 	held    bool
 	job     string
 	notSafe string
+	rollout string            // see fleet.Hold; only the holds store it
 	homes   map[string]string // by VM
 
 	excluded       []string // hosts; replaced, never changed
@@ -84,7 +86,7 @@ func (m *Maintenance) AddHosts(hosts ...string) {
 	}
 	m.hosts = all
 	m.changed = true
-	if m.stage == Safe {
+	if m.IsClear() {
 		m.Enter(Draining, true)
 	}
 }
@@ -97,7 +99,7 @@ func (m *Maintenance) NoteHostWithVMs(h fleet.Host) {
 		m.presumedOff = append(m.presumedOff, h.Name)
 	case !h.Down && i >= 0:
 		m.presumedOff = slices.Delete(m.presumedOff, i, i+1)
-		if m.stage == Safe {
+		if m.IsClear() {
 			m.Enter(Draining, true)
 		}
 	}
@@ -105,6 +107,12 @@ func (m *Maintenance) NoteHostWithVMs(h fleet.Host) {
 
 // Stage is how far the maintenance has come.
 func (m *Maintenance) Stage() Stage { return m.stage }
+
+// IsClear reports whether a check has found that no tenant needs the hosts.
+func (m *Maintenance) IsClear() bool { return m.stage == Safe || m.stage == InRollout }
+
+// KeepFor notes that a rollout's command may run on the hosts from now on.
+func (m *Maintenance) KeepFor(rollout string) { m.rollout = rollout }
 
 // Held reports whether the maintenance keeps its hosts closed.
 func (m *Maintenance) Held() bool { return m.held }
@@ -153,12 +161,14 @@ func (m *Maintenance) Enter(stage Stage, held bool) {
 }
 
 // NoteCheck takes in all that keeps a held maintenance's hosts from being powered off. Hosts that
-// are safe stay so until a blocker disproves it.
-func (m *Maintenance) NoteCheck(blockers []*ferryv1.Blocker) {
-	if m.stage == Safe {
+// are safe stay so until a blocker disproves it. Hosts that a rollout reopens are never safe.
+func (m *Maintenance) NoteCheck(blockers []*ferryv1.Blocker, reopens bool) {
+	if m.IsClear() {
 		blockers = slices.DeleteFunc(slices.Clone(blockers), func(b *ferryv1.Blocker) bool { return !disprovesSafe(b) })
 	}
 	switch {
+	case len(blockers) == 0 && reopens:
+		m.Enter(InRollout, true)
 	case len(blockers) == 0:
 		m.Enter(Safe, true)
 	case !slices.ContainsFunc(blockers, func(b *ferryv1.Blocker) bool { return !b.PassesByItself() }):
@@ -177,7 +187,7 @@ func disprovesSafe(b *ferryv1.Blocker) bool {
 
 // Hold is what the maintenance puts on each of its hosts while it is Held.
 func (m *Maintenance) Hold() fleet.Hold {
-	return fleet.Hold{Maintenance: m.Name, Place: m.Place, Owner: m.Owner, Reason: m.reason, Since: m.Created, AwaitsReturn: m.stage == Returning}
+	return fleet.Hold{Maintenance: m.Name, Place: m.Place, Owner: m.Owner, Reason: m.reason, Since: m.Created, AwaitsReturn: m.stage == Returning}.KeptFor(m.rollout)
 }
 
 // Summary describes the maintenance without its homes. What concerns its job, the caller adds.

@@ -1,11 +1,12 @@
 // The latest rollout: a column for each wave, and in it a tile for each rack.
 
-const rackStages = ['done', 'returning', 'running', 'safe', 'draining', 'failed', 'left-out', 'waiting'];
+const rackStages = ['done', 'returning', 'running', 'safe', 'ready', 'draining', 'failed', 'left-out', 'waiting'];
 
 function drawRollout(rollout) {
   byId('rollout').hidden = !rollout;
   if (!rollout) return;
-  const {order, racks, stage, leftovers = []} = rollout;
+  const {order, stage, leftovers = []} = rollout;
+  const racks = rollout.racks.map((r) => (r.stage === 'safe' && order.command ? {...r, stage: 'ready'} : r)); // as ShownStage has it
   const inStage = (name) => racks.filter((r) => r.stage === name).length;
   const [moves, vms] = [sum(racks, (r) => r.moves), sum(racks, (r) => r.vms)];
   const troubles = rollout.ended ? leftovers.map((old) => `${old.name}: ${old.reason}`) : present(racks.map((r) => [

@@ -75,7 +75,7 @@ func (s *State) findObstacle(rack *ferryv1.RolloutRack) *ferryv1.Blocker {
 			return blocker("once nothing is at work there, ferry undrain "+m.Place+"; or cancel its schedule", "%s has the maintenance %s of %s", m.Place, m.Name, m.Owner)
 		}
 	}
-	return nil
+	return s.findRiskToControlPlane(rack, s.closedRacks) // isDue waits for those
 }
 
 // queue returns the waiting racks that could begin, in order. One whose drain has failed goes last.
@@ -102,15 +102,6 @@ func (s *State) budget() int {
 func (s *State) isDue(rack *ferryv1.RolloutRack) bool {
 	return !s.now.Before(s.notes[rack.Name].notBefore) && !s.mustReopen(rack) && !s.view.isLive(rack.Job) &&
 		!(s.holdsControlPlane(rack) && slices.ContainsFunc(s.closedRacks(), s.holdsControlPlane))
-}
-
-func (s *State) holdsControlPlane(rack *ferryv1.RolloutRack) bool {
-	return slices.ContainsFunc(s.view.hostsOf(rack.Name), s.isOfControlPlane)
-}
-
-func (s *State) isOfControlPlane(h *Host) bool {
-	named := s.Order.ControlPlane
-	return slices.Contains(named, h.Rack) || slices.Contains(named, h.Name) || slices.Contains(named, h.Addr.String())
 }
 
 // hasRoomFor reports whether the budget and the fleet allow one more drain. A rack joins others only
@@ -149,7 +140,9 @@ func (s *State) racksToAvoid(rack *ferryv1.RolloutRack) (avoid []string, fits bo
 
 func (s *State) beginDrain(rack *ferryv1.RolloutRack) {
 	s.enter(rack, ferryv1.RackDraining, "")
-	s.noteHosts(rack)
+	if !rack.Doubted {
+		s.noteHosts(rack)
+	}
 	rack.Began, rack.EarlierMoves = timestamppb.New(s.now), rack.Moves
 	rack.Job, rack.JobAccepted, rack.JobPaused, rack.Claim = s.nextJobID(rack), false, false, ""
 	s.notes[rack.Name].lastProgress, s.notes[rack.Name].heldUpSince = s.now, time.Time{}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -20,6 +21,12 @@ func (s *State) awaitClaim(rack *ferryv1.RolloutRack) {
 		s.giveBack(rack, s.whyWindingDown())
 	case !own && s.runsCommands():
 		s.enter(rack, ferryv1.RackWaiting, "") // findObstacle names the operator who has taken it over
+	case s.hasMaintenanceIn(rack, maintenance.Partial) || s.hasMaintenanceIn(rack, maintenance.Returning):
+		s.notes[rack.Name].foundSafe = time.Time{} // so a claim checks it again
+		if !s.runsCommands() {
+			s.notes[rack.Name].lastProgress = s.now
+			s.enter(rack, ferryv1.RackDraining, "it is no longer safe to power off")
+		}
 	}
 }
 
@@ -38,6 +45,8 @@ func (s *State) MayClaim(name, claim string, v *View, now time.Time) error {
 		return fmt.Errorf("rollout %s starts no commands now", s.Order.Id)
 	case rack.Stage != ferryv1.RackSafe && !repeated:
 		return fmt.Errorf("%s is %s, and not waiting for its command", name, rack.Stage)
+	case rack.Doubted && s.showsMaintenance(rack):
+		return fmt.Errorf("%s may have had its command already", name)
 	case !own:
 		return fmt.Errorf("rollout %s no longer holds %s", s.Order.Id, name)
 	}
@@ -59,7 +68,7 @@ func (s *State) Claim(name, claim string, blockers []*ferryv1.Blocker, v *View, 
 	if b := s.findObstacle(rack); b != nil {
 		blockers = append(blockers, b)
 	}
-	if b := s.findRiskToControlPlane(rack); b != nil {
+	if b := s.findRiskToControlPlane(rack, nil); b != nil {
 		blockers = append(blockers, b)
 	}
 	if len(blockers) > 0 {
@@ -73,6 +82,7 @@ func (s *State) Claim(name, claim string, blockers []*ferryv1.Blocker, v *View, 
 	if rack.Stage == ferryv1.RackSafe {
 		s.enter(rack, ferryv1.RackRunning, "")
 		s.noteHosts(rack)
+		rack.Doubted = false
 	}
 	rack.Claim, s.notes[name].lastHeard = claim, now
 	for _, h := range rack.Hosts {
@@ -81,20 +91,6 @@ func (s *State) Claim(name, claim string, blockers []*ferryv1.Blocker, v *View, 
 		}
 	}
 	return hosts, nil
-}
-
-// findRiskToControlPlane blocks a rack that holds part of the control plane, while a host that is known
-// to hold another part is silent.
-func (s *State) findRiskToControlPlane(rack *ferryv1.RolloutRack) *ferryv1.Blocker {
-	for _, h := range s.view.Hosts {
-		if !h.Silent || h.Rack == rack.Name {
-			continue
-		}
-		if named := s.Order.ControlPlane; (slices.Contains(named, h.Name) || slices.Contains(named, h.Addr.String())) && s.holdsControlPlane(rack) {
-			return &ferryv1.Blocker{Reason: fmt.Sprintf("%s holds part of the control plane, and so does %s, which does not answer", rack.Name, h.Name)}
-		}
-	}
-	return nil
 }
 
 // WillReopen names a host of the place that the rollout may reopen with no operator's word, if there is one.
@@ -113,12 +109,6 @@ func (s *State) WillReopen(place, claim string, v *View) (host string) {
 		}
 	}
 	return ""
-}
-
-// HoldsControlPlane reports whether a store member, a controller or a reflector is known to be in the rack.
-func (s *State) HoldsControlPlane(name string, v *View) bool {
-	s.view = v
-	return s.holdsControlPlane(s.Rack(name))
 }
 
 // Renew notes that the holders of these claims are still running their commands.

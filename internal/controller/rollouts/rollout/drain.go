@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 )
 
 // This file follows a rack's jobs and its maintenance, until the rack is safe or is given up.
@@ -36,7 +37,7 @@ func (s *State) advance(rack *ferryv1.RolloutRack) {
 	default:
 		s.reopen(rack)
 	}
-	if rack.Stage != ferryv1.RackDraining {
+	if rack.Stage != ferryv1.RackDraining && rack.Stage != ferryv1.RackRunning && !s.AwaitsReboot(rack.Name, s.view) {
 		s.cancel(rack, rack.Job)
 	}
 	isNext := rack.Stage == ferryv1.RackWaiting && s.mayBeginWork() && !s.isHeldUpForLong(rack)
@@ -104,6 +105,11 @@ func (s *State) holdOn(rack *ferryv1.RolloutRack) (held, own bool) {
 	return held, held && own
 }
 
+// hasMaintenanceIn reports whether a maintenance in that stage holds the rack.
+func (s *State) hasMaintenanceIn(rack *ferryv1.RolloutRack, stage maintenance.Stage) bool {
+	return slices.ContainsFunc(s.view.Maintenances, func(m *ferryv1.Maintenance) bool { return m.Place == rack.Name && m.Held && m.Stage == string(stage) })
+}
+
 // owns reports whether a maintenance is the one that this rollout has made for the rack.
 func (s *State) owns(rack *ferryv1.RolloutRack, m *ferryv1.Maintenance) bool {
 	return strings.HasPrefix(cmp.Or(m.Job, m.Name), s.jobPrefix(rack))
@@ -131,8 +137,10 @@ func (s *State) followDrain(rack *ferryv1.RolloutRack) {
 	if notes.heldUpSince = cmp.Or(notes.heldUpSince, s.now); obstacle == nil {
 		notes.heldUpSince = time.Time{}
 	}
-	if job.GetPaused() || notes.moves != rack.Moves || !rack.JobAccepted {
-		notes.lastProgress, notes.moves = s.now, rack.Moves
+	progress := job.GetProgress()
+	advances := notes.moves != rack.Moves || notes.done != progress.GetDone() || progress.GetCopiesStoppedDisks()
+	if advances || job.GetPaused() || !rack.JobAccepted || s.hasMaintenanceIn(rack, maintenance.Returning) {
+		notes.lastProgress, notes.moves, notes.done = s.now, rack.Moves, progress.GetDone()
 	}
 	held, _ := s.holdOn(rack)
 	live := s.view.isLive(rack.Job)
@@ -146,6 +154,7 @@ func (s *State) followDrain(rack *ferryv1.RolloutRack) {
 		s.noteUndrained(rack, job == nil || job.Outcome == ferryv1.Drained)
 	case s.isWindingDown():
 		s.giveBack(rack, s.whyWindingDown())
+	case rack.JobAccepted && !s.runsCommands() && s.hasMaintenanceIn(rack, maintenance.Returning):
 	case !rack.JobAccepted && !s.mayBeginWork() && !held:
 		s.giveBack(rack, "")
 	case !rack.JobAccepted && obstacle != nil: // or its drain could join an operator's maintenance
@@ -158,7 +167,9 @@ func (s *State) followDrain(rack *ferryv1.RolloutRack) {
 	case s.isHeldUpForLong(rack):
 		s.setBack(rack, obstacle.Reason)
 	case !live && notes.blockedFromOutside: // and so would any other rack be
-		if s.now.Sub(notes.lastProgress) > max(allowed, s.Order.ReturnWithin.AsDuration()) || !s.mayBeginWork() {
+		if !s.mayBeginWork() {
+			notes.lastProgress = s.now
+		} else if s.now.Sub(notes.lastProgress) > max(allowed, s.Order.ReturnWithin.AsDuration()) {
 			s.stop(rack.Name + " is empty, and not safe to power off: " + rack.Reason)
 			notes.lastProgress = s.now
 		}
@@ -255,7 +266,7 @@ func (s *State) setBack(rack *ferryv1.RolloutRack, reason string) {
 // giveBack returns to the queue a rack whose command has not been started, or else leaves it out.
 func (s *State) giveBack(rack *ferryv1.RolloutRack, reason string) {
 	switch _, own := s.holdOn(rack); {
-	case !s.runsCommands() && (own || s.view.isLive(rack.Job)):
+	case rack.Retried, !s.runsCommands() && (own || s.view.isLive(rack.Job)):
 		s.fail(rack, reason)
 	case rack.Setbacks >= maxSetbacks:
 		s.enter(rack, ferryv1.RackLeftOut, reason)

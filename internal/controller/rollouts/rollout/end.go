@@ -63,6 +63,8 @@ func (s *State) takeCensus() {
 			leave("rack", rack.Name, rack.Reason+"; it stays closed until ferry undrain "+rack.Name)
 		} else if rack.Stage != ferryv1.RackDone {
 			leave("rack", rack.Name, rack.Reason)
+		} else if s.mayOnlyHaveCrashed(rack) {
+			leave("rack", rack.Name, "has rebooted, and the store has forgotten whether its command did that; if not, order a rollout of "+rack.Name)
 		}
 		for _, before := range rack.Hosts {
 			h := s.view.host(before.Name)
@@ -78,6 +80,8 @@ func (s *State) takeCensus() {
 				leave("host", h.Name, before.LeftOut+", and has been cordoned")
 			case h.Boot == 0 && h.answers():
 				leave("host", h.Name, "has an agent that is too old to say whether it has rebooted, or which QEMU its VMs run")
+			case s.Reboots && h.Boot != 0 && !s.hasRebooted(rack, before):
+				leave("host", h.Name, "has not rebooted")
 			case replaced[h.Software] && h.Software == before.Software:
 				leave("host", h.Name, fmt.Sprintf("still has the kernel (%s) and the QEMU that other hosts have given up", h.Kernel))
 			}

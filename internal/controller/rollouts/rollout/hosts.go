@@ -7,6 +7,7 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
@@ -47,6 +48,14 @@ func (s *State) showsMaintenance(rack *ferryv1.RolloutRack) bool {
 		}
 	}
 	return 2*changed > len(hosts)
+}
+
+// AwaitsReboot reports whether a rack has had its command, and some host has yet to show the reboot that follows.
+func (s *State) AwaitsReboot(name string, v *View) bool {
+	s.view = v
+	rack := s.Rack(name)
+	return rack.GetStage() == ferryv1.RackReturning && rack.Claim != "" && s.Reboots &&
+		slices.ContainsFunc(s.expected(rack), func(h *ferryv1.RolloutHost) bool { return !s.hasRebooted(rack, h) })
 }
 
 func (s *State) awaitHosts(rack *ferryv1.RolloutRack) {
@@ -123,7 +132,11 @@ func (s *State) whyNotUp(rack *ferryv1.RolloutRack, before *ferryv1.RolloutHost)
 		return h.Trouble
 	case s.hasRebooted(rack, before):
 		return ""
-	case s.Reboots && h.Boot != 0:
+	case s.Reboots && h.Boot == 0:
+		return "cannot say whether it has rebooted"
+	case s.Reboots && s.runsCommands() && len(s.RacksIn(ferryv1.RackDone)) == 0:
+		return "has not rebooted (a command that reboots nothing needs --no-reboot)"
+	case s.Reboots:
 		return "has not rebooted"
 	case h.Asked.Sub(rack.Since.AsTime()) < s.settleTime():
 		return "may be about to reboot"
@@ -150,7 +163,7 @@ func (s *State) finish(rack *ferryv1.RolloutRack) {
 			cordon.Hosts = append(cordon.Hosts, h.Name)
 		}
 	}
-	switch {
+	switch held, _ := s.holdOn(rack); {
 	case len(cordon.Hosts) > 0:
 		s.do(cordon)
 		return
@@ -161,11 +174,24 @@ func (s *State) finish(rack *ferryv1.RolloutRack) {
 		return
 	case len(s.expected(rack)) == 0:
 		s.enter(rack, ferryv1.RackLeftOut, "none of its hosts came back")
+	case held && s.runsCommands() && !s.hasMaintenanceIn(rack, maintenance.Returning):
+		s.noteTakeover(rack)
 	default:
 		s.enter(rack, ferryv1.RackDone, "")
 	}
 	s.crowded = false
 	s.forecast()
+}
+
+// noteTakeover is for a rack that is back, and that the rollout may not reopen. One such rack is an operator's
+// business. If it is the canary or the second, the command may be the cause, so the rack counts against the budget.
+func (s *State) noteTakeover(rack *ferryv1.RolloutRack) {
+	const reason = "it has had its command, but another drain has taken it over"
+	if len(s.RacksIn(ferryv1.RackDone)) == 0 || slices.ContainsFunc(s.Racks, func(other *ferryv1.RolloutRack) bool { return other.Reason == reason }) {
+		s.enter(rack, ferryv1.RackFailed, reason)
+	} else {
+		s.enter(rack, ferryv1.RackLeftOut, reason)
+	}
 }
 
 // isBeingReopened reports whether the rack's maintenance has ended, and some host's record has yet to follow.

@@ -37,6 +37,8 @@ func CheckOrder(o *ferryv1.RolloutOrder) error {
 		return errors.New("--at-once and --max-failures cannot be negative")
 	case outOfRange(o.Deadline) || outOfRange(o.ReturnWithin):
 		return fmt.Errorf("--deadline and --return-within must be longer than zero, and at most %v", longestDeadline)
+	case o.Reboots && o.NoReboot:
+		return errors.New("give --reboots or --no-reboot, but not both")
 	case len(o.Command) > maxCommandBytes:
 		return fmt.Errorf("the command has more than %d bytes; put it in a script", maxCommandBytes)
 	}
@@ -51,7 +53,7 @@ func New(order *ferryv1.RolloutOrder, user string, v *View, now time.Time) (*Sta
 	order.ReturnWithin = cmp.Or(order.ReturnWithin, durationpb.New(patience(order, ferryv1.DefaultReturnWithin)))
 	record := &ferryv1.Rollout{
 		Order: order, User: user, Started: timestamppb.New(now), Due: timestamppb.New(now.Add(deadline)),
-		Stage: ferryv1.Running, Reboots: order.Reboots, Damaged: v.Damaged, Incarnation: v.Incarnation,
+		Stage: ferryv1.Running, Reboots: order.ExpectsReboots(), Damaged: v.Damaged, Incarnation: v.Incarnation,
 	}
 	for _, place := range order.ControlPlane {
 		if _, err := netip.ParseAddr(place); err != nil && len(v.hostsOf(place)) == 0 {

@@ -71,7 +71,7 @@ func (s *State) Plan(v *View, now time.Time, try Trial) {
 	refusal := s.findRefusal(doable)
 	for _, rack := range doable {
 		if plans[rack] != nil {
-			rack.Estimate = plans[rack].Estimate
+			rack.Estimate = durationpb.New(plans[rack].Estimate.AsDuration() + plans[rack].StoppedDiskTime.AsDuration())
 		}
 	}
 	s.forecast()

@@ -1,8 +1,10 @@
 package rollout
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"strings"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 )
@@ -17,11 +19,13 @@ const (
 
 // followStore reports whether the record can be trusted. If it cannot, the rollout is paused.
 func (s *State) followStore() bool {
-	switch {
-	case s.Incarnation == s.view.Incarnation:
-	case s.view.Intact && s.Incarnation != "":
-		if s.adoptIncarnation(); s.Reason == mayHaveForgotten {
-			s.Stage, s.Reason = ferryv1.Running, ""
+	if s.Incarnation == s.view.Incarnation {
+		return true
+	}
+	switch s.DoubtedUnder = cmp.Or(s.DoubtedUnder, s.view.Incarnation); {
+	case s.view.Intact && s.Incarnation != "" && s.DoubtedUnder == s.view.Incarnation: // Intact speaks only of the last beginning
+		if s.adoptIncarnation(); strings.HasPrefix(s.Reason, mayHaveForgotten) {
+			s.endPause()
 		}
 	case s.isWindingDown():
 		s.catchUpWithFleet()
@@ -33,7 +37,7 @@ func (s *State) followStore() bool {
 
 // adoptIncarnation also takes over the drains that were paused because of a restore.
 func (s *State) adoptIncarnation() {
-	s.Incarnation = s.view.Incarnation
+	s.Incarnation, s.DoubtedUnder = s.view.Incarnation, ""
 	for _, rack := range s.RacksIn(ferryv1.RackDraining) {
 		rack.JobPaused, s.notes[rack.Name].lastProgress = true, s.now
 	}
@@ -45,12 +49,13 @@ func (s *State) catchUpWithFleet() {
 	s.adoptIncarnation()
 	for _, rack := range s.RacksIn(ferryv1.RackWaiting, ferryv1.RackDraining, ferryv1.RackSafe) {
 		held, own := s.holdOn(rack)
-		used, _ := s.view.memoryOf(rack)
-		inService := !held || used > 0
+		inService := !held || slices.ContainsFunc(s.view.hostsOf(rack.Name), func(h *Host) bool { return h.RunsVMs })
+		rack.Doubted = s.runsCommands()
 		switch {
 		case inService && s.showsMaintenance(rack):
 			s.enter(rack, ferryv1.RackReturning, "")
 		case own && !inService && s.runsCommands():
+			rack.Doubted = false // an operator decides
 			s.enter(rack, ferryv1.RackFailed, mayHaveBeenClaimed)
 		case own && !s.view.isLive(rack.Job):
 			s.beginDrain(rack)
@@ -58,6 +63,46 @@ func (s *State) catchUpWithFleet() {
 			s.enter(rack, ferryv1.RackWaiting, rack.Reason)
 		}
 	}
+}
+
+// followHosts is for a rack that has yet to get its command. The record follows its hosts' boots, so that
+// a crash will not pass for the command after a restore. A doubted rack is judged once its hosts answer.
+func (s *State) followHosts(rack *ferryv1.RolloutRack) {
+	if rack.Doubted && s.showsMaintenance(rack) {
+		s.enter(rack, ferryv1.RackReturning, "")
+		return
+	}
+	hosts := s.expected(rack)
+	rack.Doubted = rack.Doubted && slices.ContainsFunc(hosts, func(h *ferryv1.RolloutHost) bool { return !s.view.host(h.Name).answers() })
+	for _, noted := range hosts {
+		if h := s.view.host(noted.Name); h.answers() && !rack.Doubted {
+			noted.Boot, noted.Software = h.Boot, h.Software
+		}
+	}
+}
+
+// mayOnlyHaveCrashed reports whether nothing but a reboot shows that a rack has had its command.
+func (s *State) mayOnlyHaveCrashed(rack *ferryv1.RolloutRack) bool {
+	return rack.Doubted && !slices.ContainsFunc(s.expected(rack), func(h *ferryv1.RolloutHost) bool { return differs(h.Software, s.view.host(h.Name).Software) })
+}
+
+// keepClosedForCommand drains a rack again that has lost its hold while its command runs, or before the
+// reboot that follows. That takes a loss of the store and of every controller's memory.
+func (s *State) keepClosedForCommand(rack *ferryv1.RolloutRack) {
+	notes := s.notes[rack.Name]
+	if rack.Stage != ferryv1.RackRunning && !s.AwaitsReboot(rack.Name, s.view) {
+		return
+	}
+	if held, _ := s.holdOn(rack); held || s.view.isLive(rack.Job) || s.now.Before(notes.notBefore) {
+		return
+	}
+	rack.Job, rack.EarlierMoves, notes.notBefore = s.nextJobID(rack), rack.Moves, s.now.Add(retryDelay)
+	s.do(Action{Kind: Submit, Rack: rack.Name, Job: rack.Job, Order: &ferryv1.Order{Id: rack.Job, Drain: rack.Name, Partial: true, Reason: holdReason(s.Order)}})
+}
+
+// ShowsEveryClaim reports whether a record is sure to say so if a command runs in the rack.
+func ShowsEveryClaim(record *ferryv1.Rollout, rack, incarnation string) bool {
+	return record.Incarnation == incarnation && record.Rack(rack).GetReason() != mayHaveBeenClaimed
 }
 
 // PutBack returns the record to store, given a caller's copy of a rollout that the store has lost. The copy

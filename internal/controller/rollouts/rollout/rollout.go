@@ -41,6 +41,7 @@ type notes struct {
 	notBefore    time.Time         // of a waiting rack whose drain has failed
 	lastProgress time.Time         // of a draining rack
 	moves        int32             // as of lastProgress
+	done         float64           // likewise, the share of its drain
 	lastHeard    time.Time         // from the holder of its claim
 	foundSafe    time.Time         // by a Check
 	paths        map[string]string // by returning host that has been tried: what fails, if anything
@@ -54,6 +55,9 @@ func Resume(record *ferryv1.Rollout, now time.Time) *State {
 	s := &State{Rollout: record, resumed: now, notes: map[string]*notes{}}
 	for _, rack := range s.Racks {
 		s.notes[rack.Name] = &notes{lastProgress: now, lastHeard: now}
+	}
+	if !s.Over() && len(s.RacksIn(ferryv1.RackDone)) == 0 { // the last release left this to the canary
+		s.Reboots = s.Reboots || s.Order.ExpectsReboots()
 	}
 	return s
 }
@@ -86,8 +90,19 @@ const (
 // Step brings the record up to date with the fleet, and returns what is to be done once it is stored.
 func (s *State) Step(v *View, now time.Time) []Action {
 	s.look(v, now)
-	if s.Over() || !s.followStore() {
+	if s.Over() {
 		return nil
+	}
+	for _, rack := range s.Racks {
+		s.keepClosedForCommand(rack)
+	}
+	if !s.followStore() {
+		return s.actions
+	}
+	for _, rack := range s.RacksIn(ferryv1.RackWaiting, ferryv1.RackDraining, ferryv1.RackSafe) {
+		if s.runsCommands() {
+			s.followHosts(rack)
+		}
 	}
 	s.stopIfMemoryIsDamaged()
 	s.stopIfDoneHostsDie()

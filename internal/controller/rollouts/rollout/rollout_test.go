@@ -187,7 +187,7 @@ func TestARestoreRunsNoCommandTwice(t *testing.T) {
 	w.reach(ferryv1.RolloutStopped)
 	w.steer(ferryv1.SteerResume)
 	w.reach(ferryv1.Partial)
-	w.expect("commands, leftovers and closed racks", fmt.Sprint(w.ran, w.leftovers(), w.closed()), "[r0 r1 r2 r3 r4] [r2] [r2]")
+	w.expect("commands, leftovers and closed racks", fmt.Sprint(w.ran, w.leftovers(), w.closed()), "[r0 r1 r2 r3 r4] [r0 r1 r2] [r2]")
 }
 
 func TestARestartOfTheStoreThatLosesNothingNeedsNoOperator(t *testing.T) {

@@ -28,9 +28,30 @@ func (s *State) countFailures(rack *ferryv1.RolloutRack, hosts int, reason strin
 	}
 }
 
+// stop leaves a paused rollout paused, since its drains would go on otherwise. The stop comes when the pause ends.
 func (s *State) stop(reason string) {
-	if s.mayBeginWork() {
+	switch {
+	case s.mayBeginWork():
 		s.Stage, s.Reason = ferryv1.RolloutStopped, reason
+	case s.Stage == ferryv1.RolloutPaused && s.StopReason == "":
+		s.StopReason = reason
+		s.pause(s.Reason)
+	}
+}
+
+func (s *State) pause(reason string) {
+	if s.Stage == ferryv1.RolloutStopped {
+		s.StopReason = s.Reason
+	}
+	if s.Stage, s.Reason = ferryv1.RolloutPaused, reason; s.StopReason != "" {
+		s.Reason += "; besides, " + s.StopReason
+	}
+}
+
+func (s *State) endPause() {
+	reason := s.StopReason
+	if s.Stage, s.Reason, s.StopReason = ferryv1.Running, "", ""; reason != "" {
+		s.stop(reason)
 	}
 }
 
@@ -110,6 +131,7 @@ func (s *State) awaitOperator(rack *ferryv1.RolloutRack) {
 	switch held, _ := s.holdOn(rack); {
 	case held || s.view.isLive(rack.Job):
 	case s.showsMaintenance(rack):
+		rack.Claim = "" // the operator has answered for its command
 		s.enter(rack, ferryv1.RackReturning, "")
 	default:
 		s.enter(rack, ferryv1.RackLeftOut, rack.Reason)
@@ -128,7 +150,7 @@ func (s *State) Steer(action, user string, v *View, now time.Time) {
 	}
 	switch action {
 	case ferryv1.SteerPause:
-		s.Stage, s.Reason = ferryv1.RolloutPaused, user+" has paused it"
+		s.pause(user + " has paused it")
 	case ferryv1.SteerCancel:
 		s.Stage, s.Reason = ferryv1.RolloutCancelling, user+" has cancelled it"
 	default:
@@ -141,6 +163,7 @@ func (s *State) Steer(action, user string, v *View, now time.Time) {
 func (s *State) resume(retry bool) {
 	for _, rack := range s.RacksIn(ferryv1.RackFailed) {
 		if retry {
+			rack.Retried, rack.Doubted, s.StopReason = true, false, ""
 			s.beginDrain(rack)
 		} else if s.Stage == ferryv1.RolloutStopped {
 			s.leaveClosed(rack)
@@ -150,7 +173,7 @@ func (s *State) resume(retry bool) {
 		s.Failures, s.Damaged = 0, s.view.Damaged
 		s.KnownDeaths, _ = s.countDoneHosts()
 	}
-	s.Stage, s.Reason = ferryv1.Running, ""
+	s.endPause()
 	if s.Incarnation != s.view.Incarnation {
 		s.catchUpWithFleet()
 	}

@@ -35,6 +35,7 @@ type Host struct {
 	SilentFor  time.Duration
 	Forwards   bool   // its kernel answers, although its agent is silent
 	Trouble    string // why it is unfit for VMs although it answers, in words that follow its name
+	RunsVMs    bool   // by its own report, which no restore can outdate
 	KnownEmpty bool   // it runs no VM even if it is silent
 	Unmanaged  string // a domain that libvirt runs there without Ferry
 

@@ -29,6 +29,7 @@ type world struct {
 	later      map[time.Time][]func()
 	deaf       map[string]string // by host
 	lagging    bool              // an endpoint keeps every rack unsafe
+	delay      time.Duration     // of each drain
 	orders     []*ferryv1.Order
 	ran        []string
 	mostClosed int
@@ -106,7 +107,7 @@ func (w *world) submit(order *ferryv1.Order) *ferryv1.Job {
 	w.undrain(order.Drain)
 	w.v.Maintenances = append(w.v.Maintenances, &ferryv1.Maintenance{Name: order.Id, Job: order.Id, Place: order.Drain, Reason: order.Reason, Held: true})
 	w.mostClosed = max(w.mostClosed, len(w.v.Maintenances))
-	w.after(drainTime, func() {
+	w.after(drainTime+w.delay, func() {
 		if job.Outcome == "" {
 			job.Outcome = ferryv1.Drained
 			w.each(order.Drain, func(h *Host) { h.Used, h.KnownEmpty = 0, true })
@@ -172,7 +173,8 @@ func (w *world) tick() {
 		do()
 	}
 	for i := range w.v.Hosts {
-		w.v.Hosts[i].Asked = w.now
+		h := &w.v.Hosts[i]
+		h.Asked, h.RunsVMs = w.now, !h.Silent && !h.KnownEmpty
 	}
 	for _, rack := range w.RacksIn(ferryv1.RackSafe) {
 		if w.command != nil && w.claim(rack.Name, "mine") == nil {

@@ -1,0 +1,70 @@
+package rollout
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+)
+
+// This file keeps two parts of the control plane from being out of service at once.
+
+// HoldsControlPlane reports whether a store member, a controller or a reflector is known to be in the rack.
+func (s *State) HoldsControlPlane(name string, v *View) bool {
+	s.view = v
+	return s.holdsControlPlane(s.Rack(name))
+}
+
+func (s *State) holdsControlPlane(rack *ferryv1.RolloutRack) bool {
+	named := s.Order.ControlPlane
+	return slices.ContainsFunc(s.view.hostsOf(rack.Name), func(h *Host) bool {
+		return slices.Contains(named, h.Rack) || slices.Contains(named, h.Name) || slices.Contains(named, h.Addr.String())
+	})
+}
+
+// findRiskToControlPlane blocks a rack that holds part of the control plane while another part is out of
+// service, whoever has taken it out. It passes over the racks that except returns, unless that is nil.
+func (s *State) findRiskToControlPlane(rack *ferryv1.RolloutRack, except func() []*ferryv1.RolloutRack) *ferryv1.Blocker {
+	if !s.holdsControlPlane(rack) {
+		return nil
+	}
+	ignored := []*ferryv1.RolloutRack{rack}
+	if except != nil {
+		ignored = append(ignored, except()...)
+	}
+	isIgnored := func(h *Host) bool {
+		return slices.ContainsFunc(ignored, func(r *ferryv1.RolloutRack) bool { return h.Named(r.Name) })
+	}
+	for _, named := range s.Order.ControlPlane {
+		place := s.view.placeOf(named)
+		if hosts := s.view.hostsOf(place); len(hosts) > 0 && !slices.ContainsFunc(hosts, isIgnored) && s.view.mayBeOff(place) {
+			return &ferryv1.Blocker{
+				Kind: ferryv1.BlockedByHost, Subject: rack.Name, Cure: "bring " + place + " back into service",
+				Reason: fmt.Sprintf("%s holds part of the control plane, and so does %s, which is closed or does not answer", rack.Name, place),
+			}
+		}
+	}
+	return nil
+}
+
+// placeOf turns a host's address into its name, and leaves anything else as it is.
+func (v *View) placeOf(named string) string {
+	if addr, err := netip.ParseAddr(named); err == nil {
+		for i := range v.Hosts {
+			if v.Hosts[i].Addr == addr {
+				return v.Hosts[i].Name
+			}
+		}
+	}
+	return named
+}
+
+// mayBeOff reports whether every host of a place is silent, or may lose power at any moment. A cordon of one
+// host does not count, since that is how a control machine is kept free of VMs.
+func (v *View) mayBeOff(place string) bool {
+	return !slices.ContainsFunc(v.hostsOf(place), func(h *Host) bool {
+		inMaintenance := slices.ContainsFunc(v.Maintenances, func(m *ferryv1.Maintenance) bool { return m.Held && h.Named(m.Place) })
+		return !h.Silent && !inMaintenance && !(h.Cordoned && h.Rack == place)
+	})
+}
