@@ -8,12 +8,10 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/ferry/api/client"
 	"github.com/tallowmere/ferry/internal/lab/fabricbench"
 	"github.com/tallowmere/ferry/internal/lab/fit"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
@@ -100,12 +98,9 @@ func fabricSetups(suites []string, change fabricbench.Setup) (setups []fabricben
 }
 
 func runFabric(ctx context.Context, run fabricRun) error {
-	dir, err := filepath.Abs(filepath.Join(client.LabDir(), "bench"))
-	if err == nil {
-		err = os.MkdirAll(dir, 0o755)
-	}
+	dir, err := newBenchDir()
 	if err != nil {
-		return badInput(fmt.Errorf("make the benchmark's directory: %w (set FERRY_LAB to another)", err))
+		return err
 	}
 	input, err := json.Marshal(run)
 	if err == nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -68,15 +69,21 @@ func benchWithGuests(cmd *cobra.Command, verb string, run any) error {
 	return benchInSandbox(cmd, verb, run)
 }
 
+// newBenchDir makes a directory for one benchmark, which may remove it with all that is in it.
+func newBenchDir() (string, error) {
+	dir, err := filepath.Abs(client.LabDir())
+	if err = cmp.Or(err, os.MkdirAll(dir, 0o755)); err == nil {
+		dir, err = os.MkdirTemp(dir, "bench")
+	}
+	if err != nil {
+		return "", badInput(fmt.Errorf("make the benchmark's directory: %w (set FERRY_LAB to another)", err))
+	}
+	return dir, os.Chmod(dir, 0o755) // guests and databases do not run as root
+}
+
 func benchInSandbox(cmd *cobra.Command, verb string, run any) error {
-	if err := os.MkdirAll(client.LabDir(), 0o755); err != nil {
-		return badInput(err)
-	}
-	dir, err := os.MkdirTemp(client.LabDir(), "guests")
-	if err == nil {
-		dir, err = filepath.Abs(dir)
-	}
-	if err := errors.Join(err, os.Chmod(dir, 0o755)); err != nil { // the database's owner must reach it
+	dir, err := newBenchDir()
+	if err != nil {
 		return err
 	}
 	input, _ := json.Marshal(run) // of plain fields

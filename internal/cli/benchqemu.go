@@ -2,17 +2,14 @@ package cli
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallowmere/ferry/api/client"
 	"github.com/tallowmere/ferry/internal/lab/libvirtd"
 	"github.com/tallowmere/ferry/internal/lab/linux"
 	"github.com/tallowmere/ferry/internal/lab/qemubench"
@@ -51,9 +48,12 @@ With no case it runs them all, which takes root, 24 cores, 12GiB and an hour.`,
 	cmd.Flags().TextVar(only, "only", regexp.MustCompile(""), "only the contenders whose names match this `pattern`")
 
 	cmd.RunE = func(cmd *cobra.Command, chosen []string) error {
-		dir, err := filepath.Abs(filepath.Join(client.LabDir(), "bench"))
-		if err := errors.Join(err, linux.Check(), os.MkdirAll(dir, 0o755)); err != nil {
+		if err := linux.Check(); err != nil {
 			return badInput(err)
+		}
+		dir, err := newBenchDir()
+		if err != nil {
+			return err
 		}
 		var trials []qemubench.Trial
 		for _, c := range slices.Repeat(qemubench.Cases, max(*runs, 0)) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallowmere/ferry/api/client"
 	"github.com/tallowmere/ferry/internal/lab/layout"
+	"github.com/tallowmere/ferry/internal/lab/record"
 	"github.com/tallowmere/ferry/internal/lab/sandbox"
 )
 
@@ -82,6 +83,16 @@ func remove(dir string, names ...string) error {
 		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
 			return fmt.Errorf("clear the lab's directory: %w", err)
 		}
+	}
+	return nil
+}
+
+func checkRecordDir(dir string) error {
+	if dir == "" {
+		return nil
+	}
+	if err := record.CheckDir(dir); err != nil {
+		return UnfitError{err}
 	}
 	return nil
 }

@@ -133,7 +133,7 @@ func prepare(c Config) (claim io.Closer, err error) {
 	if claim, err = claimDir(c.Dir); err != nil {
 		return nil, UnfitError{err}
 	}
-	if err := remove(c.Dir, labFiles...); err != nil {
+	if err := cmp.Or(remove(c.Dir, labFiles...), checkRecordDir(c.Record)); err != nil {
 		claim.Close()
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 )
 
 const (
+	markFile    = ".ferry-record" // says that the others are a record's
 	logFile     = "log.jsonl"
 	clientsDir  = "clients"
 	installsDir = "installs"
@@ -28,9 +30,37 @@ type Log struct {
 	out *spool
 }
 
-// Create starts a record in dir, in place of any that is there.
+var subdirs = []string{clientsDir, installsDir, witnessDir, partsDir}
+
+// CheckDir fails if a new record in dir would destroy files that are no record's.
+func CheckDir(dir string) error {
+	if holdsRecord(dir) {
+		return nil
+	}
+	for _, name := range append([]string{logFile}, subdirs...) {
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			return fmt.Errorf("%s in %s is not part of a lab's record, and would be overwritten; move it, or give --record another directory", name, dir)
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// holdsRecord reports whether a lab has made a record in dir, and all its files still read as that
+// record's. A record of an earlier release has no markFile, and is known by its scenario.
+func holdsRecord(dir string) bool {
+	run := &Run{loaded: map[int]bool{}}
+	_, errMark := os.Lstat(filepath.Join(dir, markFile))
+	return run.load(dir) == nil && (errMark == nil || run.Scenario != nil)
+}
+
+// Create starts a record in dir, in place of any that is there. If a user has named dir, call CheckDir first.
 func Create(dir string) (*Log, error) {
-	for _, sub := range []string{clientsDir, installsDir, witnessDir, partsDir} {
+	if err := cmp.Or(os.MkdirAll(dir, 0o755), os.WriteFile(filepath.Join(dir, markFile), nil, 0o644)); err != nil {
+		return nil, err
+	}
+	for _, sub := range subdirs {
 		if err := os.RemoveAll(filepath.Join(dir, sub)); err != nil {
 			return nil, fmt.Errorf("clear the old record: %w", err)
 		}
