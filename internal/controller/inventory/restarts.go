@@ -13,6 +13,14 @@ func (inv *Inventory) ReserveForRestart(vm, host string) {
 	inv.editRestarts(vm, func() { inv.restarts[vm] = host })
 }
 
+// IsRestarting reports whether the VM is between ReserveForRestart and EndRestart.
+func (inv *Inventory) IsRestarting(vm string) bool {
+	inv.mu.RLock()
+	defer inv.mu.RUnlock()
+	_, is := inv.restarts[vm]
+	return is
+}
+
 // EndRestart undoes ReserveForRestart.
 func (inv *Inventory) EndRestart(vm string) {
 	inv.editRestarts(vm, func() { delete(inv.restarts, vm) })

@@ -26,9 +26,25 @@ func (d *Driver) Restart(r job.Restart) func(ended func(wasShutDown bool, err er
 	d.Fleet.ReserveForRestart(r.VM.Name, r.To)
 	return func(ended func(bool, error)) {
 		defer d.Fleet.EndRestart(r.VM.Name)
-		_, err := d.reach(d.Ctx, p)
+		err := d.checkPolicyAllows(r)
+		if err == nil {
+			_, err = d.reach(d.Ctx, p)
+		}
 		ended(p.told, d.reportRestart(p, err))
 	}
+}
+
+// checkPolicyAllows goes by the ledger's policy, and must follow ReserveForRestart. A change of the
+// policy looks for that reservation after its write, so one of the two always sees the other.
+func (d *Driver) checkPolicyAllows(r job.Restart) error {
+	if !r.ByPolicy {
+		return nil
+	}
+	entry, err := d.Ledger.VM(d.Ctx, r.VM.Name)
+	if err == nil && !entry.VM.Policy.RestartIfStuck {
+		return outcome.Refusef("%s was not restarted, because its policy no longer allows that", r.VM.Name)
+	}
+	return err
 }
 
 // announceRestart records the notice of a drain's restart, and returns once the ledger has it.

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"strings"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -64,6 +65,7 @@ func (e *Editor) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyRequest) (
 		}
 	}
 	response := &ferryv1.SetPolicyResponse{}
+	var restarting []string
 	for _, vm := range vms {
 		defer e.Jobs.Unprepare(ctx, vm.Name, "the VM's policy is being changed")()
 		vm, err := e.changeSettings(ctx, vm, "policy", func(vm *fleet.VM) (err error) {
@@ -72,6 +74,9 @@ func (e *Editor) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyRequest) (
 		})
 		if err != nil {
 			return nil, err
+		}
+		if req.Policy.GetIfStuck() == ferryv1.IfStuckBlock && e.Fleet.IsRestarting(vm.Name) {
+			restarting = append(restarting, vm.Name)
 		}
 		response.Vms = append(response.Vms, e.DescribeVM(vm))
 	}
@@ -83,6 +88,9 @@ func (e *Editor) SetPolicy(ctx context.Context, req *ferryv1.SetPolicyRequest) (
 	}
 	if len(req.Policy.GetRequire()) > 0 {
 		err = e.Jobs.AwaitForbiddenMoves(ctx)
+	}
+	if err == nil && len(restarting) > 0 {
+		err = outcome.Failf("the policy has been changed, but a drain had already begun to restart %s, and goes on; see `ferry events`", strings.Join(restarting, ", "))
 	}
 	response.Warnings = e.Fleet.Misplaced(vms)
 	return response, err

@@ -41,6 +41,7 @@ type Restart struct {
 	Grace    time.Duration
 	Within   time.Duration // the shutdown must begin so soon, or not at all
 	Job, Why string
+	ByPolicy bool // the VM's policy allows it, and not the order
 }
 
 func (Restart) action() {}
@@ -55,10 +56,30 @@ type restartPlan struct {
 	tooHot        bool // the latest placement has found every path too slow for the VM
 }
 
-func (t *Task) mayRestart() bool {
+func (t *Task) restartIsAllowed() bool {
 	wish := t.Parent.Order.GetIfStuck()
-	allowed := wish == ferryv1.IfStuckRestart || wish == "" && t.VM.Policy.RestartIfStuck
-	return allowed && !t.Cold && t.Parent.HasPlace() && t.Parent.Has(t.From) && t.VM.Hypervisor.Abilities().Moves()
+	return wish == ferryv1.IfStuckRestart || wish == "" && t.VM.Policy.RestartIfStuck
+}
+
+func (t *Task) mayRestart() bool {
+	return t.restartIsAllowed() && !t.Cold && t.Parent.HasPlace() && t.Parent.Has(t.From) && t.VM.Hypervisor.Abilities().Moves()
+}
+
+// callOffForbiddenRestart takes back a planned restart that the VM's policy no longer allows. The VM then
+// moves live if it can, and else stays.
+func (s *State) callOffForbiddenRestart(task *Task, vm VM) {
+	switch {
+	case !task.Cold || task.restartIsAllowed():
+		return
+	case vm.MissedWrite:
+		s.out.finish(task, TaskAborted, task.Stuck)
+	}
+	task.Cold, task.restartPlan, task.Profiled = false, restartPlan{}, false
+	task.To, task.Needs, task.Incompatible = "", nil, nil
+	task.SetProfile(task.Profile())
+	task.MarkChanged()
+	s.mustRebook = true
+	s.PlaceAgain()
 }
 
 func (t *Task) planRestart(why string) {
@@ -164,7 +185,7 @@ func (s *State) beginRestart(task *Task, t turn) {
 	default:
 		t.view.Restarting[vm.Name] = vm.Group
 		s.followRestart(task, vm, t)
-		s.out.add(Restart{task, vm.VM, task.To, j.excluded, grace, left - grace - task.DiskCopy, j.ID(), task.Stuck})
+		s.out.add(Restart{task, vm.VM, task.To, j.excluded, grace, left - grace - task.DiskCopy, j.ID(), task.Stuck, j.Order.GetIfStuck() == ""})
 		s.out.add(SaveJob{j})
 	}
 	task.Held = true

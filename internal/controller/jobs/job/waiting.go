@@ -117,6 +117,9 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 	if task.VM.Policy != before {
 		s.PlaceAgain()
 	}
+	if s.callOffForbiddenRestart(task, vm); task.Over() {
+		return
+	}
 	if to := t.view.Fleet[task.To]; to != nil && !to.Labels.Has(task.VM.Policy.Require) {
 		task.To = ""
 		s.PlaceAgain()
