@@ -134,7 +134,7 @@ func vmShowCommand() *cobra.Command {
 			return err
 		}
 		vm := list.Vms[0]
-		if vm.Spec.Name != args[0] {
+		if vm.Spec.Name != strings.TrimPrefix(args[0], "vm/") {
 			return badInput(fmt.Errorf("%s is a group; name one of its VMs, such as %s", args[0], vm.Spec.Name))
 		}
 		create, err := createCommand(vm)

@@ -59,6 +59,7 @@ type Inventory struct {
 	plans         map[string]map[string]recovery.Plan // by source, and then by key: see InheritPlans
 	feed          feed
 	interfaces    int
+	groupSizes    map[string]int // see countGroup
 	vmOrder       vmOrder
 	hostOrder     atomic.Pointer[[]*host] // see sortedHosts
 	listed        []fleet.Host            // what ExpectHosts last returned
@@ -125,7 +126,7 @@ type host struct {
 func New(store *ledger.Client, dial Dial) *Inventory {
 	inv := &Inventory{
 		dial: dial, changed: make(chan struct{}, 1),
-		vms: map[string]fleet.VM{}, underWay: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, unbooted: map[string]bool{}, hosts: map[string]*host{},
+		vms: map[string]fleet.VM{}, groupSizes: map[string]int{}, underWay: map[string]bool{}, stale: map[string]bool{}, booting: map[string]int{}, rebooting: map[string]int{}, unbooted: map[string]bool{}, hosts: map[string]*host{},
 		edited: map[string]uint32{}, spread: map[string]spreadCount{}, tenants: map[uint32]*tenant{}, handingOver: map[*fleet.VM]bool{}, arrived: map[string]time.Time{},
 	}
 	inv.vmOrder.added, inv.moved = map[string]bool{}, map[string]bool{}
@@ -231,6 +232,7 @@ func (inv *Inventory) reset(incarnation string) {
 	clear(inv.vms)
 	clear(inv.spread)
 	clear(inv.tenants)
+	clear(inv.groupSizes)
 	clear(inv.underWay)
 	clear(inv.stale)
 	clear(inv.arrived)
@@ -266,6 +268,7 @@ func (inv *Inventory) host(name string) *host {
 func (inv *Inventory) add(vm fleet.VM, changed time.Time) {
 	inv.vms[vm.Name] = vm
 	inv.interfaces += len(vm.NICs())
+	inv.countGroup(vm, 1)
 	if inv.mayHaveMoved(vm) {
 		inv.moved[vm.Name] = true
 	}
@@ -297,6 +300,7 @@ func (inv *Inventory) remove(name string) {
 		inv.feed.noteVM(vm)
 		h.count(vm, -1)
 		inv.countSpread(vm, -1)
+		inv.countGroup(vm, -1)
 		inv.leaveTenants(vm)
 		delete(h.vms, name)
 		delete(inv.vms, name)

@@ -230,6 +230,13 @@ func (c *Creator) record(ctx context.Context, vms []power.NewVM) (map[string]pow
 	if err := checkRoomForRoutes(c.Fleet.Interfaces(), vms); err != nil {
 		return nil, err
 	}
+	specs := make([]fleet.Spec, len(vms))
+	for i, vm := range vms {
+		specs[i] = vm.Spec
+	}
+	if err := c.Fleet.CheckNamesStayClear(specs); err != nil {
+		return nil, err
+	}
 	floor, err := c.Ledger.Floor(ctx)
 	if err != nil {
 		return nil, err
