@@ -7,10 +7,10 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"net/netip"
 	"strings"
 	"sync/atomic"
@@ -31,7 +31,7 @@ type Client struct {
 	ferryv1.FerryServiceClient
 
 	config Config
-	http   *http.Client
+	http   *leaderTransport
 	direct ferryv1.FerryServiceClient // calls the controller that the context names
 	leader atomic.Pointer[netip.Addr] // the last one known, or nil
 }
@@ -45,10 +45,10 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{config: config, http: daemon.ClientVia(config.dialer(), id, pki.Controller, "")}
+	c := &Client{config: config, http: &leaderTransport{Client: daemon.ClientVia(config.dialer(), id, pki.Controller, "")}}
 	base := daemon.URL(config.Controllers[0], fleet.ControllerPort)
-	c.direct = ferryv1.NewFerryServiceClient(leaderTransport{c.http}, base)
-	c.FerryServiceClient = ferryv1.NewFerryServiceClient(leaderTransport{c.http}, base,
+	c.direct = ferryv1.NewFerryServiceClient(c.http, base)
+	c.FerryServiceClient = ferryv1.NewFerryServiceClient(c.http, base,
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.intercept)))
 	return c, nil
 }
@@ -61,8 +61,10 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 
 func (c *Client) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
-		inDoubt := false
+		inDoubt, try := false, ferryv1.Try{Call: rand.Text()}
 		err = c.atLeader(ctx, func(ctx context.Context, _ func(*ferryv1.Job)) (err error) {
+			try.Number++
+			try.AddTo(request.Header())
 			if response, err = next(ctx, request); mayHaveActed(err) {
 				request.Header().Set(ferryv1.RepeatedHeader, "true")
 				inDoubt = request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects
@@ -228,18 +230,4 @@ func isRejected(err error) bool {
 	}
 	// The other end's TLS alert has no type that could be asked for.
 	return err != nil && strings.Contains(err.Error(), "certificate")
-}
-
-type controllerKey struct{}
-
-// leaderTransport sends each request to the controller that its context names.
-type leaderTransport struct{ *http.Client }
-
-func (s leaderTransport) Do(r *http.Request) (*http.Response, error) {
-	if addr, ok := r.Context().Value(controllerKey{}).(netip.Addr); ok {
-		r = r.Clone(r.Context())
-		r.Host = netip.AddrPortFrom(addr, fleet.ControllerPort).String()
-		r.URL.Host = r.Host
-	}
-	return s.Client.Do(r)
 }

@@ -43,7 +43,7 @@ func (c *Client) get(ctx context.Context, path string) (*http.Response, []byte, 
 	if err != nil {
 		return nil, nil, err
 	}
-	response, err := leaderTransport{c.http}.Do(request)
+	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, nil, err
 	}

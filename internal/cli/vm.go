@@ -273,8 +273,9 @@ func (c *console) deleteVMs(ctx context.Context, args []string, request *ferryv1
 	if err != nil {
 		return nil, err
 	}
+	request.Macs = map[string]string{}
 	for _, vm := range list.Vms {
-		request.Names = append(request.Names, vm.Spec.Name)
+		request.Names, request.Macs[vm.Spec.Name] = append(request.Names, vm.Spec.Name), vm.Spec.Mac
 	}
 	_, err = c.DeleteVMs(ctx, request)
 	return request.Names, err

@@ -27,6 +27,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/jobs"
+	"github.com/tallowmere/ferry/internal/controller/once"
 	"github.com/tallowmere/ferry/internal/controller/page"
 	"github.com/tallowmere/ferry/internal/controller/reach"
 	"github.com/tallowmere/ferry/internal/controller/repair"
@@ -108,7 +109,7 @@ func (c *Controller) Ready() error {
 // Handler serves the API, and the web page that reads it.
 func (c *Controller) Handler() http.Handler {
 	mux := http.NewServeMux()
-	standby := newHandler(&term{controller: c})
+	standby := newHandler(&term{controller: c, gate: once.New()})
 	mux.HandleFunc("/"+ferryv1.FerryServiceName+"/", func(w http.ResponseWriter, r *http.Request) {
 		if t, err := c.leading(); err == nil {
 			t.handler.ServeHTTP(w, r)

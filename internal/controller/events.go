@@ -26,7 +26,7 @@ func (t *term) recordEvent(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		// A session on a console is recorded once, and without what is typed: that may be a password.
 		console, _ := request.Any().(*ferryv1.UseConsoleRequest)
-		if onlyReads(request) || console.GetAfter() != nil && len(console.Input) == 0 {
+		if onlyReads(request) || pollsConsole(request) {
 			return next(ctx, request)
 		}
 		// The caller's word that it continues a session is not enough.

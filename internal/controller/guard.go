@@ -45,6 +45,27 @@ func (t *term) guard(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
+// actOnce keeps a call that arrives late, or twice, from changing anything. Calls that only read
+// tell their clients the term's clock.
+func (t *term) actOnce(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if !onlyReads(request) && !pollsConsole(request) {
+			return t.gate.Pass(ctx, request, next)
+		}
+		arrived := t.gate.Now()
+		response, err := next(ctx, request)
+		if err == nil {
+			arrived.AddTo(response.Header())
+		}
+		return response, err
+	}
+}
+
+func pollsConsole(request connect.AnyRequest) bool {
+	console, _ := request.Any().(*ferryv1.UseConsoleRequest)
+	return console.GetAfter() != nil && len(console.Input) == 0
+}
+
 // onlyReads goes by what the API declares, so a new call is closed to viewers
 // until it says that it has no side effects.
 func onlyReads(request connect.AnyRequest) bool {

@@ -20,6 +20,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/leader"
 	"github.com/tallowmere/ferry/internal/controller/migration"
+	"github.com/tallowmere/ferry/internal/controller/once"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/controller/power"
 	"github.com/tallowmere/ferry/internal/controller/poweroff"
@@ -48,6 +49,7 @@ type term struct {
 
 	controller *Controller
 	proof      *proof.Prover
+	gate       *once.Gate
 	handler    http.Handler
 	consoles   sync.Map // has each consoleSession that this term has recorded
 }
@@ -92,7 +94,7 @@ func (c *Controller) lead(ctx context.Context) {
 }
 
 func (c *Controller) newTerm(shared *leader.Term) (t *term, err error) {
-	t = &term{Term: shared, controller: c, proof: &proof.Prover{Term: shared, FindLiveKernel: c.findLiveKernel}}
+	t = &term{Term: shared, controller: c, gate: once.New(), proof: &proof.Prover{Term: shared, FindLiveKernel: c.findLiveKernel}}
 	t.Mender, err = repair.New(shared, t.proof, c.routes)
 	t.Registry = hosts.New(shared, t.proof)
 	t.Driver = power.New(shared, t.proof, t.Mender)
@@ -161,7 +163,7 @@ var quickGzip = connect.WithCompression("gzip", func() connect.Decompressor { re
 
 func newHandler(t *term) http.Handler {
 	var interceptors []connect.Interceptor
-	for _, intercept := range []connect.UnaryInterceptorFunc{boundLists, t.guard, t.recordEvent, t.ConfirmRoutes, t.begin} {
+	for _, intercept := range []connect.UnaryInterceptorFunc{boundLists, t.guard, t.actOnce, t.recordEvent, t.ConfirmRoutes, t.begin} {
 		interceptors = append(interceptors, intercept)
 	}
 	return boundViewers(func(maxBytes int) http.Handler {

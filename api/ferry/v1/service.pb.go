@@ -988,7 +988,10 @@ type DeleteVMsRequest struct {
 	Release bool `protobuf:"varint,2,opt,name=release,proto3" json:"release,omitempty"`
 	// The operator has confirmed that the hosts which are declared down, and do not answer, are powered
 	// off. Without it, a VM that may still be writing to a block device there is `failed_precondition`.
-	Fenced        bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,3,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// The MAC that each VM had when you listed it, by name. A VM that has another MAC is a new VM of that
+	// name, and is not deleted.
+	Macs          map[string]string `protobuf:"bytes,4,rep,name=macs,proto3" json:"macs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1042,6 +1045,13 @@ func (x *DeleteVMsRequest) GetFenced() bool {
 		return x.Fenced
 	}
 	return false
+}
+
+func (x *DeleteVMsRequest) GetMacs() map[string]string {
+	if x != nil {
+		return x.Macs
+	}
+	return nil
 }
 
 type DeleteVMsResponse struct {
@@ -3600,11 +3610,15 @@ const file_api_ferry_v1_service_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\v2\x19.ferry.v1.ConsolePositionR\x03end\"E\n" +
 	"\x0fConsolePosition\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\rR\bsequence\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"Z\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xcd\x01\n" +
 	"\x10DeleteVMsRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x18\n" +
 	"\arelease\x18\x02 \x01(\bR\arelease\x12\x16\n" +
-	"\x06fenced\x18\x03 \x01(\bR\x06fenced\"\x13\n" +
+	"\x06fenced\x18\x03 \x01(\bR\x06fenced\x128\n" +
+	"\x04macs\x18\x04 \x03(\v2$.ferry.v1.DeleteVMsRequest.MacsEntryR\x04macs\x1a7\n" +
+	"\tMacsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x13\n" +
 	"\x11DeleteVMsResponse\"8\n" +
 	"\x12DiscardCopyRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x12\n" +
@@ -3819,7 +3833,7 @@ func file_api_ferry_v1_service_proto_rawDescGZIP() []byte {
 	return file_api_ferry_v1_service_proto_rawDescData
 }
 
-var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_api_ferry_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_api_ferry_v1_service_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),         // 0: ferry.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil),        // 1: ferry.v1.GetLeaderResponse
@@ -3888,167 +3902,169 @@ var file_api_ferry_v1_service_proto_goTypes = []any{
 	nil,                              // 64: ferry.v1.AdoptDomainsRequest.IpsEntry
 	nil,                              // 65: ferry.v1.AdoptDomainsResponse.FailuresEntry
 	nil,                              // 66: ferry.v1.StopVMsRequest.SequencesEntry
-	nil,                              // 67: ferry.v1.LabelHostsRequest.LabelsEntry
-	(*Policy)(nil),                   // 68: ferry.v1.Policy
-	(*VM)(nil),                       // 69: ferry.v1.VM
-	(*Spec)(nil),                     // 70: ferry.v1.Spec
-	(*durationpb.Duration)(nil),      // 71: google.protobuf.Duration
-	(*Host)(nil),                     // 72: ferry.v1.Host
-	(*Blocker)(nil),                  // 73: ferry.v1.Blocker
-	(*Maintenance)(nil),              // 74: ferry.v1.Maintenance
-	(*Order)(nil),                    // 75: ferry.v1.Order
-	(*Job)(nil),                      // 76: ferry.v1.Job
-	(*ListEventsRequest)(nil),        // 77: ferry.v1.ListEventsRequest
-	(*CreateNetworkRequest)(nil),     // 78: ferry.v1.CreateNetworkRequest
-	(*ListNetworksRequest)(nil),      // 79: ferry.v1.ListNetworksRequest
-	(*DeleteNetworkRequest)(nil),     // 80: ferry.v1.DeleteNetworkRequest
-	(*SubmitRolloutRequest)(nil),     // 81: ferry.v1.SubmitRolloutRequest
-	(*GetRolloutRequest)(nil),        // 82: ferry.v1.GetRolloutRequest
-	(*ListRolloutsRequest)(nil),      // 83: ferry.v1.ListRolloutsRequest
-	(*SteerRolloutRequest)(nil),      // 84: ferry.v1.SteerRolloutRequest
-	(*RestoreRolloutRequest)(nil),    // 85: ferry.v1.RestoreRolloutRequest
-	(*ClaimRackRequest)(nil),         // 86: ferry.v1.ClaimRackRequest
-	(*ReleaseRackRequest)(nil),       // 87: ferry.v1.ReleaseRackRequest
-	(*ListEventsResponse)(nil),       // 88: ferry.v1.ListEventsResponse
-	(*CreateNetworkResponse)(nil),    // 89: ferry.v1.CreateNetworkResponse
-	(*ListNetworksResponse)(nil),     // 90: ferry.v1.ListNetworksResponse
-	(*DeleteNetworkResponse)(nil),    // 91: ferry.v1.DeleteNetworkResponse
-	(*SubmitRolloutResponse)(nil),    // 92: ferry.v1.SubmitRolloutResponse
-	(*GetRolloutResponse)(nil),       // 93: ferry.v1.GetRolloutResponse
-	(*ListRolloutsResponse)(nil),     // 94: ferry.v1.ListRolloutsResponse
-	(*SteerRolloutResponse)(nil),     // 95: ferry.v1.SteerRolloutResponse
-	(*RestoreRolloutResponse)(nil),   // 96: ferry.v1.RestoreRolloutResponse
-	(*ClaimRackResponse)(nil),        // 97: ferry.v1.ClaimRackResponse
-	(*ReleaseRackResponse)(nil),      // 98: ferry.v1.ReleaseRackResponse
+	nil,                              // 67: ferry.v1.DeleteVMsRequest.MacsEntry
+	nil,                              // 68: ferry.v1.LabelHostsRequest.LabelsEntry
+	(*Policy)(nil),                   // 69: ferry.v1.Policy
+	(*VM)(nil),                       // 70: ferry.v1.VM
+	(*Spec)(nil),                     // 71: ferry.v1.Spec
+	(*durationpb.Duration)(nil),      // 72: google.protobuf.Duration
+	(*Host)(nil),                     // 73: ferry.v1.Host
+	(*Blocker)(nil),                  // 74: ferry.v1.Blocker
+	(*Maintenance)(nil),              // 75: ferry.v1.Maintenance
+	(*Order)(nil),                    // 76: ferry.v1.Order
+	(*Job)(nil),                      // 77: ferry.v1.Job
+	(*ListEventsRequest)(nil),        // 78: ferry.v1.ListEventsRequest
+	(*CreateNetworkRequest)(nil),     // 79: ferry.v1.CreateNetworkRequest
+	(*ListNetworksRequest)(nil),      // 80: ferry.v1.ListNetworksRequest
+	(*DeleteNetworkRequest)(nil),     // 81: ferry.v1.DeleteNetworkRequest
+	(*SubmitRolloutRequest)(nil),     // 82: ferry.v1.SubmitRolloutRequest
+	(*GetRolloutRequest)(nil),        // 83: ferry.v1.GetRolloutRequest
+	(*ListRolloutsRequest)(nil),      // 84: ferry.v1.ListRolloutsRequest
+	(*SteerRolloutRequest)(nil),      // 85: ferry.v1.SteerRolloutRequest
+	(*RestoreRolloutRequest)(nil),    // 86: ferry.v1.RestoreRolloutRequest
+	(*ClaimRackRequest)(nil),         // 87: ferry.v1.ClaimRackRequest
+	(*ReleaseRackRequest)(nil),       // 88: ferry.v1.ReleaseRackRequest
+	(*ListEventsResponse)(nil),       // 89: ferry.v1.ListEventsResponse
+	(*CreateNetworkResponse)(nil),    // 90: ferry.v1.CreateNetworkResponse
+	(*ListNetworksResponse)(nil),     // 91: ferry.v1.ListNetworksResponse
+	(*DeleteNetworkResponse)(nil),    // 92: ferry.v1.DeleteNetworkResponse
+	(*SubmitRolloutResponse)(nil),    // 93: ferry.v1.SubmitRolloutResponse
+	(*GetRolloutResponse)(nil),       // 94: ferry.v1.GetRolloutResponse
+	(*ListRolloutsResponse)(nil),     // 95: ferry.v1.ListRolloutsResponse
+	(*SteerRolloutResponse)(nil),     // 96: ferry.v1.SteerRolloutResponse
+	(*RestoreRolloutResponse)(nil),   // 97: ferry.v1.RestoreRolloutResponse
+	(*ClaimRackResponse)(nil),        // 98: ferry.v1.ClaimRackResponse
+	(*ReleaseRackResponse)(nil),      // 99: ferry.v1.ReleaseRackResponse
 }
 var file_api_ferry_v1_service_proto_depIdxs = []int32{
 	63, // 0: ferry.v1.AdoptDomainsRequest.join:type_name -> ferry.v1.AdoptDomainsRequest.JoinEntry
 	64, // 1: ferry.v1.AdoptDomainsRequest.ips:type_name -> ferry.v1.AdoptDomainsRequest.IpsEntry
-	68, // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
-	69, // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
+	69, // 2: ferry.v1.AdoptDomainsRequest.policy:type_name -> ferry.v1.Policy
+	70, // 3: ferry.v1.AdoptDomainsResponse.vms:type_name -> ferry.v1.VM
 	65, // 4: ferry.v1.AdoptDomainsResponse.failures:type_name -> ferry.v1.AdoptDomainsResponse.FailuresEntry
 	5,  // 5: ferry.v1.CreateVMsRequest.vms:type_name -> ferry.v1.NewVM
-	70, // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
-	69, // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
-	69, // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
-	71, // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
+	71, // 6: ferry.v1.NewVM.spec:type_name -> ferry.v1.Spec
+	70, // 7: ferry.v1.CreateVMsResponse.vms:type_name -> ferry.v1.VM
+	70, // 8: ferry.v1.ListVMsResponse.vms:type_name -> ferry.v1.VM
+	72, // 9: ferry.v1.StopVMsRequest.grace:type_name -> google.protobuf.Duration
 	66, // 10: ferry.v1.StopVMsRequest.sequences:type_name -> ferry.v1.StopVMsRequest.SequencesEntry
-	69, // 11: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
-	69, // 12: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
+	70, // 11: ferry.v1.StopVMsResponse.vms:type_name -> ferry.v1.VM
+	70, // 12: ferry.v1.StartVMsResponse.vms:type_name -> ferry.v1.VM
 	15, // 13: ferry.v1.UseConsoleRequest.after:type_name -> ferry.v1.ConsolePosition
 	15, // 14: ferry.v1.UseConsoleResponse.end:type_name -> ferry.v1.ConsolePosition
-	68, // 15: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
-	69, // 16: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
-	69, // 17: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
-	69, // 18: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
-	72, // 19: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
-	72, // 20: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
-	72, // 21: ferry.v1.ReaddressHostResponse.host:type_name -> ferry.v1.Host
-	72, // 22: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
-	67, // 23: ferry.v1.LabelHostsRequest.labels:type_name -> ferry.v1.LabelHostsRequest.LabelsEntry
-	72, // 24: ferry.v1.LabelHostsResponse.hosts:type_name -> ferry.v1.Host
-	69, // 25: ferry.v1.EvacuateHostResponse.vms:type_name -> ferry.v1.VM
-	73, // 26: ferry.v1.EvacuateHostResponse.left:type_name -> ferry.v1.Blocker
-	72, // 27: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
-	74, // 28: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
-	71, // 29: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
-	73, // 30: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
-	48, // 31: ferry.v1.CheckPowerOffResponse.passed_over:type_name -> ferry.v1.Laggard
-	48, // 32: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
-	52, // 33: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
-	51, // 34: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
-	75, // 35: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
-	71, // 36: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
-	76, // 37: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
-	76, // 38: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
-	76, // 39: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
-	76, // 40: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
-	76, // 41: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
-	0,  // 42: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
-	77, // 43: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
-	4,  // 44: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
-	2,  // 45: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
-	7,  // 46: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
-	9,  // 47: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
-	11, // 48: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
-	13, // 49: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
-	16, // 50: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
-	18, // 51: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
-	20, // 52: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
-	22, // 53: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
-	24, // 54: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
-	78, // 55: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
-	79, // 56: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
-	80, // 57: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
-	26, // 58: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
-	28, // 59: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
-	30, // 60: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
-	32, // 61: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
-	34, // 62: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
-	36, // 63: ferry.v1.FerryService.LabelHosts:input_type -> ferry.v1.LabelHostsRequest
-	38, // 64: ferry.v1.FerryService.EvacuateHost:input_type -> ferry.v1.EvacuateHostRequest
-	40, // 65: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
-	42, // 66: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
-	44, // 67: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
-	46, // 68: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
-	49, // 69: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
-	53, // 70: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
-	55, // 71: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
-	57, // 72: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
-	59, // 73: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
-	61, // 74: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
-	81, // 75: ferry.v1.FerryService.SubmitRollout:input_type -> ferry.v1.SubmitRolloutRequest
-	82, // 76: ferry.v1.FerryService.GetRollout:input_type -> ferry.v1.GetRolloutRequest
-	83, // 77: ferry.v1.FerryService.ListRollouts:input_type -> ferry.v1.ListRolloutsRequest
-	84, // 78: ferry.v1.FerryService.SteerRollout:input_type -> ferry.v1.SteerRolloutRequest
-	85, // 79: ferry.v1.FerryService.RestoreRollout:input_type -> ferry.v1.RestoreRolloutRequest
-	86, // 80: ferry.v1.FerryService.ClaimRack:input_type -> ferry.v1.ClaimRackRequest
-	87, // 81: ferry.v1.FerryService.ReleaseRack:input_type -> ferry.v1.ReleaseRackRequest
-	1,  // 82: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
-	88, // 83: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
-	6,  // 84: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
-	3,  // 85: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
-	8,  // 86: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
-	10, // 87: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
-	12, // 88: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
-	14, // 89: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
-	17, // 90: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
-	19, // 91: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
-	21, // 92: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
-	23, // 93: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
-	25, // 94: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
-	89, // 95: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
-	90, // 96: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
-	91, // 97: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
-	27, // 98: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
-	29, // 99: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
-	31, // 100: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
-	33, // 101: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
-	35, // 102: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
-	37, // 103: ferry.v1.FerryService.LabelHosts:output_type -> ferry.v1.LabelHostsResponse
-	39, // 104: ferry.v1.FerryService.EvacuateHost:output_type -> ferry.v1.EvacuateHostResponse
-	41, // 105: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
-	43, // 106: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
-	45, // 107: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
-	47, // 108: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
-	50, // 109: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
-	54, // 110: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
-	56, // 111: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
-	58, // 112: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
-	60, // 113: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
-	62, // 114: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
-	92, // 115: ferry.v1.FerryService.SubmitRollout:output_type -> ferry.v1.SubmitRolloutResponse
-	93, // 116: ferry.v1.FerryService.GetRollout:output_type -> ferry.v1.GetRolloutResponse
-	94, // 117: ferry.v1.FerryService.ListRollouts:output_type -> ferry.v1.ListRolloutsResponse
-	95, // 118: ferry.v1.FerryService.SteerRollout:output_type -> ferry.v1.SteerRolloutResponse
-	96, // 119: ferry.v1.FerryService.RestoreRollout:output_type -> ferry.v1.RestoreRolloutResponse
-	97, // 120: ferry.v1.FerryService.ClaimRack:output_type -> ferry.v1.ClaimRackResponse
-	98, // 121: ferry.v1.FerryService.ReleaseRack:output_type -> ferry.v1.ReleaseRackResponse
-	82, // [82:122] is the sub-list for method output_type
-	42, // [42:82] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	67, // 15: ferry.v1.DeleteVMsRequest.macs:type_name -> ferry.v1.DeleteVMsRequest.MacsEntry
+	69, // 16: ferry.v1.SetPolicyRequest.policy:type_name -> ferry.v1.Policy
+	70, // 17: ferry.v1.SetPolicyResponse.vms:type_name -> ferry.v1.VM
+	70, // 18: ferry.v1.SetVirtualIPsResponse.vms:type_name -> ferry.v1.VM
+	70, // 19: ferry.v1.RecoverVMResponse.vm:type_name -> ferry.v1.VM
+	73, // 20: ferry.v1.ListHostsResponse.hosts:type_name -> ferry.v1.Host
+	73, // 21: ferry.v1.AddHostResponse.host:type_name -> ferry.v1.Host
+	73, // 22: ferry.v1.ReaddressHostResponse.host:type_name -> ferry.v1.Host
+	73, // 23: ferry.v1.MarkHostsResponse.hosts:type_name -> ferry.v1.Host
+	68, // 24: ferry.v1.LabelHostsRequest.labels:type_name -> ferry.v1.LabelHostsRequest.LabelsEntry
+	73, // 25: ferry.v1.LabelHostsResponse.hosts:type_name -> ferry.v1.Host
+	70, // 26: ferry.v1.EvacuateHostResponse.vms:type_name -> ferry.v1.VM
+	74, // 27: ferry.v1.EvacuateHostResponse.left:type_name -> ferry.v1.Blocker
+	73, // 28: ferry.v1.UndrainResponse.hosts:type_name -> ferry.v1.Host
+	75, // 29: ferry.v1.ListMaintenancesResponse.maintenances:type_name -> ferry.v1.Maintenance
+	72, // 30: ferry.v1.CheckPowerOffRequest.wait:type_name -> google.protobuf.Duration
+	74, // 31: ferry.v1.CheckPowerOffResponse.blockers:type_name -> ferry.v1.Blocker
+	48, // 32: ferry.v1.CheckPowerOffResponse.passed_over:type_name -> ferry.v1.Laggard
+	48, // 33: ferry.v1.ListLaggingResponse.lagging:type_name -> ferry.v1.Laggard
+	52, // 34: ferry.v1.AuditRoutesResponse.wrong:type_name -> ferry.v1.WrongRoute
+	51, // 35: ferry.v1.AuditRoutesResponse.wrong_records:type_name -> ferry.v1.WrongRecord
+	76, // 36: ferry.v1.SubmitJobRequest.order:type_name -> ferry.v1.Order
+	72, // 37: ferry.v1.SubmitJobRequest.waited:type_name -> google.protobuf.Duration
+	77, // 38: ferry.v1.SubmitJobResponse.job:type_name -> ferry.v1.Job
+	77, // 39: ferry.v1.WatchJobResponse.job:type_name -> ferry.v1.Job
+	77, // 40: ferry.v1.SteerJobResponse.job:type_name -> ferry.v1.Job
+	77, // 41: ferry.v1.GetJobResponse.job:type_name -> ferry.v1.Job
+	77, // 42: ferry.v1.ListJobsResponse.jobs:type_name -> ferry.v1.Job
+	0,  // 43: ferry.v1.FerryService.GetLeader:input_type -> ferry.v1.GetLeaderRequest
+	78, // 44: ferry.v1.FerryService.ListEvents:input_type -> ferry.v1.ListEventsRequest
+	4,  // 45: ferry.v1.FerryService.CreateVMs:input_type -> ferry.v1.CreateVMsRequest
+	2,  // 46: ferry.v1.FerryService.AdoptDomains:input_type -> ferry.v1.AdoptDomainsRequest
+	7,  // 47: ferry.v1.FerryService.ListVMs:input_type -> ferry.v1.ListVMsRequest
+	9,  // 48: ferry.v1.FerryService.StopVMs:input_type -> ferry.v1.StopVMsRequest
+	11, // 49: ferry.v1.FerryService.StartVMs:input_type -> ferry.v1.StartVMsRequest
+	13, // 50: ferry.v1.FerryService.UseConsole:input_type -> ferry.v1.UseConsoleRequest
+	16, // 51: ferry.v1.FerryService.DeleteVMs:input_type -> ferry.v1.DeleteVMsRequest
+	18, // 52: ferry.v1.FerryService.DiscardCopy:input_type -> ferry.v1.DiscardCopyRequest
+	20, // 53: ferry.v1.FerryService.SetPolicy:input_type -> ferry.v1.SetPolicyRequest
+	22, // 54: ferry.v1.FerryService.SetVirtualIPs:input_type -> ferry.v1.SetVirtualIPsRequest
+	24, // 55: ferry.v1.FerryService.RecoverVM:input_type -> ferry.v1.RecoverVMRequest
+	79, // 56: ferry.v1.FerryService.CreateNetwork:input_type -> ferry.v1.CreateNetworkRequest
+	80, // 57: ferry.v1.FerryService.ListNetworks:input_type -> ferry.v1.ListNetworksRequest
+	81, // 58: ferry.v1.FerryService.DeleteNetwork:input_type -> ferry.v1.DeleteNetworkRequest
+	26, // 59: ferry.v1.FerryService.ListHosts:input_type -> ferry.v1.ListHostsRequest
+	28, // 60: ferry.v1.FerryService.AddHost:input_type -> ferry.v1.AddHostRequest
+	30, // 61: ferry.v1.FerryService.RemoveHost:input_type -> ferry.v1.RemoveHostRequest
+	32, // 62: ferry.v1.FerryService.ReaddressHost:input_type -> ferry.v1.ReaddressHostRequest
+	34, // 63: ferry.v1.FerryService.MarkHosts:input_type -> ferry.v1.MarkHostsRequest
+	36, // 64: ferry.v1.FerryService.LabelHosts:input_type -> ferry.v1.LabelHostsRequest
+	38, // 65: ferry.v1.FerryService.EvacuateHost:input_type -> ferry.v1.EvacuateHostRequest
+	40, // 66: ferry.v1.FerryService.Undrain:input_type -> ferry.v1.UndrainRequest
+	42, // 67: ferry.v1.FerryService.ListMaintenances:input_type -> ferry.v1.ListMaintenancesRequest
+	44, // 68: ferry.v1.FerryService.CheckPowerOff:input_type -> ferry.v1.CheckPowerOffRequest
+	46, // 69: ferry.v1.FerryService.ListLagging:input_type -> ferry.v1.ListLaggingRequest
+	49, // 70: ferry.v1.FerryService.AuditRoutes:input_type -> ferry.v1.AuditRoutesRequest
+	53, // 71: ferry.v1.FerryService.SubmitJob:input_type -> ferry.v1.SubmitJobRequest
+	55, // 72: ferry.v1.FerryService.WatchJob:input_type -> ferry.v1.WatchJobRequest
+	57, // 73: ferry.v1.FerryService.SteerJob:input_type -> ferry.v1.SteerJobRequest
+	59, // 74: ferry.v1.FerryService.GetJob:input_type -> ferry.v1.GetJobRequest
+	61, // 75: ferry.v1.FerryService.ListJobs:input_type -> ferry.v1.ListJobsRequest
+	82, // 76: ferry.v1.FerryService.SubmitRollout:input_type -> ferry.v1.SubmitRolloutRequest
+	83, // 77: ferry.v1.FerryService.GetRollout:input_type -> ferry.v1.GetRolloutRequest
+	84, // 78: ferry.v1.FerryService.ListRollouts:input_type -> ferry.v1.ListRolloutsRequest
+	85, // 79: ferry.v1.FerryService.SteerRollout:input_type -> ferry.v1.SteerRolloutRequest
+	86, // 80: ferry.v1.FerryService.RestoreRollout:input_type -> ferry.v1.RestoreRolloutRequest
+	87, // 81: ferry.v1.FerryService.ClaimRack:input_type -> ferry.v1.ClaimRackRequest
+	88, // 82: ferry.v1.FerryService.ReleaseRack:input_type -> ferry.v1.ReleaseRackRequest
+	1,  // 83: ferry.v1.FerryService.GetLeader:output_type -> ferry.v1.GetLeaderResponse
+	89, // 84: ferry.v1.FerryService.ListEvents:output_type -> ferry.v1.ListEventsResponse
+	6,  // 85: ferry.v1.FerryService.CreateVMs:output_type -> ferry.v1.CreateVMsResponse
+	3,  // 86: ferry.v1.FerryService.AdoptDomains:output_type -> ferry.v1.AdoptDomainsResponse
+	8,  // 87: ferry.v1.FerryService.ListVMs:output_type -> ferry.v1.ListVMsResponse
+	10, // 88: ferry.v1.FerryService.StopVMs:output_type -> ferry.v1.StopVMsResponse
+	12, // 89: ferry.v1.FerryService.StartVMs:output_type -> ferry.v1.StartVMsResponse
+	14, // 90: ferry.v1.FerryService.UseConsole:output_type -> ferry.v1.UseConsoleResponse
+	17, // 91: ferry.v1.FerryService.DeleteVMs:output_type -> ferry.v1.DeleteVMsResponse
+	19, // 92: ferry.v1.FerryService.DiscardCopy:output_type -> ferry.v1.DiscardCopyResponse
+	21, // 93: ferry.v1.FerryService.SetPolicy:output_type -> ferry.v1.SetPolicyResponse
+	23, // 94: ferry.v1.FerryService.SetVirtualIPs:output_type -> ferry.v1.SetVirtualIPsResponse
+	25, // 95: ferry.v1.FerryService.RecoverVM:output_type -> ferry.v1.RecoverVMResponse
+	90, // 96: ferry.v1.FerryService.CreateNetwork:output_type -> ferry.v1.CreateNetworkResponse
+	91, // 97: ferry.v1.FerryService.ListNetworks:output_type -> ferry.v1.ListNetworksResponse
+	92, // 98: ferry.v1.FerryService.DeleteNetwork:output_type -> ferry.v1.DeleteNetworkResponse
+	27, // 99: ferry.v1.FerryService.ListHosts:output_type -> ferry.v1.ListHostsResponse
+	29, // 100: ferry.v1.FerryService.AddHost:output_type -> ferry.v1.AddHostResponse
+	31, // 101: ferry.v1.FerryService.RemoveHost:output_type -> ferry.v1.RemoveHostResponse
+	33, // 102: ferry.v1.FerryService.ReaddressHost:output_type -> ferry.v1.ReaddressHostResponse
+	35, // 103: ferry.v1.FerryService.MarkHosts:output_type -> ferry.v1.MarkHostsResponse
+	37, // 104: ferry.v1.FerryService.LabelHosts:output_type -> ferry.v1.LabelHostsResponse
+	39, // 105: ferry.v1.FerryService.EvacuateHost:output_type -> ferry.v1.EvacuateHostResponse
+	41, // 106: ferry.v1.FerryService.Undrain:output_type -> ferry.v1.UndrainResponse
+	43, // 107: ferry.v1.FerryService.ListMaintenances:output_type -> ferry.v1.ListMaintenancesResponse
+	45, // 108: ferry.v1.FerryService.CheckPowerOff:output_type -> ferry.v1.CheckPowerOffResponse
+	47, // 109: ferry.v1.FerryService.ListLagging:output_type -> ferry.v1.ListLaggingResponse
+	50, // 110: ferry.v1.FerryService.AuditRoutes:output_type -> ferry.v1.AuditRoutesResponse
+	54, // 111: ferry.v1.FerryService.SubmitJob:output_type -> ferry.v1.SubmitJobResponse
+	56, // 112: ferry.v1.FerryService.WatchJob:output_type -> ferry.v1.WatchJobResponse
+	58, // 113: ferry.v1.FerryService.SteerJob:output_type -> ferry.v1.SteerJobResponse
+	60, // 114: ferry.v1.FerryService.GetJob:output_type -> ferry.v1.GetJobResponse
+	62, // 115: ferry.v1.FerryService.ListJobs:output_type -> ferry.v1.ListJobsResponse
+	93, // 116: ferry.v1.FerryService.SubmitRollout:output_type -> ferry.v1.SubmitRolloutResponse
+	94, // 117: ferry.v1.FerryService.GetRollout:output_type -> ferry.v1.GetRolloutResponse
+	95, // 118: ferry.v1.FerryService.ListRollouts:output_type -> ferry.v1.ListRolloutsResponse
+	96, // 119: ferry.v1.FerryService.SteerRollout:output_type -> ferry.v1.SteerRolloutResponse
+	97, // 120: ferry.v1.FerryService.RestoreRollout:output_type -> ferry.v1.RestoreRolloutResponse
+	98, // 121: ferry.v1.FerryService.ClaimRack:output_type -> ferry.v1.ClaimRackResponse
+	99, // 122: ferry.v1.FerryService.ReleaseRack:output_type -> ferry.v1.ReleaseRackResponse
+	83, // [83:123] is the sub-list for method output_type
+	43, // [43:83] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_api_ferry_v1_service_proto_init() }
@@ -4069,7 +4085,7 @@ func file_api_ferry_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_ferry_v1_service_proto_rawDesc), len(file_api_ferry_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

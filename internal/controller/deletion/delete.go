@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
@@ -41,6 +42,7 @@ func New(t *leader.Term, prover *proof.Prover, mender *repair.Mender, driver *po
 
 // DeleteVMs destroys VMs for good.
 func (r *Deleter) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsRequest) (*ferryv1.DeleteVMsResponse, error) {
+	req = r.withoutNamesakes(req)
 	begun, err := r.begunDeletions(ctx, req.Names)
 	if err != nil {
 		return nil, err
@@ -74,6 +76,18 @@ func (r *Deleter) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsRequest) 
 	}
 	r.mender.RaiseSurvivors(ctx, &addresses)
 	return &ferryv1.DeleteVMsResponse{}, err
+}
+
+// withoutNamesakes leaves out each name that a new VM has taken since the caller listed it, as it may
+// have between two tries of one call. The VM that was meant is gone already.
+func (r *Deleter) withoutNamesakes(req *ferryv1.DeleteVMsRequest) *ferryv1.DeleteVMsRequest {
+	req = proto.CloneOf(req)
+	req.Names = slices.DeleteFunc(req.Names, func(name string) bool {
+		vm, exists := r.Fleet.VM(name)
+		meant, says := req.Macs[name]
+		return exists && says && ferryv1.SpecOf(vm.Spec).Mac != meant
+	})
+	return req
 }
 
 // checkDeletionsReachTheVMs fails if a VM would go on running after its deletion, on a host
