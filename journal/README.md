@@ -164,6 +164,7 @@ and [the results](../docs/results.md). The [glossary](../docs/glossary.md) defin
 | --- | --- |
 | [What Ferry promised at 4cce483](promise-list.md) | The audit checks this list, whose promises are never edited. |
 | [The promises of 8d6a4501](promises-at-8d6a4501.md) | What independent reviews check Ferry against, kept unchanged. |
+| [What we kept of the work that the gate refused](refused-work.md) | Its fixes and its manual, and none of its changes for speed. |
 | [The audit's results](audit-results.md) | Each of those promises is held, broken or not checked. |
 | [The audit of release 0.2](audit-of-0.2.md) | The soak, the stories, the upgrade and the simulation, with every failure and its cause. |
 | [The last checks before 0.1](release-checks.md) | A soak, two audits and the simulation, with the six runs that failed. |
@@ -436,6 +437,8 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 501: a disk with an I/O thread loses flushed writes](bug-501-a-cleared-bitmap.md) | Fixed. |
 | [Bug 502: Ferry's bitmap aborts a domain's QEMU](bug-502-a-bitmap-that-aborts-qemu.md) | Fixed. |
 | [Bug 517: a keeper's death ends a guest whose storage never failed](bug-517-returned-reads.md) | Fixed. |
+| [Bug 518: a command that has ended acts again](bug-518-a-late-request.md) | Fixed. |
+| [Bug 519: a repeated deletion takes a group](bug-519-a-name-that-is-a-vm-and-a-group.md) | Fixed. |
 | [Bug 400: a guest stays paused because QEMU refused one resume](bug-400-one-try-at-the-monitor.md) | Fixed. |
 | [Bug 401: a domain's retry does not find its spare](bug-401-a-spare-lost-in-clearing-up.md) | Fixed. |
 | [Bug 402: a move waits until its deadline for a profile](bug-402-a-move-waits-for-its-profile.md) | Fixed. |
@@ -446,6 +449,8 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 480: a rollout cancels a drain that is copying a large disk](bug-480-a-slow-drain-is-given-up.md) | Fixed. |
 | [Bug 520: after a restore, `undrain` reopens a rack under its command](bug-520-undrain-under-a-forgotten-command.md) | Fixed. |
 | [Bug 521: a drain exits 0 for a rack that runs VMs](bug-521-a-drain-answers-for-fewer-places.md) | Fixed. |
+| [Bug 522: a restart against the policy](bug-522-a-restart-against-the-policy.md) | Fixed. |
+| [Bug 523: a record deletes files](bug-523-a-record-deletes-files.md) | Fixed. |
 | [Bug 525: a rollout reboots one rack of the control plane while another is off](bug-525-two-racks-of-the-control-plane.md) | Fixed. |
 | [Bug 526: the status calls a rack safe that its rollout then fills](bug-526-safe-inside-a-rollout.md) | Fixed. |
 | [Bug 527: `resume --retry` reopens a rack whose command failed](bug-527-a-retry-reopens-a-failed-rack.md) | Fixed. |
@@ -453,7 +458,9 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 529: a cancelled rollout resumes by itself](bug-529-a-rollout-resumes-by-itself.md) | Fixed. |
 | [Bug 530: "every host has rebooted", and one has not](bug-530-a-host-that-did-not-reboot.md) | Fixed. |
 | [Bug 531: a rollout leaves every rack closed, and exits 0](bug-531-every-rack-stays-closed.md) | Fixed. |
+| [Bug 557: the gate fails on a fresh machine](bug-557-the-gate-lacks-ovmf.md) | Fixed. |
 | [Bug 650: a canary is reopened before its reboot](bug-650-a-late-reboot.md) | Fixed. |
+| [Open finds of the reviews of 8d6a4501](open-after-8d6a4501.md) | Open, with bugs 660 to 674. |
 | [Bug 440: the comparison with QEMU cut QEMU's network](bug-440-a-collected-network.md) | Fixed. |
 | [Bug 441: a reflector's garbage delays routes](bug-441-a-reflectors-garbage.md) | Fixed. |
 | [Bug 442: a pause waits while the agent's table of files grows](bug-442-a-growing-table-of-files.md) | Fixed. |

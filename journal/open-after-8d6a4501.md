@@ -1,0 +1,69 @@
+# Open finds of the reviews of 8d6a4501
+
+None of these has a marked test yet. [The known issues](../docs/known-issues.md) have the earlier finds that lose data.
+
+## New bugs
+
+Independent reviews of libvirt's connector, the operator's tools and the core repeated each of these on 8d6a4501, beside a control. The gate showed the last, once. Rank 1 is lost data or a second copy.
+
+| Bug | Rank | What happens |
+| --- | --- | --- |
+| 660 | 1 | `vm start` of a transient domain overwrites its host's TPM state with the ledger's older copy. |
+| 661 | 1 | `vm start` boots a transient domain's base image although a new overlay lies beside it, or overwrites newer UEFI variables. |
+| 662 | 1 | A domain whose QEMU dies as its local disk arrives boots with the template's UEFI variables. |
+| 663 | 1 | An arriving domain overwrites the UEFI variables of a domain that had its name before `virsh domrename`. |
+| 664 | 1 | Ferry cannot undefine a domain with saved memory. An aborted move back lifts the hold on that definition, and `virsh start` runs a second copy. |
+| 665 | 1 | After a restore, a drain gives a stopped VM's local disk to a deleted VM that had its path, if the true owner cannot move. |
+| 666 | 2 | The advised cure for a domain in doubt boots it with an empty TPM, or leaves its local disk hidden. |
+| 667 | 2 | `--if-stuck restart` shuts down a domain whose disk cannot be copied, and boots it on its old host. |
+| 668 | 2 | `host readdress` during a prepared drain cuts the host's VMs off until the drain is cancelled. |
+| 669 | 2 | A wipe or restore forgets a disconnected external VM, and gives its address away. |
+| 670 | 2 | After a restore, a tenant's new VMs get a subnet that was deleted. |
+| 671 | 2 | `host remove` accepts a host that still redirects packets, or runs a stray copy. |
+| 672 | 3 | `ferry join --addr` prints steps that leave the host unreachable. |
+| 673 | 3 | After a lossless restart of the store, an open move's event says that the store was restored. |
+| 674 | 2 | A drain over a path that flaps stayed at 46%, tried both destinations, and ended `partial`. `TestADrainFinishesOverAPathThatFlaps` showed it under load. The cause is not known. |
+
+These causes are from reading the code.
+
+| Bug | Cause |
+| --- | --- |
+| 660 | `addTPM` returns its obstacle before it strips a running TPM from the definition. `install` then restores that copy over the true file. |
+| 661 | `obstacleToBoot` set `MayBeOutdated` only for a host that is gone. The fix of bug 321 has changed that, so play this one again. |
+| 662 | `RunningFiles` leaves the firmware to QEMU, which writes it only at the resume. |
+| 663 | `isNVRAM` and `isNamedForDomain` go by the name, and nothing asks whether another definition has the file. |
+| 664 | `Conn.Undefine` lacks `DomainUndefineManagedSave`, and nothing holds a confirmed domain again after an abort. |
+| 665 | `Reassign` and `OfferDisks` lack a boot's `CheckDiskIsFree`. |
+| 666 | `endSealed` calls `ConfirmMoved`. `checkMayDelete` ignores labels, and `LoseWrites` needs the record. |
+| 667 | `checkMayStartAgain` and `AdmitBoot` take the copy of local files for granted. |
+| 668 | `raise` gives up on any open move, and does not end a preparation first. |
+| 669 | `keepRecord` keeps only VMs that Ferry boots. |
+| 670 | In `NoteNetwork`, the last VM sets the network, even if no host has confirmed its record. |
+| 671 | `RemoveHost` looks only at the ledger's VMs. |
+| 672, 673 | The texts of `showJoin` and `inheritMove`. |
+
+A reading of bug 502's fix suggests that a large or preallocated qcow2 image may no longer move: each round reads all its tables, and must take under a quarter of `max_silence`. Nobody has tried that.
+
+One lead may be of rank 1: memory that runs out on a destination after a copy is staged may get a resident VM killed.
+
+## Earlier finds of rank 2 and 3
+
+| Bugs | Subject |
+| --- | --- |
+| 524 | The API drops unknown fields, so a mistyped dry run drains the rack. |
+| 532 to 534 | A private disk may arrive readable, a dry run sends console passwords, and a viewer can renew a rollout's claim. |
+| 535 to 538 | VMs go to a host with a dead tunnel or too small an MTU, `--interface` takes the uplink, and an upgrade drops UDP. |
+| 539 to 545 | Restarts, reboots, evacuations and returns ignore spread, room, health or exclusions, or forget VMs. |
+| 546 to 551, 558 | Copies of local disks fill a drive, stall, ignore orders, or pass a dry run and cannot move. |
+| 552 to 556, 559 | A restart of libvirtd keeps a guest paused, the move hook's contract and vCPUs' pins are broken, a large domain is aborted, and the lab hides a lost last pass. |
+| 560 to 566 | A hot VM is not restarted, two guests hold a virtual IP, and some limits, pauses, states and events are wrong. |
+
+## Fixes that are written, and not merged
+
+These patches have not been through the gate. Delete each once it is merged.
+
+- [Bugs 503 to 506](unmerged-503-to-506.patch). Its four tests passed once, and were not run without the fix. A stopped VM's dry run lacks the destination's refusals.
+- [Bugs 514 to 516, and 641](unmerged-514-to-516.patch).
+- [The rest of bug 144](unmerged-144.patch), which is unfinished.
+
+Untried plans: for 507, bar edits and describe the domain again just before `Leave`. For 509, raise a label's epoch when its domain is adopted or booted. For 510, refuse a file with both names in `Identify`, and check QEMU's locks in `removeHidden`.
