@@ -400,7 +400,8 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 268: a preparation waits for an agent that cannot copy a domain ahead](bug-268-a-profile-from-another-host.md) | Fixed. |
 | [Bug 269: a host that is restored with the store boots an old local disk](bug-269-a-restored-store-and-drive.md) | Fixed: after the store begins again, a local disk waits until every host has shown its labels or is given up by name. |
 | [Bug 270: a suspend just before a domain's pause can be undone](bug-270-a-suspend-just-before-the-pause.md) | Fixed. A migration completes only if its stream says that the guest was running. |
-| [Bug 275: a host that was passed over comes back without its agent](bug-275-a-link-returns-without-its-agent.md) | Open. |
+| [Bug 275: a host that was passed over comes back without its agent](bug-275-a-link-returns-without-its-agent.md) | Fixed. |
+| [Bug 651: a firewall hides a live host](bug-651-a-firewall-hides-a-live-host.md) | Fixed. |
 | [Bug 276: a host that flaps briefly is never on probation](bug-276-short-flaps.md) | Fixed. |
 | [Bug 277: one dead host keeps its own rack unsafe](bug-277-a-dead-host-in-the-rack.md) | Fixed: a silent host that is known to be empty is passed over. |
 | [Bug 278: a move is called aborted after its VM has died](bug-278-aborted-and-then-lost.md) | Fixed. |

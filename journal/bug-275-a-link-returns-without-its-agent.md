@@ -1,6 +1,6 @@
 # Bug 275: a host that was passed over comes back without its agent
 
-Open, and stated under [promise 5](../docs/promises.md#5-packets-are-redirected-not-dropped). "Safe to power off" passes over a host that has been silent and out of reach for 10 s, and counts on its agent to catch up. If only the link returns, the kernel forwards by its old routes.
+Fixed. "Safe to power off" passed over a host that had been silent and out of reach for 10 s, and counted on its agent to catch up. If only the link returned, the kernel forwarded by its old routes.
 
 ## The problem
 
@@ -18,7 +18,7 @@ Until that power-off, H sends and answers nothing in either run, so every other 
 So a cure has to act after the link returns. The old host is off then, and H's table has no other address for the VM. Either something on H that outlives its agent takes authenticated routes, or the underlay
 sends the old host's packets elsewhere. Those are the options below. The third would work, so this is a limit of Ferry's design, and not of every design.
 
-## Options, all only considered
+## Options
 
 | Option | What it costs |
 | --- | --- |
@@ -30,6 +30,26 @@ sends the old host's packets elsewhere. Those are the options below. The third w
 | A keeper takes routes while its agent is dead | Each VM would need the host's certificate and a BGP session, and an external server has no keeper. |
 | Another host takes over the address of the one that is powered off | Ferry does not control the underlay's routes. |
 
-## Why it stays open
+## The fix
 
-It takes two faults at once on one host, and the agent must then stay dead. systemd restarts an agent 200 ms after any exit, without limit, so an operator must have stopped it, or it must fail at every start. The check names each host that it passes over, and the loss ends when that host's agent starts.
+We built the third option, with two changes.
+
+- **Other hosts carry the routes, through the tunnel.** A firewall may keep the controller from a host's VXLAN port, but not the hosts that its tenants talk to. The carriers take turns.
+- **Pushed routes have their own table,** and count only while the agent's route is older. A program that wrote to the agent's table could race with it, and make a route go back.
+
+Each route has a SipHash-2-4 tag. The key is derived from the authority and the host's name, and each poll gives it to the host. The ledger lists the hosts that have theirs, for the next leader.
+A host is passed over only if it is on that list, the ledger has the routes, and a carrier has just taken them. Otherwise the check names the host and the cure, and `drain` exits 4.
+
+The first try left four bytes of padding out of the encoding, so the kernel took every route for a forgery.
+
+## What it cost
+
+- A frame that goes by a route also looks into a table that is usually empty. That was not measured.
+- A host that died under the last release, and may have VMs of a moved VM's tenant, needs `ferry host down`.
+
+## What is left
+
+The routes arrive within a round of 100 ms after the link returns, and later if no controller leads, or if a tenant has tens of thousands of moved VMs. Packets are lost until then.
+A host that hears nobody cannot be told anything. It keeps a place unsafe while it sends there, and it could get no reply anyway.
+
+**Tests.** `TestAHostThatWasPassedOverCatchesUpWhenOnlyItsLinkReturns` and `TestOnlyANewerRouteUnderTheHostsKeyIsTakenWithoutTheAgent`.

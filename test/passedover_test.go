@@ -8,22 +8,14 @@ import (
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/controller/confirm"
-	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
-// r1h1 has a client of idle-0. Its agent dies and its link is cut, so the drain of r0h0 passes it over.
+// Bug 275. r1h1 has a client of idle-0. Its agent dies and its link is cut, so the drain of r0h0 passes it over.
 // Until its agent is back, its client depends on r0h0: see journal/bug-275-a-link-returns-without-its-agent.md.
 func TestAHostThatWasPassedOverIsNamedAndCatchesUpWithItsAgent(t *testing.T) {
 	l := newLab(t, fourHosts).up()
-	client := l.command("lab", "exec", "--tenant", "default", "--host", "r1h1", "--",
-		"sh", "-c", "while read s; do ping -c1 -w$s $0 >/dev/null 2>&1; echo $?; done", l.vm("idle-0").IP)
-	orders, answers := must.Get(client.StdinPipe()), bufio.NewReader(must.Get(client.StdoutPipe()))
-	must.Do(t, client.Start())
-	reachesWithin := func(seconds int) bool {
-		must.Get(io.WriteString(orders, fmt.Sprintln(seconds)))
-		return must.Get(answers.ReadString('\n')) == "0\n"
-	}
+	reachesWithin := l.quietClient("r1h1", "idle-0")
 	l.eventually("the client reaches idle-0", func() bool { return reachesWithin(1) })
 
 	agent := l.kill("r1h1")
@@ -44,8 +36,6 @@ func TestAHostThatWasPassedOverIsNamedAndCatchesUpWithItsAgent(t *testing.T) {
 // r1h1 has a client of idle-0. Its agent dies and its link is cut, so the drain of r0h0 passes it over.
 func TestAHostThatWasPassedOverCatchesUpWhenOnlyItsLinkReturns(t *testing.T) {
 	l := newLab(t, fourHosts).up()
-	bug := knownbug.Expect(t, 275, "no longer reaches idle-0")
-	defer bug.End()
 	client := l.command("lab", "exec", "--tenant", "default", "--host", "r1h1", "--",
 		"sh", "-c", "while read s; do ping -c1 -w$s $0 >/dev/null 2>&1; echo $?; done", l.vm("idle-0").IP)
 	orders, answers := must.Get(client.StdinPipe()), bufio.NewReader(must.Get(client.StdoutPipe()))
@@ -64,7 +54,7 @@ func TestAHostThatWasPassedOverCatchesUpWhenOnlyItsLinkReturns(t *testing.T) {
 
 	agent.sh("nft delete table ip cut")
 	if !reachesWithin(5) {
-		bug.Errorf("r0h0 was called safe to power off, and the client on r1h1 no longer reaches idle-0")
+		t.Errorf("r0h0 was called safe to power off, and the client on r1h1 no longer reaches idle-0")
 	}
 	agent.start()
 	l.eventually("the client reaches idle-0 again", func() bool { return reachesWithin(1) })
@@ -94,5 +84,40 @@ func TestASilentHostThatMayRunAVMKeepsItsRackUnsafe(t *testing.T) {
 	l.expect(0, "host check r0h1 --wait 2m", "is safe", "has had no VM")
 	if r := l.try("host", "check", "r0", "--wait", "3s"); r.code == 0 || !strings.Contains(r.String(), "the agent of r0h0 does not answer") {
 		t.Error(r)
+	}
+}
+
+// Bug 651. The kernel of r1h1 is alive, but its firewall drops the probes, and its client is quiet. The
+// leader changes too, so the one that passes it over has never heard its agent.
+func TestAHostThatNoProbeReachesGetsItsRoutesFromANewLeader(t *testing.T) {
+	l := newLab(t, fourHosts).up()
+	reachesWithin := l.quietClient("r1h1", "idle-0")
+	l.eventually("the client reaches idle-0", func() bool { return reachesWithin(1) })
+	l.kill("r1h1").sh("nft 'add table ip wall; add chain ip wall in { type filter hook input priority 0; }; add rule ip wall in tcp dport 7408 drop'")
+	l.ferry("drain", "r0h1", "--exclude", "r1h1", "--detach")
+	l.expect(0, "host check r0h1 --wait 2m", "is safe")
+	l.eventuallySays("status", "r1h1")
+
+	first := l.kill("controller0") // one of the two leads
+	l.kill("controller1")
+	first.start()
+	l.eventually("a controller leads", func() bool { return l.try("status").code == 0 })
+	l.ferry("drain", "r0h0", "--exclude", "r1h1", "--detach")
+	l.expect(0, "host check r0h0 --wait 2m", "is safe", "did not wait for r1h1")
+	l.kill("r0h0").sh("ip link delete ferry0")
+	if !reachesWithin(5) {
+		t.Error("r0h0 was called safe to power off, and the client on r1h1 no longer reaches idle-0")
+	}
+}
+
+// quietClient starts a client on a host. The function pings the VM once, and reports whether it answered in time.
+func (l *lab) quietClient(host, vm string) (reachesWithin func(seconds int) bool) {
+	client := l.command("lab", "exec", "--tenant", "default", "--host", host, "--",
+		"sh", "-c", "while read s; do ping -c1 -w$s $0 >/dev/null 2>&1; echo $?; done", l.vm(vm).IP)
+	orders, answers := must.Get(client.StdinPipe()), bufio.NewReader(must.Get(client.StdoutPipe()))
+	must.Do(l.t, client.Start())
+	return func(seconds int) bool {
+		must.Get(io.WriteString(orders, fmt.Sprintln(seconds)))
+		return must.Get(answers.ReadString('\n')) == "0\n"
 	}
 }

@@ -166,6 +166,7 @@ func (a *api) Status(ctx context.Context, req *connect.Request[agentv1.StatusReq
 	status.ReadsSignedSettings = true // a controller of the previous release sends no VM here otherwise
 	status.Run, status.AfterStop = a.run.id, a.run.afterStop
 	status.RefusedRack = a.registration.refusedRack()
+	status.TakesPushes = a.takePushKey(req.Msg.PushKey)
 	status.LinkMtu = a.kernel.LinkMTU()
 	status.VectorCodecs = format.Known.Has(format.VectorCodecs)
 	a.addSoftware(status)

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"iter"
+	"net/netip"
 	"os"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/forwarder"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/push"
 )
 
 // A Kernel forwards the packets of a host's VMs. forwarder.Forwarder describes the methods.
@@ -20,6 +22,8 @@ type Kernel interface {
 
 	Counters() (map[string]uint64, error)
 	AllRoutes() (iter.Seq[location.Route], error)
+	SetPushKey(push.Key) error
+	Push(to netip.Addr, payloads [][]byte) error
 	LinkMTU() uint32
 	CheckMTUs([]fleet.NIC) error
 }

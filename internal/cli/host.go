@@ -167,7 +167,8 @@ func hostCheckCommand() *cobra.Command {
      move to it is open.
   3. Every endpoint that could send to a VM that has left it has that VM's new route,
      or is declared down. A host that has been silent for 10 s, and of which no other
-     host finds a sign, is named and not waited for.
+     host finds a sign, is named and not waited for, if its kernel can be sent the
+     routes without its agent.
 
 Otherwise check lists what is in the way, and exits with code 3. External VMs, which
 Ferry connects but does not run, are not counted.`,

@@ -113,6 +113,8 @@ func (c *Controller) takeOver(t *term, background *sync.WaitGroup) error {
 	ctx := t.Ctx
 	background.Go(func() { c.fleet.Poll(ctx, c.reconnect) })
 	background.Go(func() { c.confirmed.Watch(ctx) })
+	background.Go(func() { c.confirmed.KeepPushing(ctx) })
+	background.Go(func() { c.confirmed.KeepListingKeyedHosts(ctx, c.ledger) })
 
 	// The last leader may have written a VM's record, and died before it raised the count.
 	inherited, err := c.backup.Update(ctx, (*recovery.State).Raise)

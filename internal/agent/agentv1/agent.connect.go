@@ -97,6 +97,8 @@ const (
 	AgentServiceLearnProcedure = "/ferry.agent.v1.AgentService/Learn"
 	// AgentServiceProbeProcedure is the fully-qualified name of the AgentService's Probe RPC.
 	AgentServiceProbeProcedure = "/ferry.agent.v1.AgentService/Probe"
+	// AgentServicePushProcedure is the fully-qualified name of the AgentService's Push RPC.
+	AgentServicePushProcedure = "/ferry.agent.v1.AgentService/Push"
 	// AgentServiceSequencesProcedure is the fully-qualified name of the AgentService's Sequences RPC.
 	AgentServiceSequencesProcedure = "/ferry.agent.v1.AgentService/Sequences"
 	// AgentServiceProfileProcedure is the fully-qualified name of the AgentService's Profile RPC.
@@ -184,6 +186,8 @@ type AgentServiceClient interface {
 	Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error)
 	// Probe spends two seconds finding out whether other hosts' kernels answer this host.
 	Probe(context.Context, *connect.Request[ProbeRequest]) (*connect.Response[ProbeResponse], error)
+	// Push sends routes through the tunnel to the kernel of a host whose agent is silent.
+	Push(context.Context, *connect.Request[PushRequest]) (*connect.Response[PushResponse], error)
 	// Sequences gives the highest sequence that this host has heard for some MACs.
 	Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
@@ -371,6 +375,12 @@ func NewAgentServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(agentServiceMethods.ByName("Probe")),
 			connect.WithClientOptions(opts...),
 		),
+		push: connect.NewClient[PushRequest, PushResponse](
+			httpClient,
+			baseURL+AgentServicePushProcedure,
+			connect.WithSchema(agentServiceMethods.ByName("Push")),
+			connect.WithClientOptions(opts...),
+		),
 		sequences: connect.NewClient[SequencesRequest, SequencesResponse](
 			httpClient,
 			baseURL+AgentServiceSequencesProcedure,
@@ -478,6 +488,7 @@ type agentServiceClient struct {
 	nextHops            *connect.Client[NextHopsRequest, NextHopsResponse]
 	learn               *connect.Client[LearnRequest, LearnResponse]
 	probe               *connect.Client[ProbeRequest, ProbeResponse]
+	push                *connect.Client[PushRequest, PushResponse]
 	sequences           *connect.Client[SequencesRequest, SequencesResponse]
 	profile             *connect.Client[ProfileRequest, ProfileResponse]
 	needs               *connect.Client[NeedsRequest, NeedsResponse]
@@ -613,6 +624,11 @@ func (c *agentServiceClient) Probe(ctx context.Context, req *connect.Request[Pro
 	return c.probe.CallUnary(ctx, req)
 }
 
+// Push calls ferry.agent.v1.AgentService.Push.
+func (c *agentServiceClient) Push(ctx context.Context, req *connect.Request[PushRequest]) (*connect.Response[PushResponse], error) {
+	return c.push.CallUnary(ctx, req)
+}
+
 // Sequences calls ferry.agent.v1.AgentService.Sequences.
 func (c *agentServiceClient) Sequences(ctx context.Context, req *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error) {
 	return c.sequences.CallUnary(ctx, req)
@@ -735,6 +751,8 @@ type AgentServiceHandler interface {
 	Learn(context.Context, *connect.Request[LearnRequest]) (*connect.Response[LearnResponse], error)
 	// Probe spends two seconds finding out whether other hosts' kernels answer this host.
 	Probe(context.Context, *connect.Request[ProbeRequest]) (*connect.Response[ProbeResponse], error)
+	// Push sends routes through the tunnel to the kernel of a host whose agent is silent.
+	Push(context.Context, *connect.Request[PushRequest]) (*connect.Response[PushResponse], error)
 	// Sequences gives the highest sequence that this host has heard for some MACs.
 	Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error)
 	// Profile watches VMs for about a quarter of a second and says how they write.
@@ -918,6 +936,12 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(agentServiceMethods.ByName("Probe")),
 		connect.WithHandlerOptions(opts...),
 	)
+	agentServicePushHandler := connect.NewUnaryHandler(
+		AgentServicePushProcedure,
+		svc.Push,
+		connect.WithSchema(agentServiceMethods.ByName("Push")),
+		connect.WithHandlerOptions(opts...),
+	)
 	agentServiceSequencesHandler := connect.NewUnaryHandler(
 		AgentServiceSequencesProcedure,
 		svc.Sequences,
@@ -1046,6 +1070,8 @@ func NewAgentServiceHandler(svc AgentServiceHandler, opts ...connect.HandlerOpti
 			agentServiceLearnHandler.ServeHTTP(w, r)
 		case AgentServiceProbeProcedure:
 			agentServiceProbeHandler.ServeHTTP(w, r)
+		case AgentServicePushProcedure:
+			agentServicePushHandler.ServeHTTP(w, r)
 		case AgentServiceSequencesProcedure:
 			agentServiceSequencesHandler.ServeHTTP(w, r)
 		case AgentServiceProfileProcedure:
@@ -1175,6 +1201,10 @@ func (UnimplementedAgentServiceHandler) Learn(context.Context, *connect.Request[
 
 func (UnimplementedAgentServiceHandler) Probe(context.Context, *connect.Request[ProbeRequest]) (*connect.Response[ProbeResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Probe is not implemented"))
+}
+
+func (UnimplementedAgentServiceHandler) Push(context.Context, *connect.Request[PushRequest]) (*connect.Response[PushResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("ferry.agent.v1.AgentService.Push is not implemented"))
 }
 
 func (UnimplementedAgentServiceHandler) Sequences(context.Context, *connect.Request[SequencesRequest]) (*connect.Response[SequencesResponse], error) {

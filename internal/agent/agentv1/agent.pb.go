@@ -2457,7 +2457,9 @@ type StatusRequest struct {
 	Term *Term `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
 	// A lower bound on what the host's copy of the ledger's clock read when the request was made.
 	// From it, the host can tell how long the request was on its way. Zero: not known.
-	HostsTimeNs   int64 `protobuf:"varint,20,opt,name=hosts_time_ns,json=hostsTimeNs,proto3" json:"hosts_time_ns,omitempty"`
+	HostsTimeNs int64 `protobuf:"varint,20,opt,name=hosts_time_ns,json=hostsTimeNs,proto3" json:"hosts_time_ns,omitempty"`
+	// The key under which the host's kernel is to take pushed routes. Left out: no change.
+	PushKey       []byte `protobuf:"bytes,175,opt,name=push_key,json=pushKey,proto3" json:"push_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2518,6 +2520,13 @@ func (x *StatusRequest) GetHostsTimeNs() int64 {
 		return x.HostsTimeNs
 	}
 	return 0
+}
+
+func (x *StatusRequest) GetPushKey() []byte {
+	if x != nil {
+		return x.PushKey
+	}
+	return nil
 }
 
 type StoppedVMs struct {
@@ -2615,8 +2624,10 @@ type StatusResponse struct {
 	// The MTU of the host's interface to other hosts, lately. Zero: not known.
 	LinkMtu uint32 `protobuf:"varint,80,opt,name=link_mtu,json=linkMtu,proto3" json:"link_mtu,omitempty"`
 	// See Profile.vector_codecs.
-	VectorCodecs bool      `protobuf:"varint,81,opt,name=vector_codecs,json=vectorCodecs,proto3" json:"vector_codecs,omitempty"`
-	Software     *Software `protobuf:"bytes,110,opt,name=software,proto3" json:"software,omitempty"`
+	VectorCodecs bool `protobuf:"varint,81,opt,name=vector_codecs,json=vectorCodecs,proto3" json:"vector_codecs,omitempty"`
+	// The host's kernel has the request's push_key.
+	TakesPushes bool      `protobuf:"varint,175,opt,name=takes_pushes,json=takesPushes,proto3" json:"takes_pushes,omitempty"`
+	Software    *Software `protobuf:"bytes,110,opt,name=software,proto3" json:"software,omitempty"`
 	// The host has no libvirt, so only Ferry starts VMs there.
 	WithoutLibvirt bool `protobuf:"varint,111,opt,name=without_libvirt,json=withoutLibvirt,proto3" json:"without_libvirt,omitempty"`
 	// The domains whose definitions have changed since NoteDefinitionSaved.
@@ -2828,6 +2839,13 @@ func (x *StatusResponse) GetLinkMtu() uint32 {
 func (x *StatusResponse) GetVectorCodecs() bool {
 	if x != nil {
 		return x.VectorCodecs
+	}
+	return false
+}
+
+func (x *StatusResponse) GetTakesPushes() bool {
+	if x != nil {
+		return x.TakesPushes
 	}
 	return false
 }
@@ -3856,6 +3874,95 @@ func (x *KnownRoute) GetSequence() uint32 {
 	return 0
 }
 
+type PushRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Addr  string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
+	// As package push encodes them.
+	Payloads      [][]byte `protobuf:"bytes,2,rep,name=payloads,proto3" json:"payloads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PushRequest) Reset() {
+	*x = PushRequest{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PushRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PushRequest) ProtoMessage() {}
+
+func (x *PushRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
+func (*PushRequest) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *PushRequest) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *PushRequest) GetPayloads() [][]byte {
+	if x != nil {
+		return x.Payloads
+	}
+	return nil
+}
+
+type PushResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PushResponse) Reset() {
+	*x = PushResponse{}
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PushResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PushResponse) ProtoMessage() {}
+
+func (x *PushResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
+func (*PushResponse) Descriptor() ([]byte, []int) {
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
+}
+
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Addrs []string               `protobuf:"bytes,1,rep,name=addrs,proto3" json:"addrs,omitempty"`
@@ -3867,7 +3974,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3879,7 +3986,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[59]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3892,7 +3999,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{59}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ProbeRequest) GetAddrs() []string {
@@ -3921,7 +4028,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3933,7 +4040,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[60]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3946,7 +4053,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{60}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ProbeResponse) GetAnswered() []bool {
@@ -3973,7 +4080,7 @@ type SequencesRequest struct {
 
 func (x *SequencesRequest) Reset() {
 	*x = SequencesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4092,7 @@ func (x *SequencesRequest) String() string {
 func (*SequencesRequest) ProtoMessage() {}
 
 func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[61]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4105,7 @@ func (x *SequencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesRequest.ProtoReflect.Descriptor instead.
 func (*SequencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{61}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SequencesRequest) GetRoutes() []*Route {
@@ -4018,7 +4125,7 @@ type SequencesResponse struct {
 
 func (x *SequencesResponse) Reset() {
 	*x = SequencesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4030,7 +4137,7 @@ func (x *SequencesResponse) String() string {
 func (*SequencesResponse) ProtoMessage() {}
 
 func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[62]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4043,7 +4150,7 @@ func (x *SequencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencesResponse.ProtoReflect.Descriptor instead.
 func (*SequencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{62}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SequencesResponse) GetSequences() []uint32 {
@@ -4062,7 +4169,7 @@ type ProfileRequest struct {
 
 func (x *ProfileRequest) Reset() {
 	*x = ProfileRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4074,7 +4181,7 @@ func (x *ProfileRequest) String() string {
 func (*ProfileRequest) ProtoMessage() {}
 
 func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[63]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4087,7 +4194,7 @@ func (x *ProfileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileRequest.ProtoReflect.Descriptor instead.
 func (*ProfileRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{63}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ProfileRequest) GetVms() []string {
@@ -4107,7 +4214,7 @@ type ProfileResponse struct {
 
 func (x *ProfileResponse) Reset() {
 	*x = ProfileResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4226,7 @@ func (x *ProfileResponse) String() string {
 func (*ProfileResponse) ProtoMessage() {}
 
 func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[64]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4239,7 @@ func (x *ProfileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProfileResponse.ProtoReflect.Descriptor instead.
 func (*ProfileResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{64}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ProfileResponse) GetProfiles() map[string]*Profile {
@@ -4171,7 +4278,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4183,7 +4290,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[65]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4303,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{65}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Profile) GetMemory() int64 {
@@ -4319,7 +4426,7 @@ type Bursts struct {
 
 func (x *Bursts) Reset() {
 	*x = Bursts{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4331,7 +4438,7 @@ func (x *Bursts) String() string {
 func (*Bursts) ProtoMessage() {}
 
 func (x *Bursts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[66]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4344,7 +4451,7 @@ func (x *Bursts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bursts.ProtoReflect.Descriptor instead.
 func (*Bursts) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{66}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Bursts) GetForNs() int64 {
@@ -4400,7 +4507,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4412,7 +4519,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[67]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4425,7 +4532,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{67}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Written) GetWithinNs() int64 {
@@ -4455,7 +4562,7 @@ type ShowDefinitionRequest struct {
 
 func (x *ShowDefinitionRequest) Reset() {
 	*x = ShowDefinitionRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4467,7 +4574,7 @@ func (x *ShowDefinitionRequest) String() string {
 func (*ShowDefinitionRequest) ProtoMessage() {}
 
 func (x *ShowDefinitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[68]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4480,7 +4587,7 @@ func (x *ShowDefinitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDefinitionRequest.ProtoReflect.Descriptor instead.
 func (*ShowDefinitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{68}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ShowDefinitionRequest) GetVm() string {
@@ -4515,7 +4622,7 @@ type ShowDefinitionResponse struct {
 
 func (x *ShowDefinitionResponse) Reset() {
 	*x = ShowDefinitionResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +4634,7 @@ func (x *ShowDefinitionResponse) String() string {
 func (*ShowDefinitionResponse) ProtoMessage() {}
 
 func (x *ShowDefinitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[69]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +4647,7 @@ func (x *ShowDefinitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDefinitionResponse.ProtoReflect.Descriptor instead.
 func (*ShowDefinitionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{69}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ShowDefinitionResponse) GetDefinition() *Definition {
@@ -4578,7 +4685,7 @@ type Definition struct {
 
 func (x *Definition) Reset() {
 	*x = Definition{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4590,7 +4697,7 @@ func (x *Definition) String() string {
 func (*Definition) ProtoMessage() {}
 
 func (x *Definition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[70]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4603,7 +4710,7 @@ func (x *Definition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Definition.ProtoReflect.Descriptor instead.
 func (*Definition) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{70}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Definition) GetDomain() *Domain {
@@ -4673,7 +4780,7 @@ type NoteDefinitionSavedRequest struct {
 
 func (x *NoteDefinitionSavedRequest) Reset() {
 	*x = NoteDefinitionSavedRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4685,7 +4792,7 @@ func (x *NoteDefinitionSavedRequest) String() string {
 func (*NoteDefinitionSavedRequest) ProtoMessage() {}
 
 func (x *NoteDefinitionSavedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[71]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4698,7 +4805,7 @@ func (x *NoteDefinitionSavedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteDefinitionSavedRequest.ProtoReflect.Descriptor instead.
 func (*NoteDefinitionSavedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{71}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *NoteDefinitionSavedRequest) GetVm() string {
@@ -4730,7 +4837,7 @@ type NoteDefinitionSavedResponse struct {
 
 func (x *NoteDefinitionSavedResponse) Reset() {
 	*x = NoteDefinitionSavedResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4742,7 +4849,7 @@ func (x *NoteDefinitionSavedResponse) String() string {
 func (*NoteDefinitionSavedResponse) ProtoMessage() {}
 
 func (x *NoteDefinitionSavedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[72]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4755,7 +4862,7 @@ func (x *NoteDefinitionSavedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteDefinitionSavedResponse.ProtoReflect.Descriptor instead.
 func (*NoteDefinitionSavedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{72}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
 }
 
 type ConfirmDomainRequest struct {
@@ -4768,7 +4875,7 @@ type ConfirmDomainRequest struct {
 
 func (x *ConfirmDomainRequest) Reset() {
 	*x = ConfirmDomainRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4780,7 +4887,7 @@ func (x *ConfirmDomainRequest) String() string {
 func (*ConfirmDomainRequest) ProtoMessage() {}
 
 func (x *ConfirmDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[73]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4793,7 +4900,7 @@ func (x *ConfirmDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDomainRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDomainRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{73}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ConfirmDomainRequest) GetVm() string {
@@ -4818,7 +4925,7 @@ type ConfirmDomainResponse struct {
 
 func (x *ConfirmDomainResponse) Reset() {
 	*x = ConfirmDomainResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4830,7 +4937,7 @@ func (x *ConfirmDomainResponse) String() string {
 func (*ConfirmDomainResponse) ProtoMessage() {}
 
 func (x *ConfirmDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[74]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4843,7 +4950,7 @@ func (x *ConfirmDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDomainResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDomainResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{74}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
 }
 
 type NeedsRequest struct {
@@ -4857,7 +4964,7 @@ type NeedsRequest struct {
 
 func (x *NeedsRequest) Reset() {
 	*x = NeedsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4869,7 +4976,7 @@ func (x *NeedsRequest) String() string {
 func (*NeedsRequest) ProtoMessage() {}
 
 func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[75]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4882,7 +4989,7 @@ func (x *NeedsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsRequest.ProtoReflect.Descriptor instead.
 func (*NeedsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{75}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *NeedsRequest) GetVms() []string {
@@ -4912,7 +5019,7 @@ type NeedsResponse struct {
 
 func (x *NeedsResponse) Reset() {
 	*x = NeedsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4924,7 +5031,7 @@ func (x *NeedsResponse) String() string {
 func (*NeedsResponse) ProtoMessage() {}
 
 func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[76]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4937,7 +5044,7 @@ func (x *NeedsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NeedsResponse.ProtoReflect.Descriptor instead.
 func (*NeedsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{76}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *NeedsResponse) GetDisks() map[string]*LocalDisks {
@@ -4980,7 +5087,7 @@ type AdmitRequest struct {
 
 func (x *AdmitRequest) Reset() {
 	*x = AdmitRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4992,7 +5099,7 @@ func (x *AdmitRequest) String() string {
 func (*AdmitRequest) ProtoMessage() {}
 
 func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[77]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5005,7 +5112,7 @@ func (x *AdmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitRequest.ProtoReflect.Descriptor instead.
 func (*AdmitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{77}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *AdmitRequest) GetVms() []string {
@@ -5067,7 +5174,7 @@ type AdmitResponse struct {
 
 func (x *AdmitResponse) Reset() {
 	*x = AdmitResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5079,7 +5186,7 @@ func (x *AdmitResponse) String() string {
 func (*AdmitResponse) ProtoMessage() {}
 
 func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[78]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5092,7 +5199,7 @@ func (x *AdmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitResponse.ProtoReflect.Descriptor instead.
 func (*AdmitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{78}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *AdmitResponse) GetDrives() map[string]*Drive {
@@ -5134,7 +5241,7 @@ type TryPathsRequest struct {
 
 func (x *TryPathsRequest) Reset() {
 	*x = TryPathsRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5146,7 +5253,7 @@ func (x *TryPathsRequest) String() string {
 func (*TryPathsRequest) ProtoMessage() {}
 
 func (x *TryPathsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[79]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5159,7 +5266,7 @@ func (x *TryPathsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryPathsRequest.ProtoReflect.Descriptor instead.
 func (*TryPathsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{79}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *TryPathsRequest) GetTo() string {
@@ -5188,7 +5295,7 @@ type TryPathsResponse struct {
 
 func (x *TryPathsResponse) Reset() {
 	*x = TryPathsResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5200,7 +5307,7 @@ func (x *TryPathsResponse) String() string {
 func (*TryPathsResponse) ProtoMessage() {}
 
 func (x *TryPathsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[80]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5213,7 +5320,7 @@ func (x *TryPathsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TryPathsResponse.ProtoReflect.Descriptor instead.
 func (*TryPathsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{80}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *TryPathsResponse) GetHasTunnel() bool {
@@ -5242,7 +5349,7 @@ type MeasurePathRequest struct {
 
 func (x *MeasurePathRequest) Reset() {
 	*x = MeasurePathRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5254,7 +5361,7 @@ func (x *MeasurePathRequest) String() string {
 func (*MeasurePathRequest) ProtoMessage() {}
 
 func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[81]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5267,7 +5374,7 @@ func (x *MeasurePathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathRequest.ProtoReflect.Descriptor instead.
 func (*MeasurePathRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{81}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *MeasurePathRequest) GetTo() string {
@@ -5301,7 +5408,7 @@ type MeasurePathResponse struct {
 
 func (x *MeasurePathResponse) Reset() {
 	*x = MeasurePathResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5313,7 +5420,7 @@ func (x *MeasurePathResponse) String() string {
 func (*MeasurePathResponse) ProtoMessage() {}
 
 func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[82]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5326,7 +5433,7 @@ func (x *MeasurePathResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasurePathResponse.ProtoReflect.Descriptor instead.
 func (*MeasurePathResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{82}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *MeasurePathResponse) GetRate() float64 {
@@ -5348,7 +5455,7 @@ type MovesRequest struct {
 
 func (x *MovesRequest) Reset() {
 	*x = MovesRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5360,7 +5467,7 @@ func (x *MovesRequest) String() string {
 func (*MovesRequest) ProtoMessage() {}
 
 func (x *MovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[83]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5373,7 +5480,7 @@ func (x *MovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesRequest.ProtoReflect.Descriptor instead.
 func (*MovesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{83}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *MovesRequest) GetSentAfterNs() int64 {
@@ -5406,7 +5513,7 @@ type Instruction struct {
 
 func (x *Instruction) Reset() {
 	*x = Instruction{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5418,7 +5525,7 @@ func (x *Instruction) String() string {
 func (*Instruction) ProtoMessage() {}
 
 func (x *Instruction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[84]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5431,7 +5538,7 @@ func (x *Instruction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instruction.ProtoReflect.Descriptor instead.
 func (*Instruction) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{84}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Instruction) GetCall() uint64 {
@@ -5480,7 +5587,7 @@ type MovesResponse struct {
 
 func (x *MovesResponse) Reset() {
 	*x = MovesResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5492,7 +5599,7 @@ func (x *MovesResponse) String() string {
 func (*MovesResponse) ProtoMessage() {}
 
 func (x *MovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[85]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5505,7 +5612,7 @@ func (x *MovesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MovesResponse.ProtoReflect.Descriptor instead.
 func (*MovesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{85}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *MovesResponse) GetClockNs() int64 {
@@ -5535,7 +5642,7 @@ type MoveReport struct {
 
 func (x *MoveReport) Reset() {
 	*x = MoveReport{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5547,7 +5654,7 @@ func (x *MoveReport) String() string {
 func (*MoveReport) ProtoMessage() {}
 
 func (x *MoveReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[86]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5560,7 +5667,7 @@ func (x *MoveReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReport.ProtoReflect.Descriptor instead.
 func (*MoveReport) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{86}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *MoveReport) GetCall() uint64 {
@@ -5608,7 +5715,7 @@ type SendRequest struct {
 
 func (x *SendRequest) Reset() {
 	*x = SendRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5620,7 +5727,7 @@ func (x *SendRequest) String() string {
 func (*SendRequest) ProtoMessage() {}
 
 func (x *SendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[87]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5633,7 +5740,7 @@ func (x *SendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendRequest.ProtoReflect.Descriptor instead.
 func (*SendRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{87}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *SendRequest) GetVm() string {
@@ -5689,7 +5796,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5701,7 +5808,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[88]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5714,7 +5821,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{88}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Permit) GetSerial() int64 {
@@ -5805,7 +5912,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5817,7 +5924,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[89]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5830,7 +5937,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{89}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Grant) GetMode() Mode {
@@ -5899,7 +6006,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5911,7 +6018,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[90]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5924,7 +6031,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{90}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Window) GetOpensNs() int64 {
@@ -5952,7 +6059,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5964,7 +6071,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[91]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5977,7 +6084,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{91}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Policy) GetMaxSilenceNs() int64 {
@@ -6018,7 +6125,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6030,7 +6137,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[92]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6043,7 +6150,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{92}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Progress) GetStage() Stage {
@@ -6120,7 +6227,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6132,7 +6239,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[93]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6145,7 +6252,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{93}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *GrantRequest) GetVm() string {
@@ -6177,7 +6284,7 @@ type GrantResponse struct {
 
 func (x *GrantResponse) Reset() {
 	*x = GrantResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6189,7 +6296,7 @@ func (x *GrantResponse) String() string {
 func (*GrantResponse) ProtoMessage() {}
 
 func (x *GrantResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[94]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6202,7 +6309,7 @@ func (x *GrantResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantResponse.ProtoReflect.Descriptor instead.
 func (*GrantResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{94}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{96}
 }
 
 type CancelRequest struct {
@@ -6218,7 +6325,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6230,7 +6337,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[95]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6243,7 +6350,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{95}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *CancelRequest) GetVm() string {
@@ -6282,7 +6389,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6294,7 +6401,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[96]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6307,7 +6414,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{96}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{98}
 }
 
 type RecoverRequest struct {
@@ -6321,7 +6428,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6333,7 +6440,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[97]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6346,7 +6453,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{97}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *RecoverRequest) GetVm() string {
@@ -6372,7 +6479,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6384,7 +6491,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[98]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6397,7 +6504,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{98}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *RecoverResponse) GetSequence() uint32 {
@@ -6416,7 +6523,7 @@ type ReassertRequest struct {
 
 func (x *ReassertRequest) Reset() {
 	*x = ReassertRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6428,7 +6535,7 @@ func (x *ReassertRequest) String() string {
 func (*ReassertRequest) ProtoMessage() {}
 
 func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[99]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6441,7 +6548,7 @@ func (x *ReassertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertRequest.ProtoReflect.Descriptor instead.
 func (*ReassertRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{99}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *ReassertRequest) GetVm() string {
@@ -6460,7 +6567,7 @@ type ReassertResponse struct {
 
 func (x *ReassertResponse) Reset() {
 	*x = ReassertResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6472,7 +6579,7 @@ func (x *ReassertResponse) String() string {
 func (*ReassertResponse) ProtoMessage() {}
 
 func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[100]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6485,7 +6592,7 @@ func (x *ReassertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReassertResponse.ProtoReflect.Descriptor instead.
 func (*ReassertResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{100}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ReassertResponse) GetSequence() uint32 {
@@ -6506,7 +6613,7 @@ type MarkDamagedRequest struct {
 
 func (x *MarkDamagedRequest) Reset() {
 	*x = MarkDamagedRequest{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6518,7 +6625,7 @@ func (x *MarkDamagedRequest) String() string {
 func (*MarkDamagedRequest) ProtoMessage() {}
 
 func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[101]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6531,7 +6638,7 @@ func (x *MarkDamagedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedRequest.ProtoReflect.Descriptor instead.
 func (*MarkDamagedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{101}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *MarkDamagedRequest) GetVm() string {
@@ -6556,7 +6663,7 @@ type MarkDamagedResponse struct {
 
 func (x *MarkDamagedResponse) Reset() {
 	*x = MarkDamagedResponse{}
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6568,7 +6675,7 @@ func (x *MarkDamagedResponse) String() string {
 func (*MarkDamagedResponse) ProtoMessage() {}
 
 func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[102]
+	mi := &file_internal_agent_agentv1_agent_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6581,7 +6688,7 @@ func (x *MarkDamagedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDamagedResponse.ProtoReflect.Descriptor instead.
 func (*MarkDamagedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{102}
+	return file_internal_agent_agentv1_agent_proto_rawDescGZIP(), []int{104}
 }
 
 var File_internal_agent_agentv1_agent_proto protoreflect.FileDescriptor
@@ -6745,18 +6852,19 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\vinterval_ns\x18\x01 \x01(\x03R\n" +
 	"intervalNs\"0\n" +
 	"\rPulseResponse\x12\x1f\n" +
-	"\x06digest\x18\x01 \x01(\x04B\a\xbaH\x042\x02(\x00R\x06digest\"\xb9\x01\n" +
+	"\x06digest\x18\x01 \x01(\x04B\a\xbaH\x042\x02(\x00R\x06digest\"\xd5\x01\n" +
 	"\rStatusRequest\x124\n" +
 	"\astopped\x18\x01 \x01(\v2\x1a.ferry.agent.v1.StoppedVMsR\astopped\x12$\n" +
 	"\x0eledger_time_ns\x18\x02 \x01(\x03R\fledgerTimeNs\x12(\n" +
 	"\x04term\x18\x03 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\x12\"\n" +
-	"\rhosts_time_ns\x18\x14 \x01(\x03R\vhostsTimeNs\"\x8b\x01\n" +
+	"\rhosts_time_ns\x18\x14 \x01(\x03R\vhostsTimeNs\x12\x1a\n" +
+	"\bpush_key\x18\xaf\x01 \x01(\fR\apushKey\"\x8b\x01\n" +
 	"\n" +
 	"StoppedVMs\x12A\n" +
 	"\adigests\x18\x01 \x03(\v2'.ferry.agent.v1.StoppedVMs.DigestsEntryR\adigests\x1a:\n" +
 	"\fDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf7\r\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9b\x0e\n" +
 	"\x0eStatusResponse\x127\n" +
 	"\x06copies\x18\x01 \x03(\v2\x14.ferry.agent.v1.CopyB\t\xbaH\x06\x92\x01\x03\x10\x80 R\x06copies\x12@\n" +
 	"\vincarnation\x18\x02 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\vincarnation\x124\n" +
@@ -6788,7 +6896,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\frefused_rack\x18F \x01(\tB\a\xbaH\x04r\x02(@R\vrefusedRack\x12L\n" +
 	"\bstarting\x18G \x03(\tB0\xbaH-\x92\x01*\x10\x80 \"%r#2!^[a-zA-Z0-9][a-zA-Z0-9._-]{0,62}$R\bstarting\x12&\n" +
 	"\blink_mtu\x18P \x01(\rB\v\xbaH\b*\x06\x18\xff\xff\xff\xff\aR\alinkMtu\x12#\n" +
-	"\rvector_codecs\x18Q \x01(\bR\fvectorCodecs\x124\n" +
+	"\rvector_codecs\x18Q \x01(\bR\fvectorCodecs\x12\"\n" +
+	"\ftakes_pushes\x18\xaf\x01 \x01(\bR\vtakesPushes\x124\n" +
 	"\bsoftware\x18n \x01(\v2\x18.ferry.agent.v1.SoftwareR\bsoftware\x12'\n" +
 	"\x0fwithout_libvirt\x18o \x01(\bR\x0ewithoutLibvirt\x12A\n" +
 	"\x13unsaved_definitions\x18\x8c\x01 \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80 \"\x04r\x02(?R\x12unsavedDefinitions\x12N\n" +
@@ -6876,7 +6985,11 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x02ip\x18\x03 \x01(\fR\x02ip\x12\x10\n" +
 	"\x03ip6\x18\x04 \x01(\fR\x03ip6\x12\x12\n" +
 	"\x04host\x18\x05 \x01(\fR\x04host\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\rR\bsequence\":\n" +
+	"\bsequence\x18\x06 \x01(\rR\bsequence\"=\n" +
+	"\vPushRequest\x12\x12\n" +
+	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x1a\n" +
+	"\bpayloads\x18\x02 \x03(\fR\bpayloads\"\x0e\n" +
+	"\fPushResponse\":\n" +
 	"\fProbeRequest\x12\x14\n" +
 	"\x05addrs\x18\x01 \x03(\tR\x05addrs\x12\x14\n" +
 	"\x05tries\x18\x02 \x01(\rR\x05tries\"_\n" +
@@ -7128,7 +7241,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fSTAGE_PAUSED\x10\n" +
 	"\x12\x11\n" +
 	"\rSTAGE_RESUMED\x10\v\x12\x0f\n" +
-	"\vSTAGE_ENDED\x10\f2\xd1\x17\n" +
+	"\vSTAGE_ENDED\x10\f2\x94\x18\n" +
 	"\fAgentService\x12D\n" +
 	"\x05Start\x12\x1c.ferry.agent.v1.StartRequest\x1a\x1d.ferry.agent.v1.StartResponse\x12A\n" +
 	"\x04Stop\x12\x1b.ferry.agent.v1.StopRequest\x1a\x1c.ferry.agent.v1.StopResponse\x12M\n" +
@@ -7154,7 +7267,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\fShowHostList\x12#.ferry.agent.v1.ShowHostListRequest\x1a$.ferry.agent.v1.ShowHostListResponse\x12M\n" +
 	"\bNextHops\x12\x1f.ferry.agent.v1.NextHopsRequest\x1a .ferry.agent.v1.NextHopsResponse\x12D\n" +
 	"\x05Learn\x12\x1c.ferry.agent.v1.LearnRequest\x1a\x1d.ferry.agent.v1.LearnResponse\x12D\n" +
-	"\x05Probe\x12\x1c.ferry.agent.v1.ProbeRequest\x1a\x1d.ferry.agent.v1.ProbeResponse\x12P\n" +
+	"\x05Probe\x12\x1c.ferry.agent.v1.ProbeRequest\x1a\x1d.ferry.agent.v1.ProbeResponse\x12A\n" +
+	"\x04Push\x12\x1b.ferry.agent.v1.PushRequest\x1a\x1c.ferry.agent.v1.PushResponse\x12P\n" +
 	"\tSequences\x12 .ferry.agent.v1.SequencesRequest\x1a!.ferry.agent.v1.SequencesResponse\x12J\n" +
 	"\aProfile\x12\x1e.ferry.agent.v1.ProfileRequest\x1a\x1f.ferry.agent.v1.ProfileResponse\x12D\n" +
 	"\x05Needs\x12\x1c.ferry.agent.v1.NeedsRequest\x1a\x1d.ferry.agent.v1.NeedsResponse\x12D\n" +
@@ -7182,7 +7296,7 @@ func file_internal_agent_agentv1_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_agent_agentv1_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 113)
+var file_internal_agent_agentv1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 115)
 var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(Mode)(0),                           // 0: ferry.agent.v1.Mode
 	(Stage)(0),                          // 1: ferry.agent.v1.Stage
@@ -7245,64 +7359,66 @@ var file_internal_agent_agentv1_agent_proto_goTypes = []any{
 	(*KnownRight)(nil),                  // 58: ferry.agent.v1.KnownRight
 	(*LearnResponse)(nil),               // 59: ferry.agent.v1.LearnResponse
 	(*KnownRoute)(nil),                  // 60: ferry.agent.v1.KnownRoute
-	(*ProbeRequest)(nil),                // 61: ferry.agent.v1.ProbeRequest
-	(*ProbeResponse)(nil),               // 62: ferry.agent.v1.ProbeResponse
-	(*SequencesRequest)(nil),            // 63: ferry.agent.v1.SequencesRequest
-	(*SequencesResponse)(nil),           // 64: ferry.agent.v1.SequencesResponse
-	(*ProfileRequest)(nil),              // 65: ferry.agent.v1.ProfileRequest
-	(*ProfileResponse)(nil),             // 66: ferry.agent.v1.ProfileResponse
-	(*Profile)(nil),                     // 67: ferry.agent.v1.Profile
-	(*Bursts)(nil),                      // 68: ferry.agent.v1.Bursts
-	(*Written)(nil),                     // 69: ferry.agent.v1.Written
-	(*ShowDefinitionRequest)(nil),       // 70: ferry.agent.v1.ShowDefinitionRequest
-	(*ShowDefinitionResponse)(nil),      // 71: ferry.agent.v1.ShowDefinitionResponse
-	(*Definition)(nil),                  // 72: ferry.agent.v1.Definition
-	(*NoteDefinitionSavedRequest)(nil),  // 73: ferry.agent.v1.NoteDefinitionSavedRequest
-	(*NoteDefinitionSavedResponse)(nil), // 74: ferry.agent.v1.NoteDefinitionSavedResponse
-	(*ConfirmDomainRequest)(nil),        // 75: ferry.agent.v1.ConfirmDomainRequest
-	(*ConfirmDomainResponse)(nil),       // 76: ferry.agent.v1.ConfirmDomainResponse
-	(*NeedsRequest)(nil),                // 77: ferry.agent.v1.NeedsRequest
-	(*NeedsResponse)(nil),               // 78: ferry.agent.v1.NeedsResponse
-	(*AdmitRequest)(nil),                // 79: ferry.agent.v1.AdmitRequest
-	(*AdmitResponse)(nil),               // 80: ferry.agent.v1.AdmitResponse
-	(*TryPathsRequest)(nil),             // 81: ferry.agent.v1.TryPathsRequest
-	(*TryPathsResponse)(nil),            // 82: ferry.agent.v1.TryPathsResponse
-	(*MeasurePathRequest)(nil),          // 83: ferry.agent.v1.MeasurePathRequest
-	(*MeasurePathResponse)(nil),         // 84: ferry.agent.v1.MeasurePathResponse
-	(*MovesRequest)(nil),                // 85: ferry.agent.v1.MovesRequest
-	(*Instruction)(nil),                 // 86: ferry.agent.v1.Instruction
-	(*MovesResponse)(nil),               // 87: ferry.agent.v1.MovesResponse
-	(*MoveReport)(nil),                  // 88: ferry.agent.v1.MoveReport
-	(*SendRequest)(nil),                 // 89: ferry.agent.v1.SendRequest
-	(*Permit)(nil),                      // 90: ferry.agent.v1.Permit
-	(*Grant)(nil),                       // 91: ferry.agent.v1.Grant
-	(*Window)(nil),                      // 92: ferry.agent.v1.Window
-	(*Policy)(nil),                      // 93: ferry.agent.v1.Policy
-	(*Progress)(nil),                    // 94: ferry.agent.v1.Progress
-	(*GrantRequest)(nil),                // 95: ferry.agent.v1.GrantRequest
-	(*GrantResponse)(nil),               // 96: ferry.agent.v1.GrantResponse
-	(*CancelRequest)(nil),               // 97: ferry.agent.v1.CancelRequest
-	(*CancelResponse)(nil),              // 98: ferry.agent.v1.CancelResponse
-	(*RecoverRequest)(nil),              // 99: ferry.agent.v1.RecoverRequest
-	(*RecoverResponse)(nil),             // 100: ferry.agent.v1.RecoverResponse
-	(*ReassertRequest)(nil),             // 101: ferry.agent.v1.ReassertRequest
-	(*ReassertResponse)(nil),            // 102: ferry.agent.v1.ReassertResponse
-	(*MarkDamagedRequest)(nil),          // 103: ferry.agent.v1.MarkDamagedRequest
-	(*MarkDamagedResponse)(nil),         // 104: ferry.agent.v1.MarkDamagedResponse
-	nil,                                 // 105: ferry.agent.v1.StoppedVMs.DigestsEntry
-	nil,                                 // 106: ferry.agent.v1.StatusResponse.PacketsEntry
-	nil,                                 // 107: ferry.agent.v1.StatusResponse.AllowancesEntry
-	nil,                                 // 108: ferry.agent.v1.ProfileResponse.ProfilesEntry
-	nil,                                 // 109: ferry.agent.v1.NeedsResponse.DisksEntry
-	nil,                                 // 110: ferry.agent.v1.NeedsResponse.NeedsEntry
-	nil,                                 // 111: ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	nil,                                 // 112: ferry.agent.v1.AdmitRequest.NeedsEntry
-	nil,                                 // 113: ferry.agent.v1.AdmitResponse.DrivesEntry
-	nil,                                 // 114: ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	(*PushRequest)(nil),                 // 61: ferry.agent.v1.PushRequest
+	(*PushResponse)(nil),                // 62: ferry.agent.v1.PushResponse
+	(*ProbeRequest)(nil),                // 63: ferry.agent.v1.ProbeRequest
+	(*ProbeResponse)(nil),               // 64: ferry.agent.v1.ProbeResponse
+	(*SequencesRequest)(nil),            // 65: ferry.agent.v1.SequencesRequest
+	(*SequencesResponse)(nil),           // 66: ferry.agent.v1.SequencesResponse
+	(*ProfileRequest)(nil),              // 67: ferry.agent.v1.ProfileRequest
+	(*ProfileResponse)(nil),             // 68: ferry.agent.v1.ProfileResponse
+	(*Profile)(nil),                     // 69: ferry.agent.v1.Profile
+	(*Bursts)(nil),                      // 70: ferry.agent.v1.Bursts
+	(*Written)(nil),                     // 71: ferry.agent.v1.Written
+	(*ShowDefinitionRequest)(nil),       // 72: ferry.agent.v1.ShowDefinitionRequest
+	(*ShowDefinitionResponse)(nil),      // 73: ferry.agent.v1.ShowDefinitionResponse
+	(*Definition)(nil),                  // 74: ferry.agent.v1.Definition
+	(*NoteDefinitionSavedRequest)(nil),  // 75: ferry.agent.v1.NoteDefinitionSavedRequest
+	(*NoteDefinitionSavedResponse)(nil), // 76: ferry.agent.v1.NoteDefinitionSavedResponse
+	(*ConfirmDomainRequest)(nil),        // 77: ferry.agent.v1.ConfirmDomainRequest
+	(*ConfirmDomainResponse)(nil),       // 78: ferry.agent.v1.ConfirmDomainResponse
+	(*NeedsRequest)(nil),                // 79: ferry.agent.v1.NeedsRequest
+	(*NeedsResponse)(nil),               // 80: ferry.agent.v1.NeedsResponse
+	(*AdmitRequest)(nil),                // 81: ferry.agent.v1.AdmitRequest
+	(*AdmitResponse)(nil),               // 82: ferry.agent.v1.AdmitResponse
+	(*TryPathsRequest)(nil),             // 83: ferry.agent.v1.TryPathsRequest
+	(*TryPathsResponse)(nil),            // 84: ferry.agent.v1.TryPathsResponse
+	(*MeasurePathRequest)(nil),          // 85: ferry.agent.v1.MeasurePathRequest
+	(*MeasurePathResponse)(nil),         // 86: ferry.agent.v1.MeasurePathResponse
+	(*MovesRequest)(nil),                // 87: ferry.agent.v1.MovesRequest
+	(*Instruction)(nil),                 // 88: ferry.agent.v1.Instruction
+	(*MovesResponse)(nil),               // 89: ferry.agent.v1.MovesResponse
+	(*MoveReport)(nil),                  // 90: ferry.agent.v1.MoveReport
+	(*SendRequest)(nil),                 // 91: ferry.agent.v1.SendRequest
+	(*Permit)(nil),                      // 92: ferry.agent.v1.Permit
+	(*Grant)(nil),                       // 93: ferry.agent.v1.Grant
+	(*Window)(nil),                      // 94: ferry.agent.v1.Window
+	(*Policy)(nil),                      // 95: ferry.agent.v1.Policy
+	(*Progress)(nil),                    // 96: ferry.agent.v1.Progress
+	(*GrantRequest)(nil),                // 97: ferry.agent.v1.GrantRequest
+	(*GrantResponse)(nil),               // 98: ferry.agent.v1.GrantResponse
+	(*CancelRequest)(nil),               // 99: ferry.agent.v1.CancelRequest
+	(*CancelResponse)(nil),              // 100: ferry.agent.v1.CancelResponse
+	(*RecoverRequest)(nil),              // 101: ferry.agent.v1.RecoverRequest
+	(*RecoverResponse)(nil),             // 102: ferry.agent.v1.RecoverResponse
+	(*ReassertRequest)(nil),             // 103: ferry.agent.v1.ReassertRequest
+	(*ReassertResponse)(nil),            // 104: ferry.agent.v1.ReassertResponse
+	(*MarkDamagedRequest)(nil),          // 105: ferry.agent.v1.MarkDamagedRequest
+	(*MarkDamagedResponse)(nil),         // 106: ferry.agent.v1.MarkDamagedResponse
+	nil,                                 // 107: ferry.agent.v1.StoppedVMs.DigestsEntry
+	nil,                                 // 108: ferry.agent.v1.StatusResponse.PacketsEntry
+	nil,                                 // 109: ferry.agent.v1.StatusResponse.AllowancesEntry
+	nil,                                 // 110: ferry.agent.v1.ProfileResponse.ProfilesEntry
+	nil,                                 // 111: ferry.agent.v1.NeedsResponse.DisksEntry
+	nil,                                 // 112: ferry.agent.v1.NeedsResponse.NeedsEntry
+	nil,                                 // 113: ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	nil,                                 // 114: ferry.agent.v1.AdmitRequest.NeedsEntry
+	nil,                                 // 115: ferry.agent.v1.AdmitResponse.DrivesEntry
+	nil,                                 // 116: ferry.agent.v1.AdmitResponse.ObstaclesEntry
 }
 var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	3,   // 0: ferry.agent.v1.StartRequest.term:type_name -> ferry.agent.v1.Term
-	72,  // 1: ferry.agent.v1.StartRequest.definition:type_name -> ferry.agent.v1.Definition
+	74,  // 1: ferry.agent.v1.StartRequest.definition:type_name -> ferry.agent.v1.Definition
 	3,   // 2: ferry.agent.v1.StopRequest.term:type_name -> ferry.agent.v1.Term
 	3,   // 3: ferry.agent.v1.ShutDownRequest.term:type_name -> ferry.agent.v1.Term
 	15,  // 4: ferry.agent.v1.InspectDiskResponse.layers:type_name -> ferry.agent.v1.DiskLayer
@@ -7319,10 +7435,10 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	37,  // 15: ferry.agent.v1.Domain.interfaces:type_name -> ferry.agent.v1.DomainInterface
 	43,  // 16: ferry.agent.v1.StatusRequest.stopped:type_name -> ferry.agent.v1.StoppedVMs
 	3,   // 17: ferry.agent.v1.StatusRequest.term:type_name -> ferry.agent.v1.Term
-	105, // 18: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
+	107, // 18: ferry.agent.v1.StoppedVMs.digests:type_name -> ferry.agent.v1.StoppedVMs.DigestsEntry
 	47,  // 19: ferry.agent.v1.StatusResponse.copies:type_name -> ferry.agent.v1.Copy
-	106, // 20: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
-	107, // 21: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
+	108, // 20: ferry.agent.v1.StatusResponse.packets:type_name -> ferry.agent.v1.StatusResponse.PacketsEntry
+	109, // 21: ferry.agent.v1.StatusResponse.allowances:type_name -> ferry.agent.v1.StatusResponse.AllowancesEntry
 	38,  // 22: ferry.agent.v1.StatusResponse.unmanaged:type_name -> ferry.agent.v1.UnmanagedDomain
 	39,  // 23: ferry.agent.v1.StatusResponse.leftovers:type_name -> ferry.agent.v1.Leftover
 	31,  // 24: ferry.agent.v1.StatusResponse.unsettled_disks:type_name -> ferry.agent.v1.UnsettledDisks
@@ -7336,36 +7452,36 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	60,  // 32: ferry.agent.v1.LearnRequest.routes:type_name -> ferry.agent.v1.KnownRoute
 	58,  // 33: ferry.agent.v1.LearnRequest.rights:type_name -> ferry.agent.v1.KnownRight
 	56,  // 34: ferry.agent.v1.SequencesRequest.routes:type_name -> ferry.agent.v1.Route
-	108, // 35: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
-	69,  // 36: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
-	68,  // 37: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
-	69,  // 38: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
+	110, // 35: ferry.agent.v1.ProfileResponse.profiles:type_name -> ferry.agent.v1.ProfileResponse.ProfilesEntry
+	71,  // 36: ferry.agent.v1.Profile.curve:type_name -> ferry.agent.v1.Written
+	70,  // 37: ferry.agent.v1.Profile.bursts:type_name -> ferry.agent.v1.Bursts
+	71,  // 38: ferry.agent.v1.Profile.long_curve:type_name -> ferry.agent.v1.Written
 	3,   // 39: ferry.agent.v1.ShowDefinitionRequest.term:type_name -> ferry.agent.v1.Term
-	72,  // 40: ferry.agent.v1.ShowDefinitionResponse.definition:type_name -> ferry.agent.v1.Definition
+	74,  // 40: ferry.agent.v1.ShowDefinitionResponse.definition:type_name -> ferry.agent.v1.Definition
 	36,  // 41: ferry.agent.v1.Definition.domain:type_name -> ferry.agent.v1.Domain
 	3,   // 42: ferry.agent.v1.ConfirmDomainRequest.term:type_name -> ferry.agent.v1.Term
-	109, // 43: ferry.agent.v1.NeedsResponse.disks:type_name -> ferry.agent.v1.NeedsResponse.DisksEntry
-	110, // 44: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
-	111, // 45: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
-	112, // 46: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
-	113, // 47: ferry.agent.v1.AdmitResponse.drives:type_name -> ferry.agent.v1.AdmitResponse.DrivesEntry
-	114, // 48: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
-	86,  // 49: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
-	89,  // 50: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
-	95,  // 51: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
-	97,  // 52: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
-	88,  // 53: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
-	94,  // 54: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
-	90,  // 55: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
-	91,  // 56: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
+	111, // 43: ferry.agent.v1.NeedsResponse.disks:type_name -> ferry.agent.v1.NeedsResponse.DisksEntry
+	112, // 44: ferry.agent.v1.NeedsResponse.needs:type_name -> ferry.agent.v1.NeedsResponse.NeedsEntry
+	113, // 45: ferry.agent.v1.NeedsResponse.obstacles:type_name -> ferry.agent.v1.NeedsResponse.ObstaclesEntry
+	114, // 46: ferry.agent.v1.AdmitRequest.needs:type_name -> ferry.agent.v1.AdmitRequest.NeedsEntry
+	115, // 47: ferry.agent.v1.AdmitResponse.drives:type_name -> ferry.agent.v1.AdmitResponse.DrivesEntry
+	116, // 48: ferry.agent.v1.AdmitResponse.obstacles:type_name -> ferry.agent.v1.AdmitResponse.ObstaclesEntry
+	88,  // 49: ferry.agent.v1.MovesRequest.instructions:type_name -> ferry.agent.v1.Instruction
+	91,  // 50: ferry.agent.v1.Instruction.send:type_name -> ferry.agent.v1.SendRequest
+	97,  // 51: ferry.agent.v1.Instruction.grant:type_name -> ferry.agent.v1.GrantRequest
+	99,  // 52: ferry.agent.v1.Instruction.cancel:type_name -> ferry.agent.v1.CancelRequest
+	90,  // 53: ferry.agent.v1.MovesResponse.reports:type_name -> ferry.agent.v1.MoveReport
+	96,  // 54: ferry.agent.v1.MoveReport.progress:type_name -> ferry.agent.v1.Progress
+	92,  // 55: ferry.agent.v1.SendRequest.permit:type_name -> ferry.agent.v1.Permit
+	93,  // 56: ferry.agent.v1.SendRequest.grant:type_name -> ferry.agent.v1.Grant
 	0,   // 57: ferry.agent.v1.Grant.mode:type_name -> ferry.agent.v1.Mode
-	92,  // 58: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
-	93,  // 59: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
-	67,  // 60: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
+	94,  // 58: ferry.agent.v1.Grant.turn:type_name -> ferry.agent.v1.Window
+	95,  // 59: ferry.agent.v1.Grant.policy:type_name -> ferry.agent.v1.Policy
+	69,  // 60: ferry.agent.v1.Grant.profile:type_name -> ferry.agent.v1.Profile
 	1,   // 61: ferry.agent.v1.Progress.stage:type_name -> ferry.agent.v1.Stage
-	91,  // 62: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
+	93,  // 62: ferry.agent.v1.GrantRequest.grant:type_name -> ferry.agent.v1.Grant
 	46,  // 63: ferry.agent.v1.StatusResponse.AllowancesEntry.value:type_name -> ferry.agent.v1.Allowance
-	67,  // 64: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
+	69,  // 64: ferry.agent.v1.ProfileResponse.ProfilesEntry.value:type_name -> ferry.agent.v1.Profile
 	29,  // 65: ferry.agent.v1.NeedsResponse.DisksEntry.value:type_name -> ferry.agent.v1.LocalDisks
 	30,  // 66: ferry.agent.v1.AdmitResponse.DrivesEntry.value:type_name -> ferry.agent.v1.Drive
 	2,   // 67: ferry.agent.v1.AgentService.Start:input_type -> ferry.agent.v1.StartRequest
@@ -7382,68 +7498,70 @@ var file_internal_agent_agentv1_agent_proto_depIdxs = []int32{
 	27,  // 78: ferry.agent.v1.AgentService.SettleDisks:input_type -> ferry.agent.v1.SettleDisksRequest
 	32,  // 79: ferry.agent.v1.AgentService.Console:input_type -> ferry.agent.v1.ConsoleRequest
 	34,  // 80: ferry.agent.v1.AgentService.DescribeDomains:input_type -> ferry.agent.v1.DescribeDomainsRequest
-	70,  // 81: ferry.agent.v1.AgentService.ShowDefinition:input_type -> ferry.agent.v1.ShowDefinitionRequest
-	73,  // 82: ferry.agent.v1.AgentService.NoteDefinitionSaved:input_type -> ferry.agent.v1.NoteDefinitionSavedRequest
-	75,  // 83: ferry.agent.v1.AgentService.ConfirmDomain:input_type -> ferry.agent.v1.ConfirmDomainRequest
+	72,  // 81: ferry.agent.v1.AgentService.ShowDefinition:input_type -> ferry.agent.v1.ShowDefinitionRequest
+	75,  // 82: ferry.agent.v1.AgentService.NoteDefinitionSaved:input_type -> ferry.agent.v1.NoteDefinitionSavedRequest
+	77,  // 83: ferry.agent.v1.AgentService.ConfirmDomain:input_type -> ferry.agent.v1.ConfirmDomainRequest
 	42,  // 84: ferry.agent.v1.AgentService.Status:input_type -> ferry.agent.v1.StatusRequest
 	40,  // 85: ferry.agent.v1.AgentService.Pulse:input_type -> ferry.agent.v1.PulseRequest
 	50,  // 86: ferry.agent.v1.AgentService.KeepHostList:input_type -> ferry.agent.v1.KeepHostListRequest
 	52,  // 87: ferry.agent.v1.AgentService.ShowHostList:input_type -> ferry.agent.v1.ShowHostListRequest
 	54,  // 88: ferry.agent.v1.AgentService.NextHops:input_type -> ferry.agent.v1.NextHopsRequest
 	57,  // 89: ferry.agent.v1.AgentService.Learn:input_type -> ferry.agent.v1.LearnRequest
-	61,  // 90: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
-	63,  // 91: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
-	65,  // 92: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
-	77,  // 93: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
-	79,  // 94: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
-	83,  // 95: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
-	81,  // 96: ferry.agent.v1.AgentService.TryPaths:input_type -> ferry.agent.v1.TryPathsRequest
-	85,  // 97: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
-	89,  // 98: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
-	95,  // 99: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
-	97,  // 100: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
-	99,  // 101: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
-	101, // 102: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
-	103, // 103: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
-	4,   // 104: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
-	6,   // 105: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
-	8,   // 106: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
-	10,  // 107: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
-	12,  // 108: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
-	14,  // 109: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
-	18,  // 110: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
-	20,  // 111: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
-	22,  // 112: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
-	24,  // 113: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
-	26,  // 114: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
-	28,  // 115: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
-	33,  // 116: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
-	35,  // 117: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
-	71,  // 118: ferry.agent.v1.AgentService.ShowDefinition:output_type -> ferry.agent.v1.ShowDefinitionResponse
-	74,  // 119: ferry.agent.v1.AgentService.NoteDefinitionSaved:output_type -> ferry.agent.v1.NoteDefinitionSavedResponse
-	76,  // 120: ferry.agent.v1.AgentService.ConfirmDomain:output_type -> ferry.agent.v1.ConfirmDomainResponse
-	44,  // 121: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
-	41,  // 122: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
-	51,  // 123: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
-	53,  // 124: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
-	55,  // 125: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
-	59,  // 126: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
-	62,  // 127: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
-	64,  // 128: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
-	66,  // 129: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
-	78,  // 130: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
-	80,  // 131: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
-	84,  // 132: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
-	82,  // 133: ferry.agent.v1.AgentService.TryPaths:output_type -> ferry.agent.v1.TryPathsResponse
-	87,  // 134: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
-	94,  // 135: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
-	96,  // 136: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
-	98,  // 137: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
-	100, // 138: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
-	102, // 139: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
-	104, // 140: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
-	104, // [104:141] is the sub-list for method output_type
-	67,  // [67:104] is the sub-list for method input_type
+	63,  // 90: ferry.agent.v1.AgentService.Probe:input_type -> ferry.agent.v1.ProbeRequest
+	61,  // 91: ferry.agent.v1.AgentService.Push:input_type -> ferry.agent.v1.PushRequest
+	65,  // 92: ferry.agent.v1.AgentService.Sequences:input_type -> ferry.agent.v1.SequencesRequest
+	67,  // 93: ferry.agent.v1.AgentService.Profile:input_type -> ferry.agent.v1.ProfileRequest
+	79,  // 94: ferry.agent.v1.AgentService.Needs:input_type -> ferry.agent.v1.NeedsRequest
+	81,  // 95: ferry.agent.v1.AgentService.Admit:input_type -> ferry.agent.v1.AdmitRequest
+	85,  // 96: ferry.agent.v1.AgentService.MeasurePath:input_type -> ferry.agent.v1.MeasurePathRequest
+	83,  // 97: ferry.agent.v1.AgentService.TryPaths:input_type -> ferry.agent.v1.TryPathsRequest
+	87,  // 98: ferry.agent.v1.AgentService.Moves:input_type -> ferry.agent.v1.MovesRequest
+	91,  // 99: ferry.agent.v1.AgentService.Send:input_type -> ferry.agent.v1.SendRequest
+	97,  // 100: ferry.agent.v1.AgentService.Grant:input_type -> ferry.agent.v1.GrantRequest
+	99,  // 101: ferry.agent.v1.AgentService.Cancel:input_type -> ferry.agent.v1.CancelRequest
+	101, // 102: ferry.agent.v1.AgentService.Recover:input_type -> ferry.agent.v1.RecoverRequest
+	103, // 103: ferry.agent.v1.AgentService.Reassert:input_type -> ferry.agent.v1.ReassertRequest
+	105, // 104: ferry.agent.v1.AgentService.MarkDamaged:input_type -> ferry.agent.v1.MarkDamagedRequest
+	4,   // 105: ferry.agent.v1.AgentService.Start:output_type -> ferry.agent.v1.StartResponse
+	6,   // 106: ferry.agent.v1.AgentService.Stop:output_type -> ferry.agent.v1.StopResponse
+	8,   // 107: ferry.agent.v1.AgentService.ShutDown:output_type -> ferry.agent.v1.ShutDownResponse
+	10,  // 108: ferry.agent.v1.AgentService.ConfirmAbsent:output_type -> ferry.agent.v1.ConfirmAbsentResponse
+	12,  // 109: ferry.agent.v1.AgentService.IdentifyDisk:output_type -> ferry.agent.v1.IdentifyDiskResponse
+	14,  // 110: ferry.agent.v1.AgentService.InspectDisk:output_type -> ferry.agent.v1.InspectDiskResponse
+	18,  // 111: ferry.agent.v1.AgentService.ShowDisks:output_type -> ferry.agent.v1.ShowDisksResponse
+	20,  // 112: ferry.agent.v1.AgentService.ListDisks:output_type -> ferry.agent.v1.ListDisksResponse
+	22,  // 113: ferry.agent.v1.AgentService.OfferDisks:output_type -> ferry.agent.v1.OfferDisksResponse
+	24,  // 114: ferry.agent.v1.AgentService.AcceptDisks:output_type -> ferry.agent.v1.AcceptDisksResponse
+	26,  // 115: ferry.agent.v1.AgentService.SendDisks:output_type -> ferry.agent.v1.SendDisksResponse
+	28,  // 116: ferry.agent.v1.AgentService.SettleDisks:output_type -> ferry.agent.v1.SettleDisksResponse
+	33,  // 117: ferry.agent.v1.AgentService.Console:output_type -> ferry.agent.v1.ConsoleResponse
+	35,  // 118: ferry.agent.v1.AgentService.DescribeDomains:output_type -> ferry.agent.v1.DescribeDomainsResponse
+	73,  // 119: ferry.agent.v1.AgentService.ShowDefinition:output_type -> ferry.agent.v1.ShowDefinitionResponse
+	76,  // 120: ferry.agent.v1.AgentService.NoteDefinitionSaved:output_type -> ferry.agent.v1.NoteDefinitionSavedResponse
+	78,  // 121: ferry.agent.v1.AgentService.ConfirmDomain:output_type -> ferry.agent.v1.ConfirmDomainResponse
+	44,  // 122: ferry.agent.v1.AgentService.Status:output_type -> ferry.agent.v1.StatusResponse
+	41,  // 123: ferry.agent.v1.AgentService.Pulse:output_type -> ferry.agent.v1.PulseResponse
+	51,  // 124: ferry.agent.v1.AgentService.KeepHostList:output_type -> ferry.agent.v1.KeepHostListResponse
+	53,  // 125: ferry.agent.v1.AgentService.ShowHostList:output_type -> ferry.agent.v1.ShowHostListResponse
+	55,  // 126: ferry.agent.v1.AgentService.NextHops:output_type -> ferry.agent.v1.NextHopsResponse
+	59,  // 127: ferry.agent.v1.AgentService.Learn:output_type -> ferry.agent.v1.LearnResponse
+	64,  // 128: ferry.agent.v1.AgentService.Probe:output_type -> ferry.agent.v1.ProbeResponse
+	62,  // 129: ferry.agent.v1.AgentService.Push:output_type -> ferry.agent.v1.PushResponse
+	66,  // 130: ferry.agent.v1.AgentService.Sequences:output_type -> ferry.agent.v1.SequencesResponse
+	68,  // 131: ferry.agent.v1.AgentService.Profile:output_type -> ferry.agent.v1.ProfileResponse
+	80,  // 132: ferry.agent.v1.AgentService.Needs:output_type -> ferry.agent.v1.NeedsResponse
+	82,  // 133: ferry.agent.v1.AgentService.Admit:output_type -> ferry.agent.v1.AdmitResponse
+	86,  // 134: ferry.agent.v1.AgentService.MeasurePath:output_type -> ferry.agent.v1.MeasurePathResponse
+	84,  // 135: ferry.agent.v1.AgentService.TryPaths:output_type -> ferry.agent.v1.TryPathsResponse
+	89,  // 136: ferry.agent.v1.AgentService.Moves:output_type -> ferry.agent.v1.MovesResponse
+	96,  // 137: ferry.agent.v1.AgentService.Send:output_type -> ferry.agent.v1.Progress
+	98,  // 138: ferry.agent.v1.AgentService.Grant:output_type -> ferry.agent.v1.GrantResponse
+	100, // 139: ferry.agent.v1.AgentService.Cancel:output_type -> ferry.agent.v1.CancelResponse
+	102, // 140: ferry.agent.v1.AgentService.Recover:output_type -> ferry.agent.v1.RecoverResponse
+	104, // 141: ferry.agent.v1.AgentService.Reassert:output_type -> ferry.agent.v1.ReassertResponse
+	106, // 142: ferry.agent.v1.AgentService.MarkDamaged:output_type -> ferry.agent.v1.MarkDamagedResponse
+	105, // [105:143] is the sub-list for method output_type
+	67,  // [67:105] is the sub-list for method input_type
 	67,  // [67:67] is the sub-list for extension type_name
 	67,  // [67:67] is the sub-list for extension extendee
 	0,   // [0:67] is the sub-list for field type_name
@@ -7460,7 +7578,7 @@ func file_internal_agent_agentv1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_agent_agentv1_agent_proto_rawDesc), len(file_internal_agent_agentv1_agent_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   113,
+			NumMessages:   115,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -44,6 +44,7 @@ type Tracker struct {
 
 	mu        sync.Mutex
 	confirmed map[netip.Addr]confirmation
+	keyed     []string             // in order: the hosts that had their keys for pushes when they last answered any leader
 	listening time.Time            // since when this controller has been polling the hosts
 	lastSign  map[string]time.Time // by silent host: when its kernel may last have been in reach
 	reached   map[string]bool      // by silent host: its last probes have found its kernel

@@ -37,13 +37,16 @@ func (c *check) probe(ctx context.Context, silent []inventory.Host) {
 	for i, prober := range probers {
 		findings[i].inPlace = prober.Named(c.place)
 	}
-	for _, h := range silent {
+	pushes := c.tryPushes(ctx, silent, outsiders)
+	for i, h := range silent {
 		if doubt, cure := findDoubt(h.Name, c.place, findings); doubt != "" {
 			c.block(h, doubt, cure)
 		} else if !c.hasBeenOutOfReach(h.Name) {
 			c.block(h, fmt.Sprintf("%s has not yet been out of reach for %v, so its link may only be flapping", h.Name, UnheardFor), inventory.Revive(h.Name))
+		} else if err := pushes[i]; err != nil {
+			c.block(h, fmt.Sprintf("%s would forward by its old routes if only its link returned, since %v", h.Name, err), inventory.Revive(h.Name))
 		} else {
-			c.passOver(h, fmt.Sprintf("silent for over %v, and out of reach of %s and of other racks", UnheardFor, c.place))
+			c.passOver(h, fmt.Sprintf("silent for over %v, and out of reach of %s and of other racks; its kernel is sent the new routes until it answers", UnheardFor, c.place))
 		}
 	}
 }

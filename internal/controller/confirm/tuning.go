@@ -33,6 +33,14 @@ const (
 	// otherRacksProbing is how many racks lend a prober, besides the silent hosts' own. It is a guess.
 	otherRacksProbing = 3
 
+	// pushInterval is how often a silent host's kernel is sent its routes, and so how long it may use old
+	// ones once its link is back. A round is followed by a rest of restPerPush times its length, if that is
+	// longer. One call carries payloadsPerCall, and pushesAtOnce hosts are served together. All are guesses.
+	pushInterval    = 100 * time.Millisecond
+	restPerPush     = 2
+	payloadsPerCall = 256
+	pushesAtOnce    = 16
+
 	// maxFed is how many hosts one check gives their routes to. Later checks go on with the others.
 	maxFed = 128
 )

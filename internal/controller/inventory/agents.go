@@ -41,6 +41,7 @@ type Report struct {
 	LacksRoutes        time.Time // since when it has said so, or zero
 	RoutesSince        string    // the incarnation under which its table was first filled
 	RoutesToOldAddress bool
+	TakesPushes        bool // its kernel has its PushKey
 	LacksVectorCodecs  bool
 	LinkMTU            int       // zero if it is not known
 	CutOff             bool      // from the reflectors
@@ -221,6 +222,7 @@ func (inv *Inventory) ask(ctx context.Context, name string, timeout time.Duratio
 	call, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response, err := agent.Status(call, connect.NewRequest(&agentv1.StatusRequest{
+		PushKey: inv.pushKeyOf(name),
 		Stopped: stopped, Term: inv.Term(), HostsTimeNs: record.Report.Clock.atLeast(), LedgerTimeNs: inv.ledgerTime(),
 	}))
 	ended := time.Now()
@@ -261,6 +263,7 @@ func (inv *Inventory) ask(ctx context.Context, name string, timeout time.Duratio
 		h.report.RoutesSince = status.RoutesSince
 		h.report.RoutesToOldAddress = status.RoutesToOldAddress
 		h.report.LinkMTU, h.report.LacksVectorCodecs = int(status.LinkMtu), !status.VectorCodecs
+		h.report.TakesPushes = status.TakesPushes
 		h.report.CutOff = status.CutOff
 		h.report.NoSession = status.NoSession
 		if h.report.HadSession = asked; status.NoSession {
@@ -635,4 +638,12 @@ func (inv *Inventory) isAbsent(vm fleet.VM) bool {
 func (inv *Inventory) destinationLacks(vm fleet.VM) bool {
 	to := inv.hosts[vm.Move.To]
 	return inv.lacks(to, vm) || to != nil && to.Down && to.report.Silent()
+}
+
+func (inv *Inventory) pushKeyOf(host string) []byte {
+	if inv.PushKey == nil {
+		return nil
+	}
+	key := inv.PushKey(host)
+	return key[:]
 }

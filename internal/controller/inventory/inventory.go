@@ -29,6 +29,9 @@ type Dial func(fleet.Host) agentv1.AgentServiceClient
 
 // An Inventory is safe for concurrent use.
 type Inventory struct {
+	// PushKey, unless it is nil, returns the key that each poll gives a host. Set it before the first poll.
+	PushKey func(host string) [16]byte
+
 	mirror  *ledger.Mirror
 	dial    Dial
 	changed chan struct{}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/network/endpoint"
 	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/push"
 )
 
 // A kernel is a host's forwarding, from one loss of power to the next. Its routes are those in the
@@ -110,6 +111,8 @@ func (*kernel) Adopt(fleet.NIC, *os.File) (localvm.Port, error)  { return nil, E
 func (*kernel) Attach(string, fleet.NIC) (localvm.Port, error)   { return nil, ErrNoPackets }
 func (*kernel) UnadoptedTAPs() (map[string]fleet.MAC, error)     { return nil, nil }
 func (*kernel) Counters() (map[string]uint64, error)             { return nil, nil }
+func (*kernel) SetPushKey(push.Key) error                        { return nil }
+func (*kernel) Push(netip.Addr, [][]byte) error                  { return nil }
 func (*kernel) LinkMTU() uint32                                  { return linkMTU }
 func (*kernel) CheckMTUs([]fleet.NIC) error                      { return nil }
 

@@ -73,6 +73,8 @@ int from_tunnel(struct __sk_buff *skb)
 	__u8 admitted = 0;
 	if (!lookup(&hosts, &outer.remote_ipv4, &admitted))
 		return drop(DROP_UNKNOWN_HOST);
+	if (!outer.tunnel_id && ethernet.type == bpf_htons(PUSH_TYPE))
+		return learn_routes(skb);
 	count(BYTES_IN, skb->len);
 	struct key to = {.vni = outer.tunnel_id, .mac = ethernet.to};
 	int verdict = check_claims(skb, &to, ethernet.type, outer.remote_ipv4);

@@ -118,6 +118,11 @@ type kernelPort struct {
 	OnlyFrom uint32
 }
 
+type kernelPushKey struct {
+	_      structs.HostLayout
+	Halves [2]uint64
+}
+
 type kernelRight struct {
 	_    structs.HostLayout
 	Bits uint32
@@ -169,6 +174,12 @@ type kernelVirtualIp struct {
 	Ip      kernelIp6
 }
 
+type kernelWhereabouts struct {
+	_        structs.HostLayout
+	Host     uint32
+	Sequence uint32
+}
+
 // Names of all BPF objects in the ELF.
 //
 // Used for safe lookups in a Collection or CollectionSpec.
@@ -184,6 +195,8 @@ const (
 	kernelMapMembers           = "members"
 	kernelMapNetworks          = "networks"
 	kernelMapPorts             = "ports"
+	kernelMapPushKeys          = "push_keys"
+	kernelMapPushed            = "pushed"
 	kernelMapRequests          = "requests"
 	kernelMapRequestsSpent     = "requests_spent"
 	kernelMapRights            = "rights"
@@ -271,6 +284,8 @@ type kernelMapSpecs struct {
 	Members       *ebpf.MapSpec `ebpf:"members"`
 	Networks      *ebpf.MapSpec `ebpf:"networks"`
 	Ports         *ebpf.MapSpec `ebpf:"ports"`
+	PushKeys      *ebpf.MapSpec `ebpf:"push_keys"`
+	Pushed        *ebpf.MapSpec `ebpf:"pushed"`
 	Requests      *ebpf.MapSpec `ebpf:"requests"`
 	RequestsSpent *ebpf.MapSpec `ebpf:"requests_spent"`
 	Rights        *ebpf.MapSpec `ebpf:"rights"`
@@ -330,6 +345,8 @@ type kernelMaps struct {
 	Members       *ebpf.Map `ebpf:"members"`
 	Networks      *ebpf.Map `ebpf:"networks"`
 	Ports         *ebpf.Map `ebpf:"ports"`
+	PushKeys      *ebpf.Map `ebpf:"push_keys"`
+	Pushed        *ebpf.Map `ebpf:"pushed"`
 	Requests      *ebpf.Map `ebpf:"requests"`
 	RequestsSpent *ebpf.Map `ebpf:"requests_spent"`
 	Rights        *ebpf.Map `ebpf:"rights"`
@@ -356,6 +373,8 @@ func (m *kernelMaps) Close() error {
 		m.Members,
 		m.Networks,
 		m.Ports,
+		m.PushKeys,
+		m.Pushed,
 		m.Requests,
 		m.RequestsSpent,
 		m.Rights,

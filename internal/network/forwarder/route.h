@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include "push.h"
 #include "tables.h"
 
 // The hop limit rides in the outer TTL, so the frame stays plain VXLAN, which
@@ -69,6 +70,7 @@ static __always_inline int forward(struct __sk_buff *skb, const struct key *to, 
 	struct route route = {};
 	if (!lookup(&routes, to, &route))
 		return drop(gone ? DROP_PORT_GONE : DROP_NO_ROUTE);
+	take_pushed(to, &route);
 	__u32 host = route.host;
 	if (host == self) // a staged copy that has just been committed, if anything
 		return has_port ? deliver(skb, port.ifindex) : drop(is_for_a_group(skb) ? DROP_BROADCAST : DROP_NOT_HERE);

@@ -64,8 +64,8 @@ struct network {
 
 struct route {
 	__u32 host;
-	__u32 sequence; // only the agent reads these two
-	__u8 ip[4];
+	__u32 sequence;
+	__u8 ip[4]; // only the agent reads this
 };
 
 struct port {

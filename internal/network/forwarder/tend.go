@@ -24,7 +24,7 @@ func (f *Forwarder) Tend(ctx context.Context, log *slog.Logger) {
 }
 
 func (f *Forwarder) mend() error {
-	return errors.Join(f.firewall.keep(), f.keepChecksumLink(), f.forgetVanishedPorts())
+	return errors.Join(f.firewall.keep(), f.keepChecksumLink(), f.forgetVanishedPorts(), f.forgetOvertakenPushes())
 }
 
 // distrustLastHosts ends, after lastHostTrust, what Expect has allowed a VM's source. It takes and returns

@@ -12,10 +12,16 @@ import (
 
 // SendTestFrame tests the tunnel by sending another host a frame that belongs to no tenant. The
 // other host counts the frame as dropped.
-//
-// Only an eBPF program can set the tunnel's destination, so SendTestFrame runs a small program that
-// imitates send in route.h.
 func (f *Forwarder) SendTestFrame(to netip.Addr) error {
+	const experimentalType = "\x88\xb5"
+	return f.sendFrames(to, experimentalType, make([]byte, 46))
+}
+
+// sendFrames sends a frame for each payload, under no tenant.
+//
+// Only an eBPF program can set the tunnel's destination, so sendFrames runs a small program that
+// imitates send in route.h.
+func (f *Forwarder) sendFrames(to netip.Addr, etherType string, payloads ...[]byte) error {
 	const key, keySize, remote, ttl, local = -48, 44, 4, 21, 28 // a struct bpf_tunnel_key on the stack, and its fields
 	number := func(addr netip.Addr) int64 { return int64(int32(binary.BigEndian.Uint32(addr.AsSlice()))) }
 	code := asm.Instructions{asm.Mov.Reg(asm.R6, asm.R1)}
@@ -31,11 +37,13 @@ func (f *Forwarder) SendTestFrame(to netip.Addr) error {
 	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: "test_frame", Type: ebpf.SchedCLS, Instructions: code, License: "Apache-2.0"})
 	if err == nil {
 		defer program.Close()
-		const macs, experimentalType = "\x02\x00\x00\x00\x00\x01\x02\x00\x00\x00\x00\x02", "\x88\xb5"
-		_, err = program.Run(&ebpf.RunOptions{Data: append([]byte(macs+experimentalType), make([]byte, 46)...)})
+		const macs = "\x02\x00\x00\x00\x00\x01\x02\x00\x00\x00\x00\x02"
+		for i := 0; i < len(payloads) && err == nil; i++ {
+			_, err = program.Run(&ebpf.RunOptions{Data: append([]byte(macs+etherType), payloads[i]...)})
+		}
 	}
 	if err != nil {
-		return fmt.Errorf("send a test frame to %s: %w", to, err)
+		return fmt.Errorf("send a frame to %s: %w", to, err)
 	}
 	return nil
 }

@@ -1,0 +1,116 @@
+package confirm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/network/location"
+	"github.com/tallowmere/ferry/internal/network/push"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// No probe can tell a dead host from one whose link will return without its agent. So the kernel of a host
+// that is passed over is sent its routes for as long as it is silent. Other hosts carry them, through
+// the tunnel: if tenants' packets can reach the host, so can its routes.
+
+// KeepPushing does that until the term ends.
+func (t *Tracker) KeepPushing(ctx context.Context) {
+	for round, rest := 0, pushInterval; wait.For(ctx, rest); round++ {
+		began := time.Now()
+		silent := slices.DeleteFunc(t.fleet.HostsWhere(func(h *inventory.Host) bool { return h.Report.Silent() && !h.IsOff() }), func(h inventory.Host) bool {
+			mayBePassedOver := t.fleet.IsBehind(h.Name) || time.Since(h.Report.Failing) > UnheardFor
+			return !mayBePassedOver || !t.hasKey(h) || t.knowsVMsOf(h) && len(t.fleet.TenantsOn(h.Name)) == 0
+		})
+		if len(silent) > 0 {
+			carriers := pickProbers(t.fleet.Hosts(""), silent)
+			first := round % max(len(carriers), 1) // they take turns, since a cut may stop some
+			if err := errors.Join(t.pushToEach(ctx, silent, slices.Concat(carriers[first:], carriers[:first]), nil)...); err != nil {
+				slog.Debug("cannot push routes to the silent hosts", "error", err)
+			}
+		}
+		rest = max(pushInterval, restPerPush*time.Since(began))
+	}
+}
+
+// tryPushes says, for each silent host, why KeepPushing could not bring it up to date, if it could not.
+func (t *Tracker) tryPushes(ctx context.Context, silent, carriers []inventory.Host) []error {
+	isSilent := map[netip.Addr]bool{}
+	for _, h := range t.fleet.HostsWhere(func(h *inventory.Host) bool { return h.Report.Silent() }) {
+		isSilent[h.Addr] = true
+	}
+	return t.pushToEach(ctx, silent, carriers, slices.DeleteFunc(t.fleet.MovedRoutes(), func(r location.Route) bool { return isSilent[r.Host] }))
+}
+
+func (t *Tracker) pushToEach(ctx context.Context, silent, carriers []inventory.Host, required []location.Route) []error {
+	errs := make([]error, len(silent))
+	var pushes errgroup.Group
+	pushes.SetLimit(pushesAtOnce)
+	for i, h := range silent {
+		pushes.Go(func() error {
+			errs[i] = t.pushTo(ctx, h, carriers, required)
+			return nil
+		})
+	}
+	_ = pushes.Wait() // errs has the errors
+	return errs
+}
+
+// pushTo sends a host its tenants' routes, by the first carrier that takes them. It fails if one of the
+// required routes is of those tenants, and cannot be sent.
+func (t *Tracker) pushTo(ctx context.Context, h inventory.Host, carriers []inventory.Host, required []location.Route) error {
+	if !t.hasKey(h) {
+		return errors.New("its kernel is not known to take routes without its agent")
+	}
+	tenants := t.possibleTenantsOn(h)
+	routes, _ := t.fleet.RoutesOf(tenants, time.Time{})
+	known := map[location.Key]bool{}
+	for _, r := range routes {
+		known[r.Key] = true
+	}
+	if slices.ContainsFunc(required, func(r location.Route) bool { return !known[r.Key] && slices.Contains(tenants, r.VNI) }) {
+		return errors.New("the ledger cannot yet say where some VMs run")
+	}
+	payloads := push.Encode(t.fleet.PushKey(h.Name), slices.DeleteFunc(routes, func(r location.Route) bool { return r.Sequence == 1 }))
+	err := errors.New("no host can carry routes to it")
+	for _, carrier := range carriers {
+		if err = t.callPush(ctx, carrier.Name, h.Addr, payloads); err == nil {
+			return nil
+		}
+		err = fmt.Errorf("%s cannot carry routes to it: %w", carrier.Name, err)
+	}
+	return err
+}
+
+// possibleTenantsOn returns every tenant that has a moved VM, if the ledger may lack some VMs of the host.
+func (t *Tracker) possibleTenantsOn(h inventory.Host) (vnis []uint32) {
+	if t.knowsVMsOf(h) {
+		return t.fleet.TenantsOn(h.Name)
+	}
+	for _, r := range t.fleet.MovedRoutes() {
+		vnis = append(vnis, r.VNI)
+	}
+	slices.Sort(vnis)
+	return slices.Compact(vnis)
+}
+
+func (t *Tracker) callPush(ctx context.Context, carrier string, to netip.Addr, payloads [][]byte) error {
+	agent, err := t.fleet.Agent(carrier)
+	for some := range slices.Chunk(payloads, payloadsPerCall) {
+		if err == nil {
+			call, cancel := context.WithTimeout(ctx, roundTimeout)
+			_, err = agent.Push(call, connect.NewRequest(&agentv1.PushRequest{Addr: to.String(), Payloads: some}))
+			cancel()
+		}
+	}
+	return err
+}
