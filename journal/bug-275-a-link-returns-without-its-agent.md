@@ -7,8 +7,6 @@ Fixed. "Safe to power off" passed over a host that had been silent and out of re
 An independent review killed a host's agent, cut its link, and drained another host. `ferry host check` exited 0 and named the silent host. The drained host was powered off, and the link repaired.
 A client on the silent host then could not reach the VM that had moved, until the agent was started. Had the drained host stayed on, it would have redirected those packets.
 
-`TestAHostThatWasPassedOverCatchesUpWhenOnlyItsLinkReturns` shows it. `TestAHostThatWasPassedOverIsNamedAndCatchesUpWithItsAgent` checks the bounds of the loss: the host is named, the check fails again once its link is back, and its agent repairs its routes.
-
 ## Why no check can close it
 
 Take two runs. In the first, host H loses power for good. In the second, H's agent dies and its link is cut at the same instant, and the link returns just after the rack is powered off.
@@ -16,7 +14,7 @@ Until that power-off, H sends and answers nothing in either run, so every other 
 "Not safe" blocks the first run for ever, and one host in a hundred is like that. "Safe" loses packets in the second.
 
 So a cure has to act after the link returns. The old host is off then, and H's table has no other address for the VM. Either something on H that outlives its agent takes authenticated routes, or the underlay
-sends the old host's packets elsewhere. Those are the options below. The third would work, so this is a limit of Ferry's design, and not of every design.
+sends the old host's packets elsewhere. The bug stayed open for a release, because it takes two faults on one host and the cure seemed large.
 
 ## Options
 
@@ -24,7 +22,7 @@ sends the old host's packets elsewhere. Those are the options below. The third w
 | --- | --- |
 | Never pass over a silent host | One dead host blocks every rack again ([bug 174](safe-to-power-off.md)). |
 | The VM's new host pushes its route to the silent host's forwarder, in a packet | VXLAN is not authenticated, so any host could take over any VM's traffic. Today the reflectors check each route against the ledger. |
-| The controller pushes such packets, each with a MAC under a key of the silent host | This would work, and the mobility sequence would defeat replays. It needs a MAC in eBPF, a key for each host that a new leader has and no other host can read, and a kernel table that the agent no longer owns. We estimate 400 lines, in the part of Ferry that faces untrusted packets. |
+| The controller pushes such packets, each with a MAC under a key of the silent host | The mobility sequence defeats replays. It needs a MAC in eBPF, a key for each host that a new leader has and no other host can read, and a kernel table that the agent no longer owns. Part of it faces untrusted packets. |
 | The forwarder sends through another host once its agent has not renewed a lease | That host may be off too. A dead agent excuses no loss today, and would then make its VMs' traffic depend on a second host. |
 | The forwarder sends each frame both ways after such a lease | Tenants would get every frame twice while an agent is dead. |
 | A keeper takes routes while its agent is dead | Each VM would need the host's certificate and a BGP session, and an external server has no keeper. |
@@ -41,15 +39,17 @@ Each route has a SipHash-2-4 tag. The key is derived from the authority and the 
 A host is passed over only if it is on that list, the ledger has the routes, and a carrier has just taken them. Otherwise the check names the host and the cure, and `drain` exits 4.
 
 The first try left four bytes of padding out of the encoding, so the kernel took every route for a forgery.
+The second chose carriers as it chose probers, one in each of a few racks. In mid-upgrade all of those could be old agents, so only agents that take pushes carry them now.
 
 ## What it cost
 
 - A frame that goes by a route also looks into a table that is usually empty. That was not measured.
-- A host that died under the last release, and may have VMs of a moved VM's tenant, needs `ferry host down`.
+- A dead host that may have VMs of a moved VM's tenant needs `ferry host down` if it is not on the list: it died under the last release, or before a rotation of the authority.
 
 ## What is left
 
 The routes arrive within a round of 100 ms after the link returns, and later if no controller leads, or if a tenant has tens of thousands of moved VMs. Packets are lost until then.
 A host that hears nobody cannot be told anything. It keeps a place unsafe while it sends there, and it could get no reply anyway.
 
-**Tests.** `TestAHostThatWasPassedOverCatchesUpWhenOnlyItsLinkReturns` and `TestOnlyANewerRouteUnderTheHostsKeyIsTakenWithoutTheAgent`.
+**Tests.** `TestAHostThatWasPassedOverCatchesUpWhenOnlyItsLinkReturns`, which was marked to fail before, `TestASilentHostThatIsNotKnownToTakeRoutesKeepsAPlaceUnsafe` and `TestOnlyANewerRouteUnderTheHostsKeyIsTakenWithoutTheAgent`.
+By hand, we upgraded the controllers and some hosts of a lab of 8d6a4501. A silent host with the old agent gave exit 4 and its name. One with the new agent was passed over, and its client reached the moved VM.

@@ -11,8 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
-// Bug 275. r1h1 has a client of idle-0. Its agent dies and its link is cut, so the drain of r0h0 passes it over.
-// Until its agent is back, its client depends on r0h0: see journal/bug-275-a-link-returns-without-its-agent.md.
+// r1h1 has a client of idle-0. Its agent dies and its link is cut, so the drain of r0h0 passes it over.
 func TestAHostThatWasPassedOverIsNamedAndCatchesUpWithItsAgent(t *testing.T) {
 	l := newLab(t, fourHosts).up()
 	reachesWithin := l.quietClient("r1h1", "idle-0")
@@ -33,17 +32,10 @@ func TestAHostThatWasPassedOverIsNamedAndCatchesUpWithItsAgent(t *testing.T) {
 	l.eventually("the client reaches idle-0 again", func() bool { return reachesWithin(1) })
 }
 
-// r1h1 has a client of idle-0. Its agent dies and its link is cut, so the drain of r0h0 passes it over.
+// Bug 275. This time r0h0 loses power before the link returns, and the agent stays dead.
 func TestAHostThatWasPassedOverCatchesUpWhenOnlyItsLinkReturns(t *testing.T) {
 	l := newLab(t, fourHosts).up()
-	client := l.command("lab", "exec", "--tenant", "default", "--host", "r1h1", "--",
-		"sh", "-c", "while read s; do ping -c1 -w$s $0 >/dev/null 2>&1; echo $?; done", l.vm("idle-0").IP)
-	orders, answers := must.Get(client.StdinPipe()), bufio.NewReader(must.Get(client.StdoutPipe()))
-	must.Do(t, client.Start())
-	reachesWithin := func(seconds int) bool {
-		must.Get(io.WriteString(orders, fmt.Sprintln(seconds)))
-		return must.Get(answers.ReadString('\n')) == "0\n"
-	}
+	reachesWithin := l.quietClient("r1h1", "idle-0")
 	l.eventually("the client reaches idle-0", func() bool { return reachesWithin(1) })
 
 	agent := l.kill("r1h1")
@@ -108,6 +100,29 @@ func TestAHostThatNoProbeReachesGetsItsRoutesFromANewLeader(t *testing.T) {
 	if !reachesWithin(5) {
 		t.Error("r0h0 was called safe to power off, and the client on r1h1 no longer reaches idle-0")
 	}
+}
+
+// The ledger does not say that the kernel of r1h1 has its key, as when its agent died under the last release.
+func TestASilentHostThatIsNotKnownToTakeRoutesKeepsAPlaceUnsafe(t *testing.T) {
+	l := newLab(t, fourHosts).up()
+	reachesWithin := l.quietClient("r1h1", "idle-0")
+	l.eventually("the client reaches idle-0", func() bool { return reachesWithin(1) })
+	l.kill("r1h1").sh("nft 'add table ip cut; add chain ip cut out { type filter hook postrouting priority 0; policy drop; }'")
+	first := l.kill("controller0")
+	l.kill("controller1")
+	store, _ := l.openLedger()
+	for _, list := range must.Get(store.Documents(t.Context(), "keyed-hosts/")) {
+		must.Do(t, store.PutDocument(t.Context(), list.Key, nil))
+	}
+	first.start()
+	l.eventually("a controller leads", func() bool { return l.try("status").code == 0 })
+
+	l.ferry("drain", "r0h0", "--exclude", "r1h1", "--id", "drain", "--detach")
+	l.awaitJob("drain", func(j listedJob) bool { return j.Outcome == "drained" })
+	l.eventuallySays("host check r0h0 --wait 5s", "r1h1 would forward by its old routes")
+	l.expect(4, "drain r0h0 --deadline 5s", "r1h1", "ferry host down r1h1")
+	l.ferry("host", "down", "r1h1")
+	l.expect(0, "host check r0h0 --wait 1m", "is safe")
 }
 
 // quietClient starts a client on a host. The function pings the VM once, and reports whether it answered in time.

@@ -5,7 +5,8 @@
 //
 //   - It has confirmed the routes of the VMs that left.
 //   - It runs no VM of their tenants.
-//   - Its agent is silent, and no host's probe reaches its kernel.
+//   - Its agent is silent, no host's probe reaches its kernel, and that kernel can be sent the routes
+//     without the agent.
 //
 // In the last two cases the endpoint is passed over, and gets its tenants' routes before it runs
 // another VM: see package routefeed. journal/safe-to-power-off.md has the argument.

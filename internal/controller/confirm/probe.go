@@ -31,13 +31,14 @@ func (c *check) probe(ctx context.Context, silent []inventory.Host) {
 	if len(silent) == 0 {
 		return
 	}
-	outsiders := pickProbers(slices.DeleteFunc(c.fleet.Hosts(""), func(h inventory.Host) bool { return h.Named(c.place) }), silent)
+	outside := slices.DeleteFunc(c.fleet.Hosts(""), func(h inventory.Host) bool { return h.Named(c.place) })
+	outsiders := pickProbers(outside, silent)
 	probers := append(slices.DeleteFunc(slices.Clone(c.hosts), func(h inventory.Host) bool { return h.IsOff() || !h.HasAgent() || c.IsDeadAndEmpty(h) }), outsiders...)
 	findings := c.probeFromEach(ctx, probers, silent, outsiders, max(triesPerCheck/max(len(probers)*len(silent), 1), fewestTries))
 	for i, prober := range probers {
 		findings[i].inPlace = prober.Named(c.place)
 	}
-	pushes := c.tryPushes(ctx, silent, outsiders)
+	pushes := c.tryPushes(ctx, silent, pickCarriers(outside, silent))
 	for i, h := range silent {
 		if doubt, cure := findDoubt(h.Name, c.place, findings); doubt != "" {
 			c.block(h, doubt, cure)

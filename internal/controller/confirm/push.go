@@ -32,7 +32,7 @@ func (t *Tracker) KeepPushing(ctx context.Context) {
 			return !mayBePassedOver || !t.hasKey(h) || t.knowsVMsOf(h) && len(t.fleet.TenantsOn(h.Name)) == 0
 		})
 		if len(silent) > 0 {
-			carriers := pickProbers(t.fleet.Hosts(""), silent)
+			carriers := pickCarriers(t.fleet.Hosts(""), silent)
 			first := round % max(len(carriers), 1) // they take turns, since a cut may stop some
 			if err := errors.Join(t.pushToEach(ctx, silent, slices.Concat(carriers[first:], carriers[:first]), nil)...); err != nil {
 				slog.Debug("cannot push routes to the silent hosts", "error", err)
@@ -40,6 +40,11 @@ func (t *Tracker) KeepPushing(ctx context.Context) {
 		}
 		rest = max(pushInterval, restPerPush*time.Since(began))
 	}
+}
+
+// pickCarriers leaves out the agents of the last release, which cannot carry routes.
+func pickCarriers(hosts, silent []inventory.Host) []inventory.Host {
+	return pickProbers(slices.DeleteFunc(slices.Clone(hosts), func(h inventory.Host) bool { return !h.Report.TakesPushes }), silent)
 }
 
 // tryPushes says, for each silent host, why KeepPushing could not bring it up to date, if it could not.
@@ -81,7 +86,7 @@ func (t *Tracker) pushTo(ctx context.Context, h inventory.Host, carriers []inven
 		return errors.New("the ledger cannot yet say where some VMs run")
 	}
 	payloads := push.Encode(t.fleet.PushKey(h.Name), slices.DeleteFunc(routes, func(r location.Route) bool { return r.Sequence == 1 }))
-	err := errors.New("no host can carry routes to it")
+	err := errors.New("no host outside the place has an agent that can carry routes to it")
 	for _, carrier := range carriers {
 		if err = t.callPush(ctx, carrier.Name, h.Addr, payloads); err == nil {
 			return nil
