@@ -190,7 +190,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 
 	answers := &api{
 		self: self.Name, addr: self.Addr, vms: mover.vms, sender: mover.sender, receiver: mover.receiver, records: localvm.Records{Ledger: store}, guestDirs: config.GuestDirs, domains: domains,
-		run: thisRun, boot: findBoot(config.Run), disks: mover.disks, identity: node.Identity, pathRate: platform.PathRate,
+		run: thisRun, boot: findBoot(config.Run), disks: mover.disks, writers: mover.writers, identity: node.Identity, pathRate: platform.PathRate,
 		ledgerTime:   newTimeKeeper(filepath.Join(config.Run, "ledger-time")),
 		registration: registration, hostList: openHostList(filepath.Join(node.Data, "host-list"), node.Log), kernel: kernel, routes: routes, metrics: metrics, log: node.Log,
 	}

@@ -39,6 +39,7 @@ type api struct {
 	ledgerTime   *timeKeeper
 	vms          *localvm.Host
 	disks        *localdisk.Host
+	writers      *baseWriters
 	starts       starts
 	sender       *source.Sender
 	receiver     *destination.Receiver
@@ -314,7 +315,7 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 		} else if record.VM.Hypervisor == fleet.Libvirt {
 			err = a.admitDomain(ctx, reception, record.VM.Spec, req.Msg.Needs[name])
 		} else {
-			err = a.admitGuest(record.VM, req.Msg.Needs[name])
+			err = a.admitGuest(ctx, record.VM, req.Msg.Needs[name])
 		}
 		if guest := record.VM.Guest; err == nil && req.Msg.ToBoot && guest.Disk != "" {
 			err = disk.CheckBoot(a.guestDirs, guest.Disk, guest.DiskID, record.VM.DiskGeneration)

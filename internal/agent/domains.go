@@ -103,7 +103,7 @@ func (a *api) admitDomain(ctx context.Context, reception *libvirt.Reception, vm 
 	if json.Unmarshal(text, &needs) != nil {
 		return nil
 	}
-	if err := a.admitFilesOfDomain(reception, vm, needs.Sends); err != nil {
+	if err := a.admitFilesOfDomain(ctx, reception, vm, needs.Sends); err != nil {
 		return err
 	}
 	return a.domains.Admit(ctx, reception, vm, needs)

@@ -114,6 +114,9 @@ func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.Acce
 		admit, err = a.files().expectGuest(vm, offered)
 	}
 	if err == nil {
+		err = a.writers.check(ctx, set, 0)
+	}
+	if err == nil {
 		err = a.disks.Accept(set, req.Msg.From, req.Msg.Label.Handover(), admit)
 	}
 	return reply(&agentv1.AcceptDisksResponse{}, err)

@@ -32,13 +32,14 @@ type localFiles struct {
 // an error says why they cannot move.
 func (l localFiles) ofGuest(vm fleet.Spec) (set localdisk.Set, visible bool, err error) {
 	set, g := localdisk.Set{VM: vm.Name, ID: vm.DisksID()}, vm.Guest
-	paths, err := disk.Paths(l.dirs, g.Disk, g.DiskID)
+	bases, err := disk.Bases(l.dirs, g.Disk, g.DiskID)
 	if err != nil || g.DiskID.IsDevice() || !disk.IsLocal(g.Disk) {
 		return set, err == nil, err
 	}
-	for layer, path := range paths {
-		if disk.IsLocal(path) {
-			err = errors.Join(err, set.Add(path, layer > 0))
+	set.Bases, err = bases, set.Add(g.Disk, false)
+	for _, base := range bases {
+		if base.Description == "" {
+			err = errors.Join(err, set.Add(base.Name, true))
 		}
 	}
 	set.Files[0].Qcow2 = disk.IsQcow2(g.Disk)
@@ -147,15 +148,39 @@ func (l localFiles) expectGuest(vm fleet.VM, offered localdisk.Set) (localdisk.A
 	if first := offered.Files[0]; first.Path != filepath.Clean(vm.Guest.Disk) || first.ReadOnly || slices.ContainsFunc(offered.Files[1:], isWritable) {
 		return nil, fmt.Errorf("%s has offered other disks than that of %s", vm.Host, vm.Name)
 	}
+	bases := offered.Bases
+	if bases == nil { // an agent of the last release names only the local ones
+		for _, f := range offered.Files[1:] {
+			bases = append(bases, disk.Base{Name: f.Path})
+		}
+	}
+	for _, base := range bases {
+		if err := base.Check(l.dirs); err != nil {
+			return nil, err
+		}
+	}
 	diskless := vm.Spec
 	diskless.Guest.Disk, diskless.Guest.DiskID = "", ""
 	return func(_ context.Context, find func(string) string) error {
-		return disk.Adopt(l.dirs, find(offered.Files[0].Path), vm.Guest.DiskID, vm.DiskGeneration)
+		copied := find(offered.Files[0].Path)
+		return cmp.Or(disk.Adopt(l.dirs, copied, vm.Guest.DiskID, vm.DiskGeneration, bases), disk.NoteGuest(copied, vm.Name))
 	}, keeper.Admit(diskless, l.dirs)
 }
 
+// checkStopped is the localdisk.Config's CheckStopped.
+func (l localFiles) checkStopped(ctx context.Context, set localdisk.Set) error {
+	if set.OnLive == nil { // a guest, whose ID covers its backing files
+		return disk.Check(l.dirs, set.Files[0].Path, fleet.DiskID(set.ID))
+	}
+	var arrival domain.Arrival
+	if err := json.Unmarshal(set.OnLive, &arrival); err != nil {
+		return err
+	}
+	return l.domains.CheckPrepared(ctx, arrival, set.Find)
+}
+
 // admitGuest takes what the guest's host has said of its local files, if anything.
-func (a *api) admitGuest(vm fleet.VM, needs []byte) error {
+func (a *api) admitGuest(ctx context.Context, vm fleet.VM, needs []byte) error {
 	var offered localdisk.Set
 	_ = json.Unmarshal(needs, &offered) // most guests have no such files
 	if len(offered.Files) == 0 {
@@ -169,11 +194,11 @@ func (a *api) admitGuest(vm fleet.VM, needs []byte) error {
 	if err != nil || admit == nil {
 		return cmp.Or(err, keeper.Admit(vm.Spec, a.guestDirs))
 	}
-	return a.disks.CheckRoom(offered)
+	return cmp.Or(a.disks.CheckRoom(offered), a.writers.check(ctx, offered, writersLifetime))
 }
 
 // admitFilesOfDomain checks that there is room for those that its move would copy, and adds them to the reception's.
-func (a *api) admitFilesOfDomain(reception *libvirt.Reception, vm fleet.Spec, sends []byte) error {
+func (a *api) admitFilesOfDomain(ctx context.Context, reception *libvirt.Reception, vm fleet.Spec, sends []byte) error {
 	var offered localdisk.Set
 	if json.Unmarshal(sends, &offered) != nil || len(offered.Files) == 0 {
 		return nil
@@ -187,7 +212,7 @@ func (a *api) admitFilesOfDomain(reception *libvirt.Reception, vm fleet.Spec, se
 			reception.Coming = append(reception.Coming, f.Path)
 		}
 	}
-	return a.disks.CheckRoom(offered)
+	return cmp.Or(a.disks.CheckRoom(offered), a.writers.check(ctx, offered, writersLifetime))
 }
 
 func (a *api) files() localFiles { return localFiles{a.guestDirs, a.domains} }

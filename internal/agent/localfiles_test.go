@@ -35,7 +35,7 @@ func TestARefusalSaysWhyAGuestsLocalDiskCannotBeCopied(t *testing.T) {
 		must.Do(t, os.Link(vm.Guest.Disk, vm.Guest.Disk+".link"))
 		needs := must.Get(json.Marshal(files.ofRunningGuest(vm.Spec, status)))
 		must.Do(t, os.Remove(vm.Guest.Disk))
-		if err := (&api{guestDirs: files.dirs}).admitGuest(vm, needs); err == nil || !strings.Contains(err.Error(), cause) {
+		if err := (&api{guestDirs: files.dirs}).admitGuest(t.Context(), vm, needs); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want a refusal that says %q", err, cause)
 		}
 	}

@@ -24,6 +24,7 @@ type mover struct {
 	self     string
 	vms      *localvm.Host
 	disks    *localdisk.Host
+	writers  *baseWriters
 	sender   *source.Sender
 	receiver *destination.Receiver
 }
@@ -40,9 +41,12 @@ func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFr
 	dialHost := func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
 		return stream.DialVia(ctx, dial, id, to, hello)
 	}
+	m.writers = &baseWriters{records: host.Records, domains: host.Domains}
 	m.disks = localdisk.Open(ctx, localdisk.Config{
 		GuestDirs: append(slices.Clone(host.Keepers.GuestDirs), libvirt.ImagesDir), NotesDir: host.DisksDir,
 		Dial: dialHost, Compression: host.Compression, Log: host.Log, Conclude: followDisks(ctx, host.Self.Name, host.Domains), GateOf: m.gateOf,
+		CheckWriters: func(set localdisk.Set) error { return m.writers.check(ctx, set, 0) },
+		CheckStopped: func(set localdisk.Set) error { return files.checkStopped(ctx, set) },
 		EndLog: func(set localdisk.Set) error {
 			return host.Domains.EndWriteLog(ctx, fleet.Spec{Name: set.VM, Domain: fleet.Domain{UUID: set.ID}})
 		},

@@ -170,10 +170,10 @@ func (c *copier) verifyFrom(first int) error {
 
 func (c *copier) verify() error { return c.verifyFrom(0) }
 
-func (c *copier) complete() error { return c.askWithDigest(completeStep) }
+func (c *copier) complete() error { return c.askWithDigest(message{Step: completeStep}) }
 
 // askWithDigest has the destination take a step once it holds all that has been sent.
-func (c *copier) askWithDigest(step step) error {
+func (c *copier) askWithDigest(m message) error {
 	sender := c.sender.Load()
 	var sizes []fleet.Bytes
 	for _, f := range c.files {
@@ -186,5 +186,6 @@ func (c *copier) askWithDigest(step step) error {
 	if err := sender.WaitAcked(0); err != nil {
 		return err
 	}
-	return c.link.ask(message{Step: step, Digest: sender.Digest(), Passes: sender.Passes(), Sizes: sizes})
+	m.Digest, m.Passes, m.Sizes = sender.Digest(), sender.Passes(), sizes
+	return c.link.ask(m)
 }

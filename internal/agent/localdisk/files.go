@@ -33,6 +33,9 @@ type Set struct {
 	Files   []File `json:"files"`
 	LabelAt string `json:"label_at,omitzero"`
 
+	// Bases are the backing files of a guest's disk, including those that are not local.
+	Bases []disk.Base `json:"bases,omitempty"`
+
 	// Obstacle says why a running guest's local files are not listed.
 	Obstacle string `json:"obstacle,omitzero"`
 
@@ -110,6 +113,8 @@ func describe(path string, readOnly bool) (File, error) {
 		return File{}, &os.PathError{Op: "stat", Path: path, Err: err}
 	case status.Mode&unix.S_IFMT != unix.S_IFREG:
 		return File{}, fmt.Errorf("%s is a link or a device, and only a plain file can be copied to another host", path)
+	case !guestfile.IsSame(path, filepath.Clean(path)):
+		return File{}, fmt.Errorf("%s has \"..\" after a symbolic link, so Ferry cannot tell where its copy belongs; name the file by its whole path", path)
 	case !readOnly && status.Nlink > 1 && (status.Nlink > 2 || !disk.HasBothNames(path)):
 		return File{}, fmt.Errorf("%s has another hard link, by which an old copy could be booted after a move", path)
 	}
@@ -130,9 +135,9 @@ func (s Set) writable() []File {
 	return slices.DeleteFunc(slices.Clone(s.Files), func(f File) bool { return f.ReadOnly })
 }
 
-// find returns the hidden path of a writable file of an incoming set. It returns any other path
+// Find returns the hidden path of a writable file of an incoming set. It returns any other path
 // unchanged.
-func (s Set) find(path string) string {
+func (s Set) Find(path string) string {
 	for _, f := range s.writable() {
 		if f.Path == filepath.Clean(path) {
 			return f.hiddenPath()
@@ -152,6 +157,9 @@ func (s Set) checkNotReplaced() error {
 		var status unix.Stat_t
 		if unix.Lstat(f.hiddenPath(), &status) != nil || status.Ino != s.Inodes[f.Path] {
 			return fmt.Errorf("%s has been replaced or removed on the destination during the move", f.hiddenPath())
+		}
+		if unix.Lstat(f.Path, &status) == nil && status.Ino != s.Inodes[f.Path] {
+			return fmt.Errorf("%s has been replaced on the destination: another file has been put there during the move", f.Path)
 		}
 	}
 	return nil

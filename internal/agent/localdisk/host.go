@@ -12,6 +12,7 @@
 package localdisk
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -49,6 +50,12 @@ type Config struct {
 	// Conclude does the work that a set's OnLive or OnSpare describes. It is called until it
 	// succeeds, and may be called once more after that, so it must be idempotent.
 	Conclude func(label handover.DiskLabel, owed json.RawMessage) error
+
+	// CheckWriters fails if another VM of the host writes one of a set's read-only files.
+	CheckWriters func(Set) error
+
+	// CheckStopped fails unless a stopped VM, whose set is whole and about to arrive, would open only the right files.
+	CheckStopped func(Set) error
 
 	// EndLog removes the log of writes from a domain whose Linked set has stayed here.
 	EndLog func(Set) error
@@ -300,10 +307,15 @@ func (h *Host) Settle(set Set, peer string, theirs handover.DiskLabel) (handover
 		if label.State != handover.DiskIncoming {
 			return label.Settle(theirs), nil
 		}
-		if set := c.latest(set); c.endArrival() == label.Move && theirs.State == handover.DiskLeaving && theirs.Move == label.Move && set.checkNotReplaced() == nil {
-			return label.Arrive(theirs.Move)
+		set, a := c.latest(set), c.arrival.Load()
+		if c.endArrival() != label.Move || theirs.State != handover.DiskLeaving || theirs.Move != label.Move {
+			return label.Drop(), nil
 		}
-		return label.Drop(), nil
+		if err := cmp.Or(h.config.CheckWriters(set), h.config.CheckStopped(set), set.checkNotReplaced(), a.checkPinned(), a.strangers.check()); err != nil {
+			h.config.Log.Warn("dropping the copy of a local disk", "vm", set.VM, "error", err)
+			return label.Drop(), nil
+		}
+		return label.Arrive(theirs.Move)
 	})
 }
 

@@ -37,6 +37,7 @@ type arrival struct {
 	running  atomic.Bool // the VM is, so the copy is never whole, and arrives only by the handover
 
 	strangers strangerWatch
+	pinned    sync.Map // by path, the os.FileInfo of each read-only file
 
 	// writing is shared by the channels. No byte of a file changes once frozen is set.
 	writing sync.RWMutex
@@ -121,6 +122,9 @@ func (h *Host) findRoom(set Set) ([]Labelled, error) {
 	var lacking []File
 	for _, f := range set.Files {
 		if !f.isLacking() {
+			if status, err := os.Stat(f.Path); set.HasDisk() && h.config.GuestDirs.Holds(f.Path) && (err != nil || status.Size() != int64(f.Size)) {
+				return nil, differs(f.Path)
+			}
 			continue
 		}
 		if err := checkPlace(h.config.GuestDirs, f.Path); err != nil {
@@ -200,7 +204,7 @@ func (a *arrival) resize(f openFile) error {
 	case !a.fills(f.File) && status.Size != int64(f.Size):
 		return differs(f.Path)
 	case !a.fills(f.File):
-		return nil
+		return a.pin(f)
 	case status.Nlink > 1:
 		return fmt.Errorf("%s has another hard link, so Ferry does not overwrite it", f.Name())
 	}
@@ -281,13 +285,16 @@ func (a *arrival) complete() error {
 				return err
 			}
 			if a.unnamed[f.Path] {
+				if err := a.pin(f); err != nil {
+					return err
+				}
 				// If another move has been first, the next attempt compares that file.
 				if err := unix.Linkat(unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", f.fd()), unix.AT_FDCWD, f.Path, unix.AT_SYMLINK_FOLLOW); err != nil {
 					return &os.PathError{Op: "link", Path: f.Path, Err: err}
 				}
 			}
 		}
-		if err := a.admit(a.ctx, a.set.find); err != nil {
+		if err := a.admit(a.ctx, a.set.Find); err != nil {
 			return err
 		}
 		for _, f := range a.files {

@@ -63,7 +63,9 @@ func (m *machine) startAgent() {
 			gate, _ := m.gate.Load().(fleet.Gate)
 			return gate
 		},
-		Conclude: func(handover.DiskLabel, json.RawMessage) error { return nil },
+		CheckWriters: func(Set) error { return nil },
+		CheckStopped: func(Set) error { return nil },
+		Conclude:     func(handover.DiskLabel, json.RawMessage) error { return nil },
 	})
 }
 

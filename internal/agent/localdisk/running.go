@@ -176,7 +176,7 @@ func (o *Outgoing) Follow(ctx context.Context, takeWrites Log) error {
 			}
 			return o.sender.Load().Sync(o.ctx, changed, true)
 		},
-		func() error { return o.askWithDigest(flushStep) },
+		func() error { return o.askWithDigest(message{Step: flushStep}) },
 	)
 }
 
@@ -211,7 +211,7 @@ func (o *Outgoing) Flush(ctx context.Context, paced bool) error {
 		if err := o.sender.Load().Sync(o.ctx, spans, paced); err != nil {
 			return err
 		}
-		return o.askWithDigest(flushStep)
+		return o.askWithDigest(message{Step: flushStep})
 	}, func() error { return context.Cause(o.ctx) })
 	return cmp.Or(err, later)
 }
@@ -240,7 +240,7 @@ func (o *Outgoing) writtenSpans() (spans []memory.Span, err error) {
 // paused. It first has the destination check its files once more, because a round without writes
 // makes no such check.
 func (o *Outgoing) Leave(ctx context.Context) error {
-	if err := o.during(ctx, func() error { return o.askWithDigest(flushStep) }); err != nil {
+	if err := o.during(ctx, func() error { return o.askWithDigest(message{Step: flushStep, Leaving: true}) }); err != nil {
 		return err
 	}
 	_, err := o.host.relabel(o.set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
@@ -324,7 +324,7 @@ func (h *Host) Before(id string, action handover.Action, move string) error {
 		}
 		if a := c.arrival.Load(); a != nil && err == nil {
 			if a.freeze(); label.State == handover.DiskIncoming && next.State == handover.DiskArrived {
-				err = a.strangers.check()
+				err = cmp.Or(a.checkPinned(), a.strangers.check())
 			}
 		}
 		if err == nil {

@@ -115,7 +115,7 @@ func (f openFile) hideUnchanged(before os.FileInfo) error {
 		}
 	}
 	now, err := os.Lstat(f.hiddenPath())
-	if err == nil && (!os.SameFile(before, now) || now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime())) {
+	if err == nil && !isUnchanged(before, now) {
 		return f.changed()
 	}
 	return err

@@ -46,8 +46,11 @@ func (h *Host) take(link *link, from string, hello stream.Hello, expect Expect) 
 	if err != nil || asked.Set == nil || len(asked.Set.Files) == 0 {
 		return cmp.Or(err, fmt.Errorf("%s has offered no files", from))
 	}
-	set := Set{VM: hello.VM, ID: asked.Set.ID, Files: asked.Set.Files, Dirs: asked.Set.Dirs, Beside: asked.Set.Beside, OnLive: asked.Set.OnLive}
+	set := Set{VM: hello.VM, ID: asked.Set.ID, Files: asked.Set.Files, Bases: asked.Set.Bases, Dirs: asked.Set.Dirs, Beside: asked.Set.Beside, OnLive: asked.Set.OnLive}
 	admit, err := expect(&set)
+	if err == nil && admit != nil {
+		err = cmp.Or(h.config.CheckWriters(set), set.syncReadOnly(h.config.GuestDirs))
+	}
 	if err != nil {
 		return err
 	}
@@ -114,11 +117,17 @@ func (h *Host) converse(a *arrival, link *link, hello stream.Hello) error {
 			err = a.writeOut()
 		case asked.Step == completeStep:
 			if err = a.catchUp(asked); err == nil {
+				err = a.set.syncReadOnly(h.config.GuestDirs)
+			}
+			if err == nil {
 				err = a.complete()
 			}
 		case asked.Step == flushStep:
 			if err = a.catchUp(asked); err == nil {
 				err = a.flush()
+			}
+			if err == nil && asked.Leaving {
+				err = h.config.CheckWriters(a.set)
 			}
 		case asked.Step == settleStep && len(a.set.writable()) > 0:
 			answer.Label, err = h.Settle(a.set, a.peer, asked.Label)
@@ -139,7 +148,7 @@ func (a *arrival) catchUp(asked message) error {
 		return cmp.Or(err, errors.New("the copy on the destination is not what was sent"))
 	}
 	defer receiver.Unseal()
-	if err := cmp.Or(a.set.checkNotReplaced(), a.strangers.check()); err != nil {
+	if err := cmp.Or(a.set.checkNotReplaced(), a.checkPinned(), a.strangers.check()); err != nil {
 		return err
 	}
 	for i, f := range a.files[:len(a.set.writable())] {

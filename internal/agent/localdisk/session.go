@@ -56,6 +56,9 @@ type message struct {
 	Passes int           `json:"passes,omitzero"`
 	Sizes  []fleet.Bytes `json:"sizes,omitzero"` // of the files
 
+	// Leaving marks the flushStep that comes before a running VM's first pause.
+	Leaving bool `json:"leaving,omitzero"`
+
 	// From the destination:
 	Unneeded bool    `json:"unneeded,omitzero"`
 	Has      []int   `json:"has,omitzero"`  // by their places in the set

@@ -325,7 +325,7 @@ func (h *Host) launch(ctx context.Context, spec fleet.Spec, gate fleet.Gate, lab
 		return h.launchDomain(ctx, spec, gate, label, memory)
 	}
 	if spec.Guest.Disk != "" {
-		disk.NoteUser(h.config.Keepers.GuestDirs, spec.Guest.Disk, h.config.Self.Name)
+		disk.NoteUser(h.config.Keepers.GuestDirs, spec.Guest.Disk, spec.Name, h.config.Self.Name)
 	}
 	port, tap, err := h.config.Network.NewTAP(spec.NIC)
 	if err != nil {

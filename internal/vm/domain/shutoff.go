@@ -79,7 +79,7 @@ func (c Config) AdmitShutOff(ctx context.Context, a Arrival, find func(path stri
 // forHook returns the vetted definition to give the move hook. It does not check the domain's
 // surroundings, which the hook may yet provide.
 func (c Config) forHook(ctx context.Context, a Arrival, find func(string) string) (offered movehook.Definitions, err error) {
-	a.ShutOff.Origin.Surroundings = nil
+	a.ShutOff.Origin.Surroundings, a.ShutOff.Origin.Images, a.ShutOff.Origin.Aliases = nil, nil, nil
 	err = c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
 		offered.Persistent, err = c.admitShutOff(daemon, domain, a, find)
 		return err
@@ -125,6 +125,28 @@ func (c Config) PrepareShutOff(ctx context.Context, a Arrival, find func(path st
 	})
 }
 
+// CheckPrepared repeats the checks of PrepareShutOff, just before the copied disks become the true ones.
+func (c Config) CheckPrepared(ctx context.Context, a Arrival, find func(path string) string) error {
+	edited, err := c.Hook.Prepared(a.hookMove(), movehook.Definitions{Persistent: a.ShutOff.Definition})
+	if err != nil {
+		return err
+	}
+	a.ShutOff, c.Hook = a.ShutOff.Edited(edited.Persistent, nil), nil
+	return c.AdmitShutOff(ctx, a, find)
+}
+
+// Writers is libvirt.Conn.Writers. A host without libvirt has none.
+func (c Config) Writers(ctx context.Context) (writers []libvirt.Writer, err error) {
+	if c.Daemon == "" || c.Daemon.IsAbsent() {
+		return nil, nil
+	}
+	err = c.withDaemon(ctx, fleet.Spec{}, func(daemon *libvirt.Conn, _ virt.Domain) (err error) {
+		writers, err = daemon.Writers()
+		return err
+	})
+	return writers, err
+}
+
 func (a Arrival) hookMove() movehook.Move {
 	move := hookMove(a.VM, a.Move)
 	move.Disks = a.VM.DisksID()
@@ -163,6 +185,7 @@ func (c Config) Define(ctx context.Context, a Arrival) error {
 func atItsPath(path string) string { return path }
 
 func (c Config) define(ctx context.Context, a Arrival) error {
+	a.ShutOff.Origin.Images, a.ShutOff.Origin.Aliases = nil, nil // CheckPrepared has proved them, and the domain may have run here since
 	return c.withDaemon(ctx, a.VM, func(daemon *libvirt.Conn, domain virt.Domain) error {
 		text, err := c.admitShutOff(daemon, domain, a, atItsPath)
 		if err := cmp.Or(err, c.noteJoined(a.VM), c.NoteAdopted(a.VM, false)); err != nil {

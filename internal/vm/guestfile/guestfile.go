@@ -95,6 +95,43 @@ func (d Dirs) HasBaseImage(path string) bool {
 	return false
 }
 
+// IsPlaceOfBaseImage is HasBaseImage for a file that has yet to be put at a clean path.
+func (d Dirs) IsPlaceOfBaseImage(path string) bool {
+	path = resolveExisting(path)
+	for _, dir := range d {
+		dir = resolveExisting(filepath.Join(dir, BaseImages))
+		if strings.HasPrefix(path, dir+"/") {
+			return true
+		}
+		entries, _ := os.ReadDir(dir) // there may be no such directory
+		for _, entry := range entries {
+			target, _ := os.Readlink(filepath.Join(dir, entry.Name())) // most are no links
+			if !filepath.IsAbs(target) {
+				target = filepath.Join(dir, target)
+			}
+			if resolveExisting(target) == path {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// resolveExisting follows the links in as much of a path as exists.
+func resolveExisting(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil || path == filepath.Dir(path) {
+		return target
+	}
+	return filepath.Join(resolveExisting(filepath.Dir(path)), filepath.Base(path))
+}
+
+// IsSame reports whether two paths lead to one file.
+func IsSame(a, b string) bool {
+	first, errFirst := os.Stat(a)
+	second, errSecond := os.Stat(b)
+	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
+}
+
 // OwnPrefix begins the names of the files that Ferry keeps beside a local disk.
 const OwnPrefix = ".ferry-"
 

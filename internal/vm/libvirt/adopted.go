@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tallowmere/ferry/internal/system/durable"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
 // This file keeps a host that has been away from booting a domain which Ferry has since booted elsewhere.
@@ -25,7 +26,7 @@ func AdoptionsOf(d Daemon, m Markers) Adoptions {
 	// The files must last as long as libvirt's definitions do, even if the agent loses its data.
 	// But a daemon with another /run, as in the lab, has an /etc that the agent does not see.
 	adopted := beside(definitions, "ferry-adopted")
-	if dir := filepath.Dir(string(d)); strings.TrimPrefix(dir, "/var") != "/run/libvirt" && !isSameFile(dir, "/run/libvirt") {
+	if dir := filepath.Dir(string(d)); strings.TrimPrefix(dir, "/var") != "/run/libvirt" && !guestfile.IsSame(dir, "/run/libvirt") {
 		adopted = beside(string(m), "adopted")
 	}
 	return Adoptions{adopted, beside(string(d), "ferry-confirmed"), beside(string(d), "ferry-deferred")}

@@ -23,6 +23,13 @@ type File struct {
 	Locked bool   `json:"locked,omitzero"` // by QEMU
 	Device string `json:"device,omitzero"` // the name that a block device has on every host
 
+	// Drive names the file system of an image that is on one machine's own drive. Two such drives often
+	// give the same number to different files.
+	Drive string `json:"drive,omitzero"`
+
+	// Optional means that the domain boots without the disk if the file is missing.
+	Optional bool `json:"optional,omitzero"`
+
 	// Owned means that the domain's definition lets libvirt change the image's owner.
 	Owned bool `json:"owned,omitzero"`
 
@@ -95,6 +102,7 @@ func (c *Conn) identifyFiles(d *Definition) (files []File, err error) {
 			file.Digest, err = c.digestUnlessShared(user, file.Path)
 		}
 		file.Local = !file.ReadOnly && d.isLocal(file)
+		file.Drive = driveOf(file)
 		file.Owned = slices.Contains(owned, file.Path)
 		if err := cmp.Or(err, user.checkOpen(pid, named.Path), c.daemon.checkOwnerStays(user, file)); err != nil {
 			return nil, err
@@ -207,7 +215,12 @@ func (u User) checkFiles(files []File, digests string) (Disks, error) {
 				return disks, err
 			}
 		}
-		ours.Owned, ours.Local = theirs.Owned, theirs.Local
+		if !theirs.ReadOnly && theirs.Modified != 0 {
+			if ours.Size, ours.Modified, err = u.lastWrite(ours.Path); err != nil {
+				return disks, err
+			}
+		}
+		ours.Owned, ours.Local, ours.Drive = theirs.Owned, theirs.Local, driveOf(ours)
 		if err := checkSame(ours, theirs); err != nil {
 			return disks, err
 		}
@@ -223,7 +236,8 @@ func checkSame(ours, theirs File) error {
 	case ours.Digest != theirs.Digest:
 		return fmt.Errorf("%s has other contents here than the file that the domain is reading; copy that file here, or eject it if it is a CD", theirs.Path)
 	case theirs.Digest != "", theirs.Local && !theirs.ReadOnly:
-	case ours.Inode != theirs.Inode || ours.Size != theirs.Size || ours.Modified != theirs.Modified:
+	case ours.Inode != theirs.Inode || ours.Size != theirs.Size || ours.Modified != theirs.Modified,
+		ours.Drive != theirs.Drive && ours.Drive != "" && theirs.Drive != "":
 		return fmt.Errorf("%s is another file here than the one that the domain has open; mount the same storage on every host", theirs.Path)
 	case theirs.Locked && !ours.Locked:
 		return fmt.Errorf("the domain's lock on %s is not seen here, so that is another file, or its storage does not share locks (as with NFS's nolock)", theirs.Path)

@@ -17,12 +17,8 @@ import (
 // path in them must still be the one that the source has open.
 func (o Offer) Edited(running, persistent string) Offer {
 	renamed := renamedDisks(o.Running, running)
-	o.Files, o.ReadOnlyFiles = slices.Clone(o.Files), slices.Clone(o.ReadOnlyFiles)
-	for _, files := range [][]File{o.Files, o.ReadOnlyFiles} {
-		for i, file := range files {
-			files[i].Path = cmp.Or(renamed[file.Path], file.Path)
-		}
-	}
+	o.Files, o.ReadOnlyFiles = withNewPaths(o.Files, renamed), withNewPaths(o.ReadOnlyFiles, renamed)
+	o.Origin.Images = withNewPaths(o.Origin.Images, renamedDisks(o.Persistent, persistent))
 	found := o.Origin.Surroundings
 	o.Origin.Surroundings = maps.Clone(found)
 	for was, now := range renamedDisks(o.Persistent, persistent) { // any order
@@ -41,7 +37,7 @@ func (o Offer) Edited(running, persistent string) Offer {
 // hook will provide, which the dry run then does not look for.
 func (n Needs) Edited(running, persistent string, provided []string) Needs {
 	offer := n.offer().Edited(running, persistent)
-	offer.Origin.Surroundings.forget(provided)
+	offer.Origin.forget(provided)
 	isProvided := func(name string) bool { return slices.Contains(provided, name) }
 	fileIsProvided := func(f File) bool { return isProvided(f.Path) }
 	n.Running, n.Persistent, n.Origin = []byte(running), []byte(persistent), offer.Origin
@@ -54,13 +50,21 @@ func (n Needs) Edited(running, persistent string, provided []string) Needs {
 // Edited is Needs.Edited for a domain that is shut off.
 func (s ShutOff) Edited(definition string, provided []string) ShutOff {
 	s.Origin = Offer{Persistent: s.Definition, Origin: s.Origin}.Edited("", definition).Origin
-	s.Origin.Surroundings.forget(provided)
+	s.Origin.forget(provided)
 	s.Definition = definition
 	return s
 }
 
 func (n Needs) offer() Offer {
 	return Offer{Running: string(n.Running), Persistent: string(n.Persistent), Origin: n.Origin, Files: n.Files, ReadOnlyFiles: n.ReadOnlyFiles}
+}
+
+func withNewPaths(files []File, renamed map[string]string) []File {
+	files = slices.Clone(files)
+	for i, file := range files {
+		files[i].Path = cmp.Or(renamed[file.Path], file.Path)
+	}
+	return files
 }
 
 // renamedDisks leads from each path that a disk or a backing file no longer has to its new one.

@@ -12,8 +12,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/system/uptime"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file tells one disk from another.
@@ -102,6 +106,33 @@ func (u User) identify(path string, readOnly bool) (File, error) {
 		}
 	}
 	return file, err
+}
+
+// driveOf returns a File's Drive.
+func driveOf(file File) string {
+	var stat unix.Stat_t
+	if file.Inode == 0 || !disk.IsLocal(file.Path) || unix.Stat(file.Path, &stat) != nil {
+		return ""
+	}
+	return fmt.Sprint(uptime.Boot(), " ", stat.Dev)
+}
+
+// lastWrite returns a File's Size and Modified. It asks the server, since another host may just have written the image.
+func (u User) lastWrite(path string) (size, modified int64, err error) {
+	var stat unix.Statx_t
+	err = u.look(func() error {
+		return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE|unix.STATX_MTIME, &stat)
+	})
+	if err != nil {
+		return 0, 0, &os.PathError{Op: "find the disk", Path: path, Err: err}
+	}
+	return int64(stat.Size), time.Unix(stat.Mtime.Sec, int64(stat.Mtime.Nsec)).UnixNano(), nil
+}
+
+func (u User) isSameFile(a, b string) bool {
+	first, errFirst := u.stat(a)
+	second, errSecond := u.stat(b)
+	return errFirst == nil && errSecond == nil && first.Dev == second.Dev && first.Ino == second.Ino
 }
 
 // isLocked looks at the bytes that QEMU locks.

@@ -146,6 +146,9 @@ func (c *Conn) describe(domain virt.Domain, agent netip.Addr, offer Offer) (_ Of
 	offer.WritesElsewhere = c.writesElsewhere(live)
 	files, err := c.identifyFiles(live)
 	offer.Files, offer.ReadOnlyFiles = divide(files)
+	if err == nil {
+		err = c.addImages(&offer.Origin, offer.Persistent, files)
+	}
 	return offer, err
 }
 

@@ -46,6 +46,11 @@ type Origin struct {
 	Listeners     Listeners    `json:"listeners,omitzero"`
 	AutostartOnce bool         `json:"autostart_once,omitzero"`
 
+	// Images are the files of the next boot that the domain does not have open, and that are not copied.
+	// Aliases leads from each other name by which that boot opens a file to the file's path.
+	Images  []File            `json:"images,omitempty"`
+	Aliases map[string]string `json:"aliases,omitempty"`
+
 	// CPUs are those that vCPUs have to themselves. A destination sets KeepPins if its move hook has chosen others.
 	CPUs     []pinning.CPU `json:"cpus,omitzero"`
 	KeepPins bool          `json:"keep_pins,omitzero"`
@@ -91,6 +96,9 @@ func (c *Conn) NeedsOf(domain virt.Domain, agent netip.Addr) (needs Needs, err e
 	}
 	files, err := c.identifyFiles(definition)
 	needs.Files, needs.ReadOnlyFiles = divide(files)
+	if err == nil {
+		err = c.addImages(&needs.Origin, string(needs.Persistent), files)
+	}
 	return needs, err
 }
 

@@ -49,7 +49,7 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 	}
 	isComing := func(f File) bool { return slices.Contains(r.Coming, filepath.Clean(f.Path)) }
 	needs.Files, needs.ReadOnlyFiles = slices.DeleteFunc(needs.Files, isComing), slices.DeleteFunc(needs.ReadOnlyFiles, isComing)
-	needs.Origin.Surroundings.forget(r.Coming)
+	needs.Origin.forget(r.Coming)
 	offer, err := r.Pins.try(c, r.Rules, needs.offer(), r.planned)
 	if err == nil {
 		_, _, err = r.check(c, offer, needs)
@@ -61,7 +61,7 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 // to use.
 func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
 	for _, f := range offer.Copied {
-		offer.Origin.Surroundings.forget([]string{f.Path})
+		offer.Origin.forget([]string{f.Path})
 	}
 	offer, err := c.Vet(r.Rules, offer)
 	if err != nil {
@@ -91,6 +91,9 @@ func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks 
 		return offer, disks, err
 	}
 	if err := c.checkSurroundings(offer.Running, offer.Persistent, offer.Origin.Surroundings); err != nil {
+		return offer, disks, err
+	}
+	if err := r.checkImages(c, offer.Origin); err != nil {
 		return offer, disks, err
 	}
 	claimed := claimsOf(offer.Running, offer.Persistent)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -20,9 +19,6 @@ import (
 
 // ImagesDir is where libvirt keeps images by default.
 const ImagesDir = "/var/lib/libvirt/images"
-
-// maxChain is libvirt's own limit on an image's backing files.
-const maxChain = 200
 
 // A ShutOff is all that another host needs of a shut-off domain, besides the contents of its files.
 type ShutOff struct {
@@ -57,36 +53,6 @@ func (d *Definition) shares(path string) bool {
 	return false
 }
 
-// imagesOf is pathsOf with the backing files that only the images' headers name. After an error it
-// still lists all that it could find.
-func (c *Conn) imagesOf(d *Definition) (files []File, failures error) {
-	named, failures := c.pathsOf(d)
-	host, err := c.thisHost()
-	if err != nil {
-		return named, err
-	}
-	for _, drive := range d.xml.Devices.Disks {
-		if drive.Driver == nil {
-			continue
-		}
-		image := vet.Backing{Format: drive.Driver.Type}
-		image.Path, err = c.pathOf(drive.Source)
-		for depth := 0; err == nil && image.Path != "" && depth < maxChain; depth++ {
-			if named = append(named, File{Path: image.Path, ReadOnly: depth > 0 || drive.ReadOnly != nil}); image.Format != "qcow2" {
-				break
-			}
-			image, err = host.BackingFile(image.Path)
-		}
-		failures = errors.Join(failures, err)
-	}
-	for _, f := range named {
-		if !slices.Contains(files, f) {
-			files = append(files, f)
-		}
-	}
-	return files, failures
-}
-
 // DescribeShutOff describes a shut-off domain for a move with its local files. It fails if the
 // domain would leave some of its state behind, or take another domain's file with it.
 func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []File) (s ShutOff, err error) {
@@ -112,7 +78,10 @@ func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []Fil
 	if err := cmp.Or(definition.CheckMovable(), c.checkNobodyElseUses(domain, files)); err != nil {
 		return s, err
 	}
-	if s, err = c.describeDefinition(domain, agent, files); err == nil {
+	if s, err = c.describeDefinition(domain, agent, files); err != nil {
+		return s, err
+	}
+	if err = c.addImages(&s.Origin, s.Definition, files); err == nil {
 		s.Firmware, err = c.firmwareState(definition)
 	}
 	return s, err
@@ -140,40 +109,6 @@ func (s Surroundings) forget(paths []string) {
 	})
 }
 
-// checkNobodyElseUses keeps a template from being taken from under its linked clones.
-func (c *Conn) checkNobodyElseUses(domain virt.Domain, files []File) error {
-	writable, _ := divide(files)
-	others, _, err := c.ConnectListAllDomains(1, 0)
-	if err != nil {
-		return err
-	}
-	for _, other := range slices.DeleteFunc(others, func(other virt.Domain) bool { return other.UUID == domain.UUID }) {
-		definition, err := c.Definition(other)
-		if virt.IsNotFound(err) {
-			continue
-		}
-		var theirs []File
-		if err == nil {
-			theirs, err = c.imagesOf(definition)
-		}
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
-			return fmt.Errorf("cannot tell whether the domain %s uses the same images: %w", other.Name, err)
-		}
-		for _, ours := range writable {
-			if slices.ContainsFunc(theirs, func(f File) bool { return isSameFile(f.Path, ours.Path) }) {
-				return fmt.Errorf("the domain %s uses %s too", other.Name, ours.Path)
-			}
-		}
-	}
-	return nil
-}
-
-func isSameFile(a, b string) bool {
-	first, errFirst := os.Stat(a)
-	second, errSecond := os.Stat(b)
-	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
-}
-
 // AdmitShutOff returns the definition that this host is to use. It reads the header of each
 // image that is copied at the path that find gives. If that is empty, the image has yet to come.
 func (r *Reception) AdmitShutOff(c *Conn, s ShutOff, find func(path string) string) (string, error) {
@@ -196,7 +131,7 @@ func (r *Reception) AdmitShutOff(c *Conn, s ShutOff, find func(path string) stri
 		return "", fmt.Errorf("this host's libvirt cannot run the domain's machine: %w", err)
 	}
 	_, err = s.Firmware.unpack(c.daemon, definition)
-	return text, cmp.Or(err, checkNoSavedMemory(Offer{Persistent: text}), c.checkSurroundings("", text, s.Origin.Surroundings))
+	return text, cmp.Or(err, checkNoSavedMemory(Offer{Persistent: text}), c.checkSurroundings("", text, s.Origin.Surroundings), r.checkImages(c, s.Origin))
 }
 
 // hostWithCopies reads the headers of images that do not have their names yet.

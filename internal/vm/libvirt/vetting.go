@@ -156,19 +156,12 @@ func (h thisHost) VolumePath(pool, volume string) (string, error) {
 }
 
 func (h thisHost) BackingFile(image string) (backing vet.Backing, err error) {
-	file, err := h.user.open(image)
-	if err != nil {
-		return backing, err
+	name, format, isRelative, err := h.backingName(image)
+	if isRelative {
+		name, err = h.Resolve(name)
 	}
-	defer file.Close()
-	name, format, err := disk.BackingFile(file)
-	if name == "" {
+	if name == "" || err != nil {
 		return backing, err
-	}
-	if !filepath.IsAbs(name) {
-		if name, err = h.Resolve(filepath.Dir(image) + "/" + name); err != nil {
-			return backing, err
-		}
 	}
 	stat, err := h.user.stat(name)
 	return vet.Backing{Path: name, Format: string(format), IsDevice: stat.Mode&unix.S_IFMT == unix.S_IFBLK}, err

@@ -45,22 +45,29 @@ func (c *chain) takeIdentity() error {
 
 func (c *chain) describeBacking() (descriptions []string, err error) {
 	for _, l := range c.layers[1:] {
-		description := fmt.Sprintf("file %d of %d bytes, written at %d.%09d", l.status.Ino, l.size, l.status.Mtime.Sec, l.status.Mtime.Nsec)
-		if l.isDevice() {
-			if description, _, err = identifyDevice(l.image); err != nil {
-				return nil, err
-			}
+		description, err := l.describe()
+		if err != nil {
+			return nil, err
 		}
 		descriptions = append(descriptions, description)
 	}
 	return descriptions, nil
 }
 
+// describe tells a backing file from all others.
+func (i *image) describe() (string, error) {
+	if i.isDevice() {
+		id, _, err := identifyDevice(i)
+		return id, err
+	}
+	return fmt.Sprintf("file %d of %d bytes, written at %d.%09d", i.status.Ino, i.size, i.status.Mtime.Sec, i.status.Mtime.Nsec), nil
+}
+
 // prove fails unless the chain is the source's, and its storage answers now.
 func (c *chain) prove(source Identity) error {
 	path := c.top().file.Name()
 	if source.Copied && strings.HasPrefix(filepath.Base(path), guestfile.OwnPrefix) {
-		return nil
+		return c.checkAdopted()
 	}
 	found, err := findLockIn(c.lockFile, source.Mark, 1)
 	if err != nil {

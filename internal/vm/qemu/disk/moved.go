@@ -31,35 +31,16 @@ func isOnLocalDrive(fileSystem int64) bool {
 	return slices.Contains(localFileSystems, fileSystem) && fileSystem != unix.TMPFS_MAGIC && fileSystem != unix.RAMFS_MAGIC
 }
 
-// Paths returns those of a disk's image and then of each backing file, if the disk has that ID.
-func Paths(dirs guestfile.Dirs, path string, id fleet.DiskID) ([]string, error) {
-	var paths []string
-	err := runErrand(path, func() error {
-		c, err := openChain(dirs, path, id)
-		if err != nil {
-			return err
-		}
-		defer c.close()
-		for _, l := range c.layers {
-			paths = append(paths, l.file.Name())
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return paths, nil
-}
-
-// Adopt gives a verified copy of a disk that disk's ID and generation. The caller must sync the file.
-func Adopt(dirs guestfile.Dirs, path string, id fleet.DiskID, generation uint32) error {
+// Adopt gives a verified copy of a disk that disk's ID and generation, if it has the source's backing
+// files. The caller must sync the file.
+func Adopt(dirs guestfile.Dirs, path string, id fleet.DiskID, generation uint32, bases []Base) error {
 	c, err := openChain(dirs, path, "")
 	if err != nil {
 		return err
 	}
 	defer c.close()
 	fingerprint, err := c.fingerprint()
-	if err := cmp.Or(err, c.checkBaseImages(dirs)); err != nil {
+	if err := cmp.Or(err, c.checkBaseImages(dirs), c.checkBases(bases)); err != nil {
 		return err
 	}
 	_, mark := id.Parts()
@@ -69,6 +50,15 @@ func Adopt(dirs guestfile.Dirs, path string, id fleet.DiskID, generation uint32)
 		}
 	}
 	return nil
+}
+
+// checkAdopted fails unless a copy still has the backing files with which it was adopted.
+func (c *chain) checkAdopted() error {
+	fingerprint, err := c.fingerprint()
+	if err == nil && c.top().adoptedID(fingerprint) == "" {
+		return fmt.Errorf("%s, or one of its backing files, has been replaced or written since it was copied", c.top().file.Name())
+	}
+	return err
 }
 
 // adoptedID returns the ID that Adopt gave to the chain with that fingerprint, or "".
@@ -132,7 +122,7 @@ func AsCopied(identity []byte) ([]byte, error) {
 const usersAttribute, severalHosts = "user.ferry.hosts", "*"
 
 // NoteUser is for a host that is about to run a guest on the disk at a path. After a failure the disk passes for one host's own.
-func NoteUser(dirs guestfile.Dirs, path, host string) {
+func NoteUser(dirs guestfile.Dirs, path, vm, host string) {
 	startErrand(func() error {
 		if !IsLocal(path) || !dirs.Holds(path) {
 			return nil
@@ -140,8 +130,23 @@ func NoteUser(dirs guestfile.Dirs, path, host string) {
 		if IsUsedByOthers(path, host) {
 			host = severalHosts
 		}
-		return unix.Setxattr(path, usersAttribute, []byte(nameOfFileAt(path)+" "+host), 0)
+		return errors.Join(NoteGuest(path, vm), unix.Setxattr(path, usersAttribute, []byte(nameOfFileAt(path)+" "+host), 0))
 	}).await(PollTime)
+}
+
+// A host may not list the ledger's VMs, so a local disk names its guest in an extended attribute.
+const guestAttribute = "user.ferry.guest"
+
+// NoteGuest marks a local disk as that VM's.
+func NoteGuest(path, vm string) error {
+	return os.NewSyscallError("setxattr", unix.Setxattr(path, guestAttribute, []byte(vm), 0))
+}
+
+// GuestOf names the last guest that had a file, or the file from which it was copied. The ledger says if it still has.
+func GuestOf(path string) string {
+	value := make([]byte, 256)
+	n, _ := unix.Getxattr(path, guestAttribute, value) // most files were never a guest's
+	return string(value[:max(n, 0)])
 }
 
 // IsUsedByOthers reports whether another host has used this very file, which is on a local file system.
