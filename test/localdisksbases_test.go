@@ -45,11 +45,14 @@ func (l *lab) localFile(name string) libvirtxml.DomainDiskSource {
 	return libvirtxml.DomainDiskSource{File: &libvirtxml.DomainDiskSourceFile{File: l.localPath(name)}}
 }
 
-// wantStoppedDomainStays drains r0, and opens it again.
+// wantStoppedDomainStays drains r0, and opens it again. The dry run has to give the same reason.
 func (l *lab) wantStoppedDomainStays(reason string) {
 	l.t.Helper()
-	if said := l.ferry("drain", "r0"); l.vm("db-0").Host != "r0h0" || !strings.Contains(strings.Join(strings.Fields(said), " "), reason) {
-		l.t.Fatalf("db-0 is on %s, and had to stay because of %q:\n%s", l.vm("db-0").Host, reason, said)
+	dryRun := l.ferry("drain", "r0", "--dry-run")
+	for _, said := range []string{l.ferry("drain", "r0"), dryRun} {
+		if l.vm("db-0").Host != "r0h0" || !strings.Contains(strings.Join(strings.Fields(said), " "), reason) {
+			l.t.Fatalf("db-0 is on %s, and had to stay because of %q:\n%s", l.vm("db-0").Host, reason, said)
+		}
 	}
 	l.ferry("undrain", "r0")
 }
@@ -104,6 +107,9 @@ func TestAnotherDomainsDiskNeverBecomesABase(t *testing.T) {
 	}
 	must.Get(l.virshOn("r1h0", "undefine", "builder"))
 	l.shutOffDomain("r0h0")
+	if said := l.ferry("drain", "r0", "--dry-run"); strings.Contains(said, "not moved") {
+		t.Errorf("the dry run still leaves the clone behind:\n%s", said)
+	}
 	if said := l.ferry("drain", "r0"); l.vm("db-0").Host != "r1h0" {
 		t.Errorf("the clone has stayed, although nobody writes its base:\n%s", said)
 	}

@@ -46,6 +46,8 @@ func (a *api) describeStopped(ctx context.Context, names []string) map[string]*a
 		if record, err := a.records.Read(ctx, name); err == nil && record.VM.DisksID() != "" {
 			if set, _, err := a.describeDisks(ctx, record.VM); err == nil && set.HasDisk() {
 				all[name] = a.localDisksOf(set)
+			} else if set.HasDisk() {
+				all[name] = &agentv1.LocalDisks{} // they cannot move, and a dry run will ask why
 			}
 		}
 	}

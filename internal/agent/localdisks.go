@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/vm/domain"
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
@@ -70,8 +71,40 @@ func (a *api) ShowDisks(ctx context.Context, req *connect.Request[agentv1.ShowDi
 		if obstacle != nil {
 			answer.Obstacle = obstacle.Error()
 		}
+		if req.Msg.DryRun && req.Msg.Offered != nil {
+			if refusal := a.tryDisks(ctx, record.VM, req.Msg.Offered); refusal != nil {
+				answer.Refusal = fmt.Sprintf("%.4000s", refusal)
+			}
+		} else if req.Msg.DryRun && answer.Local && obstacle == nil {
+			answer.Set, err = a.forDryRun(ctx, record.VM, set)
+		}
 	}
 	return reply(answer, err)
+}
+
+// forDryRun encodes a set for hosts that the VM may never reach, and so leaves out its secrets.
+func (a *api) forDryRun(ctx context.Context, vm fleet.VM, set localdisk.Set) ([]byte, error) {
+	if vm.Hypervisor == fleet.Libvirt {
+		var shutOff libvirt.ShutOff
+		err := json.Unmarshal(set.OnLive, &shutOff)
+		if err == nil {
+			shutOff, err = a.domains.WithoutSecrets(ctx, vm.Spec, shutOff)
+		}
+		if err != nil {
+			return nil, err
+		}
+		set.OnLive, _ = json.Marshal(shutOff) // of plain fields, so it cannot fail
+	}
+	return json.Marshal(set)
+}
+
+// tryDisks says why AcceptDisks would refuse a set. It changes nothing.
+func (a *api) tryDisks(ctx context.Context, vm fleet.VM, offered []byte) error {
+	set, _, err := a.expectStopped(ctx, vm, "", offered)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(a.disks.CheckRoom(set), a.writers.check(ctx, set, writersLifetime))
 }
 
 func (a *api) OfferDisks(ctx context.Context, req *connect.Request[agentv1.OfferDisksRequest]) (*connect.Response[agentv1.OfferDisksResponse], error) {
@@ -98,21 +131,13 @@ func (a *api) OfferDisks(ctx context.Context, req *connect.Request[agentv1.Offer
 
 func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.AcceptDisksRequest]) (*connect.Response[agentv1.AcceptDisksResponse], error) {
 	record, err := a.records.Read(ctx, req.Msg.Vm)
-	vm := record.VM
-	var offered localdisk.Set
-	if err := cmp.Or(err, json.Unmarshal(req.Msg.Set, &offered), a.kernel.CheckMTUs(vm.NICs())); err != nil {
+	if err == nil && record.VM.Host != req.Msg.From {
+		err = fmt.Errorf("the ledger does not give %s to %s", req.Msg.Vm, req.Msg.From)
+	}
+	if err != nil {
 		return reply[agentv1.AcceptDisksResponse](nil, err)
 	}
-	if vm.Host != req.Msg.From || vm.DisksID() != offered.ID || len(offered.Files) == 0 {
-		return reply[agentv1.AcceptDisksResponse](nil, fmt.Errorf("the ledger does not give those disks of %s to %s", req.Msg.Vm, req.Msg.From))
-	}
-	set := localdisk.Set{VM: vm.Name, ID: offered.ID, Files: offered.Files, Dirs: offered.Dirs}
-	var admit localdisk.Admit
-	if vm.Hypervisor == fleet.Libvirt {
-		set.OnLive, admit, err = a.expectDomain(ctx, vm, req.Msg.Label.Handover().Move, offered)
-	} else {
-		admit, err = a.files().expectGuest(vm, offered)
-	}
+	set, admit, err := a.expectStopped(ctx, record.VM, req.Msg.Label.Handover().Move, req.Msg.Set)
 	if err == nil {
 		err = a.writers.check(ctx, set, 0)
 	}
@@ -120,6 +145,24 @@ func (a *api) AcceptDisks(ctx context.Context, req *connect.Request[agentv1.Acce
 		err = a.disks.Accept(set, req.Msg.From, req.Msg.Label.Handover(), admit)
 	}
 	return reply(&agentv1.AcceptDisksResponse{}, err)
+}
+
+// expectStopped checks the set that a stopped VM's host offers, and returns the one that this host is to fill.
+func (a *api) expectStopped(ctx context.Context, vm fleet.VM, move string, encoded []byte) (set localdisk.Set, admit localdisk.Admit, err error) {
+	var offered localdisk.Set
+	if err := cmp.Or(json.Unmarshal(encoded, &offered), a.kernel.CheckMTUs(vm.NICs())); err != nil {
+		return set, nil, err
+	}
+	if vm.DisksID() != offered.ID || len(offered.Files) == 0 {
+		return set, nil, fmt.Errorf("the ledger does not give those disks of %s to %s", vm.Name, vm.Host)
+	}
+	set = localdisk.Set{VM: vm.Name, ID: offered.ID, Files: offered.Files, Dirs: offered.Dirs}
+	if vm.Hypervisor == fleet.Libvirt {
+		set.OnLive, admit, err = a.expectDomain(ctx, vm, move, offered)
+	} else {
+		admit, err = a.files().expectGuest(vm, offered)
+	}
+	return set, admit, err
 }
 
 func (a *api) expectDomain(ctx context.Context, vm fleet.VM, move string, offered localdisk.Set) (onLive json.RawMessage, _ localdisk.Admit, err error) {

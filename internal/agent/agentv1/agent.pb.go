@@ -944,7 +944,11 @@ type ShowDisksRequest struct {
 	// As fleet.Spec.DisksID gives it.
 	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Also look at the disks themselves.
-	Inspect       bool `protobuf:"varint,3,opt,name=inspect,proto3" json:"inspect,omitempty"`
+	Inspect bool `protobuf:"varint,3,opt,name=inspect,proto3" json:"inspect,omitempty"`
+	// For a dry run, with `inspect`: the VM's host is to return its `set`, and any other host is to
+	// check the `offered` one.
+	DryRun        bool   `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Offered       []byte `protobuf:"bytes,5,opt,name=offered,proto3" json:"offered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1004,20 @@ func (x *ShowDisksRequest) GetInspect() bool {
 	return false
 }
 
+func (x *ShowDisksRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *ShowDisksRequest) GetOffered() []byte {
+	if x != nil {
+		return x.Offered
+	}
+	return nil
+}
+
 type ShowDisksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Label *DiskLabel             `protobuf:"bytes,1,opt,name=label,proto3" json:"label,omitempty"`
@@ -1013,7 +1031,11 @@ type ShowDisksResponse struct {
 	// The size of the local disks, without their holes.
 	LocalBytes int64 `protobuf:"varint,20,opt,name=local_bytes,json=localBytes,proto3" json:"local_bytes,omitempty"`
 	// Why the disks cannot move, or were not found.
-	Obstacle      string `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Obstacle string `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// As in an OfferDisksResponse, but without a domain's passwords and firmware state.
+	Set []byte `protobuf:"bytes,6,opt,name=set,proto3" json:"set,omitempty"`
+	// Why the host would not accept the offered set.
+	Refusal       string `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,6 +1108,20 @@ func (x *ShowDisksResponse) GetLocalBytes() int64 {
 func (x *ShowDisksResponse) GetObstacle() string {
 	if x != nil {
 		return x.Obstacle
+	}
+	return ""
+}
+
+func (x *ShowDisksResponse) GetSet() []byte {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *ShowDisksResponse) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
 	}
 	return ""
 }
@@ -6742,11 +6778,13 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04B\x0f\xbaH\f2\n" +
 	"\x18\x80\x80\x80\x80\x80\x80\x80\x80@R\x05epoch\x122\n" +
 	"\x04move\x18\x03 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\x04move\x122\n" +
-	"\x04peer\x18\x04 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\x04peer\"L\n" +
+	"\x04peer\x18\x04 \x01(\tB\x1e\xbaH\x1br\x192\x17^[a-zA-Z0-9._@-]{0,64}$R\x04peer\"\x7f\n" +
 	"\x10ShowDisksRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
-	"\ainspect\x18\x03 \x01(\bR\ainspect\"\xf4\x01\n" +
+	"\ainspect\x18\x03 \x01(\bR\ainspect\x12\x17\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12\x18\n" +
+	"\aoffered\x18\x05 \x01(\fR\aoffered\"\xb6\x02\n" +
 	"\x11ShowDisksResponse\x12/\n" +
 	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12\x18\n" +
 	"\avisible\x18\x02 \x01(\bR\avisible\x12\x14\n" +
@@ -6754,7 +6792,9 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x0eused_by_others\x18\x05 \x01(\bR\fusedByOthers\x121\n" +
 	"\vlocal_bytes\x18\x14 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\n" +
 	"localBytes\x12%\n" +
-	"\bobstacle\x18\x04 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\bobstacle\"&\n" +
+	"\bobstacle\x18\x04 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\bobstacle\x12\x1b\n" +
+	"\x03set\x18\x06 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80\x10R\x03set\x12#\n" +
+	"\arefusal\x18\a \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\arefusal\"&\n" +
 	"\x10ListDisksRequest\x12\x12\n" +
 	"\x04dirs\x18\x01 \x03(\tR\x04dirs\"T\n" +
 	"\x11ListDisksResponse\x12?\n" +

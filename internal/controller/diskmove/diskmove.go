@@ -75,7 +75,11 @@ func (m *Mover) begin(ctx context.Context, vm string, interruption error) (_ con
 }
 
 // Reassign is a jobs.Reassigner. It moves the VM's disks if they are local, and then gives the VM to a host.
-func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, copying func(fleet.Bytes)) error {
+func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, terms jobs.Terms) error {
+	if terms.DryRun {
+		_, err := m.mustMove(ctx, vm, to, true)
+		return err
+	}
 	if vm.DisksID() == "" {
 		return m.Give(ctx, vm, to)
 	}
@@ -84,36 +88,13 @@ func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, copying fu
 		return err
 	}
 	defer end()
-	here, err := m.inspect(ctx, vm, vm.Host)
-	if err != nil {
+	switch must, err := m.mustMove(ctx, vm, to, false); {
+	case errors.Is(err, errUnsettled):
+		return cmp.Or(m.locate(ctx, vm), err)
+	case err != nil || to == "":
 		return err
-	}
-	switch label := here.GetLabel().Handover(); {
-	case label.State == handover.DiskDamaged:
-		return fmt.Errorf("%w: its disk is %v", jobs.ErrMustStay, label)
-	case label.State != "" && !label.MayBoot():
-		return cmp.Or(m.locate(ctx, vm), errors.New("an earlier move of its disks has only just ended"))
-	case vm.Hypervisor == fleet.Libvirt && !here.GetLocal() && here.GetObstacle() == "":
-		return jobs.ErrNoLocalDisks
-	case to == "":
-		return nil
-	case vm.Hypervisor == fleet.Libvirt && here.Obstacle != "":
-		return fmt.Errorf("%w: %s", jobs.ErrMustStay, here.Obstacle)
-	case here.GetVisible() && !here.Local:
+	case !must:
 		return m.Give(ctx, vm, to)
-	}
-	there, err := m.inspect(ctx, vm, to)
-	switch {
-	case err != nil:
-		return err
-	case sharesDisk(here, there), there == nil && here == nil:
-		return m.Give(ctx, vm, to)
-	case there == nil:
-		return fmt.Errorf("%w: the agent of %s is too old to take a local disk", jobs.ErrUnfitHost, to)
-	case !here.GetLocal():
-		return fmt.Errorf("%w: %s lacks its disk, and %s cannot send it: %s", jobs.ErrUnfitHost, to, vm.Host, cmp.Or(here.GetObstacle(), there.Obstacle))
-	case here.Obstacle != "":
-		return fmt.Errorf("%w: %s", jobs.ErrMustStay, here.Obstacle)
 	}
 	if err := m.CheckIsNewest(ctx, vm, vm.Host); err != nil {
 		if refused, is := errors.AsType[*connect.Error](err); is && refused.Code() == connect.CodeFailedPrecondition {
@@ -122,7 +103,46 @@ func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, copying fu
 		}
 		return err
 	}
-	return m.move(ctx, vm, to, copying)
+	return m.move(ctx, vm, to, terms)
+}
+
+var errUnsettled = errors.New("an earlier move of its disks has only just ended")
+
+// mustMove reports whether a host can take the VM only with a copy of its disks, and fails if it cannot take the VM at all.
+// It changes nothing. A dry run also learns what that host would say to the offer of the disks.
+func (m *Mover) mustMove(ctx context.Context, vm fleet.VM, to string, dryRun bool) (bool, error) {
+	here, err := m.show(ctx, vm.Host, &agentv1.ShowDisksRequest{Vm: vm.Name, Id: vm.DisksID(), Inspect: true, DryRun: dryRun})
+	if err != nil {
+		return false, err
+	}
+	switch label := here.GetLabel().Handover(); {
+	case label.State == handover.DiskDamaged:
+		return false, fmt.Errorf("%w: its disk is %v", jobs.ErrMustStay, label)
+	case label.State != "" && !label.MayBoot():
+		return false, errUnsettled
+	case vm.Hypervisor == fleet.Libvirt && !here.GetLocal() && here.GetObstacle() == "":
+		return false, jobs.ErrNoLocalDisks
+	case to == "":
+		return false, nil
+	case vm.Hypervisor == fleet.Libvirt && here.Obstacle != "":
+		return false, fmt.Errorf("%w: %s", jobs.ErrMustStay, here.Obstacle)
+	case here.GetVisible() && !here.Local:
+		return false, nil
+	}
+	there, err := m.show(ctx, to, &agentv1.ShowDisksRequest{Vm: vm.Name, Id: vm.DisksID(), Inspect: true, DryRun: here.GetSet() != nil, Offered: here.GetSet()})
+	switch {
+	case err != nil, sharesDisk(here, there), there == nil && here == nil:
+		return false, err
+	case there == nil:
+		return false, fmt.Errorf("%w: the agent of %s is too old to take a local disk", jobs.ErrUnfitHost, to)
+	case !here.GetLocal():
+		return false, fmt.Errorf("%w: %s lacks its disk, and %s cannot send it: %s", jobs.ErrUnfitHost, to, vm.Host, cmp.Or(here.GetObstacle(), there.Obstacle))
+	case here.Obstacle != "":
+		return false, fmt.Errorf("%w: %s", jobs.ErrMustStay, here.Obstacle)
+	case there.Refusal != "":
+		return false, fmt.Errorf("%w: on %s, %s", jobs.ErrUnfitHost, to, there.Refusal)
+	}
+	return true, nil
 }
 
 // MustCopy reports whether the VM has local disks that another host lacks.
@@ -144,10 +164,14 @@ func sharesDisk(owner, other *agentv1.ShowDisksResponse) bool {
 // inspect asks a host about the VM's disks. It returns nil if the host is powered off, or its agent
 // is too old to answer.
 func (m *Mover) inspect(ctx context.Context, vm fleet.VM, host string) (*agentv1.ShowDisksResponse, error) {
+	return m.show(ctx, host, &agentv1.ShowDisksRequest{Vm: vm.Name, Id: vm.DisksID(), Inspect: true})
+}
+
+func (m *Mover) show(ctx context.Context, host string, request *agentv1.ShowDisksRequest) (*agentv1.ShowDisksResponse, error) {
 	if m.isOff(host) {
 		return nil, nil
 	}
-	shown, err := call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.ShowDisks, &agentv1.ShowDisksRequest{Vm: vm.Name, Id: vm.DisksID(), Inspect: true})
+	shown, err := call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.ShowDisks, request)
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		return nil, nil
 	}
@@ -161,7 +185,7 @@ func (m *Mover) isOff(name string) bool {
 
 var errCopyFailed = errors.New("the copy of its disks failed")
 
-func (m *Mover) move(ctx context.Context, vm fleet.VM, to string, copying func(fleet.Bytes)) (err error) {
+func (m *Mover) move(ctx context.Context, vm fleet.VM, to string, terms jobs.Terms) (err error) {
 	for _, host := range slices.Sorted(slices.Values([]string{vm.Host, to})) {
 		drive, _ := m.drives.LoadOrStore(host, make(chan struct{}, 1))
 		select {
@@ -172,14 +196,14 @@ func (m *Mover) move(ctx context.Context, vm fleet.VM, to string, copying func(f
 		}
 	}
 	for range attempts {
-		if err = m.attempt(ctx, vm, to, copying); !errors.Is(err, errCopyFailed) || !wait.For(ctx, retryInterval) {
+		if err = m.attempt(ctx, vm, to, terms); !errors.Is(err, errCopyFailed) || !wait.For(ctx, retryInterval) {
 			return err
 		}
 	}
 	return fmt.Errorf("%w: %w", jobs.ErrUnfitHost, err)
 }
 
-func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, copying func(fleet.Bytes)) error {
+func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, terms jobs.Terms) error {
 	move, began := rand.Text(), time.Now()
 	offer, err := call(ctx, m, vm.Host, callTimeout, agentv1.AgentServiceClient.OfferDisks, &agentv1.OfferDisksRequest{Vm: vm.Name, Move: move, To: to})
 	if err != nil {
@@ -189,7 +213,7 @@ func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, copying fun
 	if err != nil {
 		return asRefusal(err, jobs.ErrUnfitHost, to)
 	}
-	copying(fleet.Bytes(offer.Size))
+	terms.Copying(fleet.Bytes(offer.Size))
 	sent, err := m.send(ctx, vm, move, to)
 	if err != nil {
 		err = asRefusal(err, errCopyFailed, vm.Host)

@@ -2,6 +2,8 @@ package jobs
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -10,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
 // This file tells an admission what the hosts say of local disks.
@@ -41,10 +44,42 @@ func (r *Runner) askOfStoppedDisks(pending *job.Admission, draft *job.Job) {
 	answers := askAll(r.term, agentCallTimeout, r.fleet, byHost, func(ctx context.Context, agent agentv1.AgentServiceClient, vms []string) (*connect.Response[agentv1.NeedsResponse], error) {
 		return agent.Needs(ctx, connect.NewRequest(&agentv1.NeedsRequest{Stopped: vms}))
 	})
+	var withDisks []string
 	for host, answer := range fleet.InOrder(answers) {
 		record, _ := r.fleet.Host(host)
 		for _, name := range byHost[host] {
 			pending.AddStoppedDisks(record.Host, disksOf(answer.Disks[name], host))
+			if answer.Disks[name] != nil {
+				withDisks = append(withDisks, name)
+			}
 		}
+	}
+	if draft.Order.DryRun {
+		r.tryStoppedDisks(draft, withDisks)
+	}
+}
+
+// tryStoppedDisks has a dry run offer stopped VMs to the hosts that its job would ask, so that it names those that would stay.
+func (r *Runner) tryStoppedDisks(draft *job.Job, vms []string) {
+	ctx, cancel := context.WithTimeout(r.term, dryRunCallTimeout)
+	defer cancel()
+	for len(vms) > 0 {
+		var offers []job.Reassign
+		r.with(func(s *job.State, _ time.Time) {
+			offers, vms = draft.OffersToTry(vms, r.fleet.View(s.ScopeToPlan(draft)))
+		})
+		wait.Do(offers, func(a job.Reassign) {
+			err := r.reassign(ctx, a.VM, a.To, Terms{DryRun: true})
+			if err == nil {
+				return
+			}
+			if !errors.Is(err, ErrMustStay) && !errors.Is(err, ErrUnfitHost) {
+				err = fmt.Errorf("the VM is stopped, and the dry run could not check its local disks: %w", err)
+			}
+			r.with(func(*job.State, time.Time) {
+				noteRefused(a, err)
+				vms = append(vms, a.VM.Name)
+			})
+		})
 	}
 }

@@ -200,7 +200,7 @@ func (r *Runner) reassignWhileJobLasts(a job.Reassign) error {
 	defer stop()
 	copied := false
 	note := func(copy string) { r.update(func(*job.State, time.Time) { a.Job.NoteLocalDisks(a.VM.Name, copy) }) }
-	err := r.reassign(ctx, a.VM, a.To, func(size fleet.Bytes) {
+	err := r.reassign(ctx, a.VM, a.To, Terms{Copying: func(size fleet.Bytes) {
 		copied = true
 		note(fmt.Sprintf("%s is stopped, and its %v of local disks are being copied to %s", a.VM.Name, size, a.To))
 		r.work.Go(func() {
@@ -209,7 +209,7 @@ func (r *Runner) reassignWhileJobLasts(a job.Reassign) error {
 				r.with(func(*job.State, time.Time) { ended = a.Job.Outcome != "" })
 			}
 		})
-	})
+	}})
 	if copied {
 		note("")
 	}
@@ -231,15 +231,18 @@ func (r *Runner) reassignStopped(a job.Reassign) {
 			Details: map[string]string{"tenant": a.VM.Tenant, "from": a.VM.Host, "to": a.To},
 		})
 	} else if errors.Is(err, ErrMustStay) || errors.Is(err, ErrUnfitHost) {
-		r.update(func(*job.State, time.Time) {
-			if errors.Is(err, ErrUnfitHost) && a.Job.IsDrain() {
-				a.Job.NoteRefusal(a, strings.TrimPrefix(err.Error(), ErrUnfitHost.Error()+": "))
-			} else {
-				a.Job.NoteStay(a.VM.Name, err.Error())
-			}
-		})
+		r.update(func(*job.State, time.Time) { noteRefused(a, err) })
 	} else if wait.For(r.term, surveyInterval) {
 		slog.Warn("could not give a stopped VM to another host, and will try again", "vm", a.VM.Name, "to", a.To, "error", err)
+	}
+}
+
+// noteRefused has a drain try another host, if only this one is unfit. Otherwise the VM stays.
+func noteRefused(a job.Reassign, err error) {
+	if errors.Is(err, ErrUnfitHost) && a.Job.IsDrain() {
+		a.Job.NoteRefusal(a, strings.TrimPrefix(err.Error(), ErrUnfitHost.Error()+": "))
+	} else {
+		a.Job.NoteStay(a.VM.Name, err.Error())
 	}
 }
 

@@ -86,9 +86,15 @@ type Runner struct {
 	followers map[*attempt.Attempt]*follower
 }
 
-// A Reassigner gives a stopped VM to another host, and fails if its record has changed. It calls
-// copying as it begins to copy local disks. Given no host, it only finds out whether a domain has those.
-type Reassigner func(ctx context.Context, vm fleet.VM, to string, copying func(fleet.Bytes)) error
+// A Reassigner gives a stopped VM to another host, and fails if its record has changed. Given no
+// host, it only finds out whether a domain has local disks.
+type Reassigner func(ctx context.Context, vm fleet.VM, to string, terms Terms) error
+
+// Terms are what a job asks of a Reassigner.
+type Terms struct {
+	DryRun  bool              // only fail as the reassignment would
+	Copying func(fleet.Bytes) // is called as the copy of local disks begins
+}
 
 // Checkpoints see to it that the store forgets no move unnoticed.
 type Checkpoints interface {

@@ -9,6 +9,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/controller/lifecycle"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
@@ -76,7 +77,7 @@ func (d *Driver) carryDisks(ctx context.Context, p *pursuit) error {
 		return nil
 	}
 	defer p.allowForGrace()
-	if err := d.Disks.Reassign(ctx, p.vm.VM, p.goal.At, func(fleet.Bytes) {}); err != nil {
+	if err := d.Disks.Reassign(ctx, p.vm.VM, p.goal.At, jobs.Terms{Copying: func(fleet.Bytes) {}}); err != nil {
 		return err
 	}
 	return d.observe(ctx, p)

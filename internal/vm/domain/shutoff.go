@@ -43,6 +43,16 @@ func (c Config) DescribeShutOff(ctx context.Context, vm fleet.Spec) (files []lib
 	return files, s, err
 }
 
+// WithoutSecrets returns a description that lacks the domain's passwords, UEFI variables and TPM.
+func (c Config) WithoutSecrets(ctx context.Context, vm fleet.Spec, s libvirt.ShutOff) (libvirt.ShutOff, error) {
+	s.Firmware = nil
+	err := c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
+		s.Definition, err = daemon.DomainGetXMLDesc(domain, virt.DomainXMLInactive|virt.DomainXMLMigratable)
+		return err
+	})
+	return s, err
+}
+
 // An Arrival is a domain that is shut off, and whose local files have been copied to this host.
 type Arrival struct {
 	ID       string          `json:"id"` // differs for each

@@ -37,6 +37,32 @@ func (a *Admission) AddStoppedDisks(host fleet.Host, disks plan.Disks) {
 	a.stopped.times[host.Name] = min(a.stopped.times[host.Name]+min(link.Time(disks.Size), fleet.Forever/4)+disks.TimeAtDrives(host.Name, host.Name, link), fleet.Forever/4)
 }
 
+// OffersToTry is for a dry run, and takes stopped VMs that have local disks. It returns the next offer for
+// some of them, and the VMs that it has left for later. A VM that no host is left for gets a task, which says why.
+func (j *Job) OffersToTry(vms []string, v *View) (offers []Reassign, later []string) {
+	now := min(len(vms), reassignmentsAtOnce)
+	for _, name := range vms[:now] {
+		vm, task := v.VMs[name], j.ByVM[name]
+		j.NoteLocalDisks(name, "")
+		if !j.takesStopped(vm) {
+			continue
+		}
+		offer := Reassign{Job: j, VM: vm.VM}
+		for _, h := range fleet.InOrder(v.Fleet) {
+			if j.IsReturn() && h.Name == task.Within && h.Name != vm.Host && j.staying[name] == "" || j.IsDrain() && j.mayReassignTo(h) && j.mayOffer(vm.VM, h) {
+				offer.To = h.Name
+				break
+			}
+		}
+		if offer.To != "" {
+			offers = append(offers, offer)
+		} else if task == nil {
+			j.Add(vm.Spec, vm.Host).SetState(TaskSkipped, j.planForStopped(vm, v))
+		}
+	}
+	return offers, vms[now:]
+}
+
 // showDisks completes the draft's plan.
 func (a *Admission) showDisks() {
 	p := a.draft.Plan
