@@ -41,6 +41,9 @@ func (w *baseWriters) check(ctx context.Context, set localdisk.Set, maxAge time.
 		if err != nil {
 			return fmt.Errorf("cannot tell whether another VM writes %s: %w", path, err)
 		}
+		if writer != "" && maxAge > 0 {
+			return w.check(ctx, set, 0) // no old listing refuses a VM
+		}
 		if writer != "" {
 			return fmt.Errorf("%s is a disk that %s writes on this host, so no other VM may depend on it; give that disk another name", path, writer)
 		}

@@ -373,7 +373,7 @@ func dryRun(w io.Writer, job *ferryv1.Job) {
 	if job.Order.At == nil { // a schedule's is part of its plan
 		atRisk(w, job)
 	}
-	differences(w, slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Task) bool { return m.State == ferryv1.Refused }))
+	differences(w, slices.DeleteFunc(slices.Clone(job.Moves), func(m *ferryv1.Task) bool { return m.State == ferryv1.Refused || m.State == ferryv1.Skipped }))
 	skipped(w, job)
 	reasons(w, job.Plan.GetBlockers())
 	fmt.Fprintln(w, "  this was a dry run; nothing was changed")
