@@ -73,6 +73,9 @@ type File struct {
 	// hidden, overwritten or deleted.
 	ReadOnly bool `json:"read_only,omitzero"`
 
+	// Ends is a digest of a read-only file's first and last bytes, with which a dry run tells most images apart.
+	Ends string `json:"ends,omitzero"`
+
 	Mode uint32 `json:"mode"`
 	UID  uint32 `json:"uid"`
 	GID  uint32 `json:"gid"`
@@ -119,7 +122,15 @@ func describe(path string, readOnly bool) (File, error) {
 		return File{}, fmt.Errorf("%s has another hard link, by which an old copy could be booted after a move", path)
 	}
 	size := fleet.Bytes(status.Size)
-	return File{filepath.Clean(path), size, min(size, fleet.Bytes(status.Blocks)*512), 0, false, readOnly, status.Mode & 0o666, status.Uid, status.Gid}, nil
+	file := File{
+		Path: filepath.Clean(path), Size: size, Allocated: min(size, fleet.Bytes(status.Blocks)*512), ReadOnly: readOnly,
+		Mode: status.Mode & 0o666, UID: status.Uid, GID: status.Gid,
+	}
+	var err error
+	if readOnly {
+		file.Ends, err = digestEnds(path, size)
+	}
+	return file, err
 }
 
 func beside(path, kind string) string {

@@ -2,11 +2,16 @@ package localdisk
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/durable"
 	"github.com/tallowmere/ferry/internal/vm/guestfile"
 	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
@@ -21,6 +26,23 @@ func (s Set) ReadOnlyHere() (paths []string) {
 		paths = append(paths, f.Path)
 	}
 	return paths
+}
+
+func digestEnds(path string, size fleet.Bytes) (string, error) {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	digest, n := sha256.New(), int64(min(size, sampledEnd))
+	_, err = io.Copy(digest, io.MultiReader(io.NewSectionReader(file, 0, n), io.NewSectionReader(file, int64(size)-n, n)))
+	return fmt.Sprintf("%.16x", digest.Sum(nil)), err
+}
+
+// looksTheSameHere is a quick test of a read-only file. Only the copy compares all of it.
+func (f File) looksTheSameHere() bool {
+	here, err := describe(f.Path, true)
+	return err == nil && here.Size == f.Size && (f.Ends == "" || here.Ends == f.Ends) // the last release gives no Ends
 }
 
 // pin notes a read-only file's state, before it is compared or once it has been filled.

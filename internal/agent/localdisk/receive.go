@@ -122,7 +122,7 @@ func (h *Host) findRoom(set Set) ([]Labelled, error) {
 	var lacking []File
 	for _, f := range set.Files {
 		if !f.isLacking() {
-			if status, err := os.Stat(f.Path); set.HasDisk() && h.config.GuestDirs.Holds(f.Path) && (err != nil || status.Size() != int64(f.Size)) {
+			if set.HasDisk() && h.config.GuestDirs.Holds(f.Path) && !f.looksTheSameHere() {
 				return nil, differs(f.Path)
 			}
 			continue

@@ -41,3 +41,6 @@ const (
 	// headroom is the share of a drive that no move takes, since the VMs there have sparse images that grow.
 	headroom = 0.05
 )
+
+// sampledEnd is how much of each end of a base image a dry run compares. It is a guess, and covers a partition table.
+const sampledEnd = 64 * fleet.KiB
