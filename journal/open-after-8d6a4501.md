@@ -62,7 +62,6 @@ One lead may be of rank 1: memory that runs out on a destination after a copy is
 
 These patches have not been through the gate. Delete each once it is merged.
 
-- [Bugs 503 to 506](unmerged-503-to-506.patch). Its four tests passed once, and were not run without the fix. A stopped VM's dry run lacks the destination's refusals.
 - [Bugs 514 to 516, and 641](unmerged-514-to-516.patch).
 - [The rest of bug 144](unmerged-144.patch), which is unfinished.
 
