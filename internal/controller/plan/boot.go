@@ -99,7 +99,7 @@ func (m *Transfer) isBoot() bool { return m.From == "" }
 // makes any refusal.
 func (n *node) seemsToRun(vm *fleet.Spec) bool {
 	mtu := vm.Network.OrDefault().MTU
-	carries := mtu <= fleet.DefaultMTU || n.LinkMTU == 0 || n.LinkMTU >= mtu+fleet.TunnelOverhead
+	carries := n.LinkMTU == 0 || n.LinkMTU >= mtu+fleet.TunnelOverhead
 	return carries && (vm.Guest.Accelerator != fleet.KVM || n.Accelerator == fleet.KVM)
 }
 

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 
+	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -34,7 +35,7 @@ const TrunkPort = 7410
 // MaxParts is how many machines the trunks' numbering has room for.
 const MaxParts = 1 << 12
 
-// mtu is the largest packet that a trunk can carry in one piece.
+// mtu is the largest packet that a trunk can carry in one piece, but no less than hosts need.
 func (p Parts) mtu() (int, error) {
 	const vxlanHeaders = 50
 	mtu := underlayMTU
@@ -52,7 +53,7 @@ func (p Parts) mtu() (int, error) {
 		}
 		mtu = min(mtu, link.Attrs().MTU-vxlanHeaders)
 	}
-	return mtu, nil
+	return max(mtu, fleet.DefaultMTU+fleet.TunnelOverhead), nil
 }
 
 // A piece is a switch on one machine. Its trunk's addresses follow from that.

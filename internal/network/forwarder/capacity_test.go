@@ -55,3 +55,15 @@ func TestANewAgentEnlargesTheTablesEvenForPortsThatItDoesNotAdopt(t *testing.T) 
 		t.Errorf("the kernel holds %d routes, and a fleet may have %d", size, fleet.MaxInterfaces)
 	}
 }
+
+// Bug 538. The agent has yet to adopt any port.
+func TestAnUpgradeDropsNoFrameWithAnOpenChecksum(t *testing.T) {
+	a, _, _ := newHosts(t)
+	server, sender := a.boot(vm), a.bootWithOffloads(client)
+	a.shrinkTables(t)
+	a.open()
+	must.Get(sender.Write(append(leaveChecksum(udpHeader, udpChecksum), datagram(client, vm, 1)...)))
+	if server.receive(frameTimeout) == nil {
+		t.Error("the frame was dropped")
+	}
+}

@@ -33,14 +33,19 @@ func (f *Forwarder) openChecksumLink() error {
 	return f.setUpChecksumLink()
 }
 
-// keepChecksumLink makes the link again if it has been deleted, and turns its offload off if that has been turned on.
+// keepChecksumLink undoes whatever has been done to the link, even its deletion.
 func (f *Forwarder) keepChecksumLink() error {
 	f.linking.Lock()
 	defer f.linking.Unlock()
-	if !f.hasChecksumLink || turnOffChecksumOffload(f.packets, checksumEntrance) == nil {
+	if !f.hasChecksumLink {
 		return nil
 	}
-	return f.setUpChecksumLink()
+	entrance, noEntrance := f.links.LinkByName(checksumEntrance)
+	exit, noExit := f.links.LinkByName(checksumExit)
+	if errors.Join(noEntrance, noExit, turnOffChecksumOffload(f.packets, checksumEntrance)) != nil || !isUp(entrance) {
+		return f.setUpChecksumLink()
+	}
+	return f.keepAttached(exit, f.kernel.BackToPort)
 }
 
 func (f *Forwarder) setUpChecksumLink() error {

@@ -20,10 +20,10 @@ import (
 func openLinks() (*netlink.Handle, error) { return netlink.NewHandle(unix.NETLINK_ROUTE) }
 
 // openTunnel finds or makes the one VXLAN device. It has no tenant or peer of
-// its own: the programs give those frame by frame.
-func openTunnel(links *netlink.Handle) (netlink.Link, error) {
+// its own: the programs give those frame by frame. With an index of zero, the kernel picks one.
+func openTunnel(links *netlink.Handle, index int) (netlink.Link, error) {
 	attrs := netlink.NewLinkAttrs()
-	attrs.Name = tunnelName
+	attrs.Name, attrs.Index = tunnelName, index
 	attrs.MTU = fleet.MaxMTU // each port has its own network's
 	if err := links.LinkAdd(&netlink.Vxlan{LinkAttrs: attrs, FlowBased: true, Port: vxlanPort}); err != nil && !errors.Is(err, unix.EEXIST) {
 		return nil, fmt.Errorf("make the tunnel %s: %w", tunnelName, err)

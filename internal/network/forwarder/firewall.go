@@ -17,6 +17,7 @@ import (
 // Other hosts take VXLAN from this host's address. Any process here could send that from an ordinary
 // socket, and so could a guest whose packets this host masquerades. The first rule below stops both.
 // Any process could also bind a socket to a VM's port, or to its guest's TAP, and broadcast into it. The second stops that.
+// A guest or a container whose packets this host routes could pose as another host. The third stops that.
 //
 //	table inet ferry {
 //		chain tunnel_only {
@@ -24,16 +25,21 @@ import (
 //			udp dport 4789 ip saddr SELF iifname != "ferry0" counter drop
 //			oifgroup 4789 counter drop
 //		}
+//		chain routed {
+//			type filter hook forward priority 300
+//			udp dport 4789 fib saddr . iif oif 0 counter drop
+//		}
 //	}
 //
-// At that hook, a packet that a tunnel has just made counts as coming from the tunnel's device. What the programs
+// At the first hook, a packet that a tunnel has just made counts as coming from the tunnel's device. What the programs
 // deliver to a port passes no hook. So the rules ask nothing of the programs, and those of an earlier agent pass
 // them too. Like the programs, they outlast the agent.
 const (
 	firewallTable    = "ferry"
 	firewallChain    = "tunnel_only"
+	routedChain      = "routed"
 	firewallPriority = 300 // after source NAT
-	firewallHandle   = 2   // a new table numbers its chain 1, and then its rules
+	firewallHandle   = 3   // a new table numbers its chains 1 and 2, and then its rules
 
 	portGroup = guesttap.Group
 )
@@ -74,28 +80,34 @@ func (w *firewall) install() error {
 	device := make([]byte, unix.IFNAMSIZ) // by name, or a saved copy of the rules could not be loaded at boot
 	copy(device, tunnelName)
 	table := text(unix.NFTA_TABLE_NAME, firewallTable)
-	hook := nested(unix.NFTA_CHAIN_HOOK, number(unix.NFTA_HOOK_HOOKNUM, unix.NF_INET_POST_ROUTING), number(unix.NFTA_HOOK_PRIORITY, firewallPriority))
-	rule := func(expressions ...[]byte) []byte {
-		return nftMessage(unix.NFT_MSG_NEWRULE, unix.NLM_F_CREATE|unix.NLM_F_APPEND, text(unix.NFTA_RULE_TABLE, firewallTable), text(unix.NFTA_RULE_CHAIN, firewallChain),
+	chain := func(name string, hook uint32) []byte {
+		return nftMessage(unix.NFT_MSG_NEWCHAIN, unix.NLM_F_CREATE, text(unix.NFTA_CHAIN_TABLE, firewallTable), text(unix.NFTA_CHAIN_NAME, name), text(unix.NFTA_CHAIN_TYPE, "filter"),
+			nested(unix.NFTA_CHAIN_HOOK, number(unix.NFTA_HOOK_HOOKNUM, hook), number(unix.NFTA_HOOK_PRIORITY, firewallPriority)))
+	}
+	rule := func(chain string, expressions ...[]byte) []byte {
+		return nftMessage(unix.NFT_MSG_NEWRULE, unix.NLM_F_CREATE|unix.NLM_F_APPEND, text(unix.NFTA_RULE_TABLE, firewallTable), text(unix.NFTA_RULE_CHAIN, chain),
 			nested(unix.NFTA_RULE_EXPRESSIONS, append(expressions, expression("counter"), dropVerdict())...))
 	}
-	forgedTunnel := rule(
+	isVXLAN := slices.Concat(
 		loadMeta(unix.NFT_META_NFPROTO), compare(unix.NFT_CMP_EQ, []byte{unix.NFPROTO_IPV4}),
 		loadMeta(unix.NFT_META_L4PROTO), compare(unix.NFT_CMP_EQ, []byte{unix.IPPROTO_UDP}),
 		loadPayload(unix.NFT_PAYLOAD_TRANSPORT_HEADER, udpDestination, 2), compare(unix.NFT_CMP_EQ, binary.BigEndian.AppendUint16(nil, vxlanPort)),
+	)
+	forgedSource := rule(routedChain, isVXLAN, loadWayBack(), compare(unix.NFT_CMP_EQ, make([]byte, 4)))
+	forgedTunnel := rule(firewallChain, isVXLAN,
 		loadPayload(unix.NFT_PAYLOAD_NETWORK_HEADER, ipSource, 4), compare(unix.NFT_CMP_EQ, w.self.AsSlice()),
 		loadMeta(unix.NFT_META_IIFNAME), compare(unix.NFT_CMP_NEQ, device),
 	)
-	intoAPort := rule(loadMeta(unix.NFT_META_OIFGROUP), compare(unix.NFT_CMP_EQ, binary.NativeEndian.AppendUint32(nil, portGroup)))
+	intoAPort := rule(firewallChain, loadMeta(unix.NFT_META_OIFGROUP), compare(unix.NFT_CMP_EQ, binary.NativeEndian.AppendUint32(nil, portGroup)))
 	err := w.exchange(nftBatch(
 		nftMessage(unix.NFT_MSG_NEWTABLE, unix.NLM_F_CREATE, table), // so that there is one to delete
 		nftMessage(unix.NFT_MSG_DELTABLE, 0, table),
 		nftMessage(unix.NFT_MSG_NEWTABLE, unix.NLM_F_CREATE, table),
-		nftMessage(unix.NFT_MSG_NEWCHAIN, unix.NLM_F_CREATE, text(unix.NFTA_CHAIN_TABLE, firewallTable), text(unix.NFTA_CHAIN_NAME, firewallChain), hook, text(unix.NFTA_CHAIN_TYPE, "filter")),
-		forgedTunnel, intoAPort,
+		chain(firewallChain, unix.NF_INET_POST_ROUTING), chain(routedChain, unix.NF_INET_FORWARD),
+		forgedTunnel, intoAPort, forgedSource,
 	))
 	if err != nil {
-		return fmt.Errorf("keep other processes out of tenants' networks: %w (the kernel needs the module nf_tables)", err)
+		return fmt.Errorf("keep other processes out of tenants' networks: %w (the kernel needs the modules nf_tables and nft_fib_inet)", err)
 	}
 	return nil
 }
@@ -168,6 +180,11 @@ func loadMeta(key uint32) []byte {
 
 func loadPayload(header, offset, size uint32) []byte {
 	return expression("payload", number(unix.NFTA_PAYLOAD_DREG, unix.NFT_REG_1), number(unix.NFTA_PAYLOAD_BASE, header), number(unix.NFTA_PAYLOAD_OFFSET, offset), number(unix.NFTA_PAYLOAD_LEN, size))
+}
+
+// loadWayBack loads the index of the interface on which the packet came, or zero if no route to its source leads there.
+func loadWayBack() []byte {
+	return expression("fib", number(unix.NFTA_FIB_DREG, unix.NFT_REG_1), number(unix.NFTA_FIB_RESULT, unix.NFT_FIB_RESULT_OIF), number(unix.NFTA_FIB_FLAGS, unix.NFTA_FIB_F_SADDR|unix.NFTA_FIB_F_IIF))
 }
 
 func compare(op uint32, value []byte) []byte {

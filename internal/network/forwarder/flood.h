@@ -20,6 +20,9 @@
 #define LEAST_COPIES 10
 #define BURST_NS 250000000
 
+// A number that no member has any more costs one lookup, which takes under 100 ns.
+#define VACANCIES_PER_COPY 100
+
 // A tenant's members are numbered from 0. A member keeps its number for as long
 // as it exists, so that no change to the list makes a frame skip or repeat another.
 struct member {
@@ -42,6 +45,7 @@ struct sender {
 
 // Only the tenants that have a port on this host are listed.
 TABLE(tenants, __u32, struct tenant, 1 << 12);
+TABLE(vacancies, __u32, __u32, 1 << 12); // by VNI: how many of those numbers no member has
 TRIE(members, struct member, struct mac, 1 << 20);
 TABLE(spent_until, struct sender, __u64, 1 << 13); // on the kernel's clock
 
@@ -116,7 +120,10 @@ static __always_inline int replicate(struct __sk_buff *skb, const struct key *fr
 		return drop(DROP_BROADCAST);
 	if (tenant.too_large)
 		return drop(DROP_TENANT_TOO_LARGE);
-	if (!charge(skb, from->vni, tenant.numbers))
+	__u32 vacant = 0;
+	if (!lookup(&vacancies, &from->vni, &vacant) || vacant > tenant.numbers)
+		vacant = 0;
+	if (!charge(skb, from->vni, tenant.numbers - vacant + vacant / VACANCIES_PER_COPY))
 		return drop(DROP_FLOOD_RATE);
 	struct flooding flooding = {skb, *from};
 	bpf_loop(tenant.numbers, make_copy, &flooding, 0);

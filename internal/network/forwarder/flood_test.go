@@ -256,3 +256,20 @@ func BenchmarkListMembers(b *testing.B) {
 		must.Do(b, h.leaveTenant(7, 1))
 	}
 }
+
+// Bug 562. The frames fit into one burst, so no clock can matter.
+func TestDeletedVMsDoNotCountTowardsTheLimitOnFloods(t *testing.T) {
+	const deleted, frames = 500, 1000
+	a, b, _ := newHosts(t)
+	sender := a.boot(client)
+	for n := range deleted + 1 {
+		announce(location.At(fillerOf(7, n), b.addr, 1), a)
+	}
+	for n := range deleted {
+		announce(location.Tombstone(fillerOf(7, n), 1), a)
+	}
+	for n := range frames {
+		sender.send(datagram(client, group, n))
+	}
+	a.expectCount("flooded", frames)
+}

@@ -207,6 +207,7 @@ const (
 	kernelMapTenants           = "tenants"
 	kernelMapTombstones        = "tombstones"
 	kernelMapTotals            = "totals"
+	kernelMapVacancies         = "vacancies"
 	kernelMapVirtualIps        = "virtual_ips"
 	kernelProgBackToPort       = "back_to_port"
 	kernelProgFromTunnel       = "from_tunnel"
@@ -296,6 +297,7 @@ type kernelMapSpecs struct {
 	Tenants       *ebpf.MapSpec `ebpf:"tenants"`
 	Tombstones    *ebpf.MapSpec `ebpf:"tombstones"`
 	Totals        *ebpf.MapSpec `ebpf:"totals"`
+	Vacancies     *ebpf.MapSpec `ebpf:"vacancies"`
 	VirtualIps    *ebpf.MapSpec `ebpf:"virtual_ips"`
 }
 
@@ -357,6 +359,7 @@ type kernelMaps struct {
 	Tenants       *ebpf.Map `ebpf:"tenants"`
 	Tombstones    *ebpf.Map `ebpf:"tombstones"`
 	Totals        *ebpf.Map `ebpf:"totals"`
+	Vacancies     *ebpf.Map `ebpf:"vacancies"`
 	VirtualIps    *ebpf.Map `ebpf:"virtual_ips"`
 }
 
@@ -385,6 +388,7 @@ func (m *kernelMaps) Close() error {
 		m.Tenants,
 		m.Tombstones,
 		m.Totals,
+		m.Vacancies,
 		m.VirtualIps,
 	)
 }

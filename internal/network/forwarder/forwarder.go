@@ -56,7 +56,9 @@ type Forwarder struct {
 	tunnel netlink.Link
 
 	firewall *firewall
-	linkMTU  atomic.Uint32
+
+	mending sync.Mutex // lets one caller at a time mend the tunnel
+	fitness atomic.Pointer[fitness]
 
 	rights      []location.Right // as SetRights last set them
 	knowsRights bool             // the kernel has those, and no others
@@ -107,7 +109,7 @@ func (f *Forwarder) open() (err error) {
 	if f.watcher.devices, err = os.Open("/proc/thread-self/net/dev"); err != nil {
 		return err
 	}
-	if f.tunnel, err = openTunnel(f.links); err != nil {
+	if f.tunnel, err = openTunnel(f.links, 0); err != nil {
 		return err
 	}
 	if f.firewall, err = openFirewall(f.self); err != nil {

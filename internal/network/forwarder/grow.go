@@ -63,6 +63,9 @@ func (f *Forwarder) reattachPorts() error {
 		if f.kernel.Guests.Lookup(port.ifindex, new(kernelGuest)) != nil {
 			continue
 		}
+		if err := f.openChecksumLink(); err != nil { // without which the program drops frames with offloads
+			return err
+		}
 		if err := attach(f.links, link, f.kernel.FromVm); err != nil && !port.hasVanished() {
 			return err
 		}

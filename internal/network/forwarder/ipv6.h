@@ -66,6 +66,8 @@ static __always_inline int check_icmpv6(struct __sk_buff *skb, const struct gues
 	return type == ROUTER_SOLICITATION ? ask_agent(skb) : check_neighbor(skb, guest, own, ip);
 }
 
+#define PROTOCOL_VRRP 112
+
 static __always_inline int check_udp6(struct __sk_buff *skb, __u32 at)
 {
 	struct udp_ports ports;
@@ -98,6 +100,9 @@ static __noinline int check_ipv6(struct __sk_buff *skb, const struct guest *gues
 		verdict = check_udp6(skb, payload.at);
 	if (verdict != GO_ON)
 		return verdict;
+	// VRRP must come from a link-local address, which many guests invent. It draws no traffic to that address.
+	if (payload.protocol == PROTOCOL_VRRP && is_invented(&ip.from))
+		return GO_ON;
 	if (!owns6(skb, guest, &own, &ip.from) && !forwards6(skb, &ip.from))
 		return drop(is_unspecified(&ip.from) ? DROP_BROADCAST : DROP_FORGED_IP); // every guest joins groups before it has an address
 	return GO_ON;

@@ -130,7 +130,7 @@ func (f *Forwarder) removeMember(key location.Key) error {
 	for mac := range list.waiting { // any one of them takes the number
 		return f.addMember(location.Key{VNI: key.VNI, MAC: mac})
 	}
-	return nil
+	return f.putTenant(key.VNI)
 }
 
 // putTenant tells the kernel how far a list goes. The caller holds routing.
@@ -143,7 +143,7 @@ func (f *Forwarder) putTenant(vni uint32) error {
 	if len(list.waiting) > 0 {
 		tenant.TooLarge = 1
 	}
-	return f.kernel.Tenants.Put(vni, tenant)
+	return errors.Join(f.kernel.Tenants.Put(vni, tenant), f.kernel.Vacancies.Put(vni, uint32(len(list.free))))
 }
 
 // leaveTenant undoes joinTenant. The list goes with the tenant's last port.
@@ -163,7 +163,7 @@ func (f *Forwarder) leaveTenant(vni, ifindex uint32) error {
 }
 
 func (f *Forwarder) dropList(vni uint32) error {
-	err := remove(f.kernel.Tenants, vni)
+	err := errors.Join(remove(f.kernel.Tenants, vni), remove(f.kernel.Vacancies, vni))
 	for _, number := range f.tenants[vni].numbers {
 		err = errors.Join(err, remove(f.kernel.Members, memberOf(vni, number)))
 	}

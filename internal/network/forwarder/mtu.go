@@ -10,61 +10,107 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 )
 
-// CheckMTUs fails if the host would refuse any of a VM's ports for its MTU.
-func (f *Forwarder) CheckMTUs(nics []fleet.NIC) error {
-	for _, nic := range nics {
-		if err := f.checkMTU(nic); err != nil {
-			return err
-		}
+// An underlay is the narrowest part of this host's way to other hosts.
+type underlay struct {
+	name string
+	mtu  int // zero if the host cannot tell
+}
+
+// checkMTU refuses a network whose packets the underlay could not carry.
+func (f *Forwarder) checkMTU(way underlay, nic fleet.NIC) error {
+	mtu := nic.Network.OrDefault().MTU
+	if needed := mtu + fleet.TunnelOverhead; way.mtu != 0 && way.mtu < needed {
+		return fmt.Errorf("the tenant's network has an MTU of %d, which needs %d between hosts, but %s of the host %s has %d; raise it there and on the switches, or use another host",
+			mtu, needed, way.name, f.self, way.mtu)
 	}
 	return nil
 }
 
-// checkMTU refuses a new port whose network's packets this host's link could not receive. A port
-// of the default MTU is never refused: every host must carry that, as `ferry doctor` checks.
-func (f *Forwarder) checkMTU(nic fleet.NIC) error {
-	mtu := nic.Network.OrDefault().MTU
-	if mtu <= fleet.DefaultMTU {
-		return nil
+// LinkMTU is the MTU of the host's way to other hosts when it last looked, or zero. It never waits for the kernel.
+func (f *Forwarder) LinkMTU() uint32 {
+	if last := f.fitness.Load(); last != nil {
+		return uint32(last.way.mtu)
+	}
+	return 0
+}
+
+// findUnderlay goes by the routes to some other hosts, since the host's address may be on a
+// loopback. It takes the widest, so that one odd peer does not close the host. Without such a route
+// it goes by the interface that has the address.
+func (f *Forwarder) findUnderlay() (widest underlay, err error) {
+	var number uint32
+	var admitted uint8
+	hosts := f.kernel.Hosts.Iterate()
+	for asked := 0; asked < routesForMTU && hosts.Next(&number, &admitted); asked++ {
+		if way := f.wayTo(hostAddr(number)); way.mtu > widest.mtu {
+			widest = way
+		}
+	}
+	if widest.mtu > 0 {
+		return widest, nil
 	}
 	link, err := f.linkWith(f.self)
 	if err != nil {
-		return fmt.Errorf("find the interface that has the host's address %s: %w", f.self, err)
+		return underlay{}, fmt.Errorf("find the interface that has the host's address %s: %w", f.self, err)
 	}
-	if needed := mtu + fleet.TunnelOverhead; link.MTU < needed {
-		return fmt.Errorf("the tenant's network has an MTU of %d, which needs %d between hosts, but %s of the host %s has %d; raise it there and on the switches, or use another host",
-			mtu, needed, link.Name, f.self, link.MTU)
+	if link.Type() == "dummy" { // which carries nothing, whatever its MTU
+		return underlay{}, nil
 	}
-	return nil
+	return underlay{link.Attrs().Name, link.Attrs().MTU}, nil
 }
 
-// LinkMTU is the MTU of the host's link when Tend last looked, or zero. It never waits for the kernel.
-func (f *Forwarder) LinkMTU() uint32 { return f.linkMTU.Load() }
-
-func (f *Forwarder) noteLinkMTU() {
-	if link, err := f.linkWith(f.self); err == nil { // checkMTU reports the error to whoever needs the MTU
-		f.linkMTU.Store(uint32(link.MTU))
+// wayTo returns the narrowest of the paths to a host, or nothing if there is no route to it now.
+func (f *Forwarder) wayTo(host netip.Addr) (narrowest underlay) {
+	routes, err := f.links.RouteGetWithOptions(host.AsSlice(), &netlink.RouteGetOptions{SrcAddr: f.self.AsSlice(), FIBMatch: true})
+	if err != nil || host == f.self {
+		return underlay{}
 	}
+	narrow := func(way underlay) {
+		if way.mtu > 0 && (narrowest.mtu == 0 || way.mtu < narrowest.mtu) {
+			narrowest = way
+		}
+	}
+	for _, route := range routes {
+		narrow(underlay{"the route to " + host.String(), route.MTU})
+		for _, index := range linksOf(route) {
+			if link, err := f.links.LinkByIndex(index); err == nil {
+				narrow(underlay{link.Attrs().Name, link.Attrs().MTU})
+			}
+		}
+	}
+	return narrowest
 }
 
-func (f *Forwarder) linkWith(wanted netip.Addr) (*netlink.LinkAttrs, error) {
-	for {
-		addrs, err := f.links.AddrList(nil, netlink.FAMILY_V4)
-		for _, addr := range addrs {
-			if !addr.IP.Equal(wanted.AsSlice()) {
-				continue
-			}
-			link, err := f.links.LinkByIndex(addr.LinkIndex)
-			if err != nil {
-				return nil, err
-			}
-			return link.Attrs(), nil
-		}
-		if err == nil {
-			return nil, errors.New("no interface has that address")
-		}
-		if !errors.Is(err, netlink.ErrDumpInterrupted) { // by another interface's coming or going
-			return nil, err
+// linksOf lists the interfaces through which a route leads.
+func linksOf(route netlink.Route) (indexes []int) {
+	for _, hop := range route.MultiPath {
+		indexes = append(indexes, hop.LinkIndex)
+	}
+	if route.LinkIndex != 0 {
+		indexes = append(indexes, route.LinkIndex)
+	}
+	return indexes
+}
+
+func (f *Forwarder) linkWith(wanted netip.Addr) (netlink.Link, error) {
+	addrs, err := wholeDump(func() ([]netlink.Addr, error) { return f.links.AddrList(nil, netlink.FAMILY_V4) })
+	for _, addr := range addrs {
+		if addr.IP.Equal(wanted.AsSlice()) {
+			return f.links.LinkByIndex(addr.LinkIndex)
 		}
 	}
+	if err == nil {
+		err = errors.New("no interface has that address")
+	}
+	return nil, err
+}
+
+// wholeDump repeats a listing that another interface's coming or going has interrupted.
+func wholeDump[T any](list func() ([]T, error)) (all []T, err error) {
+	for range maxDumps {
+		if all, err = list(); !errors.Is(err, netlink.ErrDumpInterrupted) {
+			break
+		}
+	}
+	return all, err
 }

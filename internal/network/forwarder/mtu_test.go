@@ -11,7 +11,7 @@ import (
 
 func TestAHostRefusesANetworkThatItsLinkCannotCarry(t *testing.T) {
 	a, _, _ := newHosts(t)
-	link := must.Get(a.linkWith(a.addr))
+	link := must.Get(a.linkWith(a.addr)).Attrs()
 	fits, tooLarge := routedNIC(2), routedNIC(3)
 	fits.Network.MTU = link.MTU - fleet.TunnelOverhead
 	tooLarge.Network.MTU = fits.Network.MTU + 1
@@ -29,5 +29,28 @@ func TestAHostRefusesANetworkThatItsLinkCannotCarry(t *testing.T) {
 	must.Do(t, a.links.LinkSetMTU(must.Get(a.links.LinkByIndex(link.Index)), fleet.DefaultMTU))
 	if _, err := a.Attach("client", fits); err != nil {
 		t.Errorf("a VM that is already running was refused: %v", err)
+	}
+}
+
+// Bug 536.
+func TestAHostWithEthernetsDefaultMTURefusesTheDefaultNetwork(t *testing.T) {
+	for _, holder := range []string{"eth0", "lo"} {
+		t.Run("with its address on "+holder, func(t *testing.T) {
+			a, _, _ := newHosts(t)
+			if holder == "lo" {
+				a.moveAddressToLoopback()
+			}
+			uplink, nics := must.Get(a.links.LinkByName("eth0")), []fleet.NIC{vm}
+			must.Do(t, a.links.LinkSetMTU(uplink, fleet.DefaultMTU))
+			_, _, errTAP := a.NewTAP(vm)
+			for _, err := range []error{errTAP, a.CheckMTUs(nics)} {
+				if err == nil || !strings.Contains(err.Error(), "needs 1550 between hosts, but eth0") {
+					t.Errorf("a port of the default network gives: %v", err)
+				}
+			}
+			must.Do(t, a.links.LinkSetMTU(uplink, fleet.DefaultMTU+fleet.TunnelOverhead))
+			must.Do(t, a.CheckMTUs(nics))
+			a.boot(vm)
+		})
 	}
 }

@@ -1,11 +1,11 @@
 package forwarder
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -45,7 +45,7 @@ const noTAP = -1
 // Ethernet frame at a time. The TAP lasts until the port and every copy of the
 // file are closed.
 func (f *Forwarder) NewTAP(nic fleet.NIC) (*Port, *os.File, error) {
-	if err := f.checkMTU(nic); err != nil {
+	if err := f.checkNewPorts(nic); err != nil {
 		return nil, nil, err
 	}
 	frames := max(tapFrames*usualMTU/max(nic.Network.OrDefault().MTU, usualMTU), leastTAPFrames)
@@ -109,16 +109,9 @@ func (f *Forwarder) AttachForeignTAP(ifindex int, nic fleet.NIC, handOver func()
 
 // mayAttach keeps a mistyped name from cutting off the host or another VM.
 func (f *Forwarder) mayAttach(link netlink.Link, nic fleet.NIC) error {
-	addrs, err := f.links.AddrList(link, netlink.FAMILY_V4)
-	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
-		return err
-	}
-	if len(addrs) > 0 || slices.Contains([]string{tunnelName, checksumEntrance, checksumExit}, link.Attrs().Name) {
-		return errors.New("the host itself uses that interface; name one that has no address")
-	}
 	var guest kernelGuest
 	if f.kernel.Guests.Lookup(uint32(link.Attrs().Index), &guest) != nil {
-		return f.checkMTU(nic) // only of a new port, so that a running VM is never cut off for it
+		return cmp.Or(f.checkIsSpare(link), f.checkNewPorts(nic))
 	}
 	if guest.Key != keyOf(location.KeyOf(nic)) {
 		return fmt.Errorf("that interface belongs to the VM with MAC %s", fleet.MAC(guest.Key.Mac.Bytes))
@@ -217,11 +210,8 @@ func (p *Port) InterfaceRemoved() bool {
 	if p.hasVanished() {
 		return true
 	}
-	filters, err := p.f.links.FilterList(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: int(p.ifindex)}}, netlink.HANDLE_MIN_INGRESS)
-	return err == nil && !slices.ContainsFunc(filters, func(filter netlink.Filter) bool {
-		program, isProgram := filter.(*netlink.BpfFilter)
-		return isProgram && program.Name == filterName
-	})
+	attached, err := p.f.hasProgram(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: int(p.ifindex)}})
+	return err == nil && !attached
 }
 
 // hasVanished goes by the index, so another interface that has been made with the same name does not count.

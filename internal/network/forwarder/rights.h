@@ -29,6 +29,12 @@ static __always_inline struct ip6 link_local(const struct mac *mac)
 	return (struct ip6){{0xfe, 0x80, [8] = m[0] ^ 2, m[1], m[2], 0xff, 0xfe, m[3], m[4], m[5]}};
 }
 
+// is_invented says whether ip is a link-local address that is neither the gateway's nor given by a MAC.
+static __noinline int is_invented(const struct ip6 *ip)
+{
+	return is_link_local(ip) && !same6(ip, &DEFAULT_ROUTER) && !(ip->bytes[11] == 0xff && ip->bytes[12] == 0xfe);
+}
+
 static __always_inline int is_virtual(struct __sk_buff *skb, const struct ip6 *ip)
 {
 	struct virtual_ip key = {skb->ifindex, *ip};

@@ -133,3 +133,20 @@ func TestARouterMayClaimOnlyWhatLiesOutsideItsNetwork(t *testing.T) {
 		}
 	}
 }
+
+// Bug 561.
+func TestVRRPMayComeFromAnInventedLinkLocalAddress(t *testing.T) {
+	const vrrp, invented = 112, "fe80::9c41:7e02:b3d5:16a8"
+	a, b, _ := newHosts(t)
+	sender, listener := a.boot(routedNIC(10), b), b.boot(routedNIC(2), a)
+	from := func(addr string, protocol byte) []byte {
+		return packet6(sender.nic, netip.MustParseAddr(addr), protocol, []byte{0, 7, 0, 7, 0, 8, 0, 0})
+	}
+	sender.send(from(invented, unix.IPPROTO_UDP))
+	for _, another := range []string{"fe80::1", listener.nic.MAC.LinkLocal().String(), listener.nic.IP6.String()} {
+		sender.send(from(another, vrrp))
+	}
+	sender.send(from(invented, vrrp))
+	listener.expect(copyFor(listener.nic, from(invented, vrrp)))
+	a.expectCount("dropped_forged_ip", 4)
+}

@@ -12,9 +12,8 @@ import (
 // Tend puts back what others remove from the kernel, and removes what has lost its owner, until ctx ends.
 func (f *Forwarder) Tend(ctx context.Context, log *slog.Logger) {
 	var arrivals map[uint32]time.Time
-	f.noteLinkMTU()
+	f.becomeFit()
 	for wait.For(ctx, tendInterval) {
-		f.noteLinkMTU()
 		var err error
 		arrivals, err = f.distrustLastHosts(arrivals, time.Now())
 		if err := errors.Join(err, f.mend()); err != nil {
@@ -24,7 +23,7 @@ func (f *Forwarder) Tend(ctx context.Context, log *slog.Logger) {
 }
 
 func (f *Forwarder) mend() error {
-	return errors.Join(f.firewall.keep(), f.keepChecksumLink(), f.forgetVanishedPorts(), f.forgetOvertakenPushes())
+	return errors.Join(f.becomeFit().broken, f.keepOwnTAPs(), f.firewall.keep(), f.keepChecksumLink(), f.forgetVanishedPorts(), f.forgetOvertakenPushes())
 }
 
 // distrustLastHosts ends, after lastHostTrust, what Expect has allowed a VM's source. It takes and returns

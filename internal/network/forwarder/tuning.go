@@ -38,6 +38,12 @@ const (
 	// tendInterval is how long a rule or a device that somebody has removed may stay away. It is a guess.
 	tendInterval = 2 * time.Second
 
+	// routesForMTU is how many other hosts' routes show the MTU of this host's links. It is a guess.
+	routesForMTU = 4
+
+	// maxDumps is how often a listing of devices is begun, if others keep changing them. It is a guess.
+	maxDumps = 100
+
 	// For lastHostTrust after a move, the frames of the VM's last host are not checked again. Handing
 	// over takes microseconds, and third parties follow a move within seconds.
 	lastHostTrust = 30 * time.Second

@@ -89,7 +89,7 @@ func (a *Admission) Next(t *Trial, now time.Time) Step {
 	if hot := a.blockedByWriting(t, left); len(hot) > 0 && !watchedEnough && !outOfTime {
 		return Step{Kind: ProfileAgain, Tasks: hot}
 	}
-	if unchecked := a.withUncheckedHosts(); len(unchecked) > 0 && (a.offerRounds < minOfferRounds || !outOfTime) {
+	if unchecked := a.withUncheckedHosts(t.view); len(unchecked) > 0 && (a.offerRounds < minOfferRounds || !outOfTime) {
 		a.offerRounds++
 		return Step{CheckHosts, unchecked, a.offers(unchecked, t.view)}
 	}
@@ -123,10 +123,10 @@ func (a *Admission) blockedByWriting(t *Trial, left time.Duration) (tasks []*Tas
 }
 
 // withUncheckedHosts returns the tasks whose destination has not been asked whether it can run
-// their VMs. Any host can run a stand-in, if its network has the default MTU.
-func (a *Admission) withUncheckedHosts() (tasks []*Task) {
+// their VMs. Any host can run a stand-in, if it can carry its packets.
+func (a *Admission) withUncheckedHosts(v *View) (tasks []*Task) {
 	for _, t := range a.draft.Tasks {
-		if _, asked := t.Incompatible[t.To]; (t.VM.Hypervisor.Abilities().Machine || hasLargeMTU(t.VM)) && t.To != "" && !asked {
+		if _, asked := t.Incompatible[t.To]; (t.VM.Hypervisor.Abilities().Machine || hasLargeMTU(t.VM) || hasSmallMTU(v.Fleet[t.To])) && t.To != "" && !asked {
 			tasks = append(tasks, t)
 		}
 	}
@@ -136,6 +136,11 @@ func (a *Admission) withUncheckedHosts() (tasks []*Task) {
 // hasLargeMTU reports whether some hosts' links may be unable to carry the VM's packets.
 func hasLargeMTU(vm fleet.Spec) bool {
 	return slices.ContainsFunc(vm.NICs(), func(nic fleet.NIC) bool { return nic.Network.OrDefault().MTU > fleet.DefaultMTU })
+}
+
+// hasSmallMTU reports whether a host has said that its links cannot carry even the default network.
+func hasSmallMTU(h *plan.Host) bool {
+	return h != nil && h.LinkMTU != 0 && h.LinkMTU < fleet.DefaultMTU+fleet.TunnelOverhead
 }
 
 // offers asks each task's destination. A VM that several hosts have refused is offered to many

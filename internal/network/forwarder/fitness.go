@@ -1,0 +1,111 @@
+package forwarder
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+
+	"github.com/cilium/ebpf"
+	"github.com/vishvananda/netlink"
+
+	"github.com/tallowmere/ferry/internal/fleet"
+)
+
+// fitness is whether the host could carry a new VM's packets when it last looked.
+type fitness struct {
+	way    underlay
+	broken error
+}
+
+// CheckMTUs fails if the host could not carry the packets of a VM's ports. It waits for the kernel
+// only if the host was unfit when it last looked.
+func (f *Forwarder) CheckMTUs(nics []fleet.NIC) error {
+	if last := f.fitness.Load(); last != nil && f.checkFor(last, nics...) == nil {
+		return nil
+	}
+	return f.checkNewPorts(nics...)
+}
+
+// CheckTunnel fails if the tunnel was out of order when the host last looked, and could not be mended.
+func (f *Forwarder) CheckTunnel() error {
+	if last := f.fitness.Load(); last != nil {
+		return last.broken
+	}
+	return nil
+}
+
+// checkNewPorts is not for a port that exists, so that a running VM is never cut off by a check.
+func (f *Forwarder) checkNewPorts(nics ...fleet.NIC) error {
+	return f.checkFor(f.becomeFit(), nics...)
+}
+
+func (f *Forwarder) checkFor(now *fitness, nics ...fleet.NIC) (err error) {
+	for _, nic := range nics {
+		err = cmp.Or(err, now.broken, f.checkMTU(now.way, nic))
+	}
+	return err
+}
+
+// becomeFit mends the tunnel, and notes whether the host is then fit.
+func (f *Forwarder) becomeFit() *fitness {
+	f.mending.Lock()
+	defer f.mending.Unlock()
+	way, err := f.findUnderlay()
+	now := &fitness{way, errors.Join(err, f.keepTunnel())}
+	f.fitness.Store(now)
+	return now
+}
+
+// keepTunnel makes the tunnel again with its old index, which every loaded program knows.
+func (f *Forwarder) keepTunnel() error {
+	index := f.tunnel.Attrs().Index
+	link, err := f.links.LinkByIndex(index)
+	if errors.As(err, new(netlink.LinkNotFoundError)) || err == nil && link.Attrs().MTU != fleet.MaxMTU {
+		link, err = openTunnel(f.links, index)
+	}
+	if err == nil && link.Attrs().Index != index {
+		err = errors.New("another device has taken its name")
+	}
+	if err == nil {
+		err = f.keepAttached(link, f.kernel.FromTunnel)
+	}
+	if err != nil {
+		return fmt.Errorf("the tunnel %s of the host %s is out of order: %w; remove any other device that has its name or UDP port %d", tunnelName, f.self, err, vxlanPort)
+	}
+	return nil
+}
+
+// keepOwnTAPs leaves other ports alone: their interfaces are their owners' to set down or take away.
+func (f *Forwarder) keepOwnTAPs() (err error) {
+	for _, connected := range f.connected.Range {
+		port := connected.(*Port)
+		link, gone := f.links.LinkByIndex(int(port.ifindex))
+		if gone != nil || !isOwnTAP(link) {
+			continue
+		}
+		if failure := f.keepAttached(link, f.kernel.FromVm); failure != nil && !port.hasVanished() {
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
+}
+
+// keepAttached brings a device up again, and puts its program back, if somebody has undone either.
+func (f *Forwarder) keepAttached(link netlink.Link, program *ebpf.Program) error {
+	if attached, err := f.hasProgram(link); err != nil || attached && isUp(link) {
+		return err
+	}
+	return attach(f.links, link, program)
+}
+
+func isUp(link netlink.Link) bool { return link.Attrs().Flags&net.FlagUp != 0 }
+
+func (f *Forwarder) hasProgram(link netlink.Link) (bool, error) {
+	filters, err := wholeDump(func() ([]netlink.Filter, error) { return f.links.FilterList(link, netlink.HANDLE_MIN_INGRESS) })
+	return slices.ContainsFunc(filters, func(filter netlink.Filter) bool {
+		program, isProgram := filter.(*netlink.BpfFilter)
+		return isProgram && program.Name == filterName
+	}), err
+}
