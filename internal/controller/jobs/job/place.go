@@ -227,7 +227,8 @@ func (s *State) takePlan(task *Task, planned *plan.Transfer, p *Placement, now t
 			task.NotBefore = notBefore
 		}
 	}
-	if b, blocked := p.blockers[planned]; blocked {
+	b, blocked := p.blockers[planned]
+	if task.tooHot = blocked && b.Kind == plan.Policy; blocked {
 		task.MarkBlocked(b.Reason, now)
 		if b.Kind == plan.Policy && task.Profiled {
 			task.Profiled = false

@@ -53,6 +53,7 @@ type restartPlan struct {
 
 	wasRestarting bool // by this leader or the last
 	wasRebooted   bool // this leader has had it shut down
+	forLimits     bool // this leader has planned it because no move would keep the VM's limits
 	tooHot        bool // the latest placement has found every path too slow for the VM
 }
 
@@ -65,11 +66,12 @@ func (t *Task) mayRestart() bool {
 	return t.restartIsAllowed() && !t.Cold && t.Parent.HasPlace() && t.Parent.Has(t.From) && t.VM.Hypervisor.Abilities().Moves()
 }
 
-// callOffForbiddenRestart takes back a planned restart that the VM's policy no longer allows. The VM then
-// moves live if it can, and else stays.
-func (s *State) callOffForbiddenRestart(task *Task, vm VM) {
+// reconsiderRestart takes back a planned restart that the VM's policy no longer allows, or may no longer
+// call for. The VM then moves live if it can.
+func (s *State) reconsiderRestart(task *Task, vm VM, before fleet.Policy) {
+	loosened := task.VM.Policy.MaxSilence > before.MaxSilence || task.VM.Policy.MaxSlowdown > before.MaxSlowdown
 	switch {
-	case !task.Cold || task.restartIsAllowed():
+	case !task.Cold || task.restartIsAllowed() && !(loosened && task.forLimits):
 		return
 	case vm.MissedWrite:
 		s.out.finish(task, TaskAborted, task.Stuck)
@@ -98,6 +100,7 @@ func (a *Admission) planRestarts(t *Trial) (stuck []*Task) {
 			continue
 		}
 		if task := a.draft.ByVM[b.Transfer.VM.Name]; task != nil && task.mayRestart() && canShutDown(t.view.VMs[task.VM.Name]) {
+			task.forLimits = b.Kind == plan.Policy && task.Pinned == "" && !t.view.VMs[task.VM.Name].MissedWrite
 			task.planRestart(cmp.Or(task.Pinned, b.Reason))
 			stuck = append(stuck, task)
 		}
@@ -143,17 +146,35 @@ func (s *State) restartIfStuck(task *Task, vm VM, t turn) {
 		why = vm.Name + " " + trace.Untrackable
 	case task.Parent.Ahead:
 	case task.Setbacks >= maxSetbacks:
-		why = cmp.Or(task.LastFailure, "its moves do not converge")
+		why, task.forLimits = cmp.Or(task.LastFailure, doesNotConverge), true
 	case task.tooHot && task.Blocked() && t.now.Sub(task.BlockedSince) > tooHotFor:
-		why = task.Reason
+		why, task.forLimits = task.Reason, true
 	default:
 		why = task.whyNoHostIsLeft(t.view)
 	}
 	if why != "" {
-		task.planRestart(why)
-		s.mustRebook = true
-		s.PlaceAgain()
+		s.switchToRestart(task, why)
 	}
+}
+
+const doesNotConverge = "its moves do not converge"
+
+// restartAsLastResort plans a restart for a VM whose moves have failed to converge, once no time is
+// left for another. It reports whether it has.
+func (s *State) restartAsLastResort(task *Task, now time.Time) bool {
+	left := task.Parent.AnswerBy().Sub(now)
+	if _, needs := task.graceWithin(left); !task.mayRestart() || task.Setbacks == 0 || task.Parent.Paused || needs > left {
+		return false
+	}
+	task.forLimits = true
+	s.switchToRestart(task, cmp.Or(task.LastFailure, doesNotConverge))
+	return true
+}
+
+func (s *State) switchToRestart(task *Task, why string) {
+	task.planRestart(why)
+	s.mustRebook = true
+	s.PlaceAgain()
 }
 
 // restartIsInTheWay keeps two VMs of a spread group from being silent at once, if either is restarted.

@@ -117,7 +117,7 @@ func (s *State) prepare(task *Task, vm VM, t turn) {
 	if task.VM.Policy != before {
 		s.PlaceAgain()
 	}
-	if s.callOffForbiddenRestart(task, vm); task.Over() {
+	if s.reconsiderRestart(task, vm, before); task.Over() {
 		return
 	}
 	if to := t.view.Fleet[task.To]; to != nil && !to.Labels.Has(task.VM.Policy.Require) {
@@ -198,6 +198,9 @@ func (s *State) failIfTooLate(task *Task, now time.Time) {
 		needs = 0 // its forecast may still change
 	}
 	if task.Over() || task.Parent.Ahead || !now.Add(needs).After(task.Parent.Cutoff()) {
+		return
+	}
+	if s.restartAsLastResort(task, now) {
 		return
 	}
 	if ahead := s.moving[task.VM.Name]; ahead != nil && ahead.Attempt.Progress.Stage == control.Resumed {
