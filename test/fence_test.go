@@ -1,6 +1,10 @@
 package test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tallowmere/ferry/internal/system/must"
+)
 
 // A lab's hosts share one kernel, which answers for a host that has no process left. These scripts end that, and undo it.
 const (
@@ -29,6 +33,17 @@ func TestNoHostIsFencedWhileItsKernelAnswers(t *testing.T) {
 		l.expect(3, "vm start db --fenced", refusal)
 		host.sh(unsilence)
 	}
+	store, _ := l.openLedger() // bug 682: an earlier release let a group have a VM's name
+	l.createStandIn("replica", "acme", "--at", "r1h0")
+	l.eventually("the replica is in the group db", func() bool {
+		entry := must.Get(store.VM(t.Context(), "replica"))
+		next := entry.VM
+		next.Group = "db"
+		_, swapped, err := store.Swap(t.Context(), entry, next)
+		return err == nil && swapped
+	})
+	l.expect(3, "recover db --boot --fenced", refusal)
+	l.expect(3, "vm delete vm/db --fenced", refusal)
 	if now := l.vm("db"); now.Host != "r0h1" {
 		t.Errorf("the VM has gone to %s", now.Host)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -79,8 +78,8 @@ that the memory check of a VM that has moved is pending.`,
 	})
 }
 
-// isClaimed reports whether this process is part of a rollout's command for all the places.
+// isClaimed reports whether this process is part of a rollout's command for just that place. A drain of
+// one of its hosts is an order like any other, and keeps the host closed.
 func isClaimed(places []string) bool {
-	granted := append(strings.Fields(os.Getenv("FERRY_HOSTS")), os.Getenv("FERRY_RACK"))
-	return os.Getenv(claimVariable) != "" && !slices.ContainsFunc(places, func(place string) bool { return !slices.Contains(granted, place) })
+	return os.Getenv(claimVariable) != "" && slices.Equal(places, []string{os.Getenv("FERRY_RACK")})
 }

@@ -75,6 +75,7 @@ been replaced. Exit code 1 means that something old is left, which the command n
 			return badInput(errors.New("--at-once must be 1 or more"))
 		}
 		order.Racks, order.Deadline = args, durationpb.New(*deadline)
+		order.Reboots = order.ExpectsReboots() // which a leader of the last release would not assume
 		if flags.Changed("return-within") {
 			order.ReturnWithin = durationpb.New(*returnWithin)
 		}

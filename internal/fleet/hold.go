@@ -49,9 +49,19 @@ func (h Hold) Rollout() string {
 	return rollout
 }
 
-// IsKeptBy reports whether other is a version of the hold that has not lost its rollout.
+// RolloutReason begins the reason of each hold that a rollout makes.
+const RolloutReason = "rollout "
+
+// TakeoverMark is in a hold's reason once an operator's order has joined a rollout's maintenance. It is
+// in the reason for the same cause as rolloutMark.
+const TakeoverMark = "taken over from a rollout"
+
+// IsTakenOver reports whether a maintenance or a hold with this reason is no longer its rollout's to end.
+func IsTakenOver(reason string) bool { return strings.Contains(reason, TakeoverMark) }
+
+// IsKeptBy reports whether other is a version of the hold that has lost none of its marks.
 func (h Hold) IsKeptBy(other Hold) bool {
-	return h.Same(other) && (h.Rollout() == "" || other.Rollout() != "")
+	return h.Same(other) && (h.Rollout() == "" || other.Rollout() != "") && (!IsTakenOver(h.Reason) || IsTakenOver(other.Reason))
 }
 
 // String names the hold for an operator: "dana's cordon of r0h1 (bad DIMM)".

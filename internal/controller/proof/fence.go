@@ -31,7 +31,10 @@ func (p *Prover) CheckFenceOf(ctx context.Context, names ...string) error {
 	var holders []string
 	mayRunAnywhere := false
 	for _, name := range names {
-		vms, _ := p.Fleet.VMsNamed([]string{name}) // the command itself reports an unknown name
+		vms, _ := p.Fleet.VMsNamed([]string{name})                 // the command itself reports a name that it cannot use
+		if vm, known := p.Fleet.VM(name); known && len(vms) == 0 { // a group has the name too, and some calls name only VMs
+			vms = append(vms, vm)
+		}
 		for _, vm := range vms {
 			_, mayAlsoRun := p.Fleet.MayAlsoRun(vm)
 			holders, mayRunAnywhere = append(holders, inventory.Holders(vm)...), mayRunAnywhere || mayAlsoRun

@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/rollouts/rollout"
 	"github.com/tallowmere/ferry/internal/daemon"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -123,10 +124,12 @@ func (r *Roller) change(ctx context.Context, use func() error) error {
 	return r.GiveOut(ctx, func(context.Context) error { return r.with(ctx, use) })
 }
 
-// GetRollout returns a rollout as the ledger has it.
-func (r *Roller) GetRollout(_ context.Context, req *ferryv1.GetRolloutRequest) (*ferryv1.GetRolloutResponse, error) {
+// GetRollout returns a rollout as the ledger has it. It renews only an operator's claims.
+func (r *Roller) GetRollout(ctx context.Context, req *ferryv1.GetRolloutRequest) (*ferryv1.GetRolloutResponse, error) {
 	record := r.find(req.Id)
-	r.renew(record, req.Claims)
+	if daemon.Caller(ctx).Role == pki.Operator {
+		r.renew(record, req.Claims)
+	}
 	if record == nil {
 		return nil, notFound(req.Id)
 	}

@@ -119,6 +119,9 @@ func (r *Roller) describe(record *ferryv1.Rollout) *ferryv1.Rollout {
 	ahead := ledger.Ahead(r.Ctx)
 	record = shifted(record, -ahead)
 	record.ClockAhead = durationpb.New(ahead)
+	if record.Incarnation != r.Fleet.Incarnation() {
+		rollout.DoubtSafety(record)
+	}
 	return record
 }
 

@@ -108,6 +108,9 @@ func (b *Book) Recover(host string, hold fleet.Hold) {
 		m.SetJob("", hold.KeptFor("").Reason)
 		b.Add(m)
 	}
+	if fleet.IsTakenOver(hold.Reason) && !fleet.IsTakenOver(m.reason) {
+		m.SetJob(m.job, hold.KeptFor("").Reason)
+	}
 	m.rollout = cmp.Or(m.rollout, hold.Rollout())
 	if !m.held && (m.stage == Scheduled || m.stage == Preparing) {
 		m.Enter(Draining, true)

@@ -13,6 +13,7 @@ package maintenance
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -127,11 +128,13 @@ func (m *Maintenance) Job() string { return m.job }
 
 // SetJob notes a job that has been accepted. An empty reason leaves the old one.
 func (m *Maintenance) SetJob(id, reason string) {
-	m.job = id
-	if reason != "" {
+	takesOver := fleet.IsTakenOver(m.reason) || strings.HasPrefix(m.reason, fleet.RolloutReason) && reason != m.reason
+	if m.job, m.changed = id, true; reason != "" {
 		m.reason = reason
 	}
-	m.changed = true
+	if takesOver && !fleet.IsTakenOver(m.reason) {
+		m.reason += "; " + fleet.TakeoverMark
+	}
 }
 
 // Excluded names the hosts to which the maintenance's VMs may not go. The caller must not

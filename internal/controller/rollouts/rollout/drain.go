@@ -12,6 +12,7 @@ import (
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/jobs/maintenance"
+	"github.com/tallowmere/ferry/internal/fleet"
 )
 
 // This file follows a rack's jobs and its maintenance, until the rack is safe or is given up.
@@ -70,7 +71,7 @@ func (s *State) nextJobID(rack *ferryv1.RolloutRack) string {
 
 // holdReason is the reason of a rollout's drains.
 func holdReason(order *ferryv1.RolloutOrder) string {
-	return clip(strings.TrimSuffix("rollout "+order.Id+": "+order.Reason, ": "))
+	return clip(strings.TrimSuffix(fleet.RolloutReason+order.Id+": "+order.Reason, ": "))
 }
 
 // submit orders a rack's drain or its preparation.
@@ -112,7 +113,7 @@ func (s *State) hasMaintenanceIn(rack *ferryv1.RolloutRack, stage maintenance.St
 
 // owns reports whether a maintenance is the one that this rollout has made for the rack.
 func (s *State) owns(rack *ferryv1.RolloutRack, m *ferryv1.Maintenance) bool {
-	return strings.HasPrefix(cmp.Or(m.Job, m.Name), s.jobPrefix(rack))
+	return strings.HasPrefix(cmp.Or(m.Job, m.Name), s.jobPrefix(rack)) && !fleet.IsTakenOver(m.Reason)
 }
 
 // mustReopen is for a rack on which nobody works. One that has no job is left to the operator.
@@ -230,8 +231,12 @@ func (s *State) NoteAnswer(a Action, job *ferryv1.Job, v *View, now time.Time) {
 // rack's drain with its moves, which may be nil.
 func (s *State) NoteCheck(a Action, blockers []*ferryv1.Blocker, drain *ferryv1.Job, v *View, now time.Time) {
 	s.look(v, now)
-	switch rack := s.Rack(a.Rack); {
+	rack := s.Rack(a.Rack)
+	risk := s.findRiskToControlPlane(rack, s.closedRacks)
+	switch {
 	case a.Job != rack.Job || rack.Stage != ferryv1.RackDraining:
+	case len(blockers) == 0 && risk != nil: // followDrain gives the rack up if that lasts
+		rack.Reason = clip(risk.Reason)
 	case len(blockers) == 0:
 		s.notes[rack.Name].foundSafe = now
 		s.enter(rack, ferryv1.RackSafe, "")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 // These tests show that a rollout goes by the fleet, and not only by its own record.
@@ -140,5 +141,52 @@ func TestASlowDrainIsGivenUpOnlyIfItStandsStill(t *testing.T) {
 			return w.Over()
 		})
 		w.expect("done, with "+name, w.Stage == ferryv1.RolloutDone, fmt.Sprint(name != "retries"))
+	}
+}
+
+// Bug 680.
+func TestACommandThatDrainsEachOfItsHostsClosesNoOtherRack(t *testing.T) {
+	w := newWorld(t, 4, 2)
+	w.command = func(rack string) string {
+		w.each(rack, func(h *Host) { w.submit(&ferryv1.Order{Id: "inner-" + h.Name, Drain: h.Name}) })
+		return w.reboot(rack)
+	}
+	w.start(&order{}).pass(time.Hour)
+	w.expect("the stage and the closed places", fmt.Sprint(w.Stage, w.closed()), "stopped[r0h0 r0h1]")
+}
+
+// Bug 686.
+func TestNoRackOfTheControlPlaneBecomesSafeWhileAnotherIsOut(t *testing.T) {
+	w := newWorld(t, 4, 2)
+	w.command = nil
+	w.start(&order{Racks: []string{"r0"}, ControlPlane: []string{"r0", "r1"}}).reachRack("r0", ferryv1.RackDraining)
+	w.pass(drainTime - 5*time.Second)
+	w.submit(&ferryv1.Order{Id: "dimm", Drain: "r1"})
+	w.pass(15 * time.Second)
+	w.expect("while r1 is closed", w.Rack("r0").Stage, ferryv1.RackDraining)
+	w.undrain("r1")
+	w.reachRack("r0", ferryv1.RackSafe)
+}
+
+// Bug 687.
+func TestOneCrashDoesNotMakeARolloutWaitForReboots(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	w.command = func(rack string) string {
+		if rack == "r0" {
+			w.reboot(rack)
+		}
+		return ferryv1.CommandSucceeded
+	}
+	w.start(&order{NoReboot: true}).reach(ferryv1.RolloutDone)
+}
+
+func TestACrashDuringTheCommandDoesNotPassForItsReboot(t *testing.T) {
+	bug := knownbug.Expect(t, 689, "is open at its reboot")
+	defer bug.End()
+	w := newWorld(t, 2, 2)
+	w.command = w.reboot // the crash; the reboot that the command has asked for comes in five minutes
+	w.start(&order{Racks: []string{"r0"}}).reachRack("r0", ferryv1.RackReturning)
+	if w.pass(5 * time.Minute); len(w.closed()) == 0 {
+		bug.Error("r0 is open at its reboot")
 	}
 }

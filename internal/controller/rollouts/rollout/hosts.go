@@ -65,7 +65,8 @@ func (s *State) awaitHosts(rack *ferryv1.RolloutRack) {
 			rebooted++
 		}
 	}
-	s.Reboots = s.Reboots || 2*rebooted > len(hosts)
+	mayHaveCrashed := rebooted == 1 && s.Order.NoReboot
+	s.Reboots = s.Reboots || 2*rebooted > len(hosts) && !mayHaveCrashed
 
 	away := slices.DeleteFunc(hosts, func(h *ferryv1.RolloutHost) bool { return s.whyNotBack(rack, h) == "" })
 	switch waited := s.timeIn(rack); {
@@ -174,13 +175,20 @@ func (s *State) finish(rack *ferryv1.RolloutRack) {
 		return
 	case len(s.expected(rack)) == 0:
 		s.enter(rack, ferryv1.RackLeftOut, "none of its hosts came back")
-	case held && s.runsCommands() && !s.hasMaintenanceIn(rack, maintenance.Returning):
+	case (held || s.everyHostIsTakenOver(rack)) && s.runsCommands() && !s.hasMaintenanceIn(rack, maintenance.Returning):
 		s.noteTakeover(rack)
 	default:
 		s.enter(rack, ferryv1.RackDone, "")
 	}
 	s.crowded = false
 	s.forecast()
+}
+
+// everyHostIsTakenOver reports whether each host of the rack has been drained by itself, as a command may do.
+func (s *State) everyHostIsTakenOver(rack *ferryv1.RolloutRack) bool {
+	return !slices.ContainsFunc(s.expected(rack), func(h *ferryv1.RolloutHost) bool {
+		return !slices.ContainsFunc(s.view.Maintenances, func(m *ferryv1.Maintenance) bool { return m.Place == h.Name && m.Held })
+	})
 }
 
 // noteTakeover is for a rack that is back, and that the rollout may not reopen. One such rack is an operator's

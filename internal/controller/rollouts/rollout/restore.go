@@ -105,6 +105,14 @@ func ShowsEveryClaim(record *ferryv1.Rollout, rack, incarnation string) bool {
 	return record.Incarnation == incarnation && record.Rack(rack).GetReason() != mayHaveBeenClaimed
 }
 
+// DoubtSafety is for showing a record from before the store began again. Its racks may have been reopened
+// and filled since. The stored record stays as it is, since the store may turn out to have lost nothing.
+func DoubtSafety(shown *ferryv1.Rollout) {
+	for _, rack := range shown.RacksIn(ferryv1.RackSafe) {
+		rack.Stage, rack.Reason = ferryv1.RackDraining, "it was empty before the store began again; see ferry host check "+rack.Name
+	}
+}
+
 // PutBack returns the record to store, given a caller's copy of a rollout that the store has lost. The copy
 // may itself be out of date, so it belongs to no incarnation.
 func PutBack(saved *ferryv1.Rollout) (*ferryv1.Rollout, error) {

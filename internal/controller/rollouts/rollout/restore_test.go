@@ -74,3 +74,16 @@ func TestALaterRestartOfTheStoreDoesNotEndThePauseOfARestore(t *testing.T) {
 	w.pass(time.Hour)
 	w.expect("the stage and the commands", fmt.Sprint(w.Stage, w.ran), "paused[]")
 }
+
+// Bug 681. The maintenance has come back from its holds, and so has no job.
+func TestARackThatWasTakenOverStaysClosedAfterARestore(t *testing.T) {
+	w := newWorld(t, 3, 2)
+	w.command = func(string) string { return "" }
+	w.start(&order{}).reachRack("r0", ferryv1.RackSafe)
+	backup := proto.CloneOf(w.Rollout)
+	w.v.Maintenances[0].Job, w.v.Maintenances[0].Reason = "", "new PDU; "+fleet.TakeoverMark
+	w.restore(backup)
+	w.steer(ferryv1.SteerCancel)
+	w.until("the end", w.Over)
+	w.expect("the closed racks and the commands", fmt.Sprint(w.closed(), w.ran, w.Rack("r0").Stage), "[r0] []left-out")
+}

@@ -188,6 +188,7 @@ func TestARestoreRunsNoCommandTwice(t *testing.T) {
 	w.steer(ferryv1.SteerResume)
 	w.reach(ferryv1.Partial)
 	w.expect("commands, leftovers and closed racks", fmt.Sprint(w.ran, w.leftovers(), w.closed()), "[r0 r1 r2 r3 r4] [r0 r1 r2] [r2]")
+	w.expect("the stages", fmt.Sprint(len(w.RacksIn(ferryv1.RackDone)), " done; r2 is ", w.Rack("r2").Stage), "4 done; r2 is left-out")
 }
 
 func TestARestartOfTheStoreThatLosesNothingNeedsNoOperator(t *testing.T) {

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"encoding/json"
+	"slices"
+	"strings"
+	"testing"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// Bug 680.
+func TestADrainOfAHostInsideARolloutsCommandHoldsIt(t *testing.T) {
+	r := newRig(t)
+	t.Setenv(claimVariable, "a-claim")
+	t.Setenv("FERRY_RACK", "r0")
+	t.Setenv("FERRY_HOSTS", "r0h0 r0h1")
+	r.expect(0, "drain r0h1 --id dimm --detach")
+	r.expect(0, "status", "dimm")
+}
+
+// Bug 681.
+func TestADrainThatTakesARackFromItsRolloutMarksTheHolds(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t), t.Context()
+	api := r.api(pki.Operator)
+	order := &ferryv1.RolloutOrder{Id: "night", Racks: []string{"r1"}, Command: "patch"}
+	must.Get(api.SubmitRollout(ctx, &ferryv1.SubmitRolloutRequest{Order: order}))
+	r.await("r1 is ready", func() bool { return r.stageInRollout("night", "r1") == ferryv1.RackSafe })
+	r.expect(0, "drain r1 --id pdu", "is safe to power off")
+	r.await("the hold says who has it", func() bool {
+		return slices.ContainsFunc(must.Get(r.ledger.Host(ctx, "r1h0")).Holds, func(h fleet.Hold) bool { return fleet.IsTakenOver(h.Reason) })
+	})
+}
+
+// Bug 683.
+func TestARestoredRolloutCallsNoRackSafe(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "rollout r1 --id night --detach")
+	r.await("r1 is safe", func() bool { return r.stageInRollout("night", "r1") == ferryv1.RackSafe })
+	r.restoreWithRoutes()
+	if shown := r.expect(0, "status --rollouts"); r.stageInRollout("night", "r1") == ferryv1.RackSafe || strings.Contains(shown, "is safe") {
+		t.Errorf("the store may have forgotten an undrain, and says:\n%s", shown)
+	}
+}
+
+// Bug 685.
+func TestTheCommandItselfAsksForReboots(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	var shown struct{ Order struct{ Reboots bool } }
+	must.Do(t, json.Unmarshal([]byte(r.expect(0, "rollout r1 --run true --dry-run --json")), &shown))
+	if !shown.Order.Reboots {
+		t.Error("a leader of the last release would not wait for the reboots")
+	}
+}
+
+func (r *rig) stageInRollout(id, rack string) string {
+	return must.Get(r.api(pki.Viewer).GetRollout(r.Context(), &ferryv1.GetRolloutRequest{Id: id})).Rollout.Rack(rack).Stage
+}
