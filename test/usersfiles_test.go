@@ -24,4 +24,10 @@ steps: [{wait: 100ms}]`)
 		must.Do(t, os.Remove(filepath.Dir(mine)))
 		l.expect(0, run)
 	}
+	mine = filepath.Join(dir, "installs", "notes.txt") // bug 688
+	must.Do(t, os.MkdirAll(filepath.Dir(mine), 0o755))
+	for _, text := range []string{"short", "2027-01-09: the only copy of what was installed where"} {
+		must.Do(t, os.WriteFile(mine, []byte(text), 0o644))
+		l.expect(2, run, dir, "--record")
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,7 +53,17 @@ func CheckDir(dir string) error {
 func holdsRecord(dir string) bool {
 	run := &Run{loaded: map[int]bool{}}
 	_, errMark := os.Lstat(filepath.Join(dir, markFile))
-	return run.load(dir) == nil && (errMark == nil || run.Scenario != nil)
+	return run.load(dir) == nil && (errMark == nil || run.Scenario != nil) && eachIn(filepath.Join(dir, installsDir), checkIsInstalls) == nil
+}
+
+// checkIsInstalls is needed because any bytes decode as installs. Text gives a time that is decades away.
+func checkIsInstalls(path string) error {
+	b, err := os.ReadFile(path)
+	isOdd := func(in Install) bool { return in.At <= 0 || time.Until(time.Unix(0, in.At)) > 24*time.Hour }
+	if installs := decodeInstalls(b); len(b) > 0 && len(installs) == 0 || slices.ContainsFunc(installs, isOdd) {
+		return fmt.Errorf("%s is no file of installs", path)
+	}
+	return err
 }
 
 // Create starts a record in dir, in place of any that is there. If a user has named dir, call CheckDir first.
