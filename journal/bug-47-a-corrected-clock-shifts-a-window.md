@@ -1,6 +1,6 @@
 # Bug 47: a corrected clock shifts a window
 
-**State:** fixed as far as any design can. The rest is a stated limit of [the promises](../docs/promises.md#what-the-promises-depend-on).
+**State:** open in two cases, which have marked tests. They are described in [the promises](../docs/promises.md#what-the-promises-depend-on).
 
 **How it showed.** In the simulation, a drain had 15 s. The leader changed, the clocks were put back by a minute, and a source was allowed to pause a VM
 at 60.8 s. The rule `window` hid this, because it added every step of a clock to every deadline.
@@ -31,10 +31,10 @@ The heartbeats also sum up the hosts' corrections, and a job that is by a guess 
 **The limit.** No fix is possible for what is left, because no clock that can be believed spans the step. Both cases need the store's machine to reboot, or the store to be restored elsewhere, and the clocks to be stepped, while none leads.
 
 - A leader has only its wall clock, hears from no two hosts, accepts an order and dies. Then come the reboot and the step. Whatever was read beside the order has since been lost or stepped, so the next leader finds just what it would had the step
-  come before the order. The deadline shifts by the step. `TestAnOrderByAGuessShiftsByJustTheStepThatNoClockSpans` shows it. To refuse such orders would avoid it, but would refuse the drain
+  come before the order. The deadline shifts by the step. `TestAnOrderByAGuessKeepsItsDeadlineThroughAStepAndARebootOfTheStore` shows it. To refuse such orders would avoid it, but would refuse the drain
   of a rack that is cut off just when a controller starts.
 - Two hosts answer, but fewer than two know the time, as when the others have rebooted too. One host that disagrees with the controller's clock looks the same whether it lies or the clock was stepped, so the guess stands.
-  `TestAJobShiftsByJustTheStepThatOnlyOneHostsClockSpans` shows it.
+  `TestAJobKeepsItsDeadlineThroughAStepAndARebootOfTheStoreAndAllHostsButOne` shows it.
 
 **Cost.** A change of leader takes one more call, or half a second if most hosts do not answer. A job's record has the new field `by_guessed_clock`. While only one host answers a new leader, a move that it has taken over finishes only if that host has the time that the leader has guessed. An agent of release 0.1 has none.
 Unless two of the first hosts to answer late agree, such jobs wait two seconds for more.

@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/backup"
 	"github.com/tallowmere/ferry/internal/ledger"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
@@ -88,11 +89,18 @@ func TestAHostCannotRevokeByItsList(t *testing.T) {
 func TestARevocationHoldsBeforeAnyHostHasReportedToRebuiltMachines(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ enrolled, restored bool }{
-		"one who joined, and no backup":    {enrolled: true},
-		"the first operator, and a backup": {restored: true},
+		"one who joined, and no backup":     {enrolled: true},
+		"the first operator, and a backup":  {restored: true},
+		"the first operator, and no backup": {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			var early testing.TB = t
+			if !c.enrolled && !c.restored {
+				bug := knownbug.Expect(t, 155, "the revoked operator is admitted")
+				defer bug.End()
+				early = bug
+			}
 			var thiefs, danas *pki.Identity
 			r := revokeAndRebuild(t, func(r *rig) {
 				thiefs, danas = r.certify(thief.Name, c.enrolled), r.certify("dana", c.enrolled)
@@ -112,12 +120,15 @@ func TestARevocationHoldsBeforeAnyHostHasReportedToRebuiltMachines(t *testing.T)
 				return err == nil
 			}
 			if admits(thiefs) {
-				t.Error("the revoked operator is admitted")
+				early.Error("the revoked operator is admitted")
 			}
 			if !admits(r.certify("dana", c.enrolled)) {
 				t.Error("an operator whose certificate has been reissued is refused")
 			}
 			r.setDead("r1h0", false)
+			if early != t { // who is admitted all along
+				r.await("the host's list has been read", func() bool { return !admits(thiefs) })
+			}
 			r.await("the other operator's old certificate is admitted", func() bool { return admits(danas) })
 			if admits(thiefs) {
 				t.Error("the revoked operator is admitted once a host has reported")

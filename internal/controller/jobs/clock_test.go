@@ -12,6 +12,7 @@ import (
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 )
 
 // lead is elect, for a term that has the ledger's clock.
@@ -216,7 +217,9 @@ func TestAnOrderByAClockThatTheStoreHasCarriedIsNotByAGuess(t *testing.T) {
 
 // The first leader had nothing but its wall clock, and no clock that runs now was read beside the order.
 // All that the next leader finds would be the same had the step come before the order, with two hours left.
-func TestAnOrderByAGuessShiftsByJustTheStepThatNoClockSpans(t *testing.T) {
+func TestAnOrderByAGuessKeepsItsDeadlineThroughAStepAndARebootOfTheStore(t *testing.T) {
+	bug := knownbug.Expect(t, 47, `has .* left, want an hour`)
+	defer bug.End()
 	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
 		s.orderByAGuess(s.leadByTheStoresUptime)
 		s.putClocksBack(time.Hour)
@@ -225,14 +228,16 @@ func TestAnOrderByAGuessShiftsByJustTheStepThatNoClockSpans(t *testing.T) {
 		s.lead()
 		job, err := s.Get("drain")
 		s.must(err)
-		if left := time.Until(job.Due.AsTime()); (left - 2*time.Hour).Abs() > time.Minute {
-			t.Errorf("the job has %v left, want its hour and the step of an hour", left)
+		if left := time.Until(job.Due.AsTime()); (left - time.Hour).Abs() > time.Minute {
+			bug.Errorf("the job has %v left, want an hour", left)
 		}
 	})
 }
 
 // The one host that has the time looks the same as one that lies.
-func TestAJobShiftsByJustTheStepThatOnlyOneHostsClockSpans(t *testing.T) {
+func TestAJobKeepsItsDeadlineThroughAStepAndARebootOfTheStoreAndAllHostsButOne(t *testing.T) {
+	bug := knownbug.Expect(t, 47, `has .* left, want an hour`)
+	defer bug.End()
 	onStage(t, fourInR0(), func(t *testing.T, s *stage) {
 		s.hold()
 		s.leadByTheStoresUptime()
@@ -249,8 +254,8 @@ func TestAJobShiftsByJustTheStepThatOnlyOneHostsClockSpans(t *testing.T) {
 		s.lead()
 		job, err := s.Get("drain")
 		s.must(err)
-		if left := time.Until(job.Due.AsTime()); (left - 2*time.Hour).Abs() > time.Minute {
-			t.Errorf("the job has %v left, want its hour and the step of an hour", left)
+		if left := time.Until(job.Due.AsTime()); (left - time.Hour).Abs() > time.Minute {
+			bug.Errorf("the job has %v left, want an hour", left)
 		}
 	})
 }
