@@ -77,6 +77,6 @@ func showJoin(w io.Writer, join install.Join) {
 		fmt.Fprintf(w, "  The packaged unit reads %s. Change its paths first, with `systemctl edit --full %s`.\n", install.ConfigDir, install.Units(join.Role))
 	}
 	if join.OldAddr.IsValid() && join.Role == pki.Host {
-		fmt.Fprintf(w, "  WARNING: the routes to this host's VMs still lead to %s. Run `ferry cordon` on this host before the restart, since only a cordoned host may change its address. Afterwards run `ferry audit` to renew the routes, and `ferry uncordon`.\n", join.OldAddr)
+		fmt.Fprintf(w, "  WARNING: the routes to this host's VMs still lead to %s. After the restart, run `ferry host readdress %s --addr %s`. Until then the host counts as unreachable.\n", join.OldAddr, join.Name, join.Node.Addr)
 	}
 }

@@ -45,7 +45,7 @@ func TestJoiningAgainKeepsAHostsSettings(t *testing.T) {
 
 	expect(t, 0, "join "+r.token("--name r2h0")+" --memory 500GiB --dir "+dir)
 	wantLines(t, config, append(kept, "memory: 500GiB")...)
-	expect(t, 0, "join "+r.token("--name r2h0")+" --addr 10.0.2.2 --dir "+dir, "still lead to 10.0.2.1", "ferry audit")
+	expect(t, 0, "join "+r.token("--name r2h0")+" --addr 10.0.2.2 --dir "+dir, "still lead to 10.0.2.1", "ferry host readdress r2h0 --addr 10.0.2.2")
 }
 
 func TestAReinstalledHostGetsItsSettingsFromTheCluster(t *testing.T) {

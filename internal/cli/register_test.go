@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -365,5 +366,26 @@ func TestAWriteCanBeMadeToDependOnADocument(t *testing.T) {
 	ctx := ledger.WhileUnchanged(t.Context(), empty.Incarnation, ledger.Document{Key: "turn", Value: []byte("open")})
 	if _, _, err := r.ledger.Swap(ctx, empty, fleet.VM{Spec: fleet.Spec{Name: "db"}, Host: "r0h0", Sequence: 1}); !errors.Is(err, ledger.ErrDeposed) || r.exists("db") {
 		t.Errorf("the write ended with %v", err)
+	}
+}
+
+// Bug 670. The names put the deleted VM's record last.
+func TestADeletedVMsRestoredRecordDoesNotChooseItsTenantsNetwork(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.expect(0, "network create shop --subnet 10.2.0.0/24")
+	r.expect(0, "vm create current --tenant shop --at r0h0")
+	r.expect(0, "vm create zombie --tenant shop --at r0h0")
+	r.expect(0, "vm stop zombie")
+	r.editRecord("zombie", func(vm *fleet.VM) {
+		vm.Network.Subnet, vm.Network.Gateway = netip.MustParsePrefix("10.1.0.0/24"), netip.MustParseAddr("10.1.0.1")
+		vm.IP = netip.MustParseAddr("10.1.0.2")
+	})
+	r.restoreWithRoutes()
+	r.editRecord("current", func(vm *fleet.VM) { vm.Incarnation = must.Get(r.ledger.Incarnation(t.Context())) })
+	r.awaitVouching()
+	r.expect(0, "vm create new --tenant shop --at r1h0")
+	if got, want := r.record("new").Network, r.record("current").Network; got != want {
+		t.Errorf("the new VM is on %v, and its tenant's running VM on %v", got, want)
 	}
 }

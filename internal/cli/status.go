@@ -98,7 +98,7 @@ func isUnchecked(m *ferryv1.Maintenance) bool {
 
 func (c *console) vmsOfDeadHosts(ctx context.Context, hosts []*ferryv1.Host) (vms []*ferryv1.VM, err error) {
 	for _, h := range hosts {
-		if show.SeemsDead(h) && h.Vms > 0 {
+		if h.SeemsDead() && h.Vms > 0 {
 			list, err := c.ListVMs(ctx, &ferryv1.ListVMsRequest{At: h.Name})
 			if err != nil {
 				return nil, err

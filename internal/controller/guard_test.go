@@ -2,6 +2,7 @@ package controller
 
 import (
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -54,8 +55,10 @@ func (d door) admits(client *http.Client, method, path, body string, header ...s
 	if err != nil {
 		return false
 	}
-	response.Body.Close()
-	return response.StatusCode != http.StatusForbidden && response.StatusCode != http.StatusMethodNotAllowed
+	defer response.Body.Close()
+	answer, _ := io.ReadAll(response.Body)
+	wasUnread := response.StatusCode == http.StatusBadRequest && strings.Contains(string(answer), "unknown field")
+	return response.StatusCode != http.StatusForbidden && response.StatusCode != http.StatusMethodNotAllowed && !wasUnread
 }
 
 const api = "/ferry.v1.FerryService/"

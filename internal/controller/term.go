@@ -98,11 +98,11 @@ func (c *Controller) newTerm(shared *leader.Term) (t *term, err error) {
 	t.Mender, err = repair.New(shared, t.proof, c.routes)
 	t.Registry = hosts.New(shared, t.proof)
 	t.Driver = power.New(shared, t.proof, t.Mender)
-	t.BeforeRemoval = t.Disks.NoteRemoval
 	t.Creator = provision.New(shared, t.proof, t.Mender, t.Driver)
 	t.Editor = settings.New(shared, t.proof, t.Mender)
 	t.Deleter = deletion.New(shared, t.proof, t.Mender, t.Driver)
 	t.Checker = poweroff.New(shared, c.confirmed, t.Registry)
+	t.BeforeRemoval = append(t.BeforeRemoval, t.CheckMayRemove, t.Disks.NoteRemoval)
 	t.Roller = rollouts.New(shared, t.Registry, t.Checker, append(c.ledger.Members(), c.Reflectors...))
 	t.handler = newHandler(t)
 	return t, err
@@ -165,11 +165,11 @@ var quickGzip = connect.WithCompression("gzip", func() connect.Decompressor { re
 
 func newHandler(t *term) http.Handler {
 	var interceptors []connect.Interceptor
-	for _, intercept := range []connect.UnaryInterceptorFunc{boundLists, t.guard, t.actOnce, t.recordEvent, t.ConfirmRoutes, t.begin} {
+	for _, intercept := range []connect.UnaryInterceptorFunc{boundLists, t.guard, hideCommands, t.actOnce, t.recordEvent, t.ConfirmRoutes, t.begin} {
 		interceptors = append(interceptors, intercept)
 	}
 	return boundViewers(func(maxBytes int) http.Handler {
-		_, handler := ferryv1.NewFerryServiceHandler(t, boundary.Requests(maxBytes), quickGzip, connect.WithInterceptors(interceptors...))
+		_, handler := ferryv1.NewFerryServiceHandler(t, boundary.Requests(maxBytes), quickGzip, knownFieldsOnly, connect.WithInterceptors(interceptors...))
 		return handler
 	})
 }

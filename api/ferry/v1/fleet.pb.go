@@ -36,6 +36,8 @@ type Host struct {
 	// The memory that the host's VMs have taken.
 	MemoryUsed int64 `protobuf:"varint,5,opt,name=memory_used,json=memoryUsed,proto3" json:"memory_used,omitempty"`
 	Vms        int32 `protobuf:"varint,6,opt,name=vms,proto3" json:"vms,omitempty"`
+	// How many of `vms` are external, such as routers. They take no memory, and no drain moves them.
+	ExternalVms int32 `protobuf:"varint,13,opt,name=external_vms,json=externalVms,proto3" json:"external_vms,omitempty"`
 	// The wire rate of the host's link, each way.
 	Link float64 `protobuf:"fixed64,7,opt,name=link,proto3" json:"link,omitempty"`
 	// The rate of the rack's uplink, or zero if the uplink is never the bottleneck.
@@ -141,6 +143,13 @@ func (x *Host) GetMemoryUsed() int64 {
 func (x *Host) GetVms() int32 {
 	if x != nil {
 		return x.Vms
+	}
+	return 0
+}
+
+func (x *Host) GetExternalVms() int32 {
+	if x != nil {
+		return x.ExternalVms
 	}
 	return 0
 }
@@ -1359,7 +1368,7 @@ var File_api_ferry_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf0\x05\n" +
+	"\x18api/ferry/v1/fleet.proto\x12\bferry.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x93\x06\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -1367,7 +1376,8 @@ const file_api_ferry_v1_fleet_proto_rawDesc = "" +
 	"\x06memory\x18\x04 \x01(\x03R\x06memory\x12\x1f\n" +
 	"\vmemory_used\x18\x05 \x01(\x03R\n" +
 	"memoryUsed\x12\x10\n" +
-	"\x03vms\x18\x06 \x01(\x05R\x03vms\x12\x12\n" +
+	"\x03vms\x18\x06 \x01(\x05R\x03vms\x12!\n" +
+	"\fexternal_vms\x18\r \x01(\x05R\vexternalVms\x12\x12\n" +
 	"\x04link\x18\a \x01(\x01R\x04link\x12\x16\n" +
 	"\x06uplink\x18\b \x01(\x01R\x06uplink\x12\x10\n" +
 	"\x03pod\x18< \x01(\tR\x03pod\x12\x1d\n" +

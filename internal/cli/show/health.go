@@ -25,11 +25,6 @@ func isOnProbation(h *ferryv1.Host) bool {
 	return h.Health.GetReason() != "" && !h.Down && !h.Unreachable
 }
 
-// SeemsDead reports whether a host has stopped answering other than in a maintenance.
-func SeemsDead(h *ferryv1.Host) bool {
-	return h.Unreachable && (h.MemoryUsed > 0 || !h.Cordoned && !h.Down)
-}
-
 // DeadHosts names the hosts that seem dead, and those of the VMs that were running there.
 func DeadHosts(w io.Writer, hosts []*ferryv1.Host, vms []*ferryv1.VM) {
 	running := map[string][]string{}
@@ -43,7 +38,7 @@ func DeadHosts(w io.Writer, hosts []*ferryv1.Host, vms []*ferryv1.VM) {
 		switch names := running[h.Name]; {
 		case h.Down && !h.Unreachable && !h.Cordoned && h.Memory > 0:
 			fmt.Fprintf(w, "%s answers, but is declared down, and gets no VMs\n  try: ferry host up %[1]s\n", h.Name)
-		case !SeemsDead(h):
+		case !h.SeemsDead():
 		case len(names) == 0:
 			empty = append(empty, h.Name)
 		case h.Down:

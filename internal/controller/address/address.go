@@ -30,6 +30,7 @@ type Book struct {
 type network struct {
 	vni      uint32
 	settings fleet.Network // zero unless the tenant has a network of its own
+	settled  bool          // by a VM whose record is known to be current
 	usage    Usage
 	macs     map[fleet.MAC]string // VMs, by address
 	ips      map[netip.Addr]string
@@ -84,14 +85,22 @@ func (b *Book) Reserve(tenant, holder string, nic fleet.NIC) {
 func (b *Book) NoteNetwork(vm fleet.Spec) {
 	n := b.network(vm.Tenant, vm.VNI)
 	if n.vni != vm.VNI {
-		n.vni = vm.VNI
 		b.owners[vm.VNI] = vm.Tenant
 	}
-	n.settings = vm.Network
+	if !n.settled {
+		n.vni, n.settings = vm.VNI, vm.Network
+	}
 	n.usage.Count++
 	if n.usage.First == "" || vm.Name < n.usage.First {
 		n.usage.First = vm.Name
 	}
+}
+
+// Settle gives a tenant the network of a VM that has been noted, and whose record is known to be
+// current. A restored record may be of a VM that was deleted, with its network.
+func (b *Book) Settle(vm fleet.Spec) {
+	n := b.tenants[vm.Tenant]
+	n.vni, n.settings, n.settled = vm.VNI, vm.Network, true
 }
 
 func (b *Book) network(tenant string, vni uint32) *network {

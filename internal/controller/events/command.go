@@ -119,22 +119,35 @@ func describe(event *ferryv1.Event, message protoreflect.Message) {
 	for i := range fields.Len() {
 		field := fields.Get(i)
 		switch {
-		case !message.Has(field) || field.IsMap():
+		case !message.Has(field):
+		case field.IsMap():
+			for _, pair := range pairsOf(message.Get(field).Map()) {
+				describeValue(event, field.Name(), protoreflect.ValueOf(pair))
+			}
 		case field.IsList():
 			list := message.Get(field).List()
 			for j := range list.Len() {
-				describeValue(event, field, list.Get(j))
+				describeValue(event, field.Name(), list.Get(j))
 			}
 		default:
-			describeValue(event, field, message.Get(field))
+			describeValue(event, field.Name(), message.Get(field))
 		}
 	}
 }
 
-func describeValue(event *ferryv1.Event, field protoreflect.FieldDescriptor, value protoreflect.Value) {
-	name := string(field.Name())
+// pairsOf writes a map as a command takes it: KEY=VALUE, in order.
+func pairsOf(entries protoreflect.Map) (pairs []string) {
+	for key, value := range entries.Range {
+		pairs = append(pairs, key.String()+"="+value.String())
+	}
+	slices.Sort(pairs)
+	return pairs
+}
+
+func describeValue(event *ferryv1.Event, field protoreflect.Name, value protoreflect.Value) {
+	name := string(field)
 	text := value.String()
-	if field.Message() != nil {
+	if _, isMessage := value.Interface().(protoreflect.Message); isMessage {
 		switch inner := value.Message().Interface().(type) {
 		case *durationpb.Duration:
 			text = inner.AsDuration().String()

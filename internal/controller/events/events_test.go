@@ -197,3 +197,11 @@ func TestOnlyAnAcceptedDeliveryCounts(t *testing.T) {
 		t.Errorf("the backlog was gone after %d posts", posts.Load())
 	}
 }
+
+// Bug 566.
+func TestAnEventHasTheMapsOfItsRequest(t *testing.T) {
+	request := &ferryv1.SetPolicyRequest{Policy: &ferryv1.Policy{Require: map[string]string{"zone": "a", "gpu": "h200"}}}
+	if got := (Command{Method: "SetPolicy", Request: request}).drafts()[0].Details["require"]; got != "gpu=h200,zone=a" {
+		t.Errorf("the event requires %q", got)
+	}
+}

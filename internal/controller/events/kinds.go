@@ -10,7 +10,7 @@ import (
 // The fields of requests that name what a command acts on, and those that tell nothing about it.
 var (
 	subjectFields = strings.Fields("name names vm host target targets drain move return_to also place rack racks")
-	ignoredFields = strings.Fields("waited seed input claim record control_plane")
+	ignoredFields = strings.Fields("waited seed input claim record control_plane macs sequences")
 )
 
 // kinds gives the operator's word for each call of the API. A call that is not listed

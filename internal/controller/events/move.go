@@ -253,7 +253,7 @@ func (l *Log) inheritMove(notice *ferryv1.Event, restored bool) {
 	o := &owed{notice: notice, written: written, unwatchedSince: time.Now()}
 	l.moves[notice.Subjects[0]] = o
 	if restored {
-		l.finish(o, trace.Report{Outcome: Unknown, Reason: "the store was restored; see `ferry vm list` for where the VM runs"})
+		l.finish(o, trace.Report{Outcome: Unknown, Reason: "the store has begun again, after a restart or a restore, and may have lost the end of the move; see `ferry vm list` for where the VM runs"})
 	}
 }
 

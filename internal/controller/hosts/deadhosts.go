@@ -32,11 +32,9 @@ func (r *Registry) KeepReportingDeadHosts() {
 	}
 }
 
-// seemsDead reports whether a host has been silent for deadHostAfter. It is false for an empty host
-// that is closed or declared down, as a host in maintenance is.
+// seemsDead reports whether a host that is needed has been silent for deadHostAfter.
 func seemsDead(h inventory.Host) bool {
-	expected := h.Used == 0 && (h.Cordoned || h.Down)
-	return h.Report.Silent() && time.Since(h.Report.Failing) >= deadHostAfter && !expected
+	return DescribeHosts([]inventory.Host{h}, nil)[0].SeemsDead() && time.Since(h.Report.Failing) >= deadHostAfter
 }
 
 func (r *Registry) reportDeadHosts(hosts []string) {

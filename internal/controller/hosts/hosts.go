@@ -40,7 +40,8 @@ type Registry struct {
 	proof      *proof.Prover
 	addressing sync.Mutex // held while a host's address is changed, or put back
 
-	BeforeRemoval func(ctx context.Context, host string) error
+	// BeforeRemoval are called in turn before a host is removed, and each may refuse that.
+	BeforeRemoval []func(ctx context.Context, host string) error
 }
 
 // New returns the Registry of a term.
@@ -111,8 +112,10 @@ func (r *Registry) RemoveHost(ctx context.Context, req *ferryv1.RemoveHostReques
 	if vm, err := r.Backup.YetToPutBack(ctx, current, req.Name); err != nil || vm != "" {
 		return nil, cmp.Or(err, outcome.Refusef("%s has VMs that the store has forgotten, such as %s, and they are put back once every host has reported\n  try: for each host that `ferry host list` shows as unreachable, start its agent, or confirm that it is powered off and run ferry host down NAME --fenced; then start or delete those VMs, and repeat this command", req.Name, vm))
 	}
-	if err := r.BeforeRemoval(ctx, req.Name); err != nil {
-		return nil, err
+	for _, step := range r.BeforeRemoval {
+		if err := step(ctx, req.Name); err != nil {
+			return nil, err
+		}
 	}
 	err = r.Jobs.WithRoom(func(plan.Fleet) error { // so that no VM is placed meanwhile
 		if err := cmp.Or(r.Fleet.Sync(ctx), r.checkHasNoVMs(req.Name)); err != nil {
@@ -259,7 +262,7 @@ func DescribeHosts(hosts []inventory.Host, reserved map[string]fleet.Bytes) []*f
 		d.MemoryUsed = int64(h.Used)
 		d.MemoryReserved = int64(reserved[h.Name])
 		d.Labels = h.Labels.Map()
-		d.Vms = int32(h.VMs)
+		d.Vms, d.ExternalVms = int32(h.VMs), int32(h.Externals)
 		d.Unreachable = h.Report.Silent()
 		d.VcpusUsed = int32(h.UsedVCPUs)
 		if runs := h.Report.Software; runs != nil {

@@ -383,6 +383,7 @@ type Host struct {
 	Used      fleet.Bytes
 	UsedVCPUs int
 	VMs       int
+	Externals int // how many of those are external
 	Report    Report
 	Vouched   bool // the ledger is known to show every VM that it runs
 
@@ -402,7 +403,7 @@ func (inv *Inventory) Host(name string) (Host, bool) {
 }
 
 func (inv *Inventory) describeHost(h *host) Host {
-	return Host{h.Host, inv.labels[h.Name], h.used, h.usedVCPUs, len(h.vms), h.report, inv.hasVouched(h), h.forgotten, inv.hasFalseAddress(h), inv.isKnownEmpty(h)}
+	return Host{h.Host, inv.labels[h.Name], h.used, h.usedVCPUs, len(h.vms), h.externals, h.report, inv.hasVouched(h), h.forgotten, inv.hasFalseAddress(h), inv.isKnownEmpty(h)}
 }
 
 // ForgetLostHolds is for a host whose lost holds have been put back, or are no longer wanted.

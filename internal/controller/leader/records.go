@@ -139,13 +139,16 @@ func (t *Term) AddressBook(ctx context.Context, tenants map[string]bool) (*addre
 	if err != nil {
 		return nil, err
 	}
-	book := address.NewBook(networks...)
+	book, incarnation := address.NewBook(networks...), t.Fleet.Incarnation()
 	for vm := range t.Fleet.All() {
 		for seen := range vm.PerNIC() {
 			if tenants[seen.Tenant] {
 				book.Note(seen)
 			} else {
 				book.NoteNetwork(seen)
+			}
+			if vm.Incarnation == incarnation {
+				book.Settle(seen)
 			}
 		}
 	}

@@ -145,6 +145,7 @@ func (m *Mender) takeFromRevokedHost(ctx context.Context, name string, entry led
 
 // raise puts a VM's sequence above the one given, so that its route replaces any other.
 func (m *Mender) raise(ctx context.Context, name string, above uint32) (done string, err error) {
+	defer m.Jobs.Unprepare(ctx, name, "the VM's route is being repaired")() // a preparation may last for hours
 	entry, err := m.Ledger.VM(ctx, name)
 	switch {
 	case err != nil:
