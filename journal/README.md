@@ -250,7 +250,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 44: a dead port hides its VM's route](bug-44-dead-port.md) | Fixed. |
 | [Bug 45: `running` is the answer when Ferry does not know](bug-45-running-unknown.md) | Fixed. |
 | [Bug 46: moves break `spread`](bug-46-moves-break-spread.md) | Fixed. |
-| [Bug 47: a corrected clock shifts a window](bug-47-a-corrected-clock-shifts-a-window.md) | A stated limit. |
+| [Bug 47: a corrected clock shifts a window](bug-47-a-corrected-clock-shifts-a-window.md) | Open. |
 | [Bug 48: a schedule looks healthy, and is sure to end `partial`](bug-48-a-schedule-that-cannot-succeed.md) | Fixed. |
 | [Bug 49: an interrupted create lets the next VM have the same address](bug-49-interrupted-create.md) | Fixed. |
 | [Bug 50: events are missing or skipped, and other small wrong answers](bug-50-gaps-in-the-record.md) | Fixed. |
@@ -272,7 +272,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 66: no lab test holds the 500 ms, `max_silence` or a deadline](bug-66-checks-that-cannot-fail.md) | Fixed. |
 | [Bug 67: five rounds of the last soak failed](bug-67-failed-soak-rounds.md) | Fixed. |
 | [Bug 68: a busy VM falls behind during its move](bug-68-busy-vm-falls-behind.md) | Fixed. |
-| [Bug 69: root on a host can send frames into any tenant](bug-69-blind-injection.md) | A stated limit. |
+| [Bug 69: root on a host can send frames into any tenant](bug-69-blind-injection.md) | Open. |
 | [Bug 70: a controller or a reflector that has lost the store says that it is healthy](bug-70-healthy-without-a-store.md) | Fixed. |
 | [Bug 71: after libvirtd restarts in a pause, a command can kill the guest](bug-71-a-command-after-libvirtd-restarts.md) | Fixed. |
 | [Bug 72: the old key gets the new one during a rotation](bug-72-old-key-in-a-rotation.md) | Fixed. |
@@ -358,7 +358,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 152: `ferry vm adopt` of an adopted domain ignores a policy, and succeeds](bug-152-an-adoption-that-ignores-its-policy.md) | Fixed. |
 | [Bug 153: a missed write is not reported if the source is away at the commit](bug-153-missed-write-unreported.md) | Fixed. |
 | [Bug 154: a VM is paused while another of its spread group is in doubt](bug-154-spread-beside-a-doubt.md) | Fixed. |
-| [Bug 155: rebuilt control machines forget revocations](bug-155-revocations-and-rebuilt-machines.md) | Fixed, up to a stated limit. |
+| [Bug 155: rebuilt control machines forget revocations](bug-155-revocations-and-rebuilt-machines.md) | Open. |
 | [Bug 156: a backup from before the upgrade rolls back running VMs' settings](bug-156-a-backup-from-before-the-upgrade.md) | Fixed. |
 | [Bug 157: a device that a guest gives up in mid-copy comes back](bug-157-a-late-unplug.md) | Fixed. |
 | [Bug 158: after two restores, one sequence is given to two hosts](bug-158-sequence-after-two-restores.md) | Fixed. |
@@ -466,6 +466,33 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 440: the comparison with QEMU cut QEMU's network](bug-440-a-collected-network.md) | Fixed. |
 | [Bug 441: a reflector's garbage delays routes](bug-441-a-reflectors-garbage.md) | Fixed. |
 | [Bug 442: a pause waits while the agent's table of files grows](bug-442-a-growing-table-of-files.md) | Fixed. |
+| [Bug 524: the API drops unknown fields](bug-524-the-api-drops-unknown-fields.md) | Fixed. |
+| [Bug 534: a viewer can keep a rollout's claim alive](bug-534-a-viewer-renews-a-claim.md) | Fixed. |
+| [Bug 535: a drain moves VMs onto a host whose tunnel is dead](bug-535-a-dead-tunnel.md) | Fixed. |
+| [Bug 536: a host with an MTU of 1500 takes VMs that need 1550](bug-536-an-mtu-of-1500.md) | Fixed. |
+| [Bug 537: `vm create --interface` takes the host's own uplink](bug-537-the-uplink-becomes-a-port.md) | Fixed. |
+| [Bug 538: upgrading an agent drops its guests' UDP and TCP](bug-538-an-upgrade-drops-offloaded-frames.md) | Fixed. |
+| [Bug 560: `--if-stuck restart` gives up a VM that turns hot](bug-560-a-hot-vm-is-not-restarted.md) | Fixed. |
+| [Bug 561: guests that invent link-local addresses both hold a virtual IP](bug-561-vrrp-from-an-invented-address.md) | Fixed. |
+| [Bug 562: the limit on broadcasts counts deleted VMs](bug-562-deleted-vms-count-against-floods.md) | Fixed. |
+| [Bug 565: a dead gateway is in no event, and not in the status](bug-565-a-dead-gateway.md) | Fixed. |
+| [Bug 566: events leave out labels and requirements](bug-566-events-leave-out-maps.md) | Fixed. |
+| [Bug 668: `host readdress` cuts off the VMs of a prepared drain](bug-668-a-new-address-in-a-prepared-drain.md) | Fixed. |
+| [Bug 670: after a restore, new VMs get a subnet that was deleted](bug-670-a-deleted-subnet-returns.md) | Fixed. |
+| [Bug 671: `host remove` accepts a host that is still in use](bug-671-a-host-in-use-is-removed.md) | Fixed. |
+| [Bug 672: `ferry join --addr` prints steps that leave the host unreachable](bug-672-joins-wrong-steps.md) | Fixed. |
+| [Bug 673: a move's event calls a restart of the store a restore](bug-673-a-restart-is-called-a-restore.md) | Fixed. |
+| [Bug 675: a viewer reads a rollout's command](bug-675-viewers-read-a-rollouts-command.md) | Fixed. |
+| [Bug 680: a host's drain inside a rollout's command holds nothing](bug-680-a-hosts-drain-inside-a-command.md) | Fixed. |
+| [Bug 681: after a restore, a rollout reopens a rack that an operator has taken over](bug-681-a-takeover-is-forgotten.md) | Fixed. |
+| [Bug 682: `--fenced` is not checked for a VM that has a group's name](bug-682-a-shared-name-skips-the-probe.md) | Fixed. |
+| [Bug 683: a restored rollout calls a rack safe while VMs run there](bug-683-a-restored-rollout-says-safe.md) | Fixed. |
+| [Bug 684: a drain restarts a VM that can move live by now](bug-684-a-restart-outlives-its-reason.md) | Fixed. |
+| [Bug 685: under a leader of the last release, `--run` does not wait for reboots](bug-685-an-old-leader-waits-for-no-reboot.md) | Fixed. |
+| [Bug 686: a rollout without a command calls a rack of the control plane safe while another is off](bug-686-a-second-rack-of-the-control-plane.md) | Fixed. |
+| [Bug 687: one crash overrules `--no-reboot`](bug-687-one-crash-overrules-no-reboot.md) | Fixed. |
+| [Bug 688: a second record deletes the user's files in `installs`](bug-688-any-file-passes-for-installs.md) | Fixed. |
+| [Bug 689: a crash during a rack's command passes for its reboot](bug-689-a-crash-passes-for-a-reboot.md) | Open. |
 
 ## Writing an entry
 

@@ -16,12 +16,7 @@ Independent reviews of libvirt's connector, the operator's tools and the core re
 | 665 | 1 | After a restore, a drain gives a stopped VM's local disk to a deleted VM that had its path, if the true owner cannot move. |
 | 666 | 2 | The advised cure for a domain in doubt boots it with an empty TPM, or leaves its local disk hidden. |
 | 667 | 2 | `--if-stuck restart` shuts down a domain whose disk cannot be copied, and boots it on its old host. |
-| 668 | 2 | `host readdress` during a prepared drain cuts the host's VMs off until the drain is cancelled. |
 | 669 | 2 | A wipe or restore forgets a disconnected external VM, and gives its address away. |
-| 670 | 2 | After a restore, a tenant's new VMs get a subnet that was deleted. |
-| 671 | 2 | `host remove` accepts a host that still redirects packets, or runs a stray copy. |
-| 672 | 3 | `ferry join --addr` prints steps that leave the host unreachable. |
-| 673 | 3 | After a lossless restart of the store, an open move's event says that the store was restored. |
 | 674 | 2 | A drain over a path that flaps stayed at 46%, tried both destinations, and ended `partial`. `TestADrainFinishesOverAPathThatFlaps` showed it under load. The cause is not known. |
 
 These causes are from reading the code.
@@ -36,11 +31,7 @@ These causes are from reading the code.
 | 665 | `Reassign` and `OfferDisks` lack a boot's `CheckDiskIsFree`. |
 | 666 | `endSealed` calls `ConfirmMoved`. `checkMayDelete` ignores labels, and `LoseWrites` needs the record. |
 | 667 | `checkMayStartAgain` and `AdmitBoot` take the copy of local files for granted. |
-| 668 | `raise` gives up on any open move, and does not end a preparation first. |
 | 669 | `keepRecord` keeps only VMs that Ferry boots. |
-| 670 | In `NoteNetwork`, the last VM sets the network, even if no host has confirmed its record. |
-| 671 | `RemoveHost` looks only at the ledger's VMs. |
-| 672, 673 | The texts of `showJoin` and `inheritMove`. |
 
 A reading of bug 502's fix suggests that a large or preallocated qcow2 image may no longer move: each round reads all its tables, and must take under a quarter of `max_silence`. Nobody has tried that.
 
@@ -50,13 +41,11 @@ One lead may be of rank 1: memory that runs out on a destination after a copy is
 
 | Bugs | Subject |
 | --- | --- |
-| 524 | The API drops unknown fields, so a mistyped dry run drains the rack. |
-| 532 to 534 | A private disk may arrive readable, a dry run sends console passwords, and a viewer can renew a rollout's claim. |
-| 535 to 538 | VMs go to a host with a dead tunnel or too small an MTU, `--interface` takes the uplink, and an upgrade drops UDP. |
+| 532, 533 | A private disk may arrive readable, and a dry run sends console passwords. |
 | 539 to 545 | Restarts, reboots, evacuations and returns ignore spread, room, health or exclusions, or forget VMs. |
 | 546 to 551, 558 | Copies of local disks fill a drive, stall, ignore orders, or pass a dry run and cannot move. |
 | 552 to 556, 559 | A restart of libvirtd keeps a guest paused, the move hook's contract and vCPUs' pins are broken, a large domain is aborted, and the lab hides a lost last pass. |
-| 560 to 566 | A hot VM is not restarted, two guests hold a virtual IP, and some limits, pauses, states and events are wrong. |
+| 563, 564 | A called-off pause is reported as too short, and a guest that powers off beside a full disk is `lost`. |
 
 ## Fixes that are written, and not merged
 
