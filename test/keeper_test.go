@@ -31,7 +31,7 @@ func (l *lab) process(arguments ...string) (pid int, argv []string) {
 	for _, dir := range l.processes() {
 		command, _ := os.ReadFile(filepath.Join(dir, "cmdline"))
 		argv = strings.Split(strings.TrimSuffix(string(command), "\x00"), "\x00")
-		if !slices.ContainsFunc(arguments, func(a string) bool { return !strings.Contains(string(command), a) }) {
+		if argv[0] != "nsenter" && !slices.ContainsFunc(arguments, func(a string) bool { return !strings.Contains(string(command), a) }) {
 			return must.Get(strconv.Atoi(filepath.Base(dir))), argv
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -20,6 +21,11 @@ type Unadopted struct {
 	// RecordedUnder is an incarnation of the store that has an up-to-date record of
 	// the VM, or is empty.
 	RecordedUnder string
+
+	// These are set once its keeper has answered. See duplicates.go.
+	answeredAt time.Time
+	sequence   uint32
+	chosen     bool
 }
 
 func (u *Unadopted) err() error {
@@ -97,7 +103,7 @@ func (h *Host) beginAdoption(orphan keeper.Orphan, finisher Finisher) (ended <-c
 	go h.watchUnadopted(ctx, unadopted, orphan.Socket)
 	go func() {
 		defer end()
-		if h.adoptOrphan(orphan, finisher) {
+		if h.adoptOrphan(orphan, unadopted, finisher) {
 			h.room.removeUnadopted(unadopted)
 			wait.Wake(h.keeperEnded)
 		}
@@ -107,14 +113,14 @@ func (h *Host) beginAdoption(orphan keeper.Orphan, finisher Finisher) (ended <-c
 
 // adoptOrphan reports true once the copy has been adopted or is known to have
 // ended, and false if the agent stops first.
-func (h *Host) adoptOrphan(orphan keeper.Orphan, finisher Finisher) bool {
+func (h *Host) adoptOrphan(orphan keeper.Orphan, unadopted *Unadopted, finisher Finisher) bool {
 	for retry := firstAdoptionRetry; ; retry = min(2*retry, lastAdoptionRetry) {
 		kept, err := orphan.Adopt()
 		if errors.Is(err, keeper.ErrGone) {
 			return true
 		}
 		if err == nil {
-			if err = h.takeOver(kept, finisher); err == nil {
+			if err = h.takeOver(kept, unadopted, finisher); err == nil {
 				return true
 			}
 			kept.Close()
@@ -126,7 +132,7 @@ func (h *Host) adoptOrphan(orphan keeper.Orphan, finisher Finisher) bool {
 	}
 }
 
-func (h *Host) takeOver(kept *keeper.Copy, finisher Finisher) error {
+func (h *Host) takeOver(kept *keeper.Copy, unadopted *Unadopted, finisher Finisher) error {
 	if err := h.ctx.Err(); err != nil {
 		return err // the agent has stopped meanwhile
 	}
@@ -137,6 +143,14 @@ func (h *Host) takeOver(kept *keeper.Copy, finisher Finisher) error {
 	var label Label
 	if err := json.Unmarshal(text, &label); err != nil {
 		return fmt.Errorf("read the copy's label: %w", err)
+	}
+	if err = h.room.choose(unadopted, kept.Spec(), label.Sequence); errors.Is(err, errSuperseded) {
+		if err = h.endSuperseded(kept, gate); err == nil {
+			kept.Close()
+		}
+		return err
+	} else if err != nil {
+		return err
 	}
 	// A paused copy was not released, so no other can run. Behind an open gate, the last agent may have
 	// been waiting for the guest to run for the first time. Resume goes on with that wait.
@@ -166,7 +180,8 @@ func (h *Host) watchUnadopted(ctx context.Context, unadopted *Unadopted, socket 
 	if !wait.For(ctx, adoptionWait) {
 		return
 	}
-	spec := unadopted.Spec
+	var spec fleet.Spec
+	h.room.change(func() { spec = unadopted.Spec })
 	h.config.Log.Error("a keeper does not answer; its copy keeps its room, and is adopted when it does", "vm", spec.Name, "socket", socket)
 	for ok := true; ok; ok = wait.For(ctx, lastAdoptionRetry) {
 		if incarnation := h.recordUnadopted(ctx, spec); incarnation != "" {

@@ -38,6 +38,9 @@ const (
 	// without those that have not answered. It is a guess; a keeper answers in a millisecond.
 	adoptionWait = time.Second
 
+	// rivalCopyWait is how long a copy's adoption waits for the keeper of another copy of its VM. It is a guess.
+	rivalCopyWait = 5 * time.Second
+
 	// An adoption that has failed is tried again after firstAdoptionRetry, and then
 	// half as often each time, down to lastAdoptionRetry. Both are guesses.
 	firstAdoptionRetry, lastAdoptionRetry = 10 * time.Millisecond, 2 * time.Second

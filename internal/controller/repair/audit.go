@@ -78,6 +78,7 @@ func (m *Mender) AuditRoutes(ctx context.Context, _ *ferryv1.AuditRoutesRequest)
 		return nil, err
 	}
 	misplaced = append(misplaced, m.auditDomains()...)
+	misplaced = append(misplaced, m.auditDuplicates()...)
 	contradictory = append(contradictory, m.auditRacks()...)
 	found, err := m.routes.Audit(ctx, recordsOf(m.Fleet.Hosts("")))
 	if err != nil {

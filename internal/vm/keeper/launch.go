@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -103,12 +104,28 @@ func launch(ctx context.Context, tap *os.File, o order) (*Copy, error) {
 	}
 	t, g, shared, err := awaitGreeting(ctx, cmd.Process, conn, false)
 	if err != nil {
-		if s, booted, _ := file.read(); booted {
-			s.Store.kill()
-		}
+		endFailedLaunch(file, o.Machine.Spec.Name)
 		return nil, err
 	}
 	return newCopy(t, g, shared), nil
+}
+
+// endFailedLaunch returns only once the hypervisor of a launch whose keeper has been killed is known to
+// have ended. A guest outlives its keeper, and a caller takes a failed launch to have left none, so
+// no time limit would be safe. Until then the launch is under way, and keeps its room and its files.
+func endFailedLaunch(file stateFile, vm string) {
+	for warned := false; ; warned = true {
+		s, booted, err := file.read()
+		if booted {
+			err = s.Store.kill()
+		}
+		if err == nil {
+			return
+		} else if !warned {
+			slog.Error("cannot yet end the guest of a boot that has failed, and will keep trying", "vm", vm, "error", err)
+		}
+		time.Sleep(successorRetryInterval)
+	}
 }
 
 // spawn starts a keeper, and gives it its order once it is out of the agent's

@@ -51,7 +51,9 @@ func keep() {
 			if agent, gone := ipc.Accept(k.listener); gone == nil {
 				_ = agent.Send(greeting{Error: err.Error()}) // the agent may have gone
 			}
-			k.removeFiles()
+			if !k.saved.inFile { // or else the hypervisor outlives this keeper, and the files lead to it
+				k.removeFiles()
+			}
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -143,14 +144,21 @@ func (a storeAddress) find() (process, store *os.File, err error) {
 	return nil, nil, fmt.Errorf("take the descriptors of process %d: %w (the agent needs CAP_SYS_PTRACE)", a.Pid, err)
 }
 
-// kill returns once the guest can never run.
-func (a storeAddress) kill() {
-	if process, store, err := a.find(); err == nil {
-		store.Close()
-		defer process.Close()
-		_ = unix.PidfdSendSignal(ipc.Descriptor(process), unix.SIGKILL, nil, 0) // fails only if it has ended
-		ipc.AwaitFor(ipc.Descriptor(process), exitTimeout)
+// kill returns nil once the hypervisor has ended.
+func (a storeAddress) kill() error {
+	process, store, err := a.find()
+	if errors.Is(err, errEndedAlone) {
+		return nil
+	} else if err != nil {
+		return err
 	}
+	store.Close()
+	defer process.Close()
+	_ = unix.PidfdSendSignal(ipc.Descriptor(process), unix.SIGKILL, nil, 0) // the wait shows any failure
+	if !ipc.AwaitFor(ipc.Descriptor(process), exitTimeout) {
+		return fmt.Errorf("process %d has been killed, and has not ended", a.Pid)
+	}
+	return nil
 }
 
 // reattach takes over a running copy whose keeper has died. agent is the number of the agent that
@@ -197,8 +205,7 @@ func (k *keeper) reattachDriver(at storeAddress) error {
 	var e exported
 	var files ipc.Descriptors
 	if k.saved.store, files, err = ipc.OpenDescriptorStore(store, &e); errors.Is(err, ipc.ErrEmptyStore) {
-		at.kill() // as its lifeline is doing, unless its guest has broken into it
-		return errEndedAlone
+		return cmp.Or(at.kill(), errEndedAlone) // as its lifeline is doing, unless its guest has broken into it
 	} else if err != nil {
 		return err
 	}
