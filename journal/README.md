@@ -493,6 +493,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 687: one crash overrules `--no-reboot`](bug-687-one-crash-overrules-no-reboot.md) | Fixed. |
 | [Bug 688: a second record deletes the user's files in `installs`](bug-688-any-file-passes-for-installs.md) | Fixed. |
 | [Bug 689: a crash during a rack's command passes for its reboot](bug-689-a-crash-passes-for-a-reboot.md) | Open. |
+| [Bug 691: after a restore, `host down` makes a host with forgotten VMs safe](bug-691-a-down-host-hides-forgotten-vms.md) | Fixed. |
 
 ## Writing an entry
 

@@ -1,6 +1,10 @@
 package test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/tallowmere/ferry/internal/system/must"
@@ -50,4 +54,25 @@ func TestNoHostIsFencedWhileItsKernelAnswers(t *testing.T) {
 	if copies := l.countProcesses("ferry-keeper\x00db\x00"); copies != 1 {
 		t.Errorf("the VM has %d copies", copies)
 	}
+}
+
+// Bug 691.
+func TestAHostThatIsDeclaredDownHidesNoForgottenVM(t *testing.T) {
+	l := newLab(t, fourHosts).up()
+	_, argv := l.process(filepath.Join(l.dir, "nodes", "store0", "certs"))
+	data, old := argv[slices.Index(argv, "--data")+1], filepath.Join(t.TempDir(), "old")
+	l.ferry("lab", "power", "off", "store0")
+	must.Do(t, os.CopyFS(old, os.DirFS(data)))
+	l.ferry("lab", "power", "on", "store0")
+	l.eventuallyRuns("vm", "create", "db", "--at", "r1h0", "--memory", "8MiB")
+	host := l.kill("r1h0")
+	l.ferry("lab", "power", "off", "store0")
+	must.Do(t, errors.Join(os.RemoveAll(data), os.CopyFS(data, os.DirFS(old))))
+	l.ferry("lab", "power", "on", "store0")
+	l.eventuallyRuns("cordon", "r1h0")
+	l.eventuallyRuns("host", "down", "r1h0")
+	l.eventuallySays("host check r1h0 --wait 0", "r1h0 is declared down, but its kernel answers")
+	host.sh(silence)
+	l.eventuallyRuns("host", "down", "r1h0", "--fenced")
+	l.eventuallyRuns("host", "check", "r1h0")
 }

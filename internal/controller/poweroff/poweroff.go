@@ -220,6 +220,9 @@ func (c *Checker) copiesAt(ctx context.Context, target string) (blockers []*ferr
 			blockers = append(blockers, disks.Blocker())
 		}
 	}
+	if hidden := c.hosts.FindHiddenVMs(ctx, withAgents); hidden != nil {
+		blockers = append(blockers, hidden)
+	}
 	for _, name := range withAgents {
 		h, known := c.Fleet.Host(name)
 		switch {
