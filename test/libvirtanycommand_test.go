@@ -23,7 +23,7 @@ type virshCommand struct {
 
 const (
 	slowly         = " --bandwidth 1 --bytes"
-	hurry          = "virsh blockjob $D vda --bandwidth 0 || true; "
+	hurry          = "if virsh dumpxml $D | grep $F.mid; then virsh blockjob $D vda --bandwidth 0; fi; "
 	lacksItsMiddle = "! qemu-img info -U $F.top | grep $F.mid"
 	defineEdited   = "virsh dumpxml --migratable $D | sed 's#</name>#&<title>edited</title>#' | virsh define /dev/stdin"
 )
@@ -61,10 +61,14 @@ var virshCommands = []virshCommand{
 // startingQEMU is between the source's Begin and its Perform, where no agent reports a phase.
 const startingQEMU trace.Phase = "starting"
 
-// holdsStarts is a hook of libvirt's that holds a move there.
-const holdsStarts = `#!/bin/sh
-[ $2 = started ] && mv /run/hold /run/held 2>/dev/null
-while [ -e /run/held ]; do sleep 0.02; done`
+// holdStarts installs a hook of libvirt's that holds a move there, at one of its operations, once /run/hold exists.
+func (h *libvirtHost) holdStarts(operation string) {
+	h.sh(`install /dev/stdin /etc/libvirt/hooks/qemu.d/hold <<'END'
+#!/bin/sh
+[ $2 = %s ] && mv /run/hold /run/held 2>/dev/null || exit 0
+while [ -e /run/held ]; do sleep 0.02; done
+END`, operation)
+}
 
 type commandCase struct {
 	virshCommand
@@ -113,7 +117,7 @@ func TestNoCommandInAMoveLosesTheGuestOrAChange(t *testing.T) {
 
 func playCommands(t *testing.T, cases []commandCase) {
 	l, here, there := newLibvirtLab(t)
-	there.sh("install /dev/stdin /etc/libvirt/hooks/qemu.d/hold <<'END'\n%s\nEND", holdsStarts)
+	there.holdStarts("started")
 	for i, c := range cases {
 		d := commandedDomain{l, c, fmt.Sprint("db", i), fmt.Sprint("move", i)}
 		d.adoptOn(here)
@@ -127,6 +131,26 @@ func playCommands(t *testing.T, cases []commandCase) {
 		}
 		l.try("vm", "release", d.vmName)
 	}
+}
+
+// Ferry's hook lets any start through from just before libvirt takes the arriving domain's job.
+func TestAnArrivingDefinitionCanBeNeitherBootedNorEdited(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	there.holdStarts("migrate")
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", ""), "--max-silence", "10s")
+	there.sh("touch /run/hold")
+	l.ferry("move", "db", "--to", there.name, "--id", "move", "--detach")
+	there.sh("until [ -e /run/held ]; do sleep 0.02; done")
+	for _, command := range []string{"virsh start db", "virsh start db --force-boot", "D=db; " + defineEdited} {
+		if said, err := there.attempt("%s", command); err == nil || !strings.Contains(said, "Is a directory") {
+			t.Errorf("%s: %s", command, said)
+		}
+	}
+	there.sh("rm /run/held")
+	l.ferry("attach", "move")
+	there.awaitTicks("db")
+	l.eventually("the move has settled", func() bool { return !there.succeeds(`grep -r '"db"' %s/moving`, there.data) })
+	there.sh("D=db; %s; virsh destroy db; virsh start db", defineEdited)
 }
 
 // A commandedDomain is the one on which a case is played.

@@ -11,17 +11,9 @@ import (
 // This file carries a domain's autostart flags. Both hosts of a move show them as the operator has
 // set them, for as long as they have the definition, and keep them parked until the move has settled.
 
-// carryAutostart comes before the destination's job, which would hold the change back.
-//
-// libvirt takes a flag only for a domain that is defined. The domain's own definition must wait until
-// its QEMU has started (see define), so a placeholder that cannot boot takes its place until then.
+// carryAutostart comes after the definition, and before the destination's job, which would hold the change back.
 func carryAutostart(job *libvirt.Conn, n note, offer libvirt.Offer) error {
 	flags := libvirt.Autostart{Always: offer.Autostart, Once: offer.Origin.AutostartOnce}
-	if flags != (libvirt.Autostart{}) && offer.Persistent != "" {
-		if err := job.DefinePlaceholder(n.handle()); err != nil {
-			return err
-		}
-	}
 	if err := job.SetAutostart(n.handle(), libvirt.Autostart{}); err != nil {
 		return err
 	}

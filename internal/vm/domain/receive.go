@@ -60,8 +60,7 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 	if err := k.mark(job, n, offer); err != nil {
 		return err
 	}
-	found := libvirt.EditionOf(n.Spec.Name)
-	cookie, socket, err := startQEMU(job, n, offer)
+	cookie, socket, err := defineAndStart(job, n, offer)
 	if err != nil {
 		return err
 	}
@@ -72,9 +71,6 @@ func (k *domainKeeper) receive(agent *ipc.Conn, q request, passed []*os.File) (e
 		return err
 	}
 	if err := job.CheckNeighbours(n.Config.Arrivals, offer); err != nil {
-		return err
-	}
-	if err := define(job, n, offer, found); err != nil {
 		return err
 	}
 	firmware, err := job.LocalFirmwareFiles(n.handle())
@@ -180,10 +176,26 @@ func (k *domainKeeper) mark(job *libvirt.Conn, n note, offer libvirt.Offer) erro
 			return err
 		}
 	}
-	if err := k.lockAndEdit(func(n *note) { n.SharesFiles, n.Defined = offer.SharesFiles, true }); err != nil {
-		return err
+	return k.lockAndEdit(func(n *note) { n.SharesFiles, n.Defined = offer.SharesFiles, true })
+}
+
+// defineAndStart gives this host the persistent definition before it lists the arriving QEMU. A later one would
+// overwrite an operator's edit, since libvirt's define has no condition and waits for no job.
+func defineAndStart(job *libvirt.Conn, n note, offer libvirt.Offer) (cookie []byte, socket string, err error) {
+	if offer.Persistent != "" {
+		// The hook cannot tell `virsh start` from the move's own start, which it must let through.
+		if err := libvirt.ForbidStarts(n.Spec.Name); err != nil {
+			return nil, "", err
+		}
+		defer libvirt.AllowStarts(n.Spec.Name)
+		if err := job.DefineAndForbidEdits(n.Spec.Name, offer.Persistent); err != nil {
+			return nil, "", fleet.IncompatibleIf(libvirt.IsUnsupported(err), err)
+		}
 	}
-	return carryAutostart(job, n, offer)
+	if err := carryAutostart(job, n, offer); err != nil {
+		return nil, "", err
+	}
+	return startQEMU(job, n, offer)
 }
 
 // startQEMU returns the cookie for the source, and the socket at which QEMU waits for its stream.
@@ -206,22 +218,6 @@ func startQEMU(job *libvirt.Conn, n note, offer libvirt.Offer) (cookie []byte, s
 		}
 		time.Sleep(startRetryInterval)
 	}
-}
-
-// define gives this host the persistent definition now, when a failure costs nothing. Any sooner, and
-// `virsh start` could boot it while the hook lets the move's own QEMU through.
-// It replaces only the edition that the move has found here: a later one is an operator's, and is newer than the offer.
-func define(job *libvirt.Conn, n note, offer libvirt.Offer, found libvirt.Edition) error {
-	name := n.Spec.Name
-	if offer.Persistent == "" {
-		return nil
-	}
-	if libvirt.EditionOf(name) == found {
-		if _, err := job.DomainDefineXML(offer.Persistent); err != nil {
-			return fleet.IncompatibleIf(libvirt.IsUnsupported(err), fmt.Errorf("libvirt cannot define %s: %w", name, err))
-		}
-	}
-	return errors.Join(libvirt.ForbidEdits(name, libvirt.EditionOf(name)), libvirt.SyncDefinitions())
 }
 
 // takeQEMU notes the process that libvirt has started, and takes its TAPs.

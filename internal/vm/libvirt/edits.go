@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -50,6 +51,20 @@ func ForbidEdits(name string, sent Edition) error {
 		return ErrEdited
 	}
 	return err
+}
+
+// DefineAndForbidEdits keeps an edit that comes between its two steps.
+func (c *Conn) DefineAndForbidEdits(name, definition string) error {
+	if _, err := c.DomainDefineXML(definition); err != nil {
+		return fmt.Errorf("libvirt cannot define %s: %w", name, err)
+	}
+	for until := time.Now().Add(editWait); ; time.Sleep(time.Millisecond) {
+		err := ForbidEdits(name, EditionOf(name))
+		if !errors.Is(err, ErrEdited) || time.Now().After(until) {
+			return errors.Join(err, SyncDefinitions())
+		}
+		AllowEdits(name)
+	}
 }
 
 // AllowEdits can be called at any time.

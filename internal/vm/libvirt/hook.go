@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"html"
 	"os"
 	"path/filepath"
 	"strings"
@@ -123,13 +122,7 @@ func (m Markers) Admitting(id string, start func() error) error {
 const unbootable = `<domain type='qemu'><name>%s</name><uuid>%s</uuid><memory unit='MiB'>16</memory><os><type>hvm</type></os>
 <devices><disk type='file'><source file='/proc/ferry-probe'/><target dev='vda' bus='virtio'/></disk></devices></domain>`
 
-// DefinePlaceholder gives a domain a definition that cannot boot.
-func (c *Conn) DefinePlaceholder(domain virt.Domain) error {
-	_, err := c.DomainDefineXML(fmt.Sprintf(unbootable, html.EscapeString(domain.Name), uuid.UUID(domain.UUID)))
-	return err
-}
-
-// IsPlaceholder reports whether a definition is that of DefinePlaceholder.
+// IsPlaceholder reports whether a definition is the unbootable one that a keeper of the last release gives an arriving domain.
 func IsPlaceholder(definition string) bool {
 	return strings.Contains(definition, "<source file='/proc/ferry-probe'/>")
 }

@@ -37,3 +37,6 @@ const (
 	// maxLinkListings bounds the tries to list the host's interfaces while they change. It is a guess.
 	maxLinkListings = 100
 )
+
+// editWait is how long a destination waits for an operator's definition to be written. It is a guess.
+const editWait = 5 * time.Second
