@@ -1,6 +1,6 @@
 # Bug 15: a move commits a write that tracking has missed
 
-**State:** fixed in part. What is left is a limit of [the second promise](../docs/promises.md#2-identical-memory). For a large VM no fix is possible. For a small one whose pause lacks the time it is our choice: one attempt to end that was undone, and another kept a drain from finishing.
+**State:** fixed in part. For a large VM no fix is possible. For a small one whose host is busy, and for a small domain, the bug is open after four attempts.
 Since this entry, [the check has become cheaper, and every other pause reads the recently written pages](mapped-hash.md).
 
 **How it showed.** A test wrote to a VM's memory through its file, which tracking cannot see, seconds before the pause. The move committed, and the source deleted the only right copy. Its event said a plain `committed`, and the VM could be moved again.
@@ -80,6 +80,15 @@ To abort in that last case was tried, and is the last row of the first table of 
 only five more pauses on the same host, so that would be the present rule with a larger number. Any number leaves a spell that outlasts it.
 To make the check while the destination loads the devices would show which of the two is late. But a destination that dies after it has reported that it holds the VM leaves that in doubt, and this would stretch that window from a millisecond to the whole check.
 
+**A fourth attempt** followed a review of Ferry's stated limits, which found that the marked test had been turned round. By then a check could overlap the handover.
+After six late pauses the source now always lets it, where it used to drop it. A check that ends in time then makes the destination wait for nothing, so further late pauses count among the move's own five, and the move aborts rather than commit unchecked.
+No stall of a destination or a link now costs one of Ferry's own VMs its check. The price is that those last five pauses are longer, and that their check competes for the cores.
+
+Two cases stay open, beside the first two of the list above.
+
+- The check itself has overrun three pauses. To insist there is the row that did not drain, and the only other way is to break `max_silence`.
+- A domain's check sends the pages that it finds, which its destination needs before it loads the devices. So it cannot overlap, and is still dropped after six late pauses.
+
 **What it cost.** One more reading of the allocated memory on the source, during which the move sends nothing. For a VM of 2 GiB on four overloaded cores, the time from the end of the cold pass to the pause went from
 0.1 to 0.4 s to 0.5 to 1.2 s (four moves each). Forecasts count that reading at 30 GB/s, which is about the measured rate. The cautious rate of the check after the commit was tried first: it added an eighth to the estimate for a large VM, and
 would have refused moves that can end in time. The hosts have a new message, which those of 0.1.0 ignore.
@@ -98,4 +107,4 @@ The judge was wrong: `max_slowdown` bounds throttling, and it had judged that se
 **Tests.** `TestAWriteThatWasMissedBeforeTheHotPassesStopsAnOrdinaryMove`, `TestAWriteThatWasMissedAfterTheLastCheckStopsTheMove`, `TestAMissedWriteStopsAMoveWhosePauseHasTheTimeToFindIt` and
 `TestAVMThatHasMovedWithAMissedWriteIsMarkedOnItsNewHost` in `internal/agent`; `source.TestAPauseWhoseCheckRunsLateIsCalledOffUntilTheCheckIsDropped`, `pages.TestTheCheckInAPauseExcusesNoWrite` and
 `precopy.TestAPauseChecksTheMemoryOnlyIfThePolicyHasTheTime`. `source.TestLateHandoversDoNotCostAVMItsCheck`, `source.TestAPauseIsCheckedOnlyIfItHasShownThatItHasTheTime`, `source.TestABurstOfFramesDoesNotCostAVMItsCheck`
-and `forwarder.TestAPortCountsOnlyItsOwnFrames`. `source.TestTheWholeCheckGivesWayAfterSixLatePauses` shows the limit. Two of the judge's planted bugs take the first two checks out too, so that they still reach the judge.
+and `forwarder.TestAPortCountsOnlyItsOwnFrames`. `source.TestNoStallOfADestinationCostsAVMItsCheck` covers the fourth attempt, and `source.TestNoBusySpellOfItsHostCostsAVMItsCheck` is marked for what is left. Two of the judge's planted bugs take the first two checks out too, so that they still reach the judge.

@@ -105,7 +105,7 @@ func (c *copier) checkInPause(watchdogEnds time.Time) (err error) {
 // destination loads the devices. A long check is often given up, which would then cost the destination its hypervisor.
 func (c *copier) checkMayOverlapHandover() bool {
 	isLong := c.checks.Takes() > longestOverlappedCheck && c.checks.Fits(c.rehearsed, c.policyForCheck())
-	return c.spec.Memory > largestCheckedAtOnce && !isLong
+	return c.spec.Memory > largestCheckedAtOnce && !isLong || c.checks.MustOverlap()
 }
 
 func (c *copier) checkWholeMemory(watchdogEnds time.Time) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/precopy"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/knownbug"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/keeper"
@@ -193,12 +194,38 @@ func TestLateHandoversDoNotCostAVMItsCheck(t *testing.T) {
 	}
 }
 
-// Its source cannot tell this destination from one that would have been in time but for the check.
-// To insist on the check could make the VM unmovable, so docs/promises.md states this limit.
-func TestTheWholeCheckGivesWayAfterSixLatePauses(t *testing.T) {
-	c := afterLateHandovers(t, 6)
-	if c.checksAgain() {
-		t.Error("the next pause still reads the whole memory")
+func TestNoStallOfADestinationCostsAVMItsCheck(t *testing.T) {
+	for _, pauses := range []int{6, 10, 11} {
+		c := afterLateHandovers(t, pauses)
+		if !c.checksAgain() {
+			t.Errorf("after %d late pauses the next does not read the memory, so it would commit a missed write", pauses)
+		}
+		if !c.checkMayOverlapHandover() {
+			t.Errorf("after %d late pauses the handover still waits for the check, so the VM might never move", pauses)
+		}
+		if givesUp := c.rule.After(0) == precopy.GiveUp; givesUp != (pauses == 11) {
+			t.Errorf("after %d late pauses, whether the move gives up is %v", pauses, givesUp)
+		}
+	}
+}
+
+func TestNoBusySpellOfItsHostCostsAVMItsCheck(t *testing.T) {
+	bug := knownbug.Expect(t, 15, "does not read the memory")
+	defer bug.End()
+	c := newChecker(t, fleet.Policy{MaxSilence: time.Millisecond})
+	for range 3 {
+		c.checkTook = precopy.Watchdog(c.planned)
+		c.restAfterLatePause()
+	}
+	if !c.checksAgain() {
+		bug.Errorf("the next pause does not read the memory, so it would commit a missed write")
+	}
+}
+
+func TestAPauseWhoseCheckIsDroppedReadsTheRecentPages(t *testing.T) {
+	c := newChecker(t, fleet.Policy{MaxSilence: time.Millisecond})
+	for range 3 {
+		c.checks.Overran()
 	}
 	c.sender = new(senderWithRecentMiss)
 	if err := c.checkInPause(time.Now()); !errors.Is(err, pages.ErrMissedWrite) {

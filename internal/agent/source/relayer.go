@@ -91,7 +91,7 @@ func (m *Outbound) newRelayer(held *domain.Memory, first *stream.Conn) (*relayer
 		pages:       pages.NewSender(source, nil, m.peer.hello.Keys, pageConns(conns)),
 		pipe:        &pipe.Sender{Channel: first, Budget: m.host.Compression},
 		destination: relay.NewDestination(layout.Blocks, m.peer.hello.Keys.Patch),
-		checks:      precopy.NewCheckRule(m.spec.Memory, m.spec.Memory),
+		checks:      precopy.NewCheckRule(m.spec.Memory, m.spec.Memory).BeforeHandover(),
 	}
 	r.pages.Compress(m.host.Compression)
 	r.supervisor, m.relayer = m.supervise(r, conns), r

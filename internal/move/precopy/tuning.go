@@ -126,7 +126,7 @@ const (
 	maxLatePauses      = 5
 
 	// A move does without the check in its pauses once that has overrun maxOverrunChecks of them, which is a guess.
-	// It also does after maxLateChecks late pauses with a check in all. That is one more than a move's own five.
+	// The check overlaps the handover after maxLateChecks late pauses with one. That is one more than a move's own five.
 	maxOverrunChecks = 3
 	maxLateChecks    = maxLatePauses + 1
 
