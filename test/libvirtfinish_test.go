@@ -1,10 +1,12 @@
 package test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/move/trace"
+	"github.com/tallowmere/ferry/internal/system/must"
 )
 
 // In these tests something comes between a domain's commit and its first run.
@@ -37,4 +39,22 @@ func TestAnArrivingGuestWaitsForAnImageThatIsLocked(t *testing.T) {
 	if starts := there.sh("grep -c 'starting up' /var/log/libvirt/qemu/db.log"); starts != "1" {
 		t.Errorf("the destination has started %s QEMUs, so it has given a committed copy up", starts)
 	}
+}
+
+// libvirt is held in its last phase by a frozen QEMU, so that the keeper can be frozen before the job ends.
+func TestASnapshotThatWaitsForAnArrivalIsInTheDefinition(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	image := here.qcow2("db", 'A')
+	here.adopt(diskXML(image, "qcow2", "vda", ""))
+	held := make(chan int, 1)
+	l.at(trace.Committed, func() {
+		qemu := must.Get(strconv.Atoi(there.sh("cat /run/libvirt/qemu/db.pid")))
+		there.sh("kill -STOP %d", qemu)
+		held <- qemu
+	})
+	l.ferry("move", "db", "--to", there.name, "--detach")
+	l.eventually("libvirt is in the last phase", func() bool { return there.succeeds("grep finish3 /run/libvirt/qemu/db.xml") })
+	l.freeze(there.pids("ferry-domain-keeper")[0])
+	there.sh("kill -CONT %d; virsh snapshot-create-as db --disk-only --no-metadata --diskspec vda,file=%s.new", <-held, image)
+	there.sh("grep %s.new /etc/libvirt/qemu/db.xml", image)
 }

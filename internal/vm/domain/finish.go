@@ -48,7 +48,7 @@ func (k *domainKeeper) finish(now situation) error {
 	case phase != libvirt.Prepared:
 		return errors.New("libvirt is still ending the job")
 	}
-	if err := k.lockAndEdit(func(n *note) { n.Job = jobEnding }); err != nil {
+	if err := k.expectJobsEnd(now); err != nil {
 		return err
 	}
 	// A libvirt that is told to stop keeps the job's own connection, and so the QEMU, until it has answered on that.
@@ -65,6 +65,13 @@ func (k *domainKeeper) finish(now situation) error {
 	return k.noteJobEnded(now)
 }
 
+// expectJobsEnd allows edits first. A snapshot or a block copy that has waited for the job switches the
+// guest's image even if libvirt cannot save the definition, and the next boot would lack the guest's writes.
+func (k *domainKeeper) expectJobsEnd(now situation) error {
+	libvirt.AllowEdits(now.Spec.Name)
+	return k.lockAndEdit(func(n *note) { n.Job = jobEnding })
+}
+
 // hasFailedBeforeRunning takes the error of Finish. QEMU tells of a resume before the guest runs, and libvirt's events keep their order.
 func (k *domainKeeper) hasFailedBeforeRunning(now situation, err error) bool {
 	if !errors.As(err, new(virt.Error)) {
@@ -78,7 +85,7 @@ func (k *domainKeeper) hasFailedBeforeRunning(now situation, err error) bool {
 
 // finishWithoutLibvirt leaves the guest to pay, which runs it at QEMU's monitor, or else to the next libvirt.
 func (k *domainKeeper) finishWithoutLibvirt(now situation) error {
-	if err := k.lockAndEdit(func(n *note) { n.Job = jobEnding }); err != nil {
+	if err := k.expectJobsEnd(now); err != nil {
 		return err
 	}
 	mayRun, err := now.Config.Daemon.HandOnArrival(now.Spec.Name)
@@ -92,7 +99,6 @@ func (k *domainKeeper) finishWithoutLibvirt(now situation) error {
 }
 
 func (k *domainKeeper) noteJobEnded(now situation) error {
-	libvirt.AllowEdits(now.Spec.Name)
 	if !k.closeJob() && now.daemon != nil {
 		_ = now.daemon.DropAnchor(now.handle()) // or else it goes with the domain
 	}
