@@ -49,8 +49,30 @@ func (k *domainKeeper) loseDaemon(first bool) {
 	k.abortSending(libvirt.ErrNoAnswer)
 }
 
-func (k *domainKeeper) followConnection(ctx context.Context, socket libvirt.Daemon, handle virt.Domain) {
-	ctx, hangUp := context.WithCancel(ctx)
+// endIfStuck is for a libvirt that has hung up. One that is told to stop during a move can hang for ever, and
+// keep a paused guest's monitor. It is killed only once it has ceased to serve any domain.
+func (k *domainKeeper) endIfStuck(ctx context.Context, daemon libvirt.Process) {
+	defer daemon.Release()
+	for idle := 0; !daemon.HasExited() && wait.For(ctx, stuckDaemonWait/stuckDaemonLooks); {
+		k.mu.Lock()
+		inMove, isBack := k.note.Owed.Abort || k.note.Job != "" || k.note.Gate != fleet.Running, k.daemon != nil
+		k.mu.Unlock()
+		switch {
+		case !inMove || isBack:
+			return
+		case !daemon.ServesNoMonitor():
+			idle = 0
+		case idle == stuckDaemonLooks:
+			_ = daemon.Kill() // fails only if it has exited
+			return
+		default:
+			idle++
+		}
+	}
+}
+
+func (k *domainKeeper) followConnection(following context.Context, socket libvirt.Daemon, handle virt.Domain) {
+	ctx, hangUp := context.WithCancel(following)
 	defer hangUp()
 	daemon, err := socket.Dial(ctx)
 	if err != nil {
@@ -59,6 +81,9 @@ func (k *domainKeeper) followConnection(ctx context.Context, socket libvirt.Daem
 	events, err := daemon.LifecycleEvents()
 	if err != nil {
 		return
+	}
+	if process, err := socket.Process(); err == nil {
+		defer func() { go k.endIfStuck(following, process) }()
 	}
 	k.update(func() { k.daemon = daemon })
 	status, _ := daemon.Status(handle) // after an error, the events end too
