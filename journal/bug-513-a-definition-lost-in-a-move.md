@@ -1,6 +1,6 @@
 # Bug 513: a confirmed `virsh define` is lost in a move
 
-**State:** fixed.
+**State:** fixed. The first fix left [bug 630](bug-630-an-edit-races-with-the-definition.md) on the destination, and made [bug 730](bug-730-a-snapshot-that-waited-is-not-saved.md).
 
 **How it showed.** An independent review of the connector to libvirt defined a transient domain on its source, after the guest had been sent. libvirt confirmed that, and neither host kept the definition.
 
@@ -13,7 +13,7 @@ The destination had the same mistake: Ferry overwrote a definition that came whi
 | **Remove only a definition that the move has carried** | Chosen. The marker says that the domain moves as a transient one, so this holds after a power cut too. |
 
 A definition that comes before the release ends the attempt, and the next one carries it. One that comes later stays on the source, exactly as if it had come after the move.
-A destination keeps a definition that comes while its QEMU starts, and refuses edits from then until the guest runs. If that attempt fails, the first kind goes with its copy.
+A destination refuses edits from before its QEMU starts until the guest is about to run.
 
 **Cost.** A transient domain's marker is written twice.
 
