@@ -50,9 +50,9 @@ func (k *domainKeeper) loseDaemon(first bool) {
 }
 
 // endIfStuck is for a libvirt that has hung up. One that is told to stop during a move can hang for ever, and
-// keep a paused guest's monitor. It is killed only once it has ceased to serve any domain.
+// keep a paused guest's monitor. One that has only dropped this client is left alone.
 func (k *domainKeeper) endIfStuck(ctx context.Context, daemon libvirt.Process) {
-	defer daemon.Release()
+	defer daemon.Close()
 	for idle := 0; !daemon.HasExited() && wait.For(ctx, stuckDaemonWait/stuckDaemonLooks); {
 		k.mu.Lock()
 		inMove, isBack := k.note.Owed.Abort || k.note.Job != "" || k.note.Gate != fleet.Running, k.daemon != nil
@@ -60,7 +60,7 @@ func (k *domainKeeper) endIfStuck(ctx context.Context, daemon libvirt.Process) {
 		switch {
 		case !inMove || isBack:
 			return
-		case !daemon.ServesNoMonitor():
+		case !daemon.IsStopping():
 			idle = 0
 		case idle == stuckDaemonLooks:
 			_ = daemon.Kill() // fails only if it has exited

@@ -89,7 +89,7 @@ const (
 // streamBuffer is the buffer between an agent and its destination's QEMU. A pause waits for what is in it.
 const streamBuffer = 128 << 10
 
-// A libvirt that has ceased to serve its domains has stuckDaemonWait to exit, and is looked at stuckDaemonLooks
+// A libvirt that is stopping during a move has stuckDaemonWait to exit, and is looked at stuckDaemonLooks
 // times meanwhile. A guest may be paused for that long. Both are guesses.
 const (
 	stuckDaemonWait  = 500 * time.Millisecond

@@ -13,7 +13,7 @@ import (
 // This file is for a daemon that is told to stop while a move's job is open. It ends the threads that serve
 // its domains' monitors, then ends the job, and waits for a monitor for ever. Nobody else can have that monitor meanwhile.
 
-// A Process is one run of the daemon. Release must be called at last.
+// A Process is one run of the daemon. Close must be called at last.
 type Process struct{ *os.Process }
 
 // Process returns the present one.
@@ -37,11 +37,17 @@ func (d Daemon) ownPid() (int, error) {
 // HasExited is false for a daemon that hangs.
 func (p Process) HasExited() bool { return p.Signal(syscall.Signal(0)) != nil }
 
-// ServesNoMonitor is for a daemon that has had a running domain. It errs towards false.
-func (p Process) ServesNoMonitor() bool {
+// IsStopping goes by the daemon's threads. One of them ends those that serve its clients and its domains.
+func (p Process) IsStopping() bool {
 	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/comm", p.Pid)) // the pattern is well formed
-	return len(threads) > 0 && !slices.ContainsFunc(threads, func(path string) bool {
-		name, err := os.ReadFile(path)
-		return err != nil || strings.HasPrefix(string(name), "vm-")
-	})
+	has := func(prefix string) bool {
+		return slices.ContainsFunc(threads, func(path string) bool {
+			name, _ := os.ReadFile(path) // the thread may have ended
+			return strings.HasPrefix(string(name), prefix)
+		})
+	}
+	return has("daemon-shutdown") || len(threads) > 0 && !has("vm-") && !has("rpc-")
 }
+
+// Close frees the descriptor.
+func (p Process) Close() error { return p.Release() }
