@@ -82,7 +82,7 @@ func (a *api) findOrSend(req *agentv1.SendRequest, grant control.Grant) (*source
 
 func describeProgress(now source.Progress) *agentv1.Progress {
 	p := &agentv1.Progress{
-		Stage: agentv1.StageOf(now.Stage), Bursting: now.Bursting, AtDrive: now.AtDrive, Round: int32(now.Round),
+		Stage: agentv1.StageOf(now.Stage), Bursting: now.Bursting, AtDrive: now.AtDrive, AtMemory: now.AtMemory, Round: int32(now.Round),
 		Sent: int64(now.Sent), SentAhead: int64(now.Ahead.Sent), Left: int64(now.Left), Rate: float64(now.Rate),
 	}
 	if now.Report != nil {

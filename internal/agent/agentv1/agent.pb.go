@@ -6144,8 +6144,10 @@ type Progress struct {
 	// The VM is in a burst of writes, and the move cannot finish until that has ended.
 	Bursting bool `protobuf:"varint,22,opt,name=bursting,proto3" json:"bursting,omitempty"`
 	// The move is copying or checking local disks, so its rate says nothing about its network path.
-	AtDrive bool  `protobuf:"varint,48,opt,name=at_drive,json=atDrive,proto3" json:"at_drive,omitempty"`
-	Sent    int64 `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
+	AtDrive bool `protobuf:"varint,48,opt,name=at_drive,json=atDrive,proto3" json:"at_drive,omitempty"`
+	// The move is finding out which pages to send, and none is waiting for its network path.
+	AtMemory bool  `protobuf:"varint,49,opt,name=at_memory,json=atMemory,proto3" json:"at_memory,omitempty"`
+	Sent     int64 `protobuf:"varint,2,opt,name=sent,proto3" json:"sent,omitempty"`
 	// What is unsent or dirty now: for a prepared move, what a drain would have to send.
 	Left  int64 `protobuf:"varint,3,opt,name=left,proto3" json:"left,omitempty"`
 	Round int32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
@@ -6206,6 +6208,13 @@ func (x *Progress) GetBursting() bool {
 func (x *Progress) GetAtDrive() bool {
 	if x != nil {
 		return x.AtDrive
+	}
+	return false
+}
+
+func (x *Progress) GetAtMemory() bool {
+	if x != nil {
+		return x.AtMemory
 	}
 	return false
 }
@@ -7225,12 +7234,13 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\tcloses_ns\x18\x02 \x01(\x03R\bclosesNs\"Q\n" +
 	"\x06Policy\x12$\n" +
 	"\x0emax_silence_ns\x18\x01 \x01(\x03R\fmaxSilenceNs\x12!\n" +
-	"\fmax_slowdown\x18\x02 \x01(\x01R\vmaxSlowdown\"\x82\x03\n" +
+	"\fmax_slowdown\x18\x02 \x01(\x01R\vmaxSlowdown\"\x9f\x03\n" +
 	"\bProgress\x125\n" +
 	"\x05stage\x18\n" +
 	" \x01(\x0e2\x15.ferry.agent.v1.StageB\b\xbaH\x05\x82\x01\x02\x10\x01R\x05stage\x12\x1a\n" +
 	"\bbursting\x18\x16 \x01(\bR\bbursting\x12\x19\n" +
-	"\bat_drive\x180 \x01(\bR\aatDrive\x12$\n" +
+	"\bat_drive\x180 \x01(\bR\aatDrive\x12\x1b\n" +
+	"\tat_memory\x181 \x01(\bR\batMemory\x12$\n" +
 	"\x04sent\x18\x02 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04sent\x12$\n" +
 	"\x04left\x18\x03 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04left\x12\x1d\n" +
 	"\x05round\x18\x04 \x01(\x05B\a\xbaH\x04\x1a\x02(\x00R\x05round\x12+\n" +

@@ -24,6 +24,9 @@ type Progress struct {
 	// AtDrive means that the move is copying or checking files, so its rate says nothing of its path.
 	AtDrive bool
 
+	// AtMemory means that the move is finding out which pages to send, and that none is waiting for its path.
+	AtMemory bool
+
 	Round      int
 	Sent, Left fleet.Bytes
 	Rate       fleet.Rate    // lately achieved

@@ -115,6 +115,8 @@ func (r *relayer) Limit(rate fleet.Rate) {
 func (r *relayer) Sent() fleet.Bytes { return r.pages.Sent() + r.pipe.Sent() }
 func (r *relayer) Wire() fleet.Bytes { return r.pages.Wire() + r.pipe.Wire() }
 
+func (r *relayer) isComparing() bool { return r.pages.IsComparing() }
+
 func (r *relayer) close() {
 	r.endMigration()
 	r.checking.Lock()

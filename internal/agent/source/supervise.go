@@ -24,6 +24,9 @@ type pacedSender interface {
 	Wire() fleet.Bytes
 }
 
+// A comparingSender can read for long without sending, as a domain's does in QEMU's first pass.
+type comparingSender interface{ isComparing() bool }
+
 // A supervisor holds a transfer of any engine to its grant.
 type supervisor struct {
 	ctx      context.Context // ends when the move is given up
@@ -104,7 +107,9 @@ func (s *supervisor) run(vmGone <-chan struct{}) {
 		case <-tick.C:
 		}
 		sent, elapsed := s.sender.Sent(), time.Since(measuredAt)
+		comparer, compares := s.sender.(comparingSender)
 		s.progress.update(func(p *Progress) {
+			p.AtMemory = compares && comparer.isComparing()
 			p.Rate, p.Sent = (sent - measured).Per(elapsed), p.ofFiles+sent
 			if p.goal > 0 {
 				p.Left = max(p.goal-p.Sent, 0)
@@ -172,7 +177,7 @@ func (w *deadlineWatch) check(now Progress, policy fleet.Policy) error {
 		w.outlook, w.goal = precopy.NewOutlook(toSend, policy, now.Grant.Path), now.goal
 	}
 	var granted fleet.Rate
-	if now.Stage == control.Copying || now.Stage == control.CatchingUp { // a hot pass may have nothing to send
+	if (now.Stage == control.Copying || now.Stage == control.CatchingUp) && !now.AtMemory { // a hot pass may have nothing to send
 		granted = now.Grant.Rate
 	}
 	needs := w.outlook.Needs(now.NewsEvery(), now.Sent, granted)

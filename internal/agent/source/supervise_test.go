@@ -1,13 +1,16 @@
 package source
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
 	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/move/precopy"
+	"github.com/tallowmere/ferry/internal/move/stream"
 )
 
 func TestOnlyAColdPassIsGivenUpForSendingNothing(t *testing.T) {
@@ -24,6 +27,31 @@ func TestOnlyAColdPassIsGivenUpForSendingNothing(t *testing.T) {
 		if cold := stage == control.Copying || stage == control.CatchingUp; (err != nil) != cold {
 			t.Errorf("a move that sends nothing while it is %v gets the error %v", stage, err)
 		}
+	}
+}
+
+// A readingSender sends nothing.
+type readingSender struct{ comparing bool }
+
+func (readingSender) Limit(fleet.Rate)    {}
+func (readingSender) Sent() fleet.Bytes   { return 0 }
+func (readingSender) Wire() fleet.Bytes   { return 0 }
+func (s readingSender) isComparing() bool { return s.comparing }
+
+func TestAColdPassIsNotGivenUpWhileItFindsNothingToSend(t *testing.T) {
+	for _, comparing := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &supervisor{policy: fleet.DefaultPolicy, sender: readingSender{comparing}, link: new(stream.Link), progress: new(progress)}
+			s.progress.now = Progress{Stage: control.Copying, goal: fleet.GiB, Grant: control.Grant{
+				Mode: control.Finish, Rate: fleet.Gbit, Path: fleet.Gbit, Deadline: time.Now().Add(time.Hour),
+			}}
+			s.ctx, s.giveUp = context.WithCancelCause(t.Context())
+			go s.run(nil)
+			time.Sleep(time.Minute)
+			if err := context.Cause(s.ctx); (err == nil) != comparing {
+				t.Errorf("whether the sender compares is %v, and the move's error is %v", comparing, err)
+			}
+		})
 	}
 }
 

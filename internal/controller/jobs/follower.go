@@ -139,7 +139,7 @@ func (f *follower) postProgress(message *agentv1.Progress, isFirst bool) {
 	heard := time.Now()
 	p := attempt.Progress{
 		Stage: message.Stage.Control(), Round: message.Round, Sent: fleet.Bytes(message.Sent), Left: fleet.Bytes(message.Left), Rate: fleet.Rate(message.Rate),
-		SentAhead: fleet.Bytes(message.SentAhead), Bursting: message.Bursting, AtDrive: message.AtDrive, LacksGrant: f.owesGrant.Load(),
+		SentAhead: fleet.Bytes(message.SentAhead), Bursting: message.Bursting, AtDrive: message.AtDrive, AtMemory: message.AtMemory, LacksGrant: f.owesGrant.Load(),
 	}
 	f.runner.post(func(s *job.State) {
 		f.runner.pacer.report(f.ticket, f.task.VM, p.Stage)

@@ -58,6 +58,7 @@ func (c *channelSender) ask(kind request, numbers []uint32, answer []byte) error
 // askBlockHashes returns the hashes of each page's blocks as the destination holds
 // them, and nil for a page that it holds as zeros.
 func (c *channelSender) askBlockHashes(pages []uint32) ([][]byte, error) {
+	defer c.activity.awaitPath()()
 	var asked []uint32
 	for _, index := range pages {
 		if c.digest.get(index) != 0 {

@@ -42,6 +42,7 @@ type Sender struct {
 	scanners       int            // threads for each channel, in the last pass
 	trailing       *trailingCheck // nil unless TrailCheck was called
 
+	activity activity
 	checking cputime.Timer
 	sent     atomic.Int64
 	wire     atomic.Int64
@@ -180,6 +181,7 @@ func (s *Sender) Last(ctx context.Context) error {
 // WaitAcked waits until the destination has stored every pass but the latest
 // inFlight. Leaving one in flight keeps the link busy while the next is scanned.
 func (s *Sender) WaitAcked(inFlight int) error {
+	defer s.activity.awaitPath()()
 	for ; s.acked < s.passes-inFlight; s.acked++ {
 		for _, c := range s.channels {
 			if err := readAck(c.conn); err != nil {
@@ -296,6 +298,7 @@ func (c *channelSender) add(run memory.Span) error {
 			return err
 		}
 		run.First += n
+		c.activity.noteRead()
 		if len(c.index) == fullBatch {
 			if err := c.send(false); err != nil {
 				return err
@@ -370,6 +373,7 @@ func (c *channelSender) sendInFrame(batch [][]byte, ended bool) error {
 
 // write puts a frame on the connection, at the pace of the pass.
 func (c *channelSender) write(frame [][]byte) error {
+	defer c.activity.awaitPath()()
 	length := compress.Length(frame)
 	if err := c.wait(length); err != nil {
 		return err

@@ -67,6 +67,7 @@ func (s *Sender) Changed(ctx context.Context, spans []memory.Span, urgent bool) 
 	var listing sync.Mutex
 	err = sweep(ctx, spans, s.keys.Check, len(s.channels), urgent, func(check *keyed.Hasher, piece memory.Span) error {
 		runs, err := s.digest.changed(check, s.source, piece, nil)
+		s.activity.noteRead()
 		listing.Lock()
 		defer listing.Unlock()
 		changed = append(changed, runs...)
@@ -90,6 +91,7 @@ func (c *channelSender) checkSink(span memory.Span) error {
 	if err := c.ask(sumRequest, []uint32{uint32(span.First), uint32(span.End)}, held[:]); err != nil {
 		return err
 	}
+	c.activity.noteRead()
 	var sent uint64
 	for index := span.First; index < span.End; index++ {
 		sent += c.digest.get(uint32(index))

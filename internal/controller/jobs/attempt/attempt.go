@@ -34,6 +34,7 @@ type Progress struct {
 
 	SentAhead fleet.Bytes // the part of Sent that was sent while the move copied ahead
 	AtDrive   bool        // the move is copying or checking files, so its rate says nothing of its path
+	AtMemory  bool        // the move is finding out which pages to send, and none is waiting for its path
 	Bursting  bool        // the VM is in a burst of writes, which the move waits out
 
 	// LacksGrant means that the controller had yet to send the move its latest share.

@@ -228,6 +228,7 @@ func TestSpeed(t *testing.T) {
 		{"at a tenth, while ramping up", Progress{Stage: control.Copying, Rate: share / 10, Left: fleet.GiB}, 200 * time.Millisecond, false, false},
 		{"at a tenth, briefly", Progress{Stage: control.Copying, Rate: share / 10, Left: fleet.GiB}, time.Second, true, false},
 		{"at a tenth, for long", Progress{Stage: control.Copying, Rate: share / 10, Left: fleet.GiB}, 2 * time.Second, true, true},
+		{"reading a domain's zeros", Progress{Stage: control.Copying, AtMemory: true, Left: fleet.GiB}, 2 * time.Second, true, false},
 		{"slow to set up", Progress{Stage: control.Staging}, 4 * time.Second, true, false},
 		{"stuck in setting up", Progress{Stage: control.Staging}, 6 * time.Second, true, true},
 		{"with much to lose", Progress{Stage: control.Copying, Rate: share / 10, Sent: fleet.GiB, Left: fleet.GiB}, 2 * time.Second, true, false},

@@ -26,7 +26,7 @@ func (a *Attempt) Measure(share fleet.Rate, now time.Time) (lagRate fleet.Rate) 
 		crawlsBelow = preparedCrawlFraction * share
 		lagsBelow = preparedCrawlFraction * share
 	}
-	switch crawls := measurable && p.Rate < crawlsBelow; {
+	switch crawls := measurable && !p.AtMemory && p.Rate < crawlsBelow; {
 	case crawls && !a.Crawling():
 		a.RestartCrawl(now)
 	case !crawls && (measurable || p.Stage >= control.Copied || p.Stage == control.Comparing || p.AtDrive || share == 0):
@@ -45,7 +45,7 @@ func (a *Attempt) BusyFor() time.Duration { return a.busyFor }
 // timeBusy is BusyFor, for a report that is yet to be recorded.
 func (a *Attempt) timeBusy(p Progress, now time.Time) time.Duration {
 	samePass := p.Stage == a.Progress.Stage && p.Round == a.Progress.Round
-	hasPages := p.Stage == control.Converging || p.Stage == control.Copying && p.Left > 0 && !p.AtDrive
+	hasPages := p.Stage == control.Converging || p.Stage == control.Copying && p.Left > 0 && !p.AtDrive && !p.AtMemory
 	if !samePass || !hasPages || a.prepared || now.Sub(a.shareRaisedAt) <= rampUpTime {
 		return 0
 	}
