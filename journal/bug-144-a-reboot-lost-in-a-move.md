@@ -1,6 +1,6 @@
 # Bug 144: a move turns `virsh reboot` into a power-off
 
-**State:** fixed, up to a limit that [the third promise](../docs/promises.md#libvirts-domains) states. A guest has two minutes to obey.
+**State:** fixed, up to a limit that [the third promise](../docs/promises.md#libvirts-domains) states. A guest with a guest agent has an hour to obey after its move.
 
 **How it showed.** An independent tester found it, with no fault. `virsh reboot` exited 0, and the domain was moved while its guest was shutting down. It powered off on its new host, and stayed `stopped`.
 
@@ -9,13 +9,20 @@
 **Fix.** Each attempt looks for the note in libvirt's file of the domain's state, and fails, saying why, if it is there (`vm/domain/reboot.go`). It looks again once libvirt's job is open, which holds later reboots back.
 A drain tries until the guest has rebooted. The note stays if the guest ignores the button, so attempts fail only for two minutes from the first that found it.
 
-**Why no design removes the limit.** A guest that ignores the button and one that will power off a second later look the same from outside, for any length of wait. A move that waits for the first never ends, and a drain must finish.
-So some slow guest is moved, and stays shut off unless the note moves with it. libvirt has no call that only sets the note.
-The same goes for a guest that is told to reboot again within an hour of that first attempt, unless an attempt has found no note in between.
-Only another `virsh reboot` could set the note on the destination. That was considered and not tried: it presses the button again, so a move would reboot a guest that had ignored it, perhaps months before.
+**The rest of the bug.** No wait tells a slow guest from one that ignores the button, so a slow guest was moved and stayed shut off. An independent review of the stated limits saw that this does not have to lose the reboot.
+The offer now carries the note, and the destination's keeper boots the domain if its guest powers off (`vm/domain/carriedreboot.go`). The keeper drops the note when libvirt would: at a reset, or at another press of the button.
+A shutdown through a guest agent shows in no event, so for such a domain the note lapses after an hour. Within that hour, `virsh shutdown` through the agent ends in a boot.
+`ferry vm stop` presses the power button too, so the keeper hears of it. No test has a guest agent that answers.
 
-**Cost.** A domain whose guest has ignored `virsh reboot` holds its drain up for two minutes, or longer if its keeper is replaced. `ferry move` gives up sooner, and says when to repeat it. A dry run does not show the wait.
+| Considered, and not tried | Why not |
+| --- | --- |
+| Another `virsh reboot` on the destination | It presses the button again, so a move would reboot a guest that had ignored it. |
+| `on_poweroff` set to `restart` | `virsh shutdown` would reboot the guest too. |
+| Booting a transient domain as it was offered | After a later snapshot, that would boot an old image. Its move waits instead. |
 
-**Tests.** `TestAMoveWaitsForAGuestToObeyAReboot` and `TestMovesWaitForARebootButNotForEver`. `TestAGuestHasTwoMinutesToObeyAReboot` asserts the limit.
+**Cost.** A domain whose guest has ignored `virsh reboot` holds its drain up for two minutes, or longer if its keeper is replaced. `ferry move` gives up sooner, and says when to repeat it. A transient domain waits until it has rebooted or is defined. A dry run does not show either wait.
+A reboot that Ferry finishes starts a new QEMU, which lacks changes that were made with `--live` alone.
 
-**Checked.** An independent tester read the fix, and ran its tests on an overloaded machine. They passed, and the lab test failed without the fix.
+**Tests.** `TestAMoveWaitsForAGuestToObeyAReboot` and `TestMovesWaitForARebootButNotForEver`. `TestNoMoveLosesTheRebootOfAGuestThatShutsDownSlowly` and the other tests of `test/libvirtslowreboot_test.go` show the rest.
+
+**Checked.** An independent tester read the first fix, and ran its tests on an overloaded machine. They passed, and the lab test failed without the fix.

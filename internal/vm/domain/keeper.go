@@ -66,7 +66,8 @@ type domainKeeper struct {
 	arrivalJob  *libvirt.Conn // on which this keeper has opened a destination's job
 	heardResume bool          // libvirt has told this keeper that the guest runs
 
-	reboot rebootWait
+	reboot      rebootWait
+	rebootWatch *libvirt.Conn // see carriedreboot.go
 
 	stoppedGuest bool      // the keeper has done so itself, since the last attempt began
 	unasked      bool      // the last keeper has died in a move, and may have missed a suspend; see suspend.go

@@ -104,8 +104,12 @@ func (c Config) Resolve(ctx context.Context, l Leftover, owner Owner) (resolved 
 	default:
 		return false, nil
 	}
+	marker, _ := c.Markers.Read(l.UUID)
 	if err == nil {
 		err = c.unmark(l.spec())
+	}
+	if err == nil && marker.OwesBoot && owner == ThisHost {
+		return true, daemon.DomainCreate(domain)
 	}
 	return err == nil, err
 }

@@ -77,6 +77,8 @@ type note struct {
 	// RestartsAs is the XML that was offered, if libvirt would restart a guest that powers off. See reboot.go.
 	RestartsAs string `json:"restarts_as,omitzero"`
 
+	Reboot carriedReboot `json:"reboot,omitzero"`
+
 	// Stamps are nil until that move has sealed this copy. They are written with its release.
 	Stamps *libvirt.Stamps `json:"stamps,omitzero"`
 

@@ -90,7 +90,7 @@ type reply struct {
 //	1: offers have an Origin, autostart is never turned off, and every source has a freezer
 //	2: the note says where the memory of a guest that is sent lies
 //	3: a guest counts as unsent until its migration may complete, and not just until it may pause; local disks move
-//	4: a block job that starts in a move ends the attempt, and a transient domain's new definition stays
+//	4: a block job that starts in a move ends the attempt, a transient domain's new definition stays, and offers carry a reboot
 const keeperVersion = 4
 
 // News is how far QEMU has come with a stream. One field is set.

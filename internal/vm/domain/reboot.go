@@ -8,8 +8,8 @@ import (
 )
 
 // `virsh reboot` only presses the power button. The source's libvirt notes that it must reset the guest once
-// that has powered off, and no move carries the note. So a move waits for the reboot, though not for ever:
-// the note stays if the guest ignores the button.
+// that has powered off, and its migration does not carry the note. So a move waits for the reboot, though not for ever:
+// the note stays if the guest ignores the button. The keepers then carry it: see carriedreboot.go.
 
 // A rebootWait decides how long moves wait for a reboot. It does no I/O and reads no clock.
 type rebootWait struct {

@@ -3,6 +3,8 @@ package domain
 import (
 	"testing"
 	"time"
+
+	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
 func TestMovesWaitForARebootButNotForEver(t *testing.T) {
@@ -30,15 +32,22 @@ func TestMovesWaitForARebootButNotForEver(t *testing.T) {
 	}
 }
 
-// Nothing tells a slow guest from one that ignores its power button. docs/promises.md states that limit.
-func TestAGuestHasTwoMinutesToObeyAReboot(t *testing.T) {
-	var w rebootWait
-	ordered := time.Now()
-	w.left(true, ordered)
-	if w.left(true, ordered.Add(2*time.Minute-time.Second)) == 0 {
-		t.Error("a guest is moved without its reboot before its two minutes are over")
-	}
-	if w.left(true, ordered.Add(2*time.Minute)) != 0 {
-		t.Error("a guest that ignores its power button holds its drain up for over two minutes")
+func TestACarriedRebootLapsesOnlyWhereAShutdownCouldGoUnheard(t *testing.T) {
+	const withAgent = "<target type='virtio' name='org.qemu.guest_agent.0'/>"
+	arrived := time.Now()
+	for _, test := range []struct {
+		offer libvirt.Offer
+		after time.Duration
+		want  bool
+	}{
+		{libvirt.Offer{}, 0, false},
+		{libvirt.Offer{Running: withAgent}, 0, false},
+		{libvirt.Offer{OwesReboot: true}, 1000 * time.Hour, true},
+		{libvirt.Offer{OwesReboot: true, Running: withAgent}, rebootMemory - time.Second, true},
+		{libvirt.Offer{OwesReboot: true, Running: withAgent}, rebootMemory, false},
+	} {
+		if got := rebootIn(test.offer, arrived).isPending(arrived.Add(test.after)); got != test.want {
+			t.Errorf("%v after the arrival of %+v, a reboot is pending: %v", test.after, test.offer, got)
+		}
 	}
 }

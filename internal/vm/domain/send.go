@@ -206,6 +206,9 @@ func (k *domainKeeper) offer(s *sending, job *libvirt.Conn, n note) (cookie []by
 	if err := k.checkNotRebooting(n); err != nil {
 		return nil, err
 	}
+	if err := n.offerReboot(&offer); err != nil {
+		return nil, err
+	}
 	if offer.Persistent == "" {
 		if err := n.Config.markTransient(n.Spec); err != nil {
 			return nil, err

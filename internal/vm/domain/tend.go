@@ -63,6 +63,7 @@ type situation struct {
 
 // tendOnce says why the copy has ended, if it has. After an error it must soon be called again.
 func (k *domainKeeper) tendOnce(now situation) (why string, err error) {
+	k.watchReboot(now)
 	switch {
 	case now.busy:
 		return "", nil
@@ -253,6 +254,12 @@ func (k *domainKeeper) noteStop(now situation) error {
 	}
 	if now.Ending || k.hasCrashed(now) && !k.bootInLibvirtsPlace(now) {
 		return nil
+	}
+	k.mu.Lock()
+	now.Reboot = k.note.Reboot // hasCrashed has waited for the events
+	k.mu.Unlock()
+	if err := k.finishReboot(now); err != nil {
+		return err
 	}
 	return now.Config.StopNotes.Write(keeper.StopNote{Spec: now.Spec, Label: now.Label})
 }

@@ -49,6 +49,11 @@ const (
 	MigrationCancelled QEMUEvent = "MIGRATION cancelled"
 )
 
+// OutdatesReboot reports whether the daemon drops or replaces its note of a `virsh reboot` with this event.
+func (e QEMUEvent) OutdatesReboot() bool {
+	return e == "POWERDOWN" || e == "RESET" || e == "RESET by the guest"
+}
+
 // WatchQEMU calls hear for each event, in order, and at last with an empty one. It needs no job, and ends with the connection.
 func (c *Conn) WatchQEMU(domain virt.Domain, hear func(QEMUEvent)) error {
 	defer c.socket.keepOpen()()

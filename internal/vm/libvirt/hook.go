@@ -53,6 +53,9 @@ type Marker struct {
 	// Transient means that the move has neither taken nor brought a definition. One that this host has is an operator's, and stays.
 	Transient bool `json:"transient,omitzero"`
 
+	// OwesBoot means that the guest has powered off for a reboot. It boots if the domain turns out to be this host's.
+	OwesBoot bool `json:"owes_boot,omitzero"`
+
 	// Replaced is a definition of the same UUID that this host had before the move. It comes back if the domain does not stay.
 	Replaced              string `json:"replaced,omitzero"`
 	ReplacedAutostart     bool   `json:"replaced_autostart,omitzero"`

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 
 	virt "github.com/digitalocean/go-libvirt"
@@ -27,6 +28,9 @@ type Offer struct {
 	Cookie     []byte `json:"cookie"` // from one daemon to the other
 
 	Origin Origin `json:"origin,omitzero"`
+
+	// OwesReboot means that the guest has yet to obey `virsh reboot`. The source's keeper sets this.
+	OwesReboot bool `json:"owes_reboot,omitzero"`
 
 	// CPU is as in Needs, for a guest that has its host's own. libvirt checks any other by itself.
 	CPU string `json:"cpu,omitzero"`
@@ -58,7 +62,7 @@ func (o Offer) DescribesSame(other Offer) bool {
 	}
 	return withoutGuestsState(o.Live) == withoutGuestsState(other.Live) && o.Persistent == other.Persistent &&
 		slices.Equal(o.Capacities, other.Capacities) && slices.EqualFunc(o.AllFiles(), other.AllFiles(), sameFile) &&
-		o.Autostart == other.Autostart && o.Origin.AutostartOnce == other.Origin.AutostartOnce
+		o.Autostart == other.Autostart && o.Origin.AutostartOnce == other.Origin.AutostartOnce && o.OwesReboot == other.OwesReboot
 }
 
 // guestsState matches the parts of a live definition that the guest can change, and that its device state carries.
@@ -77,6 +81,9 @@ func (c *Conn) capacitiesOf(domain virt.Domain, live *Definition) (capacities []
 	}
 	return capacities
 }
+
+// HasGuestAgent reports whether the domain has the channel of QEMU's guest agent.
+func (o Offer) HasGuestAgent() bool { return strings.Contains(o.Running, "org.qemu.guest_agent.0") }
 
 // AllFiles returns both kinds.
 func (o Offer) AllFiles() []File { return slices.Concat(o.Files, o.ReadOnlyFiles) }

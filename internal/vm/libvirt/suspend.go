@@ -37,7 +37,7 @@ func (c *Conn) CheckUnchanged(domain virt.Domain, agent netip.Addr, offer Offer)
 	if len(jobs) > 0 {
 		return fmt.Errorf("a block job was started during the move of %s; see `virsh blockjob`", domain.Name)
 	}
-	now, err := c.describe(domain, agent, Offer{Running: offer.Running})
+	now, err := c.describe(domain, agent, Offer{Running: offer.Running, OwesReboot: offer.OwesReboot})
 	if err == nil && !offer.DescribesSame(now) {
 		return ErrEdited
 	}
