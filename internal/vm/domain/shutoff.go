@@ -47,7 +47,7 @@ func (c Config) DescribeShutOff(ctx context.Context, vm fleet.Spec) (files []lib
 func (c Config) WithoutSecrets(ctx context.Context, vm fleet.Spec, s libvirt.ShutOff) (libvirt.ShutOff, error) {
 	s.Firmware = nil
 	err := c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) (err error) {
-		s.Definition, err = daemon.DomainGetXMLDesc(domain, virt.DomainXMLInactive|virt.DomainXMLMigratable)
+		s.Definition, err = daemon.XMLWithoutSecrets(domain, virt.DomainXMLInactive)
 		return err
 	})
 	return s, err

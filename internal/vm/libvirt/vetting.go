@@ -111,7 +111,7 @@ func isMapped(maps string, inode uint64, path string) bool {
 
 // definitionsForDryRun returns what an Offer would, without its passwords.
 func (c *Conn) definitionsForDryRun(domain virt.Domain) (running, persistent []byte, err error) {
-	text, err := c.DomainGetXMLDesc(domain, virt.DomainXMLMigratable)
+	text, err := c.XMLWithoutSecrets(domain, 0)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -119,7 +119,7 @@ func (c *Conn) definitionsForDryRun(domain virt.Domain) (running, persistent []b
 	if is, err := c.DomainIsPersistent(domain); err != nil {
 		return nil, nil, err
 	} else if is != 0 {
-		if text, err = c.DomainGetXMLDesc(domain, virt.DomainXMLInactive|virt.DomainXMLMigratable); err != nil {
+		if text, err = c.XMLWithoutSecrets(domain, virt.DomainXMLInactive); err != nil {
 			return nil, nil, err
 		}
 		persistent = []byte(text)
