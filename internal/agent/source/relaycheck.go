@@ -55,6 +55,31 @@ func (r *relayer) beginSuspecting() error {
 	return r.pages.Sync(r.copying, changed, true)
 }
 
+// repair sends the pages of a paused guest that still differ. One that QEMU has just named is Ferry's own fault,
+// which nothing would repair under KVM, so the move's report tells of it.
+func (r *relayer) repair(reread []memory.Span) error {
+	changed, err := r.pages.Changed(r.copying, reread, true)
+	if err != nil || len(changed) == 0 {
+		return err
+	}
+	var missed fleet.Bytes
+	named := r.qemu.lastNamed
+	for index := range memory.PagesOf(changed) {
+		for len(named) > 0 && named[0].End <= index {
+			named = named[1:]
+		}
+		if len(named) > 0 && named[0].First <= index {
+			r.qemu.unsent += fleet.PageSize
+		} else {
+			missed += fleet.PageSize
+		}
+	}
+	if missed > 0 && r.qemu.sending.Err() == nil {
+		go r.log.Warn("QEMU has missed writes to the domain's memory, and Ferry has sent them", "size", missed)
+	}
+	return r.pages.Sync(r.copying, changed, false)
+}
+
 // checkDomainMemory compares a released copy's memory with the digest of what was sent. It does
 // nothing if QEMU has copied the memory, because there is then no digest.
 func (m *Outbound) checkDomainMemory(ctx context.Context, sent uint64) (uint64, error) {

@@ -60,6 +60,9 @@ type relayedMigration struct {
 	owedRest time.Duration // see restFor
 	suspects suspects
 
+	lastNamed []memory.Span // by QEMU, for the latest pass
+	unsent    fleet.Bytes   // see trace.Pause
+
 	// running ends when the guest is paused. sending ends when the migration has ended, whether it
 	// succeeded or failed.
 	running, sending context.Context
@@ -354,6 +357,7 @@ func (r *relayer) pour() error {
 // sendNamed makes one pass over the pages that QEMU's stream has named since the previous pass.
 func (r *relayer) sendNamed(paced bool) error {
 	written, rest := r.qemu.Take()
+	r.qemu.lastNamed = written
 	if r.qemu.MayHaveSynced() {
 		r.qemu.suspects.add(written)
 	}

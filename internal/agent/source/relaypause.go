@@ -281,7 +281,7 @@ func (r *relayer) pause(err error) (lastPass, error) {
 		err = keeper.ErrNotPaused
 	}
 	r.stats.Sent, r.stats.Wire = r.Sent(), r.supervisor.wireSinceAhead()
-	r.stats.Pause = trace.Pause{Sent: r.stats.Sent - before}
+	r.stats.Pause = trace.Pause{Sent: r.stats.Sent - before, Unsent: q.unsent}
 	if err := r.endLastPass(q.migration, last.pausedAt, cmp.Or(q.cause(err), context.Cause(q.sending))); err != nil {
 		return lastPass{}, err
 	}
@@ -305,12 +305,9 @@ func (r *relayer) sendLastPages(policy fleet.Policy) (took time.Duration, err er
 	if err != nil || len(reread) == 0 {
 		return time.Since(began), err
 	}
-	logged, checkBegan := r.pages.Sent(), time.Now()
-	err = r.pages.Sync(r.copying, reread, false)
+	checkBegan := time.Now()
+	err = r.repair(reread)
 	r.checkTook = time.Since(checkBegan)
-	if missed := r.pages.Sent() - logged; missed > 0 && r.qemu.sending.Err() == nil {
-		go r.log.Warn("QEMU has missed writes to the domain's memory, and Ferry has sent them", "size", missed)
-	}
 	return time.Since(began), err
 }
 

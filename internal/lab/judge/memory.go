@@ -33,6 +33,8 @@ func (c *checker) checkDigests() {
 			c.fail(IdenticalMemory, "in the move of %s, the pages sent hash to %016x and those that landed to %016x", m, report.Digest, m.landed)
 		case m.frozen != 0 && m.frozen != m.landed:
 			c.fail(IdenticalMemory, "in the move of %s, the source's whole memory hashes to %016x and what landed to %016x: a write was missed", m, m.frozen, m.landed)
+		case report.Pause.Unsent > 0:
+			c.fail(IdenticalMemory, "in the move of %s, the last pass left out %v that QEMU had named, which not every pause would repair", m, report.Pause.Unsent)
 		case m.frozen == 0:
 			c.acceptCommitDigest(m)
 		}

@@ -173,4 +173,7 @@ type Pause struct {
 	Commit time.Duration `json:"commit"` // their check, letting go, and the destination's commit
 	Total  time.Duration `json:"total"`  // until the source heard that the VM ran again
 	Sent   fleet.Bytes   `json:"sent"`
+
+	// Unsent is the memory that a domain's QEMU named for the last pass, and that only the check after that pass sent.
+	Unsent fleet.Bytes `json:"unsent,omitzero"`
 }
