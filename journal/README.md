@@ -218,7 +218,7 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 12: a restore rolls back running VMs' settings](bug-12-restored-settings.md) | Fixed. |
 | [Bug 13: a late duplicate of a write undoes a later one](bug-13-late-duplicate.md) | Fixed. |
 | [Bug 14: a keeper's death kills its VM](bug-14-keeper-kills-vm.md) | Fixed. |
-| [Bug 15: a move commits a write that tracking has missed](bug-15-missed-write-committed.md) | Fixed in part. The rest is a stated limit. |
+| [Bug 15: a move commits a write that tracking has missed](bug-15-missed-write-committed.md) | Fixed in part. |
 | [Bug 16: a wipe loses stopped VMs](bug-16-wiped-stopped-vms.md) | Fixed. |
 | [Bug 17: `recover --resume` runs a domain beside one that libvirt has booted](bug-17-autostart-before-settling.md) | Fixed. |
 | [Bug 18: a `virsh` command in mid-copy runs on the sealed source](bug-18-commands-in-a-move.md) | Fixed. |
@@ -494,6 +494,13 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 688: a second record deletes the user's files in `installs`](bug-688-any-file-passes-for-installs.md) | Fixed. |
 | [Bug 689: a crash during a rack's command passes for its reboot](bug-689-a-crash-passes-for-a-reboot.md) | Open. |
 | [Bug 691: after a restore, `host down` makes a host with forgotten VMs safe](bug-691-a-down-host-hides-forgotten-vms.md) | Fixed. |
+| [Bug 533: a dry run sends console passwords to hosts that the domain never reaches](bug-533-a-dry-run-sends-passwords.md) | Fixed. |
+| [Bug 552: an orderly restart of libvirtd in the pause keeps the guest paused](bug-552-a-libvirtd-that-hangs-as-it-stops.md) | Fixed. |
+| [Bug 555: a large domain's move is aborted as too slow, on an idle link](bug-555-a-local-pass-taken-for-a-slow-link.md) | Fixed. |
+| [Bug 556: the lab passes a build whose last pass of a domain sends nothing](bug-556-the-lab-hides-a-lost-last-pass.md) | Fixed. |
+| [Bug 630: a `virsh define` on the destination races with Ferry's](bug-630-an-edit-races-with-the-definition.md) | Fixed. |
+| [Bug 631 (K10): a guest that QEMU 10 had copied found its memory corrupt](bug-631-a-guest-that-qemu-copied-was-corrupt.md) | Open. |
+| [Bug 730: a snapshot that has waited for an arrival is not in the definition](bug-730-a-snapshot-that-waited-is-not-saved.md) | Fixed. |
 
 ## Writing an entry
 

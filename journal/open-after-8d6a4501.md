@@ -41,10 +41,10 @@ One lead may be of rank 1: memory that runs out on a destination after a copy is
 
 | Bugs | Subject |
 | --- | --- |
-| 532, 533 | A private disk may arrive readable, and a dry run sends console passwords. |
+| 532 | A private disk may arrive readable. |
 | 539 to 545 | Restarts, reboots, evacuations and returns ignore spread, room, health or exclusions, or forget VMs. |
 | 546 to 551, 558 | Copies of local disks fill a drive, stall, ignore orders, or pass a dry run and cannot move. |
-| 552 to 556, 559 | A restart of libvirtd keeps a guest paused, the move hook's contract and vCPUs' pins are broken, a large domain is aborted, and the lab hides a lost last pass. |
+| 553, 554, 559 | The move hook's contract and vCPUs' pins are broken. |
 | 563, 564 | A called-off pause is reported as too short, and a guest that powers off beside a full disk is `lost`. |
 
 ## Fixes that are written, and not merged
@@ -52,6 +52,5 @@ One lead may be of rank 1: memory that runs out on a destination after a copy is
 These patches have not been through the gate. Delete each once it is merged.
 
 - [Bugs 514 to 516, and 641](unmerged-514-to-516.patch).
-- [The rest of bug 144](unmerged-144.patch), which is unfinished.
 
 Untried plans: for 507, bar edits and describe the domain again just before `Leave`. For 509, raise a label's epoch when its domain is adopted or booted. For 510, refuse a file with both names in `Identify`, and check QEMU's locks in `removeHidden`.
