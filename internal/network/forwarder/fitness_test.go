@@ -66,6 +66,7 @@ func TestOnlyAnInterfaceThatTheHostCanSpareBecomesAPort(t *testing.T) {
 		{"a route in another table", pair + "ip route add default dev x table 7", "a route"},
 		{"one of several paths", pair + "ip route add 198.51.100.0/24 nexthop via 192.0.2.2 dev x onlink nexthop via 192.0.2.3 dev y onlink", "a route"},
 		{"a bridge's uplink", pair + bridged + "ip route add 198.51.100.0/24 via 192.0.2.2", "a port of br"},
+		{"a domain's TAP with its pin", "ip tuntap add x mode tap; ip link add fpin$(ip -o link show x | cut -d: -f1) link x type macvlan", ""},
 		{"a device above", pair + "ip link add above link x type macvlan", "above is built on it"},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -53,8 +53,9 @@ func (h hostDevices) useOf(link netlink.Link) string {
 	}
 	for _, other := range h.links {
 		above := other.Attrs()
+		isPin := above.Name == fmt.Sprint("fpin", own.Index) // Ferry's own, which keeps a domain's TAP out of its bridge
 		// A veth's "parent" is its peer, and a parent in another namespace has that namespace's index.
-		if above.ParentIndex == own.Index && above.Index != own.Index && above.NetNsID < 0 && other.Type() != "veth" {
+		if above.ParentIndex == own.Index && above.Index != own.Index && above.NetNsID < 0 && other.Type() != "veth" && !isPin {
 			return above.Name + " is built on it"
 		}
 		if above.Index == own.MasterIndex && !h.isGuestsPort(link, other) {
