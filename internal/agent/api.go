@@ -39,7 +39,7 @@ type api struct {
 	ledgerTime   *timeKeeper
 	vms          *localvm.Host
 	disks        *localdisk.Host
-	writers      *baseWriters
+	writers      *diskWriters
 	starts       starts
 	sender       *source.Sender
 	receiver     *destination.Receiver

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/agent/localdisk"
+	"github.com/tallowmere/ferry/internal/agent/localvm"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/vm/domain"
@@ -48,6 +49,7 @@ func (a *api) describeDisks(ctx context.Context, vm fleet.VM) (set localdisk.Set
 		}
 		set.OnLive, _ = json.Marshal(shutOff) // both are of plain fields, so this cannot fail
 		set.OnSpare, _ = json.Marshal(vm.Spec)
+		set.Described = shutOff.Digest()
 		return set, false, cmp.Or(obstacle, err)
 	}
 	if set, visible, err = a.files().ofGuest(vm.Spec); err == nil && len(set.Files) > 0 {
@@ -63,6 +65,11 @@ func (a *api) ShowDisks(ctx context.Context, req *connect.Request[agentv1.ShowDi
 		label, err = a.disks.Show(set)
 	}
 	answer := &agentv1.ShowDisksResponse{Label: agentv1.DiskLabelOf(label)}
+	if label.MayDelete() {
+		if flags, known := a.domains.LastAutostart(record.VM.Spec, label.Move); known {
+			answer.Autostart, _ = json.Marshal(flags) // of plain fields, so it cannot fail
+		}
+	}
 	if err == nil && req.Msg.Inspect {
 		set, visible, obstacle := a.describeDisks(ctx, record.VM)
 		answer.Visible, answer.Local = visible, len(set.Files) > 0
@@ -76,6 +83,9 @@ func (a *api) ShowDisks(ctx context.Context, req *connect.Request[agentv1.ShowDi
 				answer.Refusal = fmt.Sprintf("%.4000s", refusal)
 			}
 		} else if req.Msg.DryRun && answer.Local && obstacle == nil {
+			if refusal := a.writers.checkOwn(ctx, set, writersLifetime); refusal != nil {
+				answer.Refusal = fmt.Sprintf("%.4000s", refusal)
+			}
 			answer.Set, err = a.forDryRun(ctx, record.VM, set)
 		}
 	}
@@ -94,6 +104,7 @@ func (a *api) forDryRun(ctx context.Context, vm fleet.VM, set localdisk.Set) ([]
 			return nil, err
 		}
 		set.OnLive, _ = json.Marshal(shutOff) // of plain fields, so it cannot fail
+		set.Described = ""
 	}
 	return json.Marshal(set)
 }
@@ -116,6 +127,9 @@ func (a *api) OfferDisks(ctx context.Context, req *connect.Request[agentv1.Offer
 	set, _, err := a.describeDisks(ctx, vm)
 	if err == nil && (vm.Host != a.self || !vm.IsShutDown() || len(set.Files) == 0) {
 		err = fmt.Errorf("%s is not a stopped VM of %s that has local disks", req.Msg.Vm, a.self)
+	}
+	if err == nil {
+		err = a.writers.checkOwn(ctx, set, 0)
 	}
 	if err != nil {
 		return reply[agentv1.OfferDisksResponse](nil, err)
@@ -177,6 +191,24 @@ func (a *api) expectDomain(ctx context.Context, vm fleet.VM, move string, offere
 	}, err
 }
 
+// holdStopped is the localdisk.Config's Hold.
+func holdStopped(ctx context.Context, host localvm.Config, set localdisk.Set) error {
+	record, err := host.Records.Read(ctx, set.VM)
+	switch vm := record.VM; {
+	case err != nil:
+		return err
+	case vm.Host != host.Self.Name || !vm.IsShutDown() || vm.DisksID() != set.ID:
+		return fmt.Errorf("%s is no longer a stopped VM of %s with those disks", set.VM, host.Self.Name)
+	case vm.Hypervisor == fleet.Libvirt:
+		return host.Domains.Hold(ctx, vm.Spec, set.Described)
+	}
+	return nil
+}
+
+func domainOf(set localdisk.Set) fleet.Spec {
+	return fleet.Spec{Name: set.VM, Domain: fleet.Domain{UUID: set.ID}}
+}
+
 // followDisks is the localdisk.Config's Conclude. It has a domain's definition follow its disks.
 func followDisks(ctx context.Context, self string, domains domain.Config) func(handover.DiskLabel, json.RawMessage) error {
 	return func(label handover.DiskLabel, owed json.RawMessage) error {
@@ -217,9 +249,25 @@ func (a *api) SettleDisks(ctx context.Context, req *connect.Request[agentv1.Sett
 	case req.Msg.LoseWrites:
 		label, err = a.disks.LoseWrites(set, req.Msg.Peer)
 	default:
-		label, err = a.disks.Settle(set, req.Msg.Peer, req.Msg.Label.Handover())
+		if req.Msg.Autostart != nil {
+			err = a.disks.AmendOnLive(set, req.Msg.Label.GetMove(), withAutostart(req.Msg.Autostart))
+		}
+		if err == nil {
+			label, err = a.disks.Settle(set, req.Msg.Peer, req.Msg.Label.Handover())
+		}
 	}
 	return reply(&agentv1.SettleDisksResponse{Label: agentv1.DiskLabelOf(label)}, err)
+}
+
+// withAutostart gives an arriving domain the flags that it had last, which may be newer than its offer.
+func withAutostart(flags []byte) func(json.RawMessage) (json.RawMessage, error) {
+	return func(onLive json.RawMessage) (json.RawMessage, error) {
+		var arrival domain.Arrival
+		if err := cmp.Or(json.Unmarshal(onLive, &arrival), json.Unmarshal(flags, &arrival.ShutOff.Autostart)); err != nil {
+			return nil, err
+		}
+		return json.Marshal(arrival)
+	}
 }
 
 func (a *api) ListDisks(ctx context.Context, req *connect.Request[agentv1.ListDisksRequest]) (*connect.Response[agentv1.ListDisksResponse], error) {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/netip"
@@ -24,7 +25,7 @@ type mover struct {
 	self     string
 	vms      *localvm.Host
 	disks    *localdisk.Host
-	writers  *baseWriters
+	writers  *diskWriters
 	sender   *source.Sender
 	receiver *destination.Receiver
 }
@@ -41,15 +42,17 @@ func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFr
 	dialHost := func(ctx context.Context, to fleet.Host, hello stream.Hello) (*stream.Conn, error) {
 		return stream.DialVia(ctx, dial, id, to, hello)
 	}
-	m.writers = &baseWriters{records: host.Records, domains: host.Domains}
+	m.writers = &diskWriters{records: host.Records, domains: host.Domains}
 	m.disks = localdisk.Open(ctx, localdisk.Config{
 		GuestDirs: append(slices.Clone(host.Keepers.GuestDirs), libvirt.ImagesDir), NotesDir: host.DisksDir,
 		Dial: dialHost, Compression: host.Compression, Log: host.Log, Conclude: followDisks(ctx, host.Self.Name, host.Domains), GateOf: m.gateOf,
 		CheckWriters: func(set localdisk.Set) error { return m.writers.check(ctx, set, 0) },
 		CheckStopped: func(set localdisk.Set) error { return files.checkStopped(ctx, set) },
-		EndLog: func(set localdisk.Set) error {
-			return host.Domains.EndWriteLog(ctx, fleet.Spec{Name: set.VM, Domain: fleet.Domain{UUID: set.ID}})
+		Hold: func(set localdisk.Set) error {
+			return cmp.Or(holdStopped(ctx, host, set), m.writers.checkOwn(ctx, set, 0))
 		},
+		EndHold: func(set localdisk.Set) error { return host.Domains.EndHold(ctx, domainOf(set)) },
+		EndLog:  func(set localdisk.Set) error { return host.Domains.EndWriteLog(ctx, domainOf(set)) },
 	})
 	m.sender = source.NewSender(ctx, source.Config{
 		Self: m.self, FindHost: host.Records.Host, HearRevocation: host.Records.HearRevocation,

@@ -1034,8 +1034,10 @@ type ShowDisksResponse struct {
 	Obstacle string `protobuf:"bytes,4,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// As in an OfferDisksResponse, but without a domain's passwords and firmware state.
 	Set []byte `protobuf:"bytes,6,opt,name=set,proto3" json:"set,omitempty"`
-	// Why the host would not accept the offered set.
-	Refusal       string `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// In a dry run, why the host would not offer its set, or accept the offered one.
+	Refusal string `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// With a spare label: the last autostart flags of the stopped domain that has left, as JSON.
+	Autostart     []byte `protobuf:"bytes,8,opt,name=autostart,proto3" json:"autostart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1124,6 +1126,13 @@ func (x *ShowDisksResponse) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *ShowDisksResponse) GetAutostart() []byte {
+	if x != nil {
+		return x.Autostart
+	}
+	return nil
 }
 
 type ListDisksRequest struct {
@@ -1575,7 +1584,9 @@ type SettleDisksRequest struct {
 	LoseWrites bool `protobuf:"varint,5,opt,name=lose_writes,json=loseWrites,proto3" json:"lose_writes,omitempty"`
 	// Set in place of `peer`: an operator has given up a host whose label is unknown. This host
 	// raises the epoch of its live label to this number.
-	LeastEpoch    uint64 `protobuf:"varint,6,opt,name=least_epoch,json=leastEpoch,proto3" json:"least_epoch,omitempty"`
+	LeastEpoch uint64 `protobuf:"varint,6,opt,name=least_epoch,json=leastEpoch,proto3" json:"least_epoch,omitempty"`
+	// From the peer's ShowDisksResponse.
+	Autostart     []byte `protobuf:"bytes,7,opt,name=autostart,proto3" json:"autostart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1650,6 +1661,13 @@ func (x *SettleDisksRequest) GetLeastEpoch() uint64 {
 		return x.LeastEpoch
 	}
 	return 0
+}
+
+func (x *SettleDisksRequest) GetAutostart() []byte {
+	if x != nil {
+		return x.Autostart
+	}
+	return nil
 }
 
 type SettleDisksResponse struct {
@@ -6793,7 +6811,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x18\n" +
 	"\ainspect\x18\x03 \x01(\bR\ainspect\x12\x17\n" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12\x18\n" +
-	"\aoffered\x18\x05 \x01(\fR\aoffered\"\xb6\x02\n" +
+	"\aoffered\x18\x05 \x01(\fR\aoffered\"\xde\x02\n" +
 	"\x11ShowDisksResponse\x12/\n" +
 	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12\x18\n" +
 	"\avisible\x18\x02 \x01(\bR\avisible\x12\x14\n" +
@@ -6803,7 +6821,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"localBytes\x12%\n" +
 	"\bobstacle\x18\x04 \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\bobstacle\x12\x1b\n" +
 	"\x03set\x18\x06 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80\x10R\x03set\x12#\n" +
-	"\arefusal\x18\a \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\arefusal\"&\n" +
+	"\arefusal\x18\a \x01(\tB\t\xbaH\x06r\x04\x18\x80\x80\x01R\arefusal\x12&\n" +
+	"\tautostart\x18\b \x01(\fB\b\xbaH\x05z\x03\x18\x80\x02R\tautostart\"&\n" +
 	"\x10ListDisksRequest\x12\x12\n" +
 	"\x04dirs\x18\x01 \x03(\tR\x04dirs\"T\n" +
 	"\x11ListDisksResponse\x12?\n" +
@@ -6829,7 +6848,7 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x04rate\x18\x04 \x01(\x01R\x04rate\"j\n" +
 	"\x11SendDisksResponse\x12/\n" +
 	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\x12$\n" +
-	"\x04sent\x18\x02 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04sent\"\xbb\x01\n" +
+	"\x04sent\x18\x02 \x01(\x03B\x10\xbaH\r\"\v\x18\x80\x80\x80\x80\x80\x80\x80\b(\x00R\x04sent\"\xd9\x01\n" +
 	"\x12SettleDisksRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x12\n" +
@@ -6838,7 +6857,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\vlose_writes\x18\x05 \x01(\bR\n" +
 	"loseWrites\x12\x1f\n" +
 	"\vleast_epoch\x18\x06 \x01(\x04R\n" +
-	"leastEpoch\"F\n" +
+	"leastEpoch\x12\x1c\n" +
+	"\tautostart\x18\a \x01(\fR\tautostart\"F\n" +
 	"\x13SettleDisksResponse\x12/\n" +
 	"\x05label\x18\x01 \x01(\v2\x19.ferry.agent.v1.DiskLabelR\x05label\"\x9b\x01\n" +
 	"\n" +

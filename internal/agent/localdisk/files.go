@@ -52,6 +52,9 @@ type Set struct {
 	// CameFrom is the host that has sent the set here, and may have kept a spare.
 	CameFrom string `json:"came_from,omitzero"`
 
+	// Described is the digest of a stopped domain's description, as its source has offered it.
+	Described string `json:"described,omitzero"`
+
 	// Inodes are those of the files that an incoming move fills, by their paths.
 	Inodes map[string]uint64 `json:"inodes,omitempty"`
 

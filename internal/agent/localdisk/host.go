@@ -57,6 +57,10 @@ type Config struct {
 	// CheckStopped fails unless a stopped VM, whose set is whole and about to arrive, would open only the right files.
 	CheckStopped func(Set) error
 
+	// Hold comes just before a stopped VM's set leaves. It fails unless the VM is still as it was
+	// offered, and keeps it so. EndHold comes once the set has stayed, and must be idempotent.
+	Hold, EndHold func(Set) error
+
 	// EndLog removes the log of writes from a domain whose Linked set has stayed here.
 	EndLog func(Set) error
 }
@@ -83,6 +87,8 @@ type diskCopy struct {
 	known   atomic.Pointer[Labelled]  // for those who cannot wait for the drive
 	arrival atomic.Pointer[arrival]   // nil unless this agent has accepted the label's move
 	changed atomic.Pointer[time.Time] // when the label last did, or when this agent first read it
+
+	mayBeHeld atomic.Bool // see Config.Hold
 }
 
 // Labelled is a set with its label.
@@ -119,6 +125,7 @@ func Open(ctx context.Context, config Config) *Host {
 			label.State = handover.DiskDamaged
 		}
 		h.copyOf(set).known.Store(&Labelled{set, label})
+		h.copyOf(set).mayBeHeld.Store(set.Described != "")
 	}
 	return h
 }
@@ -258,6 +265,7 @@ func (h *Host) relabel(set Set, next func(*diskCopy, handover.DiskLabel) (handov
 		if known := c.known.Load(); known != nil && known.ID == set.ID {
 			c.known.Store(&Labelled{set, label})
 		}
+		h.endHold(c, Labelled{set, label})
 		return label, refusal
 	}
 	if inUse := label.AwaitsPeer() || label.State == handover.DiskIncoming; !label.MayBoot() && (!inUse || h.config.GateOf(set.VM) == "") {
@@ -278,6 +286,7 @@ func (h *Host) relabel(set Set, next func(*diskCopy, handover.DiskLabel) (handov
 			refusal = errors.Join(refusal, f.unhide())
 		}
 	}
+	h.endHold(c, Labelled{set, label})
 	if owed := (Labelled{set, label}).owed(); owed != nil && refusal == nil {
 		if err := h.config.Conclude(label, owed); err != nil {
 			h.config.Log.Warn("cannot end the move of a local disk, and will try again", "vm", set.VM, "error", err)

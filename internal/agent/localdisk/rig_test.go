@@ -64,6 +64,8 @@ func (m *machine) startAgent() {
 			return gate
 		},
 		CheckWriters: func(Set) error { return nil },
+		Hold:         func(Set) error { return nil },
+		EndHold:      func(Set) error { return nil },
 		CheckStopped: func(Set) error { return nil },
 		Conclude:     func(handover.DiskLabel, json.RawMessage) error { return nil },
 	})

@@ -2,6 +2,7 @@ package localdisk
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 
@@ -57,8 +58,12 @@ func (h *Host) Send(ctx context.Context, set Set, order Order) (_ handover.DiskL
 	if err != nil {
 		return handover.DiskLabel{}, sent, err
 	}
-	label, err := h.relabel(set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
+	label, err := h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
 		leaving, err := label.Leave(order.Move)
+		if err == nil {
+			c.mayBeHeld.Store(set.Described != "")
+			err = h.config.Hold(set)
+		}
 		// The files are hidden first, so that no power cut can leave one bootable under this label.
 		for i, f := range files {
 			if err == nil && !f.ReadOnly {
@@ -68,6 +73,33 @@ func (h *Host) Send(ctx context.Context, set Set, order Order) (_ handover.DiskL
 		return leaving, err
 	})
 	return label, sent, err
+}
+
+// AmendOnLive changes the work that is owed to a set, if that has arrived in the move and is not yet live.
+func (h *Host) AmendOnLive(set Set, move string, amend func(json.RawMessage) (json.RawMessage, error)) error {
+	_, err := h.relabel(set, func(c *diskCopy, label handover.DiskLabel) (_ handover.DiskLabel, err error) {
+		set := c.latest(set)
+		if label.State != handover.DiskArrived || label.Move != move || set.OnLive == nil {
+			return label, nil
+		}
+		if set.OnLive, err = amend(set.OnLive); err != nil {
+			return label, err
+		}
+		return label, h.note(set, label)
+	})
+	return err
+}
+
+// endHold undoes Config.Hold, unless the set may yet leave, or its domain has yet to be taken away.
+func (h *Host) endHold(c *diskCopy, l Labelled) {
+	if !c.mayBeHeld.Load() || l.Label.State == handover.DiskLeaving || l.Label.MayDelete() && l.OnSpare != nil {
+		return
+	}
+	if err := h.config.EndHold(l.Set); err != nil {
+		h.config.Log.Warn("cannot allow edits of a domain again, and will try again", "vm", l.VM, "error", err)
+		return
+	}
+	c.mayBeHeld.Store(false)
 }
 
 // openToSend locks the files as QEMU does, so that no VM boots from them meanwhile.

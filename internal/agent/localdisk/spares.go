@@ -50,7 +50,7 @@ const (
 func (h *Host) Tend(ctx context.Context, useOf func(context.Context, Set) Use) {
 	for ok := true; ok; ok = wait.For(ctx, tendInterval) {
 		for _, known := range h.Known() {
-			if !known.IsUnsettled() && len(known.hidden()) == 0 {
+			if !known.IsUnsettled() && len(known.hidden()) == 0 && !h.copyOf(known.Set).mayBeHeld.Load() {
 				continue
 			}
 			if err := h.tend(ctx, known.Set, useOf, time.Now()); err != nil {

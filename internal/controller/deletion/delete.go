@@ -7,6 +7,7 @@ package deletion
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -64,7 +65,12 @@ func (r *Deleter) DeleteVMs(ctx context.Context, req *ferryv1.DeleteVMsRequest) 
 	}
 	err = leader.ForEach(req.Names, func(i int, name string) error {
 		defer r.Jobs.Unprepare(ctx, name, "the VM is being deleted")()
-		err := r.delete(ctx, name, req.Fenced, unproven[i])
+		end, err := r.power.Disks.Hold(ctx, name, errors.New("the VM is being deleted"))
+		if err != nil {
+			return err
+		}
+		err = r.delete(ctx, name, req.Fenced, unproven[i])
+		end()
 		someMayBeGone.CompareAndSwap(false, !outcome.IsRefusal(err))
 		if err != nil {
 			return err

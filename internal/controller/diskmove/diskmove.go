@@ -39,6 +39,9 @@ type Mover struct {
 	// Give changes the record of a VM that does not run, so that it is stopped on another host.
 	Give func(ctx context.Context, vm fleet.VM, to string) error
 
+	// CheckIsOwn fails if the disk at a guest's path is on record as another VM's, as it does before a boot.
+	CheckIsOwn func(ctx context.Context, vm fleet.VM) error
+
 	census census
 	busy   sync.Map // by VM: the *work on its disks
 	drives sync.Map // by host: a channel that is full while the host copies a disk
@@ -74,6 +77,12 @@ func (m *Mover) begin(ctx context.Context, vm string, interruption error) (_ con
 	}
 }
 
+// Hold stops any copy of the VM's disks, and lets no other begin until end is called.
+func (m *Mover) Hold(ctx context.Context, vm string, why error) (end func(), err error) {
+	_, end, err = m.begin(ctx, vm, why)
+	return end, err
+}
+
 // Reassign is a jobs.Reassigner. It moves the VM's disks if they are local, and then gives the VM to a host.
 func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, terms jobs.Terms) error {
 	if terms.DryRun {
@@ -97,11 +106,7 @@ func (m *Mover) Reassign(ctx context.Context, vm fleet.VM, to string, terms jobs
 		return m.Give(ctx, vm, to)
 	}
 	if err := m.CheckIsNewest(ctx, vm, vm.Host); err != nil {
-		if refused, is := errors.AsType[*connect.Error](err); is && refused.Code() == connect.CodeFailedPrecondition {
-			reason, _, _ := strings.Cut(refused.Message(), "\n")
-			return fmt.Errorf("%w: %s", jobs.ErrMustStay, reason)
-		}
-		return err
+		return asMustStay(err)
 	}
 	return m.move(ctx, vm, to, terms)
 }
@@ -139,10 +144,23 @@ func (m *Mover) mustMove(ctx context.Context, vm fleet.VM, to string, dryRun boo
 		return false, fmt.Errorf("%w: %s lacks its disk, and %s cannot send it: %s", jobs.ErrUnfitHost, to, vm.Host, cmp.Or(here.GetObstacle(), there.Obstacle))
 	case here.Obstacle != "":
 		return false, fmt.Errorf("%w: %s", jobs.ErrMustStay, here.Obstacle)
+	case here.Refusal != "":
+		return false, fmt.Errorf("%w: on %s, %s", jobs.ErrMustStay, vm.Host, here.Refusal)
 	case there.Refusal != "":
 		return false, fmt.Errorf("%w: on %s, %s", jobs.ErrUnfitHost, to, there.Refusal)
+	case vm.Guest.Disk != "":
+		return true, asMustStay(m.CheckIsOwn(ctx, vm))
 	}
 	return true, nil
+}
+
+// asMustStay wraps jobs.ErrMustStay if the error is a refusal, and leaves out its advice.
+func asMustStay(err error) error {
+	if refused, is := errors.AsType[*connect.Error](err); is && refused.Code() == connect.CodeFailedPrecondition {
+		reason, _, _ := strings.Cut(refused.Message(), "\n")
+		return fmt.Errorf("%w: %s", jobs.ErrMustStay, reason)
+	}
+	return err
 }
 
 // MustCopy reports whether the VM has local disks that another host lacks.
@@ -195,15 +213,26 @@ func (m *Mover) move(ctx context.Context, vm fleet.VM, to string, terms jobs.Ter
 			return context.Cause(ctx)
 		}
 	}
+	source, _ := m.Fleet.Host(vm.Host)
+	destination, _ := m.Fleet.Host(to)
+	rate := job.StoppedLinkShare * min(source.Link, destination.Link)
+	if terms.Book != nil {
+		if rate, err = terms.Book(rate); err != nil {
+			return err
+		}
+	}
 	for range attempts {
-		if err = m.attempt(ctx, vm, to, terms); !errors.Is(err, errCopyFailed) || !wait.For(ctx, retryInterval) {
+		if err = m.attempt(ctx, vm, to, rate, terms.Copying); !errors.Is(err, errCopyFailed) || !wait.For(ctx, retryInterval) {
 			return err
 		}
 	}
 	return fmt.Errorf("%w: %w", jobs.ErrUnfitHost, err)
 }
 
-func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, terms jobs.Terms) error {
+func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, rate fleet.Rate, copying func(fleet.Bytes)) error {
+	if err := m.checkPremises(vm, to); err != nil { // it may have waited long for its turn
+		return err
+	}
 	move, began := rand.Text(), time.Now()
 	offer, err := call(ctx, m, vm.Host, callTimeout, agentv1.AgentServiceClient.OfferDisks, &agentv1.OfferDisksRequest{Vm: vm.Name, Move: move, To: to})
 	if err != nil {
@@ -213,21 +242,26 @@ func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, terms jobs.
 	if err != nil {
 		return asRefusal(err, jobs.ErrUnfitHost, to)
 	}
-	terms.Copying(fleet.Bytes(offer.Size))
-	sent, err := m.send(ctx, vm, move, to)
+	copying(fleet.Bytes(offer.Size))
+	sent, err := m.send(ctx, vm, move, to, rate)
 	if err != nil {
 		err = asRefusal(err, errCopyFailed, vm.Host)
 	}
+
+	err = cmp.Or(context.Cause(ctx), err)
 
 	// The labels must settle even if the job has ended.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
 	defer cancel()
 	d := disks{vm.Name, vm.DisksID()}
 	if err == nil {
-		err = m.checkHosts(vm.Host, to)
+		err = cmp.Or(m.Fleet.Sync(ctx), m.checkPremises(vm, to))
 	}
 	if err != nil {
 		_, _ = m.tell(ctx, d, to, vm.Host, handover.DiskLabel{}) // that drops the copy, as the host would by itself
+		if sent != nil {
+			_ = m.settle(ctx, d, vm.Host) // or else Run gives the source its disks back
+		}
 		return err
 	}
 	if err := m.settle(ctx, d, vm.Host); err != nil {
@@ -240,20 +274,18 @@ func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, terms jobs.
 	return nil
 }
 
-// send stops the copy if a host falls silent, or the destination is closed.
-func (m *Mover) send(ctx context.Context, vm fleet.VM, move, to string) (*agentv1.SendDisksResponse, error) {
+// send stops the copy once checkPremises fails.
+func (m *Mover) send(ctx context.Context, vm fleet.VM, move, to string, rate fleet.Rate) (*agentv1.SendDisksResponse, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go func() {
 		for wait.For(ctx, checkInterval) {
-			if err := m.checkHosts(vm.Host, to); err != nil {
+			if err := m.checkPremises(vm, to); err != nil {
 				stop(err)
 			}
 		}
 	}()
-	source, _ := m.Fleet.Host(vm.Host)
-	destination, _ := m.Fleet.Host(to)
-	request := &agentv1.SendDisksRequest{Id: vm.DisksID(), Move: move, To: to, Rate: job.StoppedLinkShare * float64(min(source.Link, destination.Link))}
+	request := &agentv1.SendDisksRequest{Id: vm.DisksID(), Move: move, To: to, Rate: float64(rate)}
 	sent, err := call(ctx, m, vm.Host, fleet.Forever, agentv1.AgentServiceClient.SendDisks, request)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
@@ -261,13 +293,22 @@ func (m *Mover) send(ctx context.Context, vm fleet.VM, move, to string) (*agentv
 	return sent, nil
 }
 
-func (m *Mover) checkHosts(from, to string) error {
-	for _, name := range []string{from, to} {
+// checkPremises fails unless the VM's record and both hosts still allow the move. It comes before the
+// copy, throughout it, and last before the destination's copy becomes the true one.
+func (m *Mover) checkPremises(vm fleet.VM, to string) error {
+	now, _ := m.Fleet.VM(vm.Name)
+	if now.Host != vm.Host || now.DisksID() != vm.DisksID() || !now.IsShutDown() {
+		return fmt.Errorf("%s has been started, deleted or given another disk", vm.Name)
+	}
+	for _, name := range []string{vm.Host, to} {
 		if host, _ := m.Fleet.Host(name); host.Report.Silent() && time.Since(host.Report.Failing) > silenceLimit {
 			return fmt.Errorf("the agent of %s does not answer", name)
 		}
 	}
 	destination, _ := m.Fleet.Host(to)
+	if label := destination.Labels.Lacks(now.Policy.Require); label != "" {
+		return fmt.Errorf("%s lacks the label %s", to, label)
+	}
 	if hold, sealed := destination.Seal(); sealed {
 		return fmt.Errorf("%s is held by %v", to, hold)
 	}

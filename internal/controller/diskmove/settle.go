@@ -33,7 +33,15 @@ func (m *Mover) tell(ctx context.Context, d disks, host, peer string, label hand
 	if h, _ := m.Fleet.Host(host); h.Report.Silent() {
 		return handover.DiskLabel{}, fmt.Errorf("the agent of %s does not answer", host)
 	}
-	settled, err := call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.SettleDisks, &agentv1.SettleDisksRequest{Vm: d.vm, Id: d.id, Peer: peer, Label: agentv1.DiskLabelOf(label)})
+	request := &agentv1.SettleDisksRequest{Vm: d.vm, Id: d.id, Peer: peer, Label: agentv1.DiskLabelOf(label)}
+	if vm, _ := m.Fleet.VM(d.vm); vm.Hypervisor == fleet.Libvirt && label.MayDelete() {
+		left, err := m.show(ctx, peer, &agentv1.ShowDisksRequest{Vm: d.vm, Id: d.id})
+		if err != nil {
+			return handover.DiskLabel{}, err
+		}
+		request.Autostart = left.GetAutostart()
+	}
+	settled, err := call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.SettleDisks, request)
 	return settled.GetLabel().Handover(), err
 }
 

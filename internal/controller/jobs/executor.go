@@ -2,17 +2,14 @@ package jobs
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/agent/movestream"
-	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/jobs/attempt"
 	"github.com/tallowmere/ferry/internal/controller/jobs/job"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -184,65 +181,6 @@ func (r *Runner) survey(j *job.Job, place string) {
 func (r *Runner) openWindow(j *job.Job) {
 	if opened := r.review(j, true); !opened {
 		wait.For(r.term, reopenInterval) // the next turn will ask again
-	}
-}
-
-// A reassignment that is not worth repeating wraps one of these. The job may show the whole error.
-var (
-	ErrMustStay  = errors.New("the VM is stopped, and stays")                 // whatever the host
-	ErrUnfitHost = errors.New("the VM is stopped, and a host cannot take it") // but a drain may try another
-
-	ErrNoLocalDisks = errors.New("the domain is shut off, and has no local disks")
-)
-
-func (r *Runner) reassignWhileJobLasts(a job.Reassign) error {
-	ctx, stop := context.WithCancel(r.term)
-	defer stop()
-	copied := false
-	note := func(copy string) { r.update(func(*job.State, time.Time) { a.Job.NoteLocalDisks(a.VM.Name, copy) }) }
-	err := r.reassign(ctx, a.VM, a.To, Terms{Copying: func(size fleet.Bytes) {
-		copied = true
-		note(fmt.Sprintf("%s is stopped, and its %v of local disks are being copied to %s", a.VM.Name, size, a.To))
-		r.work.Go(func() {
-			defer stop()
-			for ended := false; !ended && wait.For(ctx, tick); {
-				r.with(func(*job.State, time.Time) { ended = a.Job.Outcome != "" })
-			}
-		})
-	}})
-	if copied {
-		note("")
-	}
-	return err
-}
-
-func (r *Runner) reassignStopped(a job.Reassign) {
-	if a.Ask && r.refuses(a.To, a.VM.Name) {
-		r.update(func(*job.State, time.Time) { a.Job.NoteRefusal(a, "") })
-		return
-	}
-	if err := r.reassignWhileJobLasts(a); errors.Is(err, ErrNoLocalDisks) {
-		r.update(func(*job.State, time.Time) { a.Job.NoteStay(a.VM.Name, job.ShutDown) })
-	} else if err == nil && a.To == "" {
-		r.update(func(*job.State, time.Time) { a.Job.NoteLocalDisks(a.VM.Name, "") })
-	} else if err == nil {
-		r.events.Add(&ferryv1.Event{
-			Author: events.Ferry, Kind: "vm.reassign", Subjects: []string{a.VM.Name}, Outcome: events.Done,
-			Details: map[string]string{"tenant": a.VM.Tenant, "from": a.VM.Host, "to": a.To},
-		})
-	} else if errors.Is(err, ErrMustStay) || errors.Is(err, ErrUnfitHost) {
-		r.update(func(*job.State, time.Time) { noteRefused(a, err) })
-	} else if wait.For(r.term, surveyInterval) {
-		slog.Warn("could not give a stopped VM to another host, and will try again", "vm", a.VM.Name, "to", a.To, "error", err)
-	}
-}
-
-// noteRefused has a drain try another host, if only this one is unfit. Otherwise the VM stays.
-func noteRefused(a job.Reassign, err error) {
-	if errors.Is(err, ErrUnfitHost) && a.Job.IsDrain() {
-		a.Job.NoteRefusal(a, strings.TrimPrefix(err.Error(), ErrUnfitHost.Error()+": "))
-	} else {
-		a.Job.NoteStay(a.VM.Name, err.Error())
 	}
 }
 

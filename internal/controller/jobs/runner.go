@@ -94,6 +94,9 @@ type Reassigner func(ctx context.Context, vm fleet.VM, to string, terms Terms) e
 type Terms struct {
 	DryRun  bool              // only fail as the reassignment would
 	Copying func(fleet.Bytes) // is called as the copy of local disks begins
+
+	// Book, if set, waits until a copy that could use some rate may begin, and returns the rate that it may use.
+	Book func(want fleet.Rate) (fleet.Rate, error)
 }
 
 // Checkpoints see to it that the store forgets no move unnoticed.

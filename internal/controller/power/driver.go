@@ -50,7 +50,10 @@ type Driver struct {
 // New returns a Driver. Call Resume before any other method.
 func New(t *leader.Term, prover *proof.Prover, mender *repair.Mender) *Driver {
 	d := &Driver{Term: t, proof: prover, mender: mender, images: images.New(t, prover), goals: newGoalBook(t.Ctx, t.Ledger)}
-	d.Disks = &diskmove.Mover{Fleet: t.Fleet, Ledger: t.Ledger, Give: d.reassign}
+	d.Disks = &diskmove.Mover{Fleet: t.Fleet, Ledger: t.Ledger, Give: d.reassign, CheckIsOwn: func(ctx context.Context, vm fleet.VM) error {
+		_, _, err := d.images.CheckDiskIsFree(ctx, vm)
+		return err
+	}}
 	d.shown.latest = map[string]int64{}
 	return d
 }

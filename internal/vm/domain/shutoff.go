@@ -3,6 +3,7 @@ package domain
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -41,6 +42,23 @@ func (c Config) DescribeShutOff(ctx context.Context, vm fleet.Spec) (files []lib
 		err = nil
 	}
 	return files, s, err
+}
+
+// Hold bars edits of a shut-off domain until EndHold, and fails unless its description still has that digest.
+func (c Config) Hold(ctx context.Context, vm fleet.Spec, digest string) error {
+	if err := c.withDaemon(ctx, vm, (*libvirt.Conn).Hold); err != nil {
+		return err
+	}
+	_, now, err := c.DescribeShutOff(ctx, vm)
+	if err == nil && now.Digest() != digest {
+		return libvirt.ErrEdited
+	}
+	return err
+}
+
+// EndHold is libvirt.Conn.EndHold.
+func (c Config) EndHold(ctx context.Context, vm fleet.Spec) error {
+	return c.withDaemon(ctx, vm, (*libvirt.Conn).EndHold)
 }
 
 // WithoutSecrets returns a description that lacks the domain's passwords, UEFI variables and TPM.
@@ -234,6 +252,30 @@ func (c Config) Undefine(ctx context.Context, vm fleet.Spec, move fleet.Move) er
 		if err := cmp.Or(c.keepDeparted(daemon, vm), err); err != nil && !virt.IsNotFound(err) {
 			return err
 		}
+		flags, err := daemon.Autostart(domain)
+		if err == nil {
+			text, _ := json.Marshal(lastFlags{move.ID, flags}) // of plain fields, so it cannot fail
+			_ = durable.WriteFile(c.lastFlagsPath(vm), text)   // as in keepDeparted
+		} else if !virt.IsNotFound(err) {
+			return err
+		}
 		return cmp.Or(daemon.Undefine(domain), libvirt.SyncDefinitions())
 	})
+}
+
+type lastFlags struct {
+	Move      string            `json:"move"`
+	Autostart libvirt.Autostart `json:"autostart"`
+}
+
+func (c Config) lastFlagsPath(vm fleet.Spec) string {
+	return filepath.Join(c.Departed, vm.Name+".autostart")
+}
+
+// LastAutostart returns the flags that a domain had when Undefine took it away in that move.
+func (c Config) LastAutostart(vm fleet.Spec, move string) (flags libvirt.Autostart, known bool) {
+	var last lastFlags
+	text, err := os.ReadFile(c.lastFlagsPath(vm))
+	known = err == nil && json.Unmarshal(text, &last) == nil && last.Move == move
+	return last.Autostart, known
 }

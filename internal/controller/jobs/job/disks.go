@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -36,6 +37,37 @@ func (a *Admission) AddStoppedDisks(host fleet.Host, disks plan.Disks) {
 	a.stopped.size += disks.Size
 	a.stopped.times[host.Name] = min(a.stopped.times[host.Name]+min(link.Time(disks.Size), fleet.Forever/4)+disks.TimeAtDrives(host.Name, host.Name, link), fleet.Forever/4)
 }
+
+// A bookedCopy is a stopped VM's share of its job's cap.
+type bookedCopy struct{ rate, cap fleet.Rate }
+
+// MayBeginCopies reports whether the job may begin to copy another stopped VM's disks.
+func (j *Job) MayBeginCopies() bool { return j.Outcome == "" && j.Cancellation() == nil && !j.Paused }
+
+// BookCopy returns the rate of a copy that could use want, unless the job's other copies leave too little of its cap.
+func (j *Job) BookCopy(vm string, want fleet.Rate) (rate fleet.Rate, booked bool) {
+	if rate = want; j.Limit > 0 {
+		rate = min(cmp.Or(want, j.Limit), j.Limit)
+		left := j.Limit
+		for _, other := range fleet.InOrder(j.copies) {
+			left -= cmp.Or(other.rate, j.Limit)
+		}
+		if left < rate {
+			return 0, false
+		}
+	}
+	if j.copies == nil {
+		j.copies = map[string]bookedCopy{}
+	}
+	j.copies[vm] = bookedCopy{rate, j.Limit}
+	return rate, true
+}
+
+// AllowsCopy reports whether a booked copy may go on. Under another cap it begins again, and sends only what is missing.
+func (j *Job) AllowsCopy(vm string) bool { return j.Outcome == "" && j.copies[vm].cap == j.Limit }
+
+// EndCopy frees what the VM's copy has booked, if anything.
+func (j *Job) EndCopy(vm string) { delete(j.copies, vm) }
 
 // OffersToTry is for a dry run, and takes stopped VMs that have local disks. It returns the next offer for
 // some of them, and the VMs that it has left for later. A VM that no host is left for gets a task, which says why.

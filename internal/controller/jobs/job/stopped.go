@@ -244,6 +244,9 @@ func (s *State) reassignStoppedVMs(j *Job, v *View) *ferryv1.Blocker {
 		return j.awaitHostForDisks(v)
 	}
 	for _, reassign := range left[:min(len(left), reassignmentsAtOnce)] {
+		if j.Paused && reassign.To != "" {
+			continue
+		}
 		if j.IsDrain() && reassign.To != "" {
 			s.recordHome(j, reassign.VM.Name, v)
 		}
@@ -254,5 +257,9 @@ func (s *State) reassignStoppedVMs(j *Job, v *View) *ferryv1.Blocker {
 			return &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: copy, Cure: "allow more time; another job sends only what is still missing"}
 		}
 	}
-	return &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: fmt.Sprintf("%s is stopped, and still belongs to %s", left[0].VM.Name, left[0].VM.Host)}
+	waiting := &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Reason: fmt.Sprintf("%s is stopped, and still belongs to %s", left[0].VM.Name, left[0].VM.Host)}
+	if j.Paused {
+		waiting.Reason, waiting.Cure = waiting.Reason+", because the job is paused", "ferry resume "+j.ID()
+	}
+	return waiting
 }

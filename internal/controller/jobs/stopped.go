@@ -1,0 +1,104 @@
+package jobs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/controller/events"
+	"github.com/tallowmere/ferry/internal/controller/jobs/job"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// This file gives a job's stopped VMs to other hosts.
+
+// A reassignment that is not worth repeating wraps one of these. The job may show the whole error.
+var (
+	ErrMustStay  = errors.New("the VM is stopped, and stays")                 // whatever the host
+	ErrUnfitHost = errors.New("the VM is stopped, and a host cannot take it") // but a drain may try another
+
+	ErrNoLocalDisks = errors.New("the domain is shut off, and has no local disks")
+)
+
+// errHeld is why a job keeps a copy from beginning, or stops it. The job's next turn decides what follows.
+var errHeld = errors.New("the job has ended, is paused, or has a new cap")
+
+func (r *Runner) reassignWhileJobLasts(a job.Reassign) error {
+	ctx, stop := context.WithCancelCause(r.term)
+	defer stop(nil)
+	copied := false
+	defer r.update(func(*job.State, time.Time) {
+		if a.Job.EndCopy(a.VM.Name); copied {
+			a.Job.NoteLocalDisks(a.VM.Name, "")
+		}
+	})
+	return r.reassign(ctx, a.VM, a.To, Terms{
+		Book: func(want fleet.Rate) (fleet.Rate, error) { return r.bookCopy(ctx, stop, a, want) },
+		Copying: func(size fleet.Bytes) {
+			copied = true
+			r.update(func(*job.State, time.Time) {
+				a.Job.NoteLocalDisks(a.VM.Name, fmt.Sprintf("%s is stopped, and its %v of local disks are being copied to %s", a.VM.Name, size, a.To))
+			})
+		},
+	})
+}
+
+// bookCopy is a Terms.Book. It then calls stop once the job no longer allows the copy.
+func (r *Runner) bookCopy(ctx context.Context, stop context.CancelCauseFunc, a job.Reassign, want fleet.Rate) (rate fleet.Rate, err error) {
+	for {
+		held, booked := false, false
+		r.with(func(*job.State, time.Time) {
+			if held = !a.Job.MayBeginCopies(); !held {
+				rate, booked = a.Job.BookCopy(a.VM.Name, want)
+			}
+		})
+		if booked {
+			break
+		}
+		if held || !wait.For(ctx, tick) {
+			return 0, errHeld
+		}
+	}
+	r.work.Go(func() {
+		defer stop(errHeld)
+		for allowed := true; allowed && wait.For(ctx, tick); {
+			r.with(func(*job.State, time.Time) { allowed = a.Job.AllowsCopy(a.VM.Name) })
+		}
+	})
+	return rate, nil
+}
+
+func (r *Runner) reassignStopped(a job.Reassign) {
+	if a.Ask && r.refuses(a.To, a.VM.Name) {
+		r.update(func(*job.State, time.Time) { a.Job.NoteRefusal(a, "") })
+		return
+	}
+	if err := r.reassignWhileJobLasts(a); errors.Is(err, ErrNoLocalDisks) {
+		r.update(func(*job.State, time.Time) { a.Job.NoteStay(a.VM.Name, job.ShutDown) })
+	} else if err == nil && a.To == "" {
+		r.update(func(*job.State, time.Time) { a.Job.NoteLocalDisks(a.VM.Name, "") })
+	} else if err == nil {
+		r.events.Add(&ferryv1.Event{
+			Author: events.Ferry, Kind: "vm.reassign", Subjects: []string{a.VM.Name}, Outcome: events.Done,
+			Details: map[string]string{"tenant": a.VM.Tenant, "from": a.VM.Host, "to": a.To},
+		})
+	} else if errors.Is(err, ErrMustStay) || errors.Is(err, ErrUnfitHost) {
+		r.update(func(*job.State, time.Time) { noteRefused(a, err) })
+	} else if wait.For(r.term, surveyInterval) && !errors.Is(err, errHeld) {
+		slog.Warn("could not give a stopped VM to another host, and will try again", "vm", a.VM.Name, "to", a.To, "error", err)
+	}
+}
+
+// noteRefused has a drain try another host, if only this one is unfit. Otherwise the VM stays.
+func noteRefused(a job.Reassign, err error) {
+	if errors.Is(err, ErrUnfitHost) && a.Job.IsDrain() {
+		a.Job.NoteRefusal(a, strings.TrimPrefix(err.Error(), ErrUnfitHost.Error()+": "))
+	} else {
+		a.Job.NoteStay(a.VM.Name, err.Error())
+	}
+}
