@@ -462,6 +462,8 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 557: the gate fails on a fresh machine](bug-557-the-gate-lacks-ovmf.md) | Fixed. |
 | [Bug 650: a canary is reopened before its reboot](bug-650-a-late-reboot.md) | Fixed. |
 | [Bugs 503 to 506: a moved VM opens the wrong file](bug-503-to-506-the-wrong-file.md) | Fixed. |
+| [Bugs 507 and 551: a stopped VM's move lacks a live move's guards](bug-507-and-551-a-stopped-move-without-guards.md) | Fixed. |
+| [Bug 665: a deleted VM takes another VM's disk away](bug-665-a-deleted-vm-takes-a-disk.md) | Fixed. |
 | [Open finds of the reviews of 8d6a4501](open-after-8d6a4501.md) | Open, with bugs 660 to 674. |
 | [Bug 440: the comparison with QEMU cut QEMU's network](bug-440-a-collected-network.md) | Fixed. |
 | [Bug 441: a reflector's garbage delays routes](bug-441-a-reflectors-garbage.md) | Fixed. |
