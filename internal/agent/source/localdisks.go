@@ -35,6 +35,11 @@ const (
 
 	// catchUpLimit is how long a move that is otherwise ready waits for such a round.
 	catchUpLimit = 30 * time.Second
+
+	// Meanwhile a domain's log is focused anew, with at least focusInterval between two such rounds, on each
+	// qcow2 image that has largeTables. With the default clusters, that is an image with 8 GiB of data.
+	focusInterval = time.Second
+	largeTables   = fleet.MiB
 )
 
 // localFiles copies one move's local disks. It is nil for a move that copies no disk.
@@ -52,6 +57,8 @@ type localFiles struct {
 	asking    sync.Mutex // held for a round
 	inPause   atomic.Bool
 	allowSeal func()
+	isAwaited atomic.Bool // a pause is waiting for a quick round
+	nextFocus time.Time
 }
 
 // copyLocalFiles makes the first copy of the files that the destination lacks. It comes before the
@@ -173,7 +180,7 @@ func (f *localFiles) follow() error {
 	f.roundTook.Store(int64(fleet.Forever))
 	go func() {
 		for m.copying.Err() == nil {
-			if err := f.round(); err != nil {
+			if err := f.round(false); err != nil {
 				m.giveUp(m.blameForFiles(err))
 			}
 			preparing, stop := m.progress.while(m.copying, Progress.preparing)
@@ -201,7 +208,7 @@ func (f *localFiles) openLog() (_ localdisk.Log, err error) {
 }
 
 // round sends and flushes the new writes.
-func (f *localFiles) round() error {
+func (f *localFiles) round(underNewJob bool) error {
 	f.asking.Lock()
 	defer f.asking.Unlock()
 	if f.inPause.Load() {
@@ -209,7 +216,14 @@ func (f *localFiles) round() error {
 	}
 	began := time.Now()
 	f.roundBegan.Store(&began)
-	err := f.Flush(f.move.ctx, true)
+	var err error
+	if f.qemu != nil && (underNewJob && f.qemu.IsFocused() || f.isAwaited.Load() && began.After(f.nextFocus)) {
+		defer func() { f.nextFocus = time.Now().Add(max(focusInterval, time.Since(began))) }()
+		err = f.qemu.Focus(largeTables)
+	}
+	if err == nil {
+		err = f.Flush(f.move.ctx, true)
+	}
 	f.roundTook.Store(int64(time.Since(began)))
 	if f.roundBegan.Store(nil); err != nil {
 		return err
@@ -232,11 +246,12 @@ func (m *Outbound) expectMigration(g *migration) error {
 	if m.host.Disks != nil && !slices.Equal(now, m.localDisks) {
 		return fmt.Errorf("the local disks of %s were changed during its move", m.spec.Name)
 	}
-	if m.files != nil {
-		m.files.allowSeal = g.AllowSeal
-		m.files.resumeRounds()
+	if m.files == nil {
+		return nil
 	}
-	return nil
+	m.files.allowSeal = g.AllowSeal
+	m.files.resumeRounds()
+	return m.blameForFiles(m.files.round(true))
 }
 
 func (f *localFiles) resumeRounds() {
@@ -248,10 +263,15 @@ func (f *localFiles) resumeRounds() {
 
 // awaitReady waits until readyToPause holds. A domain's move uses it.
 func (f *localFiles) awaitReady(ctx context.Context) error {
+	if f == nil {
+		return nil
+	}
+	defer f.isAwaited.Store(false)
 	for {
 		if ready, err := f.readyToPause(); ready || err != nil || ctx.Err() != nil {
 			return err
 		}
+		f.isAwaited.Store(!f.behindSince.IsZero())
 	}
 }
 

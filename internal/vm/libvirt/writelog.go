@@ -25,7 +25,7 @@ import (
 // QEMU aborts if a failed write or a discard lies past the end of a bitmap. So bitmaps are only on nodes whose
 // size bounds their requests, and never below qcow2. See journal/bug-502-a-bitmap-that-aborts-qemu.md.
 //
-// Only NBD can read a bitmap. Each reading moves the bits to an empty node, so that no disk is ever exported.
+// Only NBD can read a bitmap. Each reading moves the bits to an empty node, so that it exports no disk.
 
 const (
 	logName   = "ferry-writes" // begins the names of all the log's bitmaps and nodes
@@ -37,6 +37,8 @@ type WriteLog struct {
 	domain string
 	ask    func(question string, result any) error // its QEMU
 	files  []*loggedFile
+
+	focused bool
 
 	socket  string // as QEMU sees it
 	root    string // of QEMU's mount namespace
@@ -229,6 +231,9 @@ func (l *WriteLog) moveBits() (map[*loggedFile]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	if copiesOnRead(nodes) {
+		l.widen()
+	}
 	holders := map[*loggedFile]string{}
 	var actions []object
 	for _, f := range l.files {
@@ -265,10 +270,21 @@ func (f *loggedFile) changeTurns(holder string) []object {
 }
 
 func (l *WriteLog) read(node string, size int64) ([]int64, error) {
+	server, err := l.connect(object{"id": node, "node-name": node, "bitmaps": []string{logName}})
+	if err != nil {
+		return nil, err
+	}
+	defer server.Close()
+	return disk.ReadBitmap(server, node, logName, size)
+}
+
+// connect adds an export, which lasts until Tidy, and dials QEMU's NBD server.
+func (l *WriteLog) connect(export object) (net.Conn, error) {
 	if err := l.serve(); err != nil {
 		return nil, err
 	}
-	if err := l.order("block-export-add", object{"type": "nbd", "id": node, "node-name": node, "bitmaps": []string{logName}}); err != nil {
+	export["type"] = "nbd"
+	if err := l.order("block-export-add", export); err != nil {
 		return nil, err
 	}
 	// The whole path is too long for a socket's address, and QEMU could have put a link there.
@@ -281,9 +297,8 @@ func (l *WriteLog) read(node string, size int64) ([]int64, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer server.Close()
 	_ = server.SetDeadline(time.Now().Add(CallTimeout)) // fails only if it is closed
-	return disk.ReadBitmap(server, node, logName, size)
+	return server, nil
 }
 
 func (l *WriteLog) serve() (err error) {

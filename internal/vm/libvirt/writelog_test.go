@@ -119,6 +119,9 @@ func (q *bareQEMU) copyBlocks(blocks [][]int64) {
 
 // wantTrueCopy has QEMU let go of the image, as it does in a pause, and copies the last blocks.
 func (q *bareQEMU) wantTrueCopy() {
+	for jobs := []any{nil}; len(jobs) > 0; time.Sleep(time.Millisecond) {
+		must.Do(q.t, q.ask(`{"execute": "query-jobs"}`, &jobs))
+	}
 	q.do("migrate", object{"uri": "exec:cat >/dev/null"})
 	for state := (struct{ Status string }{}); state.Status != "completed"; time.Sleep(time.Millisecond) {
 		if must.Do(q.t, q.ask(`{"execute": "query-migrate"}`, &state)); state.Status == "failed" {
@@ -176,7 +179,11 @@ func TestTheLogMissesNoWriteOfAnIOThreadOfQEMU(t *testing.T) {
 	}
 }
 
-func TestTheLogKeepsACopyOfAnyQcow2ImageOfQEMU(t *testing.T) {
+func TestTheLogKeepsACopyOfAnyQcow2ImageOfQEMU(t *testing.T) { copyAnyQcow2Image(t, false) }
+
+func TestAFocusedLogKeepsACopyOfAnyQcow2ImageOfQEMU(t *testing.T) { copyAnyQcow2Image(t, true) }
+
+func copyAnyQcow2Image(t *testing.T, focuses bool) {
 	const size, backed = 16 << 20, "backing_file=base,backing_fmt=raw"
 	for seed, test := range []struct{ name, options, then string }{
 		{name: "plain", options: "compat=1.1"},
@@ -191,6 +198,9 @@ func TestTheLogKeepsACopyOfAnyQcow2ImageOfQEMU(t *testing.T) {
 		{name: "snapshots", options: "compat=1.1", then: "qemu-img convert -O qcow2 base image; qemu-img snapshot -c one image; qemu-img snapshot -c two image"},
 		{name: "bitmaps", options: "compat=1.1", then: "qemu-img bitmap --add image one; qemu-img bitmap --add image two"},
 		{name: "pulled", options: backed},
+		{name: "lazy small clusters", options: "cluster_size=512,lazy_refcounts=on"},
+		{name: "full of small clusters", options: "cluster_size=512,lazy_refcounts=on,preallocation=metadata,refcount_bits=4"},
+		{name: "bitmaps of small clusters", options: "cluster_size=512", then: "qemu-img bitmap --add -g 512 image one"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
@@ -214,18 +224,55 @@ func TestTheLogKeepsACopyOfAnyQcow2ImageOfQEMU(t *testing.T) {
 			if test.name == "pulled" { // which no bitmap above the format records
 				q.do("block-stream", object{"job-id": "pull", "device": topNode})
 			}
-			for range 25 {
-				work()
+			for round := range 25 {
+				if work(); focuses && round%12 == 0 {
+					must.Do(t, q.Focus(0))
+				}
 				blocks := q.take()
 				work()
 				q.copyBlocks(blocks)
 			}
-			for jobs := []any{nil}; len(jobs) > 0; time.Sleep(time.Millisecond) {
-				must.Do(t, q.ask(`{"execute": "query-jobs"}`, &jobs))
-			}
 			q.wantTrueCopy()
 		})
 	}
+}
+
+// Bug 711. The guest's first writes, and their lazy counts, are only in QEMU's cache when the log begins.
+func TestAFocusedLogOfQEMUListsLittleOfALargeImage(t *testing.T) {
+	q := startBareQEMU(t)
+	q.shell("qemu-img create -f qcow2 -o cluster_size=4k,lazy_refcounts=on,preallocation=metadata image 1G")
+	q.open("qcow2")
+	for _, request := range []string{"discard -q 100M 2M", "write -q 100M 64k", "discard -q 700M 1M", "flush", "write -q 101M 64k"} {
+		q.request("%s", request)
+	}
+	q.beginCopy("image")
+	must.Do(t, q.Focus(0))
+	all := q.take()
+	q.copyBlocks(all)
+	q.request("write -q 300M 512k")
+	few := q.take()
+	if q.copyBlocks(few); len(few[0]) > len(all[0])/10 {
+		t.Errorf("a small write has made the log list %d blocks, and all tables take %d", len(few[0]), len(all[0]))
+	}
+	q.wantTrueCopy()
+}
+
+func TestAFocusedLogOfQEMUNoticesAPull(t *testing.T) {
+	q := startBareQEMU(t)
+	q.shell(`qemu-img create -f qcow2 base 64M; qemu-io -c "write 40M 64k" base
+		qemu-img create -f qcow2 -o cluster_size=4k -b base -F qcow2 image`)
+	q.open("qcow2")
+	q.request("write -q 0 1M")     // which keeps the next table apart from the header
+	q.request("write -q 41M 512k") // so that the pull adds no table
+	q.beginCopy("image")
+	must.Do(t, q.Focus(0))
+	q.copyBlocks(q.take())
+	q.do("block-stream", object{"job-id": "pull", "device": topNode, "auto-finalize": false})
+	q.copyBlocks(q.take())
+	for q.order("job-finalize", object{"id": "pull"}) != nil {
+		time.Sleep(time.Millisecond)
+	}
+	q.wantTrueCopy()
 }
 
 func TestADiscardPastTheEndOfALoggedFileDoesNotAbortQEMU(t *testing.T) {

@@ -7,9 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 )
 
-// This is as much of an NBD client as it takes to read a dirty bitmap that a QEMU exports.
+// This is as much of an NBD client as it takes to read a dirty bitmap that a QEMU exports, and to flush a disk.
 const (
 	optionSetContext   = 10
 	replyContext       = 4
@@ -25,24 +26,12 @@ var errBadAnswer = errors.New("QEMU's answer breaks the NBD protocol")
 
 // ReadBitmap lists in order the blocks of LogBlockSize that a bitmap marks, in an export of that size.
 func ReadBitmap(server io.ReadWriter, export, bitmap string, size int64) (blocks []int64, err error) {
-	in := bufio.NewReader(server)
-	text := func(s string) []byte { return append(be.AppendUint32(nil, uint32(len(s))), s...) }
-	greeting := be.AppendUint32(nil, flagFixedNewstyle)
-	addOption := func(kind uint32, parts ...[]byte) {
-		greeting = append(be.AppendUint32(be.AppendUint64(greeting, optionMagic), kind), text(string(bytes.Join(parts, nil)))...)
-	}
-	addOption(optionStructured)
-	addOption(optionSetContext, text(export), be.AppendUint32(nil, 1), text("qemu:dirty-bitmap:"+bitmap))
-	addOption(optionGo, text(export), be.AppendUint16(nil, 0))
-	if _, err := server.Write(greeting); err != nil {
-		return nil, err
-	}
-	if err := awaitAcks(in, 3); err != nil {
+	in, err := openExport(server, export, bitmap)
+	if err != nil {
 		return nil, err
 	}
 	for offset := int64(0); offset < size; {
-		ask := be.AppendUint64(be.AppendUint32(be.AppendUint32(nil, requestMagic), commandBlockStatus), 0)
-		if _, err := server.Write(be.AppendUint32(be.AppendUint64(ask, uint64(offset)), uint32(min(size-offset, statusWindow)))); err != nil {
+		if err := askExport(server, commandBlockStatus, offset, min(size-offset, statusWindow)); err != nil {
 			return nil, err
 		}
 		extents, err := readExtents(in)
@@ -63,6 +52,51 @@ func ReadBitmap(server io.ReadWriter, export, bitmap string, size int64) (blocks
 	return blocks, nil
 }
 
+// FlushExport returns once QEMU has flushed an export.
+func FlushExport(server io.ReadWriter, export string) error {
+	in, err := openExport(server, export, "")
+	if err == nil {
+		err = askExport(server, commandFlush, 0, 0)
+	}
+	var answer struct {
+		Magic, Errno uint32
+		Cookie       uint64
+	}
+	if err == nil {
+		err = binary.Read(in, be, &answer)
+	}
+	if err == nil && answer.Errno != 0 {
+		return syscall.Errno(answer.Errno)
+	}
+	return err
+}
+
+// openExport asks for structured answers only if it is given a bitmap.
+func openExport(server io.ReadWriter, export, bitmap string) (*bufio.Reader, error) {
+	text := func(s string) []byte { return append(be.AppendUint32(nil, uint32(len(s))), s...) }
+	greeting, options := be.AppendUint32(nil, flagFixedNewstyle), 0
+	addOption := func(kind uint32, parts ...[]byte) {
+		greeting = append(be.AppendUint32(be.AppendUint64(greeting, optionMagic), kind), text(string(bytes.Join(parts, nil)))...)
+		options++
+	}
+	if bitmap != "" {
+		addOption(optionStructured)
+		addOption(optionSetContext, text(export), be.AppendUint32(nil, 1), text("qemu:dirty-bitmap:"+bitmap))
+	}
+	addOption(optionGo, text(export), be.AppendUint16(nil, 0))
+	if _, err := server.Write(greeting); err != nil {
+		return nil, err
+	}
+	in := bufio.NewReader(server)
+	return in, awaitAcks(in, options)
+}
+
+func askExport(server io.Writer, command uint32, offset, length int64) error {
+	ask := be.AppendUint64(be.AppendUint32(be.AppendUint32(nil, requestMagic), command), 0)
+	_, err := server.Write(be.AppendUint32(be.AppendUint64(ask, uint64(offset)), uint32(length)))
+	return err
+}
+
 func awaitAcks(in *bufio.Reader, count int) error {
 	const serverGreeting = 18
 	_, err := in.Discard(serverGreeting)
@@ -79,7 +113,7 @@ func awaitAcks(in *bufio.Reader, count int) error {
 		case reply.Kind == replyAck:
 			count--
 		case reply.Kind != replyInfo && reply.Kind != replyContext:
-			return fmt.Errorf("QEMU will not show its bitmap: %.200q", body)
+			return fmt.Errorf("QEMU refuses its export: %.200q", body)
 		}
 	}
 	return err

@@ -23,6 +23,7 @@ type Layout struct {
 
 	fixed []byte   // the parts that may not change
 	l2    [][]byte // the second-level tables as they were last read; nil where there was none
+	focus *focus   // nil while every table is read
 }
 
 const (
@@ -61,7 +62,7 @@ func (l *Layout) Close() {
 // Written turns the blocks that the guest has written since the last call into blocks of the file. Both are of
 // LogBlockSize, and in order. The first call only notes where things are.
 //
-// Every table is listed each time. One that looks unchanged may have changed and changed back, and been copied in between.
+// Every table that is read is listed each time. One that looks unchanged may have changed and changed back, and been copied in between.
 func (l *Layout) Written(byGuest []int64) ([]int64, error) {
 	h, err := l.readHeader()
 	if err != nil {
@@ -71,18 +72,26 @@ func (l *Layout) Written(byGuest []int64) ([]int64, error) {
 	if err != nil {
 		return nil, err
 	}
+	if l.focus != nil {
+		l.focus.addL2(h, l1, byGuest)
+	}
 	before := l.l2
 	if l.l2, err = l.readL2(h, l1); err != nil || before == nil {
 		return nil, err
 	}
 	var spans []span
+	if l.file != l.image.file || !h.hasFeature(externalDataFile) {
+		spans = slices.Concat(h.remapped(before, l.l2), h.clustersUnder(byGuest, l.l2))
+	}
 	if l.file == l.image.file {
-		if spans, err = l.findTables(h, l1); err != nil {
+		tables, err := l.findTables(h, l1, spans)
+		if err != nil {
 			return nil, err
 		}
+		spans = append(spans, tables...)
 	}
-	if l.file != l.image.file || !h.hasFeature(externalDataFile) {
-		spans = slices.Concat(spans, h.remapped(before, l.l2), h.clustersUnder(byGuest, l.l2))
+	if l.focus != nil {
+		l.focus.l1 = l1
 	}
 	status, err := l.file.Stat()
 	if err != nil {
@@ -153,6 +162,9 @@ func (l *Layout) readL2(h header, l1 []byte) ([][]byte, error) {
 	for worker, buffer := range slices.Collect(slices.Chunk(buffers, len(buffers)/workers)) {
 		reading.Go(func() error {
 			for n := worker; n < len(l2); n += workers {
+				if !l.focus.readsL2(int64(n)) {
+					continue
+				}
 				offset := int64(be.Uint64(l1[8*n:]) & offsetMask)
 				if offset == 0 {
 					l2[n] = nil
@@ -172,22 +184,36 @@ func (l *Layout) readL2(h header, l1 []byte) ([][]byte, error) {
 	return l2, reading.Wait()
 }
 
-// findTables returns all that QEMU writes besides the guest's data. It stores persistent bitmaps in the pause.
-func (l *Layout) findTables(h header, l1 []byte) ([]span, error) {
+// findTables returns all that QEMU may have written besides the guest's data. It stores persistent bitmaps in the pause.
+func (l *Layout) findTables(h header, l1 []byte, data []span) ([]span, error) {
 	directory := h.bitmapDirectory()
 	entries, err := l.read(directory)
 	if err != nil {
 		return nil, err
 	}
-	found := slices.AppendSeq([]span{{0, h.clusterSize()}, h.tables()[0], directory}, h.clustersIn(l1))
-	for _, s := range append(bitmapTables(entries), h.tables()[1]) {
+	found := []span{{0, h.clusterSize()}, h.tables()[0], h.tables()[1], directory}
+	for _, s := range bitmapTables(entries) {
 		table, err := l.read(s)
 		if err != nil {
 			return nil, err
 		}
-		found = slices.AppendSeq(append(found, s), h.clustersIn(table))
+		found = slices.AppendSeq(append(found, s), h.clustersIn(table, func(int64) bool { return true }))
 	}
-	return found, nil
+	countTable, err := l.read(h.tables()[1])
+	if err != nil {
+		return nil, err
+	}
+	if f := l.focus; f != nil {
+		if f.addCountsOf(h, slices.Concat(found, data)); f.isNarrow() {
+			f.addMoved(h, f.counts, f.countTable, countTable)
+		}
+		f.countTable = countTable
+	}
+	found = slices.AppendSeq(slices.AppendSeq(found, h.clustersIn(l1, l.focus.readsL2)), h.clustersIn(countTable, l.focus.readsCounts))
+	if l.focus != nil && !l.focus.isNarrow() {
+		err = l.addUnsettledCounts(h, countTable, found)
+	}
+	return found, err
 }
 
 func (h header) bitmapDirectory() span {
@@ -206,11 +232,18 @@ func bitmapTables(directory []byte) (found []span) {
 	return found
 }
 
-// clustersIn is for a table of plain offsets.
-func (h header) clustersIn(table []byte) iter.Seq[span] {
+// clusterAt is for a table of plain offsets. It is empty if the table names no cluster at that place.
+func (h header) clusterAt(table []byte, n int64) span {
+	if 8*n+8 > int64(len(table)) || be.Uint64(table[8*n:])&offsetMask == 0 {
+		return span{}
+	}
+	return span{int64(be.Uint64(table[8*n:]) & offsetMask), h.clusterSize()}
+}
+
+func (h header) clustersIn(table []byte, isWanted func(place int64) bool) iter.Seq[span] {
 	return func(yield func(span) bool) {
-		for entry := range slices.Chunk(table, 8) {
-			if offset := int64(be.Uint64(entry) & offsetMask); offset != 0 && !yield(span{offset, h.clusterSize()}) {
+		for n := range int64(len(table) / 8) {
+			if cluster := h.clusterAt(table, n); cluster.size > 0 && isWanted(n) && !yield(cluster) {
 				return
 			}
 		}
