@@ -195,6 +195,7 @@ func RunOn(ctx context.Context, node *daemon.Node, config Config, platform Platf
 		registration: registration, hostList: openHostList(filepath.Join(node.Data, "host-list"), node.Log), kernel: kernel, routes: routes, metrics: metrics, log: node.Log,
 	}
 	go mover.disks.Tend(ctx, answers.useOfSpare)
+	go answers.tendLabels(ctx, mover.agreed)
 	mux := http.NewServeMux()
 	mux.Handle(handlerOf(answers))
 	return node.Serve(ctx, fleet.AgentPort, relay.ServeVia(platform.Dial, node.Store, daemon.Only(storeDialer.NoteCallers(mux), pki.Controller)))

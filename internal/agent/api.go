@@ -93,9 +93,13 @@ func (a *api) Start(ctx context.Context, req *connect.Request[agentv1.StartReque
 		return reply[agentv1.StartResponse](nil, err)
 	}
 	defer done()
-	if d := req.Msg.Definition; d == nil {
-		err = a.vms.Boot(ctx, req.Msg.Vm)
-	} else if err = a.vms.BootDomain(ctx, req.Msg.Vm, d.Packed, d.Host); errors.Is(err, domain.ErrMayRun) {
+	err = a.startUnderLabel(ctx, req.Msg.Vm, func() error {
+		if d := req.Msg.Definition; d != nil {
+			return a.vms.BootDomain(ctx, req.Msg.Vm, d.Packed, d.Host)
+		}
+		return a.vms.Boot(ctx, req.Msg.Vm)
+	})
+	if errors.Is(err, domain.ErrMayRun) {
 		err = connect.NewError(connect.CodeUnavailable, err) // which is no refusal
 	}
 	return reply(&agentv1.StartResponse{}, err)

@@ -137,8 +137,7 @@ func (a *api) OfferDisks(ctx context.Context, req *connect.Request[agentv1.Offer
 	answer := &agentv1.OfferDisksResponse{Size: int64(set.Allocated())}
 	answer.Set, _ = json.Marshal(set) // of plain fields, so it cannot fail
 	set.OnLive = nil
-	// A permit's serial counts microseconds, and so outruns the epochs of any earlier label.
-	label, err := a.disks.Offer(set, req.Msg.Move, req.Msg.To, uint64(vm.Permit.Serial))
+	label, err := a.disks.Offer(set, req.Msg.Move, req.Msg.To, firstEpoch(vm))
 	answer.Label = agentv1.DiskLabelOf(label)
 	return reply(answer, err)
 }
@@ -243,11 +242,19 @@ func (a *api) SettleDisks(ctx context.Context, req *connect.Request[agentv1.Sett
 	record, err := a.records.Read(ctx, req.Msg.Vm)
 	var label handover.DiskLabel
 	switch set, found := a.findDisks(record.VM.Spec, req.Msg.Id); {
+	case err == nil && !found && req.Msg.LeastEpoch > 0:
+		if vm, _ := a.vms.Find(req.Msg.Vm); vm != nil && vm.Domain() != nil {
+			err = a.supersedeLabel(ctx, vm)
+		}
 	case err != nil || !found:
 	case req.Msg.LeastEpoch > 0:
 		label, err = a.disks.Outrank(set, req.Msg.LeastEpoch)
 	case req.Msg.LoseWrites:
-		label, err = a.disks.LoseWrites(set, req.Msg.Peer)
+		var epoch uint64 // under an old record, the next boot's census ranks the copies
+		if record.VM.Host == a.self && record.VM.Incarnation == record.Incarnation && record.VM.DisksID() == set.ID {
+			epoch = firstEpoch(record.VM)
+		}
+		label, err = a.disks.LoseWrites(set, req.Msg.Peer, epoch)
 	default:
 		if req.Msg.Autostart != nil {
 			err = a.disks.AmendOnLive(set, req.Msg.Label.GetMove(), withAutostart(req.Msg.Autostart))

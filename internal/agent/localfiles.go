@@ -53,7 +53,9 @@ func (l localFiles) ofDomain(ctx context.Context, vm fleet.Spec) (localdisk.Set,
 	files, shutOff, err := l.domains.RunningFiles(ctx, vm)
 	for i, f := range files {
 		err = errors.Join(err, set.Add(f.Path, f.ReadOnly))
-		set.Files[i].Qcow2 = f.Qcow2
+		if set.Files[i].Qcow2 = f.Qcow2; f.OtherFormat != "" {
+			set.Obstacle = fmt.Sprintf("%s has the format %s, and Ferry can copy only raw and qcow2 images while their domain runs; convert it with `virsh blockcopy`, or shut the domain off", f.Path, f.OtherFormat)
+		}
 	}
 	if shutOff != nil {
 		set.OnLive, _ = json.Marshal(shutOff) // of plain fields, so it cannot fail
@@ -109,6 +111,9 @@ func (l localFiles) expectRunning(vm fleet.VM, offered *localdisk.Set) (localdis
 func expectRunningDomain(vm fleet.VM, offered *localdisk.Set) (_ localdisk.Admit, err error) {
 	if first := offered.Files[0]; !first.ReadOnly && exists(first.Path) && !disk.IsLocal(first.Path) {
 		return nil, nil // the source exports its drive to this host
+	}
+	if offered.Obstacle != "" {
+		return nil, fmt.Errorf("%.600s", offered.Obstacle)
 	}
 	if offered.Linked = true; offered.OnLive != nil {
 		var arrival domain.Arrival

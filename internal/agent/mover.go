@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/move/stream"
 	"github.com/tallowmere/ferry/internal/pki"
+	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -28,12 +29,13 @@ type mover struct {
 	writers  *diskWriters
 	sender   *source.Sender
 	receiver *destination.Receiver
+	agreed   chan struct{} // wakes tendLabels
 }
 
 // startMover adopts the copies that an earlier agent left, and carries on their moves. It
 // calls heardFrom whenever the source of a move to this host says something.
 func startMover(ctx context.Context, id *pki.Identity, dial daemon.Dial, heardFrom func(pki.Peer, netip.Addr), host localvm.Config) (*mover, error) {
-	m := &mover{self: host.Self.Name}
+	m := &mover{self: host.Self.Name, agreed: make(chan struct{}, 1)}
 	host.Agreed = m.ledgerAgreed
 	files := localFiles{host.Keepers.GuestDirs, host.Domains}
 	host.LabelDisks = func(id string, action handover.Action, move string) error { return m.disks.Before(id, action, move) }
@@ -89,6 +91,7 @@ func (m *mover) adoptMove(vm *localvm.Copy) (finishMove func()) {
 
 // ledgerAgreed passes on how a running copy's last move has ended.
 func (m *mover) ledgerAgreed(vm *localvm.Copy, last fleet.Move) {
+	wait.Wake(m.agreed)
 	switch {
 	case last.State == fleet.Settled:
 		m.receiver.NoteSettled(vm, last)

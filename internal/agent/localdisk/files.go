@@ -36,7 +36,7 @@ type Set struct {
 	// Bases are the backing files of a guest's disk, including those that are not local.
 	Bases []disk.Base `json:"bases,omitempty"`
 
-	// Obstacle says why a running guest's local files are not listed.
+	// Obstacle says why a running VM's local files cannot be copied. A guest's are then not listed.
 	Obstacle string `json:"obstacle,omitzero"`
 
 	// Dirs are the directories above the files on the source, by their paths.
@@ -177,6 +177,12 @@ func (s Set) checkNotReplaced() error {
 		}
 	}
 	return nil
+}
+
+// mayBeRevealed reports whether Ferry may have given the set's files both their names. Under any other
+// label, the real name is an operator's link, and a VM may be running on it.
+func (s Set) mayBeRevealed(label handover.DiskLabel) bool {
+	return s.Linked && label.State != handover.DiskSpare && label.State != handover.DiskAbandoned
 }
 
 // conceal removes the real name of each file that has both a real and a hidden name.

@@ -268,7 +268,7 @@ func (h *Host) relabel(set Set, next func(*diskCopy, handover.DiskLabel) (handov
 		h.endHold(c, Labelled{set, label})
 		return label, refusal
 	}
-	if inUse := label.AwaitsPeer() || label.State == handover.DiskIncoming; !label.MayBoot() && (!inUse || h.config.GateOf(set.VM) == "") {
+	if inUse := label.AwaitsPeer() || label.State == handover.DiskIncoming; !label.MayBoot() && set.mayBeRevealed(old) && (!inUse || h.config.GateOf(set.VM) == "") {
 		if err := set.conceal(); err != nil {
 			return old, err
 		}
@@ -329,9 +329,14 @@ func (h *Host) Settle(set Set, peer string, theirs handover.DiskLabel) (handover
 }
 
 // LoseWrites makes this host's copy live, and gives up what the named host has written. The copy
-// must be waiting for that host.
-func (h *Host) LoseWrites(set Set, host string) (handover.DiskLabel, error) {
-	return h.relabel(set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) { return label.LoseWrites(host) })
+// must be waiting for that host. An operator may have given this host up earlier, so the copy takes
+// at least that epoch, which must outrank the one that the other copy got then.
+func (h *Host) LoseWrites(set Set, host string, epoch uint64) (handover.DiskLabel, error) {
+	return h.relabel(set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
+		live, err := label.LoseWrites(host)
+		live.Epoch = max(live.Epoch, epoch)
+		return live, err
+	})
 }
 
 // Outrank raises the epoch of a copy that may boot, and gives it a label if it has none.

@@ -79,7 +79,16 @@ func (h *Host) Accept(set Set, from string, offer handover.DiskLabel, admit Admi
 			return label, fmt.Errorf("%w; see %s", err, set.Files[0].hiddenPath())
 		}
 		c.endArrival()
-		return incoming, cmp.Or(c.latest(set).conceal(), h.replaceFiles(set, label))
+		if earlier := c.latest(set); earlier.mayBeRevealed(label) {
+			err = earlier.conceal()
+		}
+		if err == nil && label.MayDelete() && h.config.GateOf(set.VM) == "" {
+			err = set.checkNotInUse()
+		}
+		if err != nil {
+			return label, err
+		}
+		return incoming, h.replaceFiles(set, label)
 	})
 	if err != nil {
 		return err
@@ -130,7 +139,7 @@ func (h *Host) findRoom(set Set) ([]Labelled, error) {
 		if err := checkPlace(h.config.GuestDirs, f.Path); err != nil {
 			return nil, err
 		}
-		if mayExist(f.Path) && !disk.HasBothNames(f.Path) {
+		if mayExist(f.Path) && !h.hasRevealed(f) {
 			return nil, fmt.Errorf("another file is at %s, which is not the one that the guest is writing, and Ferry does not overwrite it; move that file elsewhere", f.Path)
 		}
 		lacking = append(lacking, f)
@@ -139,6 +148,11 @@ func (h *Host) findRoom(set Set) ([]Labelled, error) {
 		return nil, nil
 	}
 	return h.sparesInTheWay(set, lacking)
+}
+
+// hasRevealed reports whether a file's real name is one that an unfinished move has given to a hidden copy.
+func (h *Host) hasRevealed(f File) bool {
+	return disk.HasBothNames(f.Path) && slices.ContainsFunc(h.Known(), func(l Labelled) bool { return l.writes(f) && l.mayBeRevealed(l.Label) })
 }
 
 // preparePlaces makes room for the files that the host lacks, and their directories.

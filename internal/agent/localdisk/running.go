@@ -29,14 +29,12 @@ type Outgoing struct {
 	mu         sync.Mutex // held for a pass
 	takeWrites Log
 	failure    error // of a Flush, whose blocks are then unknown
+	askedAt    time.Time
 }
 
 // A Log returns, for each file that a VM writes, the blocks in which writes have completed since
 // the previous call. A block has disk.LogBlockSize bytes. The first call may return nothing.
 type Log func() ([][]int64, error)
-
-// ErrLater means that a Log cannot list the written blocks yet. A later call will return them.
-var ErrLater = errors.New("the guest's new writes cannot be listed just now")
 
 // KeepersLog returns the Log of one of Ferry's own guests, whose keeper records the writes.
 func KeepersLog(take func() (disk.Writes, error)) Log {
@@ -61,7 +59,7 @@ func KeepersLog(take func() (disk.Writes, error)) Log {
 // needs none of the files, or is too old to take any. The move's own checks then decide.
 func (h *Host) Begin(ctx context.Context, set Set, order Order, firstEpoch uint64) (*Outgoing, error) {
 	files, err := h.openRunning(&set)
-	o := &Outgoing{copier: h.newCopier(h.ctx, set.VM, files, order), set: set}
+	o := &Outgoing{copier: h.newCopier(h.ctx, set.VM, files, order), set: set, askedAt: time.Now()}
 	defer context.AfterFunc(ctx, func() { o.end(context.Cause(ctx)) })()
 	needed := false
 	if err == nil {
@@ -71,6 +69,7 @@ func (h *Host) Begin(ctx context.Context, set Set, order Order, firstEpoch uint6
 		o.close()
 		return nil, err
 	}
+	o.rests.Store(true)
 	return o, nil
 }
 
@@ -141,7 +140,9 @@ func (o *Outgoing) during(ctx context.Context, steps ...func() error) error {
 	defer context.AfterFunc(ctx, func() { o.end(context.Cause(ctx)) })()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.failure == nil {
+	defer o.rests.Store(true)
+	o.noteProgress()
+	if o.rests.Store(false); o.failure == nil {
 		o.failure = o.inTurn(steps...)
 	}
 	return o.failure
@@ -163,10 +164,8 @@ func (o *Outgoing) Follow(ctx context.Context, takeWrites Log) error {
 	o.takeWrites = takeWrites
 	return o.during(ctx,
 		func() error {
-			if _, err := takeWrites(); !errors.Is(err, ErrLater) {
-				return err
-			}
-			return nil
+			_, err := takeWrites()
+			return err
 		},
 		func() error {
 			o.findData()
@@ -196,24 +195,20 @@ func (o *Outgoing) Paths() (paths []string) {
 	return paths
 }
 
-// Flush returns once the destination's drive has every write that ended before the call. Any error but
-// ErrLater ends the copy.
+// Flush returns once the destination's drive has every write that ended before the call. An error ends the copy.
 func (o *Outgoing) Flush(ctx context.Context, paced bool) error {
-	var later error
-	err := o.during(ctx, func() error {
+	return o.during(ctx, func() error {
 		spans, err := o.writtenSpans()
-		if errors.Is(err, ErrLater) {
-			later, err = err, nil
+		if err == nil && len(spans) > 0 {
+			err = o.sender.Load().Sync(o.ctx, spans, paced)
 		}
-		if err != nil || len(spans) == 0 {
+		// Only a question makes the source read the link, which the destination's signs of life would fill.
+		if err != nil || len(spans) == 0 && (!paced || time.Since(o.askedAt) < askInterval) {
 			return err
 		}
-		if err := o.sender.Load().Sync(o.ctx, spans, paced); err != nil {
-			return err
-		}
+		o.askedAt = time.Now()
 		return o.askWithDigest(message{Step: flushStep})
 	}, func() error { return context.Cause(o.ctx) })
-	return cmp.Or(err, later)
 }
 
 func (o *Outgoing) writtenSpans() (spans []memory.Span, err error) {
@@ -237,8 +232,8 @@ func (o *Outgoing) writtenSpans() (spans []memory.Span, err error) {
 }
 
 // Leave marks the source's copy as leaving, and hides its files. Call it before the VM is first
-// paused. It first has the destination check its files once more, because a round without writes
-// makes no such check.
+// paused, and again before a later pause. It first has the destination check its files and write its
+// label once more, because a round without writes would not notice a change or a stalled drive there.
 func (o *Outgoing) Leave(ctx context.Context) error {
 	if err := o.during(ctx, func() error { return o.askWithDigest(message{Step: flushStep, Leaving: true}) }); err != nil {
 		return err
@@ -343,28 +338,31 @@ func (h *Host) Incoming(id, move string) []File {
 	return nil
 }
 
-// isOffered reports whether the label is that of a source, from the start of a move until its end is known.
-func (l Labelled) isOffered() bool {
+// IsOffered reports whether the label is that of a source, from the start of a move until its end is known.
+func (l Labelled) IsOffered() bool {
 	return l.Label.Move != "" && (l.Label.MayBoot() || l.Label.State == handover.DiskLeaving)
 }
 
 // TakeBack makes the disks' label live again after the named move has ended. The VM must be running
-// on this host.
+// on this host. If a domain's log cannot be removed, the label stays IsOffered, for the caller to try again.
 func (h *Host) TakeBack(id, move string) error {
 	known, _ := h.Find(id)
-	if !known.isOffered() {
+	if !known.IsOffered() {
 		return nil
 	}
+	var errLog error
 	_, err := h.relabel(known.Set, func(_ *diskCopy, label handover.DiskLabel) (handover.DiskLabel, error) {
 		if label.Move != move {
 			return label, nil
 		}
 		if known.Linked && h.config.GateOf(known.VM) == fleet.Running { // under the lock, so that no later move has a log yet
-			if err := h.config.EndLog(known.Set); err != nil {
-				h.config.Log.Warn("the domain keeps Ferry's dirty bitmaps until its next move", "vm", known.VM, "error", err)
-			}
+			errLog = h.config.EndLog(known.Set)
 		}
-		return label.TakeBack(), nil
+		live := label.TakeBack()
+		if errLog != nil {
+			live.Move, live.Peer = label.Move, label.Peer
+		}
+		return live, nil
 	})
-	return err
+	return cmp.Or(err, errLog)
 }

@@ -199,3 +199,26 @@ func TestNoDiskArrivesOnADriveThatFillsOrFailsJustBeforeThePause(t *testing.T) {
 		})
 	}
 }
+
+// Bug 550.
+func TestACopyDoesNotStallWhileItsGuestWritesNothing(t *testing.T) {
+	_, _, _, o := moveUntilPause(t)
+	defer o.End(false)
+	must.Do(t, o.Flush(t.Context(), true))
+	o.watchdog.Reset(0)
+	time.Sleep(50 * time.Millisecond) // for the timer's goroutine
+	must.Do(t, o.Flush(t.Context(), false))
+}
+
+// Bug 547.
+func TestNoPauseBeginsWhileTheDestinationsDriveTakesNoWrite(t *testing.T) {
+	_, b, _, o := moveUntilPause(t)
+	defer o.End(false)
+	must.Do(t, o.Flush(t.Context(), true))
+	label := must.Get(os.Open(b.at(diskLabel)))
+	defer label.Close()
+	const immutable = 0x10
+	flags := must.Get(unix.IoctlGetInt(int(label.Fd()), unix.FS_IOC_GETFLAGS))
+	must.Do(t, unix.IoctlSetPointerInt(int(label.Fd()), unix.FS_IOC_SETFLAGS, flags|immutable))
+	wantError(t, o.Leave(t.Context()), "write the label")
+}

@@ -46,7 +46,7 @@ func (h *Host) take(link *link, from string, hello stream.Hello, expect Expect) 
 	if err != nil || asked.Set == nil || len(asked.Set.Files) == 0 {
 		return cmp.Or(err, fmt.Errorf("%s has offered no files", from))
 	}
-	set := Set{VM: hello.VM, ID: asked.Set.ID, Files: asked.Set.Files, Bases: asked.Set.Bases, Dirs: asked.Set.Dirs, Beside: asked.Set.Beside, OnLive: asked.Set.OnLive}
+	set := Set{VM: hello.VM, ID: asked.Set.ID, Files: asked.Set.Files, Bases: asked.Set.Bases, Dirs: asked.Set.Dirs, Beside: asked.Set.Beside, Obstacle: asked.Set.Obstacle, OnLive: asked.Set.OnLive}
 	admit, err := expect(&set)
 	if err == nil && admit != nil {
 		err = cmp.Or(h.config.CheckWriters(set), set.syncReadOnly(h.config.GuestDirs))
@@ -128,6 +128,9 @@ func (h *Host) converse(a *arrival, link *link, hello stream.Hello) error {
 			}
 			if err == nil && asked.Leaving {
 				err = h.config.CheckWriters(a.set)
+			}
+			if err == nil && asked.Leaving { // the next write of the label comes when the source can no longer resume
+				_, err = h.Show(a.set)
 			}
 		case asked.Step == settleStep && len(a.set.writable()) > 0:
 			answer.Label, err = h.Settle(a.set, a.peer, asked.Label)

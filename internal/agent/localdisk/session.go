@@ -56,7 +56,7 @@ type message struct {
 	Passes int           `json:"passes,omitzero"`
 	Sizes  []fleet.Bytes `json:"sizes,omitzero"` // of the files
 
-	// Leaving marks the flushStep that comes before a running VM's first pause.
+	// Leaving marks the flushStep that comes before a running VM's pause.
 	Leaving bool `json:"leaving,omitzero"`
 
 	// From the destination:
@@ -85,6 +85,7 @@ type session struct {
 	end      context.CancelCauseFunc
 	peer     string
 	watchdog *time.Timer
+	rests    atomic.Bool  // between two steps of a running VM's source, when nothing is meant to happen
 	read     atomic.Int64 // bytes of data, from the files
 }
 
@@ -92,7 +93,9 @@ func newSession(ctx context.Context, peer string) *session {
 	s := &session{peer: peer}
 	s.ctx, s.end = context.WithCancelCause(ctx)
 	s.watchdog = time.AfterFunc(stallLimit, func() {
-		s.end(fmt.Errorf("the copy has made no progress for %v; %s, a drive or the network has stalled", stallLimit, peer))
+		if !s.rests.Load() {
+			s.end(fmt.Errorf("the copy has made no progress for %v; %s, a drive or the network has stalled", stallLimit, peer))
+		}
 	})
 	return s
 }

@@ -14,14 +14,32 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/handover"
 	"github.com/tallowmere/ferry/internal/system/wait"
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // removeHidden is the only place where a disk is deleted. The caller holds a label that allows it.
-func removeHidden(set Set) (err error) {
+func removeHidden(set Set) error {
+	err := set.checkNotInUse()
+	if err != nil {
+		return err
+	}
 	for _, f := range set.hidden() {
 		err = errors.Join(err, os.Remove(f.hiddenPath()))
 	}
 	return err
+}
+
+// checkNotInUse fails if a VM has a hidden copy open, and that has no other name.
+func (s Set) checkNotInUse() error {
+	for _, f := range s.hidden() {
+		if statOf(f.hiddenPath()).Nlink > 1 {
+			continue
+		}
+		if err := disk.CheckUnlocked(f.hiddenPath()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // DeleteSpare deletes a set's files if they are a spare, and keeps their label.
@@ -83,8 +101,7 @@ func (h *Host) tend(ctx context.Context, set Set, useOf func(context.Context, Se
 
 // lastChange is when a hidden copy was last written, or got its name.
 func lastChange(set Set) time.Time {
-	var status unix.Stat_t
-	_ = unix.Lstat(set.Files[0].hiddenPath(), &status) // a copy that lacks its first file counts as old
+	status := statOf(set.Files[0].hiddenPath()) // a copy that lacks its first file counts as old
 	return time.Unix(status.Ctim.Unix())
 }
 
@@ -105,7 +122,7 @@ func (h *Host) sparesInTheWay(set Set, files []File) (chosen []Labelled, err err
 			return nil, err
 		}
 		for _, spare := range spares {
-			if needed > 0 && free < needed && spare.allocatedOn(drive) > 0 {
+			if needed > 0 && free < needed && spare.allocatedOn(drive) > 0 && spare.checkNotInUse() == nil {
 				free, chosen = free+spare.allocatedOn(drive), append(chosen, spare)
 			}
 		}
@@ -132,17 +149,18 @@ func (h *Host) promisedOn(drive uint64, but Set) (promised fleet.Bytes) {
 
 func (s Set) allocatedOn(drive uint64) (total fleet.Bytes) {
 	for _, f := range s.writable() {
-		if driveOf(f) == drive {
+		if driveOf(f) == drive && statOf(f.hiddenPath()).Nlink == 1 { // or else its removal would free nothing
 			total += allocated(f.hiddenPath())
 		}
 	}
 	return total
 }
 
-func allocated(path string) fleet.Bytes {
-	var status unix.Stat_t
-	_ = unix.Lstat(path, &status) // a missing file takes no room
-	return fleet.Bytes(status.Blocks) * 512
+func allocated(path string) fleet.Bytes { return fleet.Bytes(statOf(path).Blocks) * 512 }
+
+func statOf(path string) (status unix.Stat_t) {
+	_ = unix.Lstat(path, &status) // that of a missing file is zero
+	return status
 }
 
 func driveOf(f File) uint64 {

@@ -22,6 +22,7 @@ const (
 	// stallLimit must outlast the flush of all that a large host's page cache can hold.
 	stallLimit    = 2 * time.Minute
 	aliveInterval = time.Second
+	askInterval   = time.Minute // the longest between two questions of a source whose guest writes nothing
 
 	// settleLimit bounds the exchange of labels at the end of a running VM's move.
 	settleLimit = 2 * time.Second

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"syscall"
+	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -74,14 +76,31 @@ func (c *Copy) LabelDisks(action handover.Action) error {
 	return c.host.LabelDisks(c.spec.DisksID(), action, c.State().Label.Move.ID)
 }
 
+// labelLimit is how long a label that cannot be read or written is tried again. After that, giving the copy up
+// at least lets an operator resume the source's. It is a guess.
+const labelLimit = time.Minute
+
+// labelDisksToResume tells a failure of the system, which may pass, from a label's refusal.
+func (c *Copy) labelDisksToResume(ctx context.Context, label Label) error {
+	for began := time.Now(); ; {
+		// libvirt may have ended a staged domain since its commit. Its source can have it back until its disks have arrived.
+		if c.Domain() != nil && c.State().Gate == fleet.Staged && errors.Is(c.PingKeeper(), keeper.ErrGone) {
+			return domain.ErrNeverRan
+		}
+		err := c.LabelDisks(handover.Resume{Label: label.Label})
+		if err == nil {
+			return nil
+		}
+		if !errors.As(err, new(syscall.Errno)) || time.Since(began) > labelLimit || !wait.For(ctx, keeperRetryInterval) {
+			return fmt.Errorf("the label of the VM's disk does not let it run: %w", err)
+		}
+	}
+}
+
 // resume asks for as long as the copy exists, if it has run before. It may be the VM's only one.
 func (c *Copy) resume(ctx context.Context, label Label) error {
-	// libvirt may have ended a staged domain since its commit. Its source can have it back until its disks have arrived.
-	if c.Domain() != nil && c.State().Gate == fleet.Staged && errors.Is(c.PingKeeper(), keeper.ErrGone) {
-		return domain.ErrNeverRan
-	}
-	if err := c.LabelDisks(handover.Resume{Label: label.Label}); err != nil {
-		return fmt.Errorf("the label of the VM's disk does not let it run: %w", err)
+	if err := c.labelDisksToResume(ctx, label); err != nil {
+		return err
 	}
 	if err := c.port.Deliver(); err != nil {
 		c.log.Error("cannot deliver the VM's packets", "error", err)

@@ -33,6 +33,9 @@ const (
 	// A pause may follow a round only if the round took at most flushShare of max_silence.
 	flushShare = 0.25
 
+	// leaveLifetime is how long before a pause the destination's drive may last have taken a write.
+	leaveLifetime = 2 * time.Second
+
 	// catchUpLimit is how long a move that is otherwise ready waits for such a round.
 	catchUpLimit = 30 * time.Second
 
@@ -50,7 +53,7 @@ type localFiles struct {
 	roundBegan  atomic.Pointer[time.Time] // nil between rounds
 	roundTook   atomic.Int64
 	behindSince time.Time // zero unless a pause is waiting for the disk
-	hasLeft     bool
+	leftAt      time.Time // of the last Leave
 
 	// These fields are for a domain. Once the keeper may seal QEMU, no round may ask QEMU anything.
 	qemu      *libvirt.WriteLog
@@ -126,7 +129,11 @@ func (m *Outbound) awaitLiveDisk() error {
 		if known.Label.State == handover.DiskArrived {
 			return known.Stranded()
 		}
-		return m.host.Disks.TakeBack(known.ID, known.Label.Move)
+		err := m.host.Disks.TakeBack(known.ID, known.Label.Move)
+		if known, _ = m.host.Disks.Find(known.ID); known.Label.MayBoot() && known.Linked {
+			return nil // the next log removes whatever the last has left
+		}
+		return err
 	})
 }
 
@@ -286,9 +293,10 @@ func (f *localFiles) readyToPause() (bool, error) {
 		took = max(took, time.Since(*began))
 	}
 	switch {
-	case took <= allowed && !f.hasLeft:
-		f.hasLeft = true
-		return false, m.blameForFiles(f.Leave(m.copying))
+	case took <= allowed && time.Since(f.leftAt) > leaveLifetime:
+		isFirst, began := f.leftAt.IsZero(), time.Now()
+		err := f.leave()
+		return err == nil && !isFirst && time.Since(began) <= allowed, m.blameForFiles(err)
 	case took <= allowed:
 		f.behindSince = time.Time{}
 		return true, nil
@@ -325,10 +333,16 @@ func (f *localFiles) flushLast() error {
 	defer f.asking.Unlock()
 	f.inPause.Store(f.qemu != nil)
 	err := f.Flush(f.move.copying, false)
-	if err == nil && !f.hasLeft { // QEMU has chosen its own time
-		f.hasLeft, err = true, f.Leave(f.move.copying)
+	if err == nil && f.leftAt.IsZero() { // QEMU has chosen its own time
+		err = f.leave()
 	}
 	return f.move.blameForFiles(err)
+}
+
+func (f *localFiles) leave() error {
+	err := f.Leave(f.move.copying)
+	f.leftAt = time.Now()
+	return err
 }
 
 // abandon lets the VM run again once the check of its paused memory has ended. The check would take

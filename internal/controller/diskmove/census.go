@@ -202,9 +202,13 @@ func (m *Mover) CheckIsNewest(ctx context.Context, vm fleet.VM, host string) err
 		return refusal("the store has restarted or been restored, and may have forgotten that the local disks of %s moved to %s, which has not answered since%s; a host that is powered off may still hold the newest copy\n"+
 			"  try: power %[2]s on; or give up whatever copy it may have with ferry recover %[1]s --lose-writes %[2]s, and leave out the VM's name to do that for every VM", vm.Name, unheard[0], others)
 	}
-	// Raise this copy's epoch, so that if a host that was given up comes back, its copy is the
-	// older. A first epoch is a permit's serial, which counts microseconds.
-	_, err = call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.SettleDisks, &agentv1.SettleDisksRequest{Vm: vm.Name, Id: vm.DisksID(), LeastEpoch: uint64(time.Now().UnixMicro())})
+	return m.Outrank(ctx, vm, host) // so that if a host that was given up comes back, its copy is the older
+}
+
+// Outrank raises the epoch of a host's copy of the VM's disks above any other's. A first epoch is a
+// permit's serial, which counts microseconds.
+func (m *Mover) Outrank(ctx context.Context, vm fleet.VM, host string) error {
+	_, err := call(ctx, m, host, callTimeout, agentv1.AgentServiceClient.SettleDisks, &agentv1.SettleDisksRequest{Vm: vm.Name, Id: vm.DisksID(), LeastEpoch: uint64(time.Now().UnixMicro())})
 	return err
 }
 

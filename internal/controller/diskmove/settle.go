@@ -261,6 +261,12 @@ func (m *Mover) LoseWrites(ctx context.Context, vm fleet.VM, lost string) (gaveU
 		if label, err := m.settleOrExplain(ctx, d, found.Host); !label.AwaitsPeer() {
 			return false, err
 		}
+		if vm.Host != lost && vm.Host != found.Host { // the disks may have gone on from the lost host
+			if moved, _ := m.labelOn(ctx, d, vm.Host); moved.MayBeTrue() && moved.Epoch > found.Label.GetEpoch() {
+				_, err = m.tell(ctx, d, found.Host, lost, moved)
+				return false, err
+			}
+		}
 		if !m.isOff(lost) {
 			if theirs, err := m.labelOn(ctx, d, lost); err != nil || theirs.MayBoot() || theirs.Move == found.Label.GetMove() {
 				return false, notDeclaredDown(lost, vm.Name)

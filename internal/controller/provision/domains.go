@@ -233,7 +233,11 @@ func (c *Creator) adoptAgain(ctx context.Context, vm inventory.VM, domain foundD
 	if err != nil {
 		return err
 	}
-	return c.power.TakeBack(ctx, vm, spec, domain.host)
+	if err := c.power.TakeBack(ctx, vm, spec, domain.host); err != nil || vm.Host == domain.host {
+		return err
+	}
+	// If the domain has brought local disks, they are newer than those that it has left behind.
+	return outcome.FromAgent("label the disks of "+vm.Name, domain.host, c.power.Disks.Outrank(ctx, vm.VM, domain.host))
 }
 
 // FollowDomain makes the record of a domain that has no copy follow what its host reports.

@@ -26,6 +26,9 @@ func (d *Definition) isLocal(f File) bool {
 type LocalFile struct {
 	Path            string
 	ReadOnly, Qcow2 bool
+
+	// OtherFormat is that of a disk whose writes no WriteLog can follow.
+	OtherFormat string `json:",omitzero"`
 }
 
 // RunningFiles lists the local files of a running domain, the writable ones first. If it writes one and is
@@ -39,7 +42,12 @@ func (c *Conn) RunningFiles(domain virt.Domain, agent netip.Addr) (local []Local
 	writable, readOnly := divide(slices.DeleteFunc(files, func(f File) bool { return !d.isLocal(f) }))
 	files = append(writable, readOnly...)
 	for _, f := range files {
-		if file := (LocalFile{filepath.Clean(f.Path), f.ReadOnly, c.isQcow2(d, f.Path)}); !slices.Contains(local, file) {
+		format := c.formatOf(d, f.Path)
+		file := LocalFile{Path: filepath.Clean(f.Path), ReadOnly: f.ReadOnly, Qcow2: format == "qcow2"}
+		if !f.ReadOnly && !slices.Contains([]string{"", "raw", "luks", "qcow2"}, format) {
+			file.OtherFormat = format
+		}
+		if !slices.Contains(local, file) {
 			local = append(local, file)
 		}
 	}
@@ -54,13 +62,14 @@ func (c *Conn) RunningFiles(domain virt.Domain, agent netip.Addr) (local []Local
 	return local, &described, err
 }
 
-func (c *Conn) isQcow2(d *Definition, path string) bool {
+// formatOf is empty for a file that is not the top of a disk.
+func (c *Conn) formatOf(d *Definition, path string) string {
 	for _, drive := range d.xml.Devices.Disks {
 		if found, _ := c.pathOf(drive.Source); found == path && drive.Driver != nil { // the caller has found every path
-			return drive.Driver.Type == "qcow2"
+			return drive.Driver.Type
 		}
 	}
-	return false
+	return ""
 }
 
 // noteLocalDisks lets this connection's migration go ahead if the domain writes local files. libvirt would

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -16,6 +17,21 @@ func HasBothNames(path string) bool {
 	real, errReal := os.Lstat(path)
 	hidden, errHidden := os.Lstat(HiddenPath(path))
 	return errReal == nil && errHidden == nil && os.SameFile(real, hidden)
+}
+
+// CheckUnlocked fails if a QEMU or a keeper has an image open, even if only as a backing file.
+func CheckUnlocked(path string) error {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	const first, count = 100, 200 // the bytes that QEMU may lock
+	found, err := findLockIn(file, first, count)
+	if err == nil && found.Type != unix.F_UNLCK {
+		return fmt.Errorf("a VM or another program is using %s, so Ferry neither deletes nor overwrites it; give that file a name of its own", path)
+	}
+	return err
 }
 
 // Reveal gives a hidden copy its real name as well.

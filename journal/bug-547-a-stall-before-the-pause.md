@@ -1,0 +1,14 @@
+# Bug 547: storage that has stalled before any pause silences a guest
+
+Independent reviews found two ways.
+
+## The destination's drive
+
+Fixed. With the destination's file system frozen under a prepared copy, a guest was silent until it thawed. A flush of a clean file does not wait for such a drive, so the first write was the label's, after the source had let go.
+
+The destination now writes its label again when the source is about to pause, and the source asks anew if that was over 2 s ago. It costs one write outside the pause.
+`TestNoPauseBeginsWhileTheDestinationsDriveTakesNoWrite` shows it.
+
+## A domain's other disks
+
+Open. While a domain's local disk is followed, a stall of its shared disk stops the whole guest. Each round's `transaction` drains every disk, and `query-named-block-nodes` examines every file, both in QEMU's main loop.

@@ -1,0 +1,102 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"libvirt.org/go/libvirtxml"
+
+	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/system/must"
+)
+
+// labelOn is zero if the host has no label for the image.
+func (l *lab) labelOn(host, image string) (label handover.DiskLabel) {
+	sector, _ := os.ReadFile(l.onDrive(host, ".ferry-label."+image))
+	_ = json.NewDecoder(bytes.NewReader(sector)).Decode(&label)
+	return label
+}
+
+// Bug 509.
+func TestADomainThatIsMovedByHandBootsTheDiskThatItLastRanOn(t *testing.T) {
+	l := newLab(t, strings.Replace(fleetWithLocalDisk("libvirt"), "racks: 2", "racks: 3", 1)).up()
+	uuid := l.editDomain("r0h0", func(*libvirtxml.Domain) {}).UUID
+	stop := func(host string) {
+		must.Get(l.virshOn(host, "destroy", "db-0"))
+		l.eventually("the domain is stopped", func() bool { return l.vm("db-0").State == "stopped" })
+	}
+	l.ferry("move", "db-0", "--to", "r1h0", "--deadline", "2m")
+	l.awaitLabelOf(uuid, "r0h0", "spare")
+	from := "r1h0"
+	for _, to := range []string{"r0h0", "r2h0", "r1h0"} { // whose labels are spare, missing and live
+		stop(from)
+		definition := filepath.Join(t.TempDir(), "db.xml")
+		must.Do(t, os.WriteFile(definition, []byte(must.Get(l.virshOn(from, "dumpxml", "--inactive", "db-0"))), 0o600))
+		must.Do(t, exec.Command("cp", "-a", l.onDrive(from, "db-0.raw"), l.onDrive(to, "db-0.raw")).Run())
+		l.eventually("libvirt starts the domain on "+to, func() bool {
+			_, _ = l.virshOn(to, "define", definition) // or else it does not start
+			_, err := l.virshOn(to, "start", "db-0")
+			return err == nil
+		})
+		l.eventuallyRuns("vm", "adopt", "db-0", "--at", to)
+		stop(to)
+		l.eventuallyRuns("vm", "start", "db-0")
+		if vm := l.vm("db-0"); vm.Host != to {
+			t.Fatalf("the domain last ran on %s, and is now %+v", to, vm)
+		}
+		if ours, theirs := l.labelOn(to, uuid), l.labelOn(from, uuid); !ours.Outdates(theirs) {
+			t.Fatalf("after a restore, the label %+v of %s would not prevail over %+v", ours, to, theirs)
+		}
+		from = to
+	}
+}
+
+// Bug 710.
+func TestOfTwoCopiesThatAnOperatorHasChosenInTurnTheLaterPrevails(t *testing.T) {
+	g := newFlushingGuest(t, "raw")
+	moved := g.cutDestinationAsTheDiskArrives("log")
+	g.eventuallyRuns("host", "down", "r1h0")
+	g.eventuallyRuns("recover", "log", "--lose-writes", "r1h0")
+	first := g.labelOn("r0h0", g.image)
+	g.ferry("lab", "power", "off", "r0h0")
+	g.ferry("lab", "power", "on", "r1h0")
+	g.eventuallyRuns("host", "down", "r0h0")
+	g.eventuallyRuns("recover", "log", "--lose-writes", "r0h0")
+	if second := g.labelOn("r1h0", g.image); !first.MayBoot() || !second.MayBoot() || !second.Outdates(first) {
+		t.Errorf("the first choice has the label %+v, and the second %+v", first, second)
+	}
+	t.Log(<-moved)
+}
+
+// Bug 548.
+func TestADiskIsTakenBackOnceItsLabelCanBeWritten(t *testing.T) {
+	l := newLab(t, fleetWithLocalDisk("qemu")).up()
+	chattr := func(change string) {
+		must.Do(t, exec.Command("chattr", change, l.onDrive("r0h0", ".ferry-label.db-0.raw")).Run())
+	}
+	l.eventuallyRuns("drain", "r0", "--prepare", "--id", "ahead")
+	chattr("+i")
+	l.ferry("cancel", "ahead")
+	l.awaitLog("r0h0", "cannot take the VM's disk back yet")
+	time.Sleep(3 * time.Second) // so that the fault outlasts the move
+	chattr("-i")
+	l.eventually("the disk is offered no more", func() bool { return l.labelOn("r0h0", "db-0.raw").Move == "" })
+}
+
+func TestADomainWhoseImageCannotBeFollowedIsRefusedInTheDryRun(t *testing.T) {
+	l := newLab(t, fleetWithLocalDisk("libvirt")).up()
+	must.Do(t, exec.Command("qemu-img", "create", "-f", "qed", l.onDrive("r0h0", "more.qed"), "16M").Run())
+	must.Get(l.virshOn("r0h0", "destroy", "db-0"))
+	must.Get(l.virshOn("r0h0", "attach-disk", "db-0", filepath.Join(l.dir, "nodes/local/more.qed"), "vdb", "--subdriver", "qed", "--config"))
+	l.eventually("the domain is stopped", func() bool { return l.vm("db-0").State == "stopped" })
+	l.eventuallyRuns("vm", "start", "db-0")
+	if r := l.try("drain", "r0", "--dry-run"); r.code == 0 || !strings.Contains(r.String(), "has the format qed") {
+		t.Error(r)
+	}
+}
