@@ -81,7 +81,7 @@ func (l localFiles) ofRunning(ctx context.Context, vm *localvm.Copy) (localdisk.
 func (l localFiles) ofRunningGuest(vm fleet.Spec, status hypervisor.DiskStatus) localdisk.Set {
 	switch {
 	case status.NotLocal:
-		return localdisk.Set{}
+		return localdisk.Set{Hard: checkHardMount(vm) == nil}
 	case !status.MayBeCopied:
 		return localdisk.Set{Obstacle: fmt.Sprintf("its keeper is of an older Ferry; if the disk is local, run `ferry vm reboot %s`, and do not copy it by hand", vm.Name)}
 	}
@@ -90,6 +90,10 @@ func (l localFiles) ofRunningGuest(vm fleet.Spec, status hypervisor.DiskStatus) 
 		return localdisk.Set{Obstacle: err.Error()}
 	}
 	return set
+}
+
+func checkHardMount(vm fleet.Spec) error {
+	return disk.AwaitStorage(vm.Guest.Disk, func() error { return disk.CheckHardMount(vm.Guest.Disk) })
 }
 
 // expectRunning is the localdisk.Expect of a VM whose move is open.
@@ -192,6 +196,9 @@ func (a *api) admitGuest(ctx context.Context, vm fleet.VM, needs []byte) error {
 		err := keeper.Admit(vm.Spec, a.guestDirs)
 		if missing, is := errors.AsType[*os.PathError](err); is && os.IsNotExist(missing) && missing.Path == vm.Guest.Disk && offered.Obstacle != "" {
 			return fmt.Errorf("%s is not here, and cannot be copied while %s runs: %.400s", vm.Guest.Disk, vm.Name, offered.Obstacle)
+		}
+		if err == nil && offered.Hard {
+			return checkHardMount(vm.Spec)
 		}
 		return err
 	}

@@ -39,6 +39,9 @@ type Set struct {
 	// Obstacle says why a running VM's local files cannot be copied. A guest's are then not listed.
 	Obstacle string `json:"obstacle,omitzero"`
 
+	// Hard is true of a running guest whose shared disk is not on a soft mount, and so may not move to one.
+	Hard bool `json:"hard,omitzero"`
+
 	// Dirs are the directories above the files on the source, by their paths.
 	Dirs map[string]Dir `json:"dirs,omitempty"`
 

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 func TestMountsThatCanLoseWritesFail(t *testing.T) {
@@ -30,7 +32,7 @@ func TestMountsThatCanLoseWritesFail(t *testing.T) {
 		if mount.SuperOptions["local_lock"] != "" {
 			mount.FSType = "nfs"
 		}
-		if got := finding("mount", "", checkMount(mount)); got.OK != (want == "") || !strings.Contains(got.Detail, want) {
+		if got := finding("mount", "", disk.CheckMount(mount)); got.OK != (want == "") || !strings.Contains(got.Detail, want) {
 			t.Errorf("a mount with %s gives %+v, and should give %q", options, got, want)
 		}
 	}

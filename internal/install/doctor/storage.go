@@ -50,7 +50,7 @@ func examineDir(host, dir string) []Finding {
 	}
 	return []Finding{
 		finding(dir+": disks", "an image can be written, with O_DIRECT", tryImage(dir)),
-		finding(dir+": mount", describeMount(mount), checkMount(mount)),
+		finding(dir+": mount", describeMount(mount), disk.CheckMount(mount)),
 		shared(host, dir, mount),
 	}
 }
@@ -60,16 +60,6 @@ func describeMount(m *procfs.MountInfo) string {
 		return fmt.Sprintf("%s (%s), mounted hard", m.Source, m.FSType)
 	}
 	return fmt.Sprintf("%s (%s)", m.Source, m.FSType)
-}
-
-// checkMount finds the options of NFS and SMB with which a guest can lose its writes.
-func checkMount(m *procfs.MountInfo) error {
-	_, soft := m.SuperOptions["soft"]
-	_, softErrors := m.SuperOptions["softerr"]
-	if soft || softErrors {
-		return fmt.Errorf("%s is mounted soft, so a slow server gives guests I/O errors and can lose their writes; mount it with the option hard", m.Source)
-	}
-	return disk.CheckMount(m)
 }
 
 // tryImage makes a small image, and asks what an agent asks of a guest's disk.

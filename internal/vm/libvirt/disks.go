@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
+
+	"github.com/tallowmere/ferry/internal/vm/qemu/disk"
 )
 
 // This file makes sure that a guest goes on with the disks that it has had. The destination's QEMU opens
@@ -26,6 +28,9 @@ type File struct {
 	// Drive names the file system of an image that is on one machine's own drive. Two such drives often
 	// give the same number to different files.
 	Drive string `json:"drive,omitzero"`
+
+	// Hard is true of an image that the domain writes, unless that is on a soft mount. It may then not move to one.
+	Hard bool `json:"hard,omitzero"`
 
 	// Optional means that the domain boots without the disk if the file is missing.
 	Optional bool `json:"optional,omitzero"`
@@ -103,6 +108,7 @@ func (c *Conn) identifyFiles(d *Definition) (files []File, err error) {
 		}
 		file.Local = !file.ReadOnly && d.isLocal(file)
 		file.Drive = driveOf(file)
+		file.Hard = !file.ReadOnly && !file.Local && file.Inode != 0 && user.checkHardMount(file.Path) == nil
 		file.Owned = slices.Contains(owned, file.Path)
 		if err := cmp.Or(err, user.checkOpen(pid, named.Path), c.daemon.checkOwnerStays(user, file)); err != nil {
 			return nil, err
@@ -221,12 +227,19 @@ func (u User) checkFiles(files []File, digests string) (Disks, error) {
 			}
 		}
 		ours.Owned, ours.Local, ours.Drive = theirs.Owned, theirs.Local, driveOf(ours)
-		if err := checkSame(ours, theirs); err != nil {
+		if err = checkSame(ours, theirs); err == nil && theirs.Hard {
+			err = u.checkHardMount(ours.Path)
+		}
+		if err != nil {
 			return disks, err
 		}
 		disks.Files = append(disks.Files, ours)
 	}
 	return disks, nil
+}
+
+func (u User) checkHardMount(path string) error {
+	return u.look(func() error { return disk.CheckHardMount(path) })
 }
 
 func checkSame(ours, theirs File) error {

@@ -19,6 +19,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"os"
@@ -137,7 +138,7 @@ func CheckBoot(dirs guestfile.Dirs, path string, id fleet.DiskID, generation uin
 			return err
 		}
 		defer c.close()
-		return c.checkBootable(dirs, id)
+		return cmp.Or(c.checkBootable(dirs, id), CheckHardMount(path))
 	})
 }
 

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -17,13 +18,16 @@ import (
 // recoverLostLocks is a parameter of the kernel's NFS client.
 var recoverLostLocks = "/sys/module/nfs/parameters/recover_lost_locks"
 
+// listMounts is replaced by tests, which have no NFS.
+var listMounts = procfs.GetMounts
+
 // MountOf returns the mount that holds an open file.
 func MountOf(file *os.File) (*procfs.MountInfo, error) {
 	var status unix.Statx_t
 	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &status); err != nil {
 		return nil, fmt.Errorf("find the mount of %s: %w", file.Name(), err)
 	}
-	mounts, err := procfs.GetMounts()
+	mounts, err := listMounts()
 	if err != nil {
 		return nil, fmt.Errorf("list the mounts: %w", err)
 	}
@@ -34,8 +38,40 @@ func MountOf(file *os.File) (*procfs.MountInfo, error) {
 	return mounts[i], nil
 }
 
-// CheckMount says why a mount cannot fence a host, or returns nil.
-func CheckMount(m *procfs.MountInfo) error {
+// CheckMount says why a guest may not boot from a mount, or returns nil.
+func CheckMount(m *procfs.MountInfo) error { return cmp.Or(checkHard(m), checkMountFences(m)) }
+
+// checkHard is for NFS and SMB. A soft mount fails a write that its server may still carry out, on top of a later one.
+func checkHard(m *procfs.MountInfo) error {
+	_, soft := m.SuperOptions["soft"]
+	if _, softErrors := m.SuperOptions["softerr"]; soft || softErrors {
+		return fmt.Errorf("%s is mounted soft, so a slow server can lose a guest's writes; mount it with the option hard", m.Source)
+	}
+	return nil
+}
+
+// CheckHardMount fails if a file is on a soft mount. It touches no storage unless the host has such a mount.
+func CheckHardMount(path string) error {
+	mounts, err := listMounts()
+	if err != nil || !slices.ContainsFunc(mounts, func(m *procfs.MountInfo) bool { return checkHard(m) != nil }) {
+		return err
+	}
+	file, err := os.OpenFile(path, unix.O_PATH, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	mount, err := MountOf(file)
+	if err == nil {
+		err = checkHard(mount)
+	}
+	if err != nil {
+		return fmt.Errorf("the storage of %s is not safe for a disk: %w", path, err)
+	}
+	return nil
+}
+
+func checkMountFences(m *procfs.MountInfo) error {
 	has := func(option string) bool {
 		_, ok := m.SuperOptions[option]
 		return ok
@@ -69,7 +105,7 @@ func checkFences(lockFile *os.File) error {
 	}
 	mount, err := MountOf(lockFile)
 	if err == nil {
-		err = CheckMount(mount)
+		err = checkMountFences(mount)
 	}
 	if err != nil {
 		return fmt.Errorf("the storage of %s cannot keep a second writer out: %w", lockFile.Name(), err)

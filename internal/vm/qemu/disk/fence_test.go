@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tallowmere/ferry/internal/system/must"
+	"github.com/tallowmere/ferry/internal/vm/guestfile"
 )
 
 func TestStorageThatCannotFenceAHostIsRefused(t *testing.T) {
@@ -33,5 +34,28 @@ func TestStorageThatCannotFenceAHostIsRefused(t *testing.T) {
 		if err := CheckMount(mount); (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%+v: got %v", test, err)
 		}
+	}
+}
+
+// Bug 610.
+func TestNoGuestBootsOnASoftMount(t *testing.T) {
+	defer func() { listMounts = procfs.GetMounts }()
+	path := filepath.Join(t.TempDir(), "disk.raw")
+	must.Do(t, os.WriteFile(path, make([]byte, 1<<16), 0o600))
+	for _, option := range []string{"hard", "soft", "softerr"} {
+		listMounts = func() ([]*procfs.MountInfo, error) {
+			mounts, err := procfs.GetMounts()
+			for _, m := range mounts {
+				m.SuperOptions[option] = ""
+			}
+			return append(mounts, &procfs.MountInfo{SuperOptions: map[string]string{"soft": ""}}), err // which holds no disk
+		}
+		_, errFirstBoot := Identify(guestfile.Anywhere, path)
+		for step, err := range map[string]error{"a first boot": errFirstBoot, "a restart": CheckBoot(guestfile.Anywhere, path, "", 0), "an arrival from a hard mount": CheckHardMount(path)} {
+			if (err == nil) != (option == "hard") || err != nil && !strings.Contains(err.Error(), "mounted soft") {
+				t.Errorf("with the option %s, the check before %s gives %v", option, step, err)
+			}
+		}
+		must.Do(t, Check(guestfile.Anywhere, path, "")) // a guest that runs on such a mount can leave for another
 	}
 }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -81,7 +82,7 @@ func (c *chain) checkLockable(dirs guestfile.Dirs) error {
 		}
 	}
 	if !c.top().isDevice() {
-		return checkFences(c.top().file)
+		return cmp.Or(CheckHardMount(c.top().file.Name()), checkFences(c.top().file))
 	}
 	path, err := findDeviceLock(dirs, c.top().image)
 	if err != nil {
