@@ -61,7 +61,7 @@ func (r *rig) drain(move *source.Outbound) *trace.Report {
 
 func (r *rig) api() *api {
 	mover := r.a.mover()
-	return &api{self: "A", vms: mover.vms, sender: mover.sender, receiver: mover.receiver, registration: new(registration)}
+	return &api{self: "A", vms: mover.vms, disks: mover.disks, sender: mover.sender, receiver: mover.receiver, registration: new(registration)}
 }
 
 func TestAPreparedMoveWaitsAndThenSendsOnlyWhatHasChanged(t *testing.T) {
