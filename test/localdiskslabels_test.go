@@ -74,6 +74,34 @@ func TestOfTwoCopiesThatAnOperatorHasChosenInTurnTheLaterPrevails(t *testing.T) 
 	t.Log(<-moved)
 }
 
+// Bug 666.
+func TestADomainInDoubtThatIsDeletedKeepsItsTPMAndItsDisks(t *testing.T) {
+	d := newFlushingDomain(t, func(definition *libvirtxml.Domain) {
+		definition.Devices.TPMs = []libvirtxml.DomainTPM{{Model: "tpm-tis", Backend: &libvirtxml.DomainTPMBackend{Emulator: &libvirtxml.DomainTPMBackendEmulator{Version: "2.0"}}}}
+	})
+	definition := filepath.Join(t.TempDir(), "db.xml")
+	must.Do(t, os.WriteFile(definition, []byte(must.Get(d.virshOn("r0h0", "dumpxml", "--inactive", "db-0"))), 0o600))
+	moved := d.cutDestinationAsTheDiskArrives("db-0")
+	tpm := d.onDrive("r0h0", "../libvirt/lib/libvirt/swtpm/"+d.image+"/tpm2/tpm2-00.permall")
+	state := must.Get(os.ReadFile(tpm))
+	d.eventuallyRuns("host", "down", "r1h0")
+	if r := d.try("vm", "delete", "db-0"); r.code == 0 || !strings.Contains(r.String(), "--lose-writes r1h0") {
+		t.Fatalf("the record was deleted while the disks were hidden, or there is no way on: %v", r)
+	}
+	d.eventuallyRuns("recover", "db-0", "--lose-writes", "r1h0")
+	d.ferry("vm", "delete", "db-0")
+	d.eventually("libvirt has forgotten the domain", func() bool {
+		_, err := d.virshOn("r0h0", "dominfo", "db-0")
+		return err != nil
+	})
+	if now, err := os.ReadFile(tpm); !bytes.Equal(now, state) {
+		t.Fatalf("the TPM's state has changed: %v", err)
+	}
+	must.Get(d.virshOn("r0h0", "define", definition))
+	must.Get(d.virshOn("r0h0", "start", "db-0"))
+	t.Log(<-moved)
+}
+
 // Bug 548.
 func TestADiskIsTakenBackOnceItsLabelCanBeWritten(t *testing.T) {
 	l := newLab(t, fleetWithLocalDisk("qemu")).up()

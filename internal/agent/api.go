@@ -118,7 +118,9 @@ func (a *api) Stop(ctx context.Context, req *connect.Request[agentv1.StopRequest
 		return reply(&agentv1.StopResponse{}, nil)
 	}
 	now := vm.State()
-	if move := a.sender.Find(now.Leaving.ID); move != nil && now.InDoubt {
+	if move := a.sender.Find(now.Leaving.ID); move != nil && now.InDoubt && vm.Domain() != nil {
+		err = a.domains.DiscardKeepingTPM(ctx, vm.Spec(), func() error { return move.Delete(ctx) })
+	} else if move != nil && now.InDoubt {
 		err = move.Delete(ctx)
 	} else {
 		a.sender.GiveWay(vm, "the VM is being stopped")

@@ -37,6 +37,10 @@ func (r *Deleter) checkMayDelete(ctx context.Context, req *ferryv1.DeleteVMsRequ
 		case !req.Release && r.libvirtRuns(vm):
 			return outcome.Refusef("libvirt runs %s, and so only libvirt can destroy it\n  try: ferry vm release %[1]s, and then virsh destroy %[1]s", name)
 		}
+		// Without the record, no command could give the hidden disks their names again.
+		if err := r.power.Disks.CheckNotLeaving(ctx, record); err != nil {
+			return err
+		}
 	}
 	if req.Fenced {
 		return r.proof.CheckFenceOf(ctx, req.Names...)

@@ -203,6 +203,16 @@ func (m *Mover) Settle(ctx context.Context, vm fleet.VM) error {
 	return nil // the source makes its own check
 }
 
+// CheckNotLeaving is Settle for a VM whose host reports that the VM's disks are leaving, and asks no host otherwise.
+func (m *Mover) CheckNotLeaving(ctx context.Context, vm fleet.VM) error {
+	for _, found := range m.Fleet.UnsettledDisks() {
+		if found.Id == vm.DisksID() && found.Host == vm.Host && found.Label.Handover().State == handover.DiskLeaving {
+			return m.Settle(ctx, vm)
+		}
+	}
+	return nil
+}
+
 // locate follows the labels from the VM's host, since a restored ledger may be several moves behind.
 func (m *Mover) locate(ctx context.Context, vm fleet.VM) error {
 	d, asked := disks{vm.Name, vm.DisksID()}, map[string]bool{}
