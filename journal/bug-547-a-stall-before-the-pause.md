@@ -11,4 +11,8 @@ The destination now writes its label again when the source is about to pause, an
 
 ## A domain's other disks
 
-Open. While a domain's local disk is followed, a stall of its shared disk stops the whole guest. Each round's `transaction` drains every disk, and `query-named-block-nodes` examines every file, both in QEMU's main loop.
+Fixed in part. While a domain's local disk is followed, a stall of its shared disk stopped the whole guest. Each round's `transaction` drains every disk, and `query-named-block-nodes` examines every file, both in QEMU's main loop.
+
+A round now waits until the storage of the domain's other writable images has answered a `statfs`. A stall that begins during a round's few commands still stops the guest, and so does one of a block device or a network disk.
+
+Separate commands in place of the transaction were considered. From QEMU 8 on, adding the node that holds the bits takes the graph's lock, which also waits for every request. That was not tried.

@@ -187,6 +187,9 @@ func (f *localFiles) follow() error {
 	f.roundTook.Store(int64(fleet.Forever))
 	go func() {
 		for m.copying.Err() == nil {
+			if f.awaitOtherDisks(); m.copying.Err() != nil {
+				return
+			}
 			if err := f.round(false); err != nil {
 				m.giveUp(m.blameForFiles(err))
 			}
@@ -212,6 +215,19 @@ func (f *localFiles) openLog() (_ localdisk.Log, err error) {
 		}
 		return blocks, err
 	}, err
+}
+
+// awaitOtherDisks keeps a round from stopping a domain whose shared storage has stalled. No pause begins meanwhile.
+func (f *localFiles) awaitOtherDisks() {
+	if f.qemu == nil {
+		return
+	}
+	f.asking.Lock()
+	probe := f.qemu.Probe()
+	f.asking.Unlock()
+	f.roundBegan.Store(new(time.Now()))
+	probe()
+	f.roundBegan.Store(nil)
 }
 
 // round sends and flushes the new writes.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,9 +37,11 @@ const (
 type WriteLog struct {
 	domain string
 	ask    func(question string, result any) error // its QEMU
+	paths  []string
 	files  []*loggedFile
 
 	focused bool
+	shared  []string // the other images that QEMU writes, as it last listed them
 
 	socket  string // as QEMU sees it
 	root    string // of QEMU's mount namespace
@@ -59,6 +62,7 @@ type blockNode struct {
 	Name  string `json:"node-name"`
 	Drv   string
 	File  string
+	RO    bool
 	Image struct {
 		Size   int64 `json:"virtual-size"`
 		Format struct {
@@ -95,10 +99,27 @@ func (l *WriteLog) nodes() (map[string]blockNode, error) {
 	var all []blockNode
 	err := l.ask(`{"execute": "query-named-block-nodes", "arguments": {"flat": true}}`, &all)
 	byName := map[string]blockNode{}
+	var shared []string
 	for _, node := range all {
 		byName[node.Name] = node
+		if path := filepath.Join("/", node.File); node.Drv == "file" && !node.RO && !slices.Contains(l.paths, path) {
+			shared = append(shared, path)
+		}
 	}
+	l.shared = shared
 	return byName, err
+}
+
+// Probe returns a function that waits until the storage of the domain's other images answers. Call that
+// before a Take outside the pause: its commands wait for every disk, and hold the guest back meanwhile.
+// The function may overlap the log's methods, and cannot be interrupted.
+func (l *WriteLog) Probe() func() {
+	paths := l.shared
+	return func() {
+		for _, path := range paths {
+			_ = unix.Statfs(path, new(unix.Statfs_t)) // which always asks the server; any answer will do
+		}
+	}
 }
 
 // LogWrites starts a log of the domain's writes to the files at paths. It first removes whatever an
@@ -129,6 +150,7 @@ func (l *WriteLog) Close() {
 }
 
 func (l *WriteLog) begin(paths []string) error {
+	l.paths = paths
 	nodes, err := l.nodes()
 	if err == nil {
 		err = l.removeEarlier(nodes)
