@@ -437,6 +437,15 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 513: a confirmed `virsh define` is lost in a move](bug-513-a-definition-lost-in-a-move.md) | Fixed. |
 | [Bug 501: a disk with an I/O thread loses flushed writes](bug-501-a-cleared-bitmap.md) | Fixed. |
 | [Bug 502: Ferry's bitmap aborts a domain's QEMU](bug-502-a-bitmap-that-aborts-qemu.md) | Fixed. |
+| [Bug 509: an old label overrules an adoption](bug-509-an-old-label.md) | Fixed. |
+| [Bug 510: Ferry deletes a running guest's only disk](bug-510-a-linked-spare.md) | Fixed. |
+| [Bug 547: storage that has stalled before any pause silences a guest](bug-547-a-stall-before-the-pause.md) | Fixed for the destination's drive, and in part for a domain's shared disks. |
+| [Bug 548: one failure to use a label is final](bug-548-a-label-is-tried-once.md) | Fixed. |
+| [Bug 550: a move is aborted if its guest leaves a local disk alone](bug-550-an-idle-disk.md) | Fixed. |
+| [Bug 610: a guest boots or arrives on a soft mount](bug-610-a-soft-mount.md) | Fixed. |
+| [Bug 666: the cure for a domain in doubt loses its TPM, or hides its disk](bug-666-the-cure-for-a-domain-in-doubt.md) | Fixed. |
+| [Bug 710: two live disks of one epoch](bug-710-two-hosts-are-given-up.md) | Fixed. |
+| [Bug 711: a domain with a large qcow2 image never moves](bug-711-a-large-qcow2-image.md) | Fixed. |
 | [Bug 517: a keeper's death ends a guest whose storage never failed](bug-517-returned-reads.md) | Fixed. |
 | [Bug 518: a command that has ended acts again](bug-518-a-late-request.md) | Fixed. |
 | [Bug 519: a repeated deletion takes a group](bug-519-a-name-that-is-a-vm-and-a-group.md) | Fixed. |

@@ -13,7 +13,6 @@ Independent reviews of libvirt's connector, the operator's tools and the core re
 | 662 | 1 | A domain whose QEMU dies as its local disk arrives boots with the template's UEFI variables. |
 | 663 | 1 | An arriving domain overwrites the UEFI variables of a domain that had its name before `virsh domrename`. |
 | 664 | 1 | Ferry cannot undefine a domain with saved memory. An aborted move back lifts the hold on that definition, and `virsh start` runs a second copy. |
-| 666 | 2 | The advised cure for a domain in doubt boots it with an empty TPM, or leaves its local disk hidden. |
 | 667 | 2 | `--if-stuck restart` shuts down a domain whose disk cannot be copied, and boots it on its old host. |
 | 669 | 2 | A wipe or restore forgets a disconnected external VM, and gives its address away. |
 | 674 | 2 | A drain over a path that flaps stayed at 46%, tried both destinations, and ended `partial`. `TestADrainFinishesOverAPathThatFlaps` showed it under load. The cause is not known. |
@@ -27,11 +26,8 @@ These causes are from reading the code.
 | 662 | `RunningFiles` leaves the firmware to QEMU, which writes it only at the resume. |
 | 663 | `isNVRAM` and `isNamedForDomain` go by the name, and nothing asks whether another definition has the file. |
 | 664 | `Conn.Undefine` lacks `DomainUndefineManagedSave`, and nothing holds a confirmed domain again after an abort. |
-| 666 | `endSealed` calls `ConfirmMoved`. `checkMayDelete` ignores labels, and `LoseWrites` needs the record. |
 | 667 | `checkMayStartAgain` and `AdmitBoot` take the copy of local files for granted. |
 | 669 | `keepRecord` keeps only VMs that Ferry boots. |
-
-A reading of bug 502's fix suggests that a large or preallocated qcow2 image may no longer move: each round reads all its tables, and must take under a quarter of `max_silence`. Nobody has tried that.
 
 One lead may be of rank 1: memory that runs out on a destination after a copy is staged may get a resident VM killed.
 
@@ -41,7 +37,7 @@ One lead may be of rank 1: memory that runs out on a destination after a copy is
 | --- | --- |
 | 532 | A private disk may arrive readable. |
 | 539 to 545 | Restarts, reboots, evacuations and returns ignore spread, room, health or exclusions, or forget VMs. |
-| 546 to 550, 558 | Copies of local disks fill a drive, stall, or pass a dry run and cannot move. |
+| 546, 549, 558 | Copies of local disks fill a drive, cannot boot, or pass a dry run and cannot move. |
 | 553, 554, 559 | The move hook's contract and vCPUs' pins are broken. |
 | 563, 564 | A called-off pause is reported as too short, and a guest that powers off beside a full disk is `lost`. |
 
