@@ -307,7 +307,7 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 	obstacles := a.askMoveHook(ctx, req.Msg.Needs)
 	reception := a.domains.NewReception()
 	reception.MayBeOutdated, reception.FromEarlierHost = req.Msg.MayBeOutdated, req.Msg.FromEarlierHost
-	reception.SavedAtShutdown = req.Msg.SavedAtShutdown
+	reception.SavedAtShutdown, reception.MustBeUnedited = req.Msg.SavedAtShutdown, req.Msg.MustBeUnedited
 	for _, name := range req.Msg.Vms {
 		if obstacles[name] != "" {
 			continue
@@ -333,7 +333,7 @@ func (a *api) Admit(ctx context.Context, req *connect.Request[agentv1.AdmitReque
 			obstacles[name] = err.Error()
 		}
 	}
-	return reply(&agentv1.AdmitResponse{Obstacles: obstacles, Drives: a.drivesFor(req.Msg.Needs, obstacles), Relays: true, BootsDomains: true}, ctx.Err()) // a check that was cut short has found nothing
+	return reply(&agentv1.AdmitResponse{Obstacles: obstacles, Drives: a.drivesFor(req.Msg.Needs, obstacles), Relays: true, BootsDomains: true, ReadsImageLogs: true}, ctx.Err()) // a check that was cut short has found nothing
 }
 
 func (a *api) Recover(ctx context.Context, req *connect.Request[agentv1.RecoverRequest]) (*connect.Response[agentv1.RecoverResponse], error) {

@@ -16,6 +16,9 @@ import (
 
 func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.ShowDefinitionRequest]) (*connect.Response[agentv1.ShowDefinitionResponse], error) {
 	record, err := a.records.Read(ctx, req.Msg.Vm)
+	if err == nil && req.Msg.Adopt && record.VM.Host == a.self && !record.VM.Move.UnderWay() {
+		err = a.domains.AdoptDefined(ctx, record.VM.Spec)
+	}
 	if err == nil && req.Msg.HoldBack {
 		if err = a.starts.checkMayStop(a.registration, req.Msg.Vm, req.Msg.Term); err == nil {
 			err = a.vms.HoldBack(ctx, record.VM.Spec)

@@ -4608,8 +4608,10 @@ type ShowDefinitionRequest struct {
 	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
 	// The domain may be about to boot elsewhere. The host stops libvirt from starting the domain, and
 	// the call fails if the domain is running.
-	HoldBack      bool  `protobuf:"varint,2,opt,name=hold_back,json=holdBack,proto3" json:"hold_back,omitempty"`
-	Term          *Term `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
+	HoldBack bool  `protobuf:"varint,2,opt,name=hold_back,json=holdBack,proto3" json:"hold_back,omitempty"`
+	Term     *Term `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The domain last ran on this host, so libvirt's definition there is the true one, even if no agent has noted that.
+	Adopt         bool `protobuf:"varint,4,opt,name=adopt,proto3" json:"adopt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4663,6 +4665,13 @@ func (x *ShowDefinitionRequest) GetTerm() *Term {
 		return x.Term
 	}
 	return nil
+}
+
+func (x *ShowDefinitionRequest) GetAdopt() bool {
+	if x != nil {
+		return x.Adopt
+	}
+	return false
 }
 
 type ShowDefinitionResponse struct {
@@ -4732,7 +4741,9 @@ type Definition struct {
 	LocalTpm    bool   `protobuf:"varint,6,opt,name=local_tpm,json=localTpm,proto3" json:"local_tpm,omitempty"`
 	TpmIsPacked bool   `protobuf:"varint,7,opt,name=tpm_is_packed,json=tpmIsPacked,proto3" json:"tpm_is_packed,omitempty"`
 	// The host from which the definition came. The controller fills this in.
-	Host          string `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
+	Host string `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
+	// The hosts that have since been given the domain, to boot it from this definition. The controller fills this in too.
+	Heirs         []string `protobuf:"bytes,9,rep,name=heirs,proto3" json:"heirs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4821,6 +4832,13 @@ func (x *Definition) GetHost() string {
 		return x.Host
 	}
 	return ""
+}
+
+func (x *Definition) GetHeirs() []string {
+	if x != nil {
+		return x.Heirs
+	}
+	return nil
 }
 
 type NoteDefinitionSavedRequest struct {
@@ -5135,8 +5153,10 @@ type AdmitRequest struct {
 	FromEarlierHost bool `protobuf:"varint,21,opt,name=from_earlier_host,json=fromEarlierHost,proto3" json:"from_earlier_host,omitempty"`
 	// Those copies were saved as the domains were told to shut down, and will do if no image log was kept.
 	SavedAtShutdown bool `protobuf:"varint,22,opt,name=saved_at_shutdown,json=savedAtShutdown,proto3" json:"saved_at_shutdown,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Those copies will not do if their hosts have noted a later edit.
+	MustBeUnedited bool `protobuf:"varint,40,opt,name=must_be_unedited,json=mustBeUnedited,proto3" json:"must_be_unedited,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdmitRequest) Reset() {
@@ -5211,6 +5231,13 @@ func (x *AdmitRequest) GetSavedAtShutdown() bool {
 	return false
 }
 
+func (x *AdmitRequest) GetMustBeUnedited() bool {
+	if x != nil {
+		return x.MustBeUnedited
+	}
+	return false
+}
+
 // `obstacles` says why the host could not run each VM. The planner, and not the host, checks memory
 // and spread.
 type AdmitResponse struct {
@@ -5221,9 +5248,11 @@ type AdmitResponse struct {
 	// The host can take a domain whose pages Ferry carries itself.
 	Relays bool `protobuf:"varint,10,opt,name=relays,proto3" json:"relays,omitempty"`
 	// The host can boot a domain. With to_boot, its needs are those of Definition.packed.
-	BootsDomains  bool `protobuf:"varint,20,opt,name=boots_domains,json=bootsDomains,proto3" json:"boots_domains,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BootsDomains bool `protobuf:"varint,20,opt,name=boots_domains,json=bootsDomains,proto3" json:"boots_domains,omitempty"`
+	// The host checks a definition that may be outdated against its domain's image log.
+	ReadsImageLogs bool `protobuf:"varint,40,opt,name=reads_image_logs,json=readsImageLogs,proto3" json:"reads_image_logs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdmitResponse) Reset() {
@@ -5280,6 +5309,13 @@ func (x *AdmitResponse) GetRelays() bool {
 func (x *AdmitResponse) GetBootsDomains() bool {
 	if x != nil {
 		return x.BootsDomains
+	}
+	return false
+}
+
+func (x *AdmitResponse) GetReadsImageLogs() bool {
+	if x != nil {
+		return x.ReadsImageLogs
 	}
 	return false
 }
@@ -7120,16 +7156,17 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\twithin_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13 \x00R\bwithinNs\x12%\n" +
 	"\x05bytes\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"n\n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\x84\x01\n" +
 	"\x15ShowDefinitionRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x1b\n" +
 	"\thold_back\x18\x02 \x01(\bR\bholdBack\x12(\n" +
-	"\x04term\x18\x03 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\"w\n" +
+	"\x04term\x18\x03 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\x12\x14\n" +
+	"\x05adopt\x18\x04 \x01(\bR\x05adopt\"w\n" +
 	"\x16ShowDefinitionResponse\x12:\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1a.ferry.agent.v1.DefinitionR\n" +
 	"definition\x12!\n" +
-	"\aversion\x18\x02 \x01(\x04B\a\xbaH\x042\x02(\x00R\aversion\"\xab\x02\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xbaH\x042\x02(\x00R\aversion\"\xd2\x02\n" +
 	"\n" +
 	"Definition\x126\n" +
 	"\x06domain\x18\x01 \x01(\v2\x16.ferry.agent.v1.DomainB\x06\xbaH\x03\xc8\x01\x01R\x06domain\x12!\n" +
@@ -7140,7 +7177,8 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"localDisks\x12\x1b\n" +
 	"\tlocal_tpm\x18\x06 \x01(\bR\blocalTpm\x12\"\n" +
 	"\rtpm_is_packed\x18\a \x01(\bR\vtpmIsPacked\x12\x1b\n" +
-	"\x04host\x18\b \x01(\tB\a\xbaH\x04r\x02(@R\x04host\"h\n" +
+	"\x04host\x18\b \x01(\tB\a\xbaH\x04r\x02(@R\x04host\x12%\n" +
+	"\x05heirs\x18\t \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80 \"\x04r\x02(@R\x05heirs\"h\n" +
 	"\x1aNoteDefinitionSavedRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12 \n" +
@@ -7167,24 +7205,26 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a<\n" +
 	"\x0eObstaclesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdc\x02\n" +
 	"\fAdmitRequest\x12\x10\n" +
 	"\x03vms\x18\x01 \x03(\tR\x03vms\x12=\n" +
 	"\x05needs\x18\x02 \x03(\v2'.ferry.agent.v1.AdmitRequest.NeedsEntryR\x05needs\x12\x17\n" +
 	"\ato_boot\x18\x03 \x01(\bR\x06toBoot\x12&\n" +
 	"\x0fmay_be_outdated\x18\x14 \x01(\bR\rmayBeOutdated\x12*\n" +
 	"\x11from_earlier_host\x18\x15 \x01(\bR\x0ffromEarlierHost\x12*\n" +
-	"\x11saved_at_shutdown\x18\x16 \x01(\bR\x0fsavedAtShutdown\x1a8\n" +
+	"\x11saved_at_shutdown\x18\x16 \x01(\bR\x0fsavedAtShutdown\x12(\n" +
+	"\x10must_be_unedited\x18( \x01(\bR\x0emustBeUnedited\x1a8\n" +
 	"\n" +
 	"NeedsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x94\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xbe\x03\n" +
 	"\rAdmitResponse\x12R\n" +
 	"\x06drives\x18< \x03(\v2).ferry.agent.v1.AdmitResponse.DrivesEntryB\x0f\xbaH\f\x9a\x01\t\x10\x80 \"\x04r\x02(@R\x06drives\x12b\n" +
 	"\tobstacles\x18\x01 \x03(\v2,.ferry.agent.v1.AdmitResponse.ObstaclesEntryB\x16\xbaH\x13\x9a\x01\x10\x10\x80 \"\x04r\x02(@*\x05r\x03\x18\x80 R\tobstacles\x12\x16\n" +
 	"\x06relays\x18\n" +
 	" \x01(\bR\x06relays\x12#\n" +
-	"\rboots_domains\x18\x14 \x01(\bR\fbootsDomains\x1aP\n" +
+	"\rboots_domains\x18\x14 \x01(\bR\fbootsDomains\x12(\n" +
+	"\x10reads_image_logs\x18( \x01(\bR\x0ereadsImageLogs\x1aP\n" +
 	"\vDrivesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.ferry.agent.v1.DriveR\x05value:\x028\x01\x1a<\n" +

@@ -46,6 +46,9 @@ type definitionState struct {
 	savedUnder     string // an incarnation of the store
 	savedAt        time.Time
 
+	noted     libvirt.Revision // that shared storage is known to have
+	looksOwed int              // for later edits
+
 	held       bool
 	heldBackAt time.Time
 	idleRounds int // since it had a copy
@@ -99,7 +102,7 @@ func (h *Host) DescribeDomain(ctx context.Context, vm fleet.Spec) (p libvirt.Por
 		if len(p.LocalFiles) > 0 { // so the domain needs none
 			log = libvirt.ImageLog{}
 		}
-		h.definitions.edit(vm.Name, func(d *definitionState) { d.nvramPath, d.log = about.NVRAMPath, log })
+		h.definitions.edit(vm.Name, func(d *definitionState) { d.nvramPath, d.log, d.noted = about.NVRAMPath, log, log.Revision })
 		if log.Failure != "" && log.Failure != before.Failure {
 			h.config.Log.Warn("the domain has no image log, so it needs --new-disk to boot elsewhere if this host dies", "vm", vm.Name, "reason", log.Failure)
 		}
@@ -127,14 +130,14 @@ func (h *Host) HoldBack(ctx context.Context, vm fleet.Spec) error {
 func (h *Host) ConfirmDomain(ctx context.Context, name string, mayConfirm func() error) error {
 	return h.whileAbsent(ctx, name, func() error {
 		held := h.definitions.get(name)
-		record, err := h.config.Records.Read(ctx, name)
+		record, released, err := h.readDomain(ctx, name, held.UUID)
 		switch vm, err := record.VM, cmp.Or(err, mayConfirm()); {
 		case err != nil || !held.held:
 			return err
-		case vm.Domain.UUID != held.UUID:
+		case released:
 			h.config.Log.Warn("a domain is no longer Ferry's, and may run on another host, so its autostart is turned off", "vm", name)
 			return h.config.Domains.Disown(ctx, specOf(held.Marker))
-		case vm.Host == h.config.Self.Name && !vm.Move.UnderWay():
+		case vm.Domain.UUID == held.UUID && vm.Host == h.config.Self.Name && !vm.Move.UnderWay():
 			return h.config.Domains.Confirm(h.ctx, vm.Spec)
 		}
 		return nil
@@ -161,6 +164,7 @@ func (h *Host) keepWatchingDefinitions() {
 		return
 	}
 	go h.keepCheckingImageLogs()
+	go h.keepNotingEdits()
 	domains := h.config.Domains
 	for ok := true; ok; ok = wait.For(h.ctx, leftoverInterval) {
 		for _, c := range h.All() {
@@ -228,9 +232,9 @@ func (h *Host) checkAdoption(m libvirt.Marker, undefine bool) error {
 		if _, moving := domains.Markers.Read(m.UUID); moving || domains.Holds(m.Name) {
 			return false, false, nil
 		}
-		record, err := h.config.Records.Read(h.ctx, m.Name)
+		record, released, err := h.readDomain(h.ctx, m.Name, m.UUID)
 		move.To = record.VM.Host
-		released = record.VM.Domain.UUID != m.UUID && domains.Adoptions().IsConfirmed(m.UUID)
+		released = released && domains.Adoptions().IsConfirmed(m.UUID)
 		return released, ownerOf(record, m.UUID, h.config.Self.Name) == domain.AnotherHost, err
 	}
 	// A first look comes without the VM's room, so as not to hold up its boot.

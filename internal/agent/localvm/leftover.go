@@ -65,8 +65,7 @@ func (h *Host) CheckJoined(vm string) error {
 // look comes without the VM's room, so as not to hold up the agent that is taking the domain back.
 func (h *Host) unjoinIfReleased(joined libvirt.Joined) error {
 	isReleased := func() (bool, error) {
-		record, err := h.config.Records.Read(h.ctx, joined.Name)
-		isOther := !record.Exists || record.VM.Domain.UUID != joined.UUID
+		record, isOther, err := h.readDomain(h.ctx, joined.Name, joined.UUID)
 		return err == nil && (isOther || ownerOf(record, joined.UUID, h.config.Self.Name) == domain.AnotherHost), err
 	}
 	if released, err := isReleased(); !released {

@@ -162,7 +162,7 @@ func (h *Host) editKept(vm string, replace func(old handover.Record) handover.Re
 
 // keepRecord is editKept for the record of a running copy, or with the zero record for a VM that has gone.
 func (h *Host) keepRecord(vm string, record handover.Record) (awaitDisk func()) {
-	if !record.VM.Hypervisor.Abilities().Boots {
+	if record.VM.Hypervisor == fleet.External {
 		record = handover.Record{}
 	}
 	return h.editKept(vm, func(handover.Record) handover.Record { return record })
@@ -215,6 +215,24 @@ func (h *Host) CheckKept(ctx context.Context, vm string) error {
 	}
 	h.followKept(vm, kept, record)
 	return nil
+}
+
+// readDomain returns the record of a domain's name, and whether the domain is no longer Ferry's. The
+// store may only have forgotten it, so the host first tries to put back the record that it keeps.
+func (h *Host) readDomain(ctx context.Context, name, uuid string) (record handover.Record, released bool, err error) {
+	kept, _ := h.stopped.get(name) // first, since it is dropped only after a reading that proves a release
+	if record, err = h.config.Records.Read(ctx, name); err != nil || record.VM.Domain.UUID == uuid {
+		return record, false, err
+	}
+	if kept.VM.Domain.UUID != uuid {
+		return record, true, nil
+	}
+	if err := h.CheckKept(ctx, name); err != nil {
+		return record, false, err
+	}
+	kept, _ = h.stopped.get(name)
+	record, err = h.config.Records.Read(ctx, name)
+	return record, err == nil && record.VM.Domain.UUID != uuid && kept.VM.Domain.UUID != uuid, err
 }
 
 // recordUnadopted puts back the record of a VM whose keeper does not answer, if the store has lost

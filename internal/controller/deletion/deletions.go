@@ -46,7 +46,7 @@ type deletion struct {
 func (r *Deleter) deletionOf(entry ledger.Entry, unproven bool) deletion {
 	vm := entry.VM
 	d := deletion{Incarnation: entry.Incarnation, VM: vm}
-	if !vm.Hypervisor.Abilities().Boots {
+	if vm.Hypervisor == fleet.External {
 		return d
 	}
 	d.Absence = backup.Absence{VM: vm.Name, Hosts: r.hostsAway(vm)}

@@ -76,6 +76,9 @@ func (d *Driver) assign(ctx context.Context, p *pursuit) error {
 		if err == nil && host != vm.Host {
 			err = d.mender.CheckNoStrayWaits(ctx, fleet.VM{Spec: vm.Spec, Host: host})
 		}
+		if err == nil {
+			err = d.addHeir(ctx, vm, p.definition, host)
+		}
 		if home, _ := d.Fleet.Host(vm.Host); err != nil && p.goal.MayStay && p.goal.At == "" && home.Labels.Has(vm.Policy.Require) {
 			p.vm.VM, err = d.stay(ctx, vm, spec)
 		} else if err == nil {

@@ -10,7 +10,6 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/adoption"
@@ -18,7 +17,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/leader"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/fleet"
-	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/system/wait"
 )
 
@@ -34,6 +32,7 @@ import (
 func (d *Driver) KeepDefinitions() {
 	var visits sync.WaitGroup
 	defer visits.Wait()
+	visits.Go(d.keepFindingUnsaved)
 	var busy sync.Map
 	slots := make(chan struct{}, leader.HostsAskedAtOnce)
 	hasNews := func(h *inventory.Host) bool {
@@ -88,7 +87,7 @@ func (d *Driver) confirmDomain(ctx context.Context, host string, held *agentv1.U
 	case vm.Host != host || vm.Move.UnderWay():
 		return nil
 	default:
-		err = cmp.Or(d.proof.CheckRunsNowhereElse(ctx, vm, false), d.checkLibvirtRunsNoCopy(vm, host))
+		err = cmp.Or(d.proof.CheckRunsNowhereElse(ctx, vm, false), d.proof.CheckHostIsLatest(ctx, vm), d.checkLibvirtRunsNoCopy(vm, host))
 	}
 	if err == nil {
 		_, err = d.Fleet.AgentOf(host).ConfirmDomain(ctx, connect.NewRequest(&agentv1.ConfirmDomainRequest{Vm: held.Name, Term: term}))
@@ -114,7 +113,17 @@ func (d *Driver) checkLibvirtRunsNoCopy(vm fleet.VM, except string) error {
 // saveDefinition gets a domain's definition from its host, and stores it. It returns nil if the host has none.
 func (d *Driver) saveDefinition(ctx context.Context, vm fleet.VM, holdBack bool) (*agentv1.Definition, error) {
 	incarnation, agent, term := d.Fleet.Incarnation(), d.Fleet.AgentOf(vm.Host), d.Fleet.Term()
-	shown, err := agent.ShowDefinition(ctx, connect.NewRequest(&agentv1.ShowDefinitionRequest{Vm: vm.Name, HoldBack: holdBack, Term: term}))
+	request := &agentv1.ShowDefinitionRequest{Vm: vm.Name, HoldBack: holdBack, Term: term}
+	shown, err := agent.ShowDefinition(ctx, connect.NewRequest(request))
+	if err == nil && shown.Msg.Definition == nil && !d.Fleet.Recovery().Recovering() {
+		stored, errStored := d.storedDefinition(ctx, vm)
+		if errStored != nil {
+			return nil, errStored
+		}
+		if request.Adopt = !slices.Contains(stored.GetHeirs(), vm.Host); request.Adopt { // an heir's would be from before it got the domain
+			shown, err = agent.ShowDefinition(ctx, connect.NewRequest(request))
+		}
+	}
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		return nil, outcome.Refusef("the agent of %s is too old to have its domains booted by Ferry\n  try: upgrade that agent, or use virsh", vm.Host)
 	} else if err != nil {
@@ -122,7 +131,7 @@ func (d *Driver) saveDefinition(ctx context.Context, vm fleet.VM, holdBack bool)
 	}
 	definition := shown.Msg.Definition
 	if definition != nil {
-		definition.Host = vm.Host
+		definition.Host, definition.Heirs = vm.Host, nil
 		err = d.storeDefinition(ctx, vm, definition, term.GetRequest())
 	}
 	if err == nil { // if this fails, the host offers the definition again
@@ -141,22 +150,6 @@ func (d *Driver) SaveArrival(ctx context.Context, vm fleet.VM) {
 	}
 }
 
-// storeDefinition writes a domain's definition to the ledger, unless a later request has been
-// answered or the domain has changed hosts.
-func (d *Driver) storeDefinition(ctx context.Context, vm fleet.VM, definition *agentv1.Definition, request int64) error {
-	d.shown.Lock()
-	d.shown.latest[vm.Name] = max(d.shown.latest[vm.Name], request)
-	d.shown.Unlock()
-	return d.Ledger.UpdateDocument(ctx, ledgerv1.DefinitionPrefix+vm.Name, func(old []byte) ([]byte, error) {
-		d.shown.Lock()
-		defer d.shown.Unlock()
-		if now, _ := d.Fleet.VM(vm.Name); now.Host != vm.Host || d.shown.latest[vm.Name] != request {
-			return old, nil
-		}
-		return proto.Marshal(definition)
-	})
-}
-
 // definitionOf returns a domain's definition, from its host or else from the ledger, or nil if
 // neither has it. mustStay says why no other host may boot the domain from that definition, if so.
 func (d *Driver) definitionOf(ctx context.Context, p *pursuit, holdBack bool) (definition *agentv1.Definition, mustStay string, err error) {
@@ -166,24 +159,15 @@ func (d *Driver) definitionOf(ctx context.Context, p *pursuit, holdBack bool) (d
 		definition, err = d.saveDefinition(ctx, vm, holdBack)
 	}
 	loss := definition.GetLoss()
+	p.mayBeOutdated, p.fromEarlierHost = false, false
 	if err == nil && definition == nil {
-		definition, err = d.storedDefinition(ctx, vm)
-		p.mayBeOutdated = definition != nil && !p.goal.NewDisk
-		p.fromEarlierHost = definition.GetHost() != vm.Host && (isGone || !vm.Stopped && !p.assigned)
-		switch loss = definition.GetLoss(); {
-		case definition.GetLocalTpm() && !definition.TpmIsPacked:
-			loss = "the state of its TPM"
-		case definition.GetLocalTpm() && isGone:
-			loss = "any change to the state of its TPM since it was last seen shut off"
-		case isGone && d.Fleet.Recovery().Forgot && p.vm.Stale:
-			loss = "any change to its definition since the store's backup"
-		}
+		definition, loss, mustStay, err = d.fallBackOnStored(ctx, p, isGone)
 	}
 	switch {
 	case err != nil:
 		return nil, "", err
-	case definition == nil:
-		return nil, "Ferry has no copy of its definition", nil
+	case mustStay != "":
+		return definition, mustStay, nil
 	case definition.Obstacle != "":
 		return definition, definition.Obstacle, nil
 	case loss != "" && !p.goal.LoseState:
@@ -195,15 +179,6 @@ func (d *Driver) definitionOf(ctx context.Context, p *pursuit, holdBack bool) (d
 func (d *Driver) isGone(name string) bool {
 	host, registered := d.Fleet.Host(name)
 	return !registered || host.Down && host.Report.Silent()
-}
-
-func (d *Driver) storedDefinition(ctx context.Context, vm fleet.VM) (*agentv1.Definition, error) {
-	document, err := d.Ledger.Document(ctx, ledgerv1.DefinitionPrefix+vm.Name)
-	definition := new(agentv1.Definition)
-	if err != nil || proto.Unmarshal(document, definition) != nil || definition.GetDomain().GetUuid() != vm.Domain.UUID {
-		return nil, err
-	}
-	return definition, nil
 }
 
 // locateDomain finds the hosts that could boot a domain which does not run.

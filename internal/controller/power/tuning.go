@@ -32,3 +32,6 @@ const (
 	// pursuitTimeout bounds the work on one goal, beyond its guest's grace. It is a guess that outlasts any boot.
 	pursuitTimeout = 15 * time.Minute
 )
+
+// findUnsavedInterval is how often the leader looks for shut-off domains whose hosts have saved no definition. It is a guess.
+const findUnsavedInterval = 5 * time.Second

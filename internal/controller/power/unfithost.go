@@ -83,16 +83,21 @@ func (d *Driver) keepToSharers(ctx context.Context, p *pursuit) error {
 // obstacleToBoot has a host look at the VM's disk, kernel and machine, as it does for a boot.
 // It returns "" if the host could boot the VM.
 func (d *Driver) obstacleToBoot(ctx context.Context, host string, p *pursuit) (string, error) {
-	vm := p.vm.Name
+	vm, isGone := p.vm.Name, d.isGone(p.vm.Host)
+	savedAtShutdown := p.goal.Ends && !isGone
 	answer, err := d.Fleet.AgentOf(host).Admit(ctx, connect.NewRequest(&agentv1.AdmitRequest{
 		Vms: []string{vm}, ToBoot: true, Needs: map[string][]byte{vm: p.definition.GetPacked()},
-		MayBeOutdated: p.mayBeOutdated, FromEarlierHost: p.fromEarlierHost, SavedAtShutdown: p.goal.Ends && !d.isGone(p.vm.Host),
+		MayBeOutdated: p.mayBeOutdated, FromEarlierHost: p.fromEarlierHost, SavedAtShutdown: savedAtShutdown,
+		MustBeUnedited: isGone && p.mayBeOutdated && !p.goal.LoseState,
 	}))
 	if err != nil {
 		return "", outcome.FromAgent("check that "+vm+" could boot", host, err)
 	}
 	if p.vm.Hypervisor == fleet.Libvirt && !answer.Msg.BootsDomains {
 		return "the agent is too old to boot a domain", nil
+	}
+	if p.mayBeOutdated && !savedAtShutdown && !answer.Msg.ReadsImageLogs {
+		return "the agent is too old to check a saved definition; upgrade it", nil
 	}
 	return answer.Msg.Obstacles[vm], nil
 }

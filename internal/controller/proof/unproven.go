@@ -112,6 +112,23 @@ func (p *Prover) CheckSettingsAreLatest(ctx context.Context, vms []fleet.VM) err
 	return nil
 }
 
+// CheckHostIsLatest fails if a host or a controller may yet put back a record that gives the VM to
+// another host. Call it before trusting what the recorded host has of a domain.
+func (p *Prover) CheckHostIsLatest(ctx context.Context, vm fleet.VM) error {
+	if vm.Incarnation == p.Fleet.Incarnation() {
+		return nil
+	}
+	return p.CheckNothingIsForgotten(ctx, "a later host than the record of "+vm.Name)
+}
+
+// CheckNothingIsForgotten is awaitRecovery, but waits for no host after a restart that has lost nothing.
+func (p *Prover) CheckNothingIsForgotten(ctx context.Context, subject string) error {
+	if p.Fleet.Recovery().Recovering() && p.proveIntact(ctx) == nil && p.Fleet.IsIntact() {
+		return nil
+	}
+	return p.awaitRecovery(ctx, subject)
+}
+
 // awaitRecovery returns once the store is not recovering, and the inventory shows what was put back.
 func (p *Prover) awaitRecovery(ctx context.Context, subject string) error {
 	if current, err := p.AdvanceRecovery(ctx); err != nil || !current.Recovering() {

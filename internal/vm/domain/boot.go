@@ -27,6 +27,24 @@ func (c Config) NoteAdopted(vm fleet.Spec, arriving bool) error {
 	return c.Adoptions().Add(libvirt.Marker{Name: vm.Name, UUID: vm.Domain.UUID, Arriving: arriving})
 }
 
+// AdoptDefined is NoteAdopted for a domain of this host that has been shut off since a release that
+// noted none. It does nothing unless libvirt has the domain.
+func (c Config) AdoptDefined(ctx context.Context, vm fleet.Spec) error {
+	_, moving := c.Markers.Read(vm.Domain.UUID)
+	if _, noted := c.Adoptions().Find(vm.Domain.UUID); noted || moving {
+		return nil
+	}
+	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error {
+		switch text, err := daemon.DomainGetXMLDesc(domain, virt.DomainXMLInactive); {
+		case virt.IsNotFound(err), err == nil && libvirt.IsPlaceholder(text):
+			return nil
+		case err != nil:
+			return err
+		}
+		return c.NoteAdopted(vm, false)
+	})
+}
+
 var (
 	// ErrNoDefinition means that this host has no definition of the domain that is Ferry's.
 	ErrNoDefinition = errors.New("this host has no definition of the domain")

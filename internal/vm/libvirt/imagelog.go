@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	virt "github.com/digitalocean/go-libvirt"
+	"github.com/google/uuid"
 	"golang.org/x/sys/unix"
 	"libvirt.org/go/libvirtxml"
 )
@@ -34,13 +35,16 @@ type ImageLog struct {
 	Mark    string `json:"mark,omitzero"`
 	Failure string `json:"failure,omitzero"` // why the domain has no log
 
+	Revision Revision `json:"revision,omitzero"`
+
 	user User // on the host that has made the log
 }
 
 // IsSpoilt reports whether a log that Mark has returned no longer proves anything.
 func (l ImageLog) IsSpoilt() bool {
-	mark, _ := l.user.lastMark(l.Path) // the log may have been deleted
-	return mark != l.Mark
+	mark, _ := l.user.lastMark(l.Path)         // the log may have been deleted
+	revision, _ := l.user.readRevision(l.Path) // likewise
+	return mark != l.Mark || revision != l.Revision
 }
 
 // switchEvents are QEMU's trace events for the opening of an image, and for a block job's pivot.
@@ -132,12 +136,16 @@ var errChanging = errors.New("the domain is starting, switching to another image
 // marking has a mutex for each domain, or one call could delete the log that another is making.
 var marking sync.Map
 
+func lockLog(id string) (unlock func()) {
+	turn, _ := marking.LoadOrStore(id, new(sync.Mutex))
+	turn.(*sync.Mutex).Lock()
+	return turn.(*sync.Mutex).Unlock
+}
+
 // Mark has QEMU write a new mark to the domain's log. Call it before reading the definition. If the
 // domain can have no log, the result has a Failure.
 func (l ImageLogger) Mark(c *Conn, domain virt.Domain) (ImageLog, error) {
-	turn, _ := marking.LoadOrStore(domain.UUID, new(sync.Mutex))
-	turn.(*sync.Mutex).Lock()
-	defer turn.(*sync.Mutex).Unlock()
+	defer lockLog(uuid.UUID(domain.UUID).String())()
 	before, err := c.Definition(domain)
 	host, errHost := c.thisHost()
 	if err := cmp.Or(err, errHost); err != nil || !before.writesDisks() {
@@ -146,6 +154,12 @@ func (l ImageLogger) Mark(c *Conn, domain virt.Domain) (ImageLog, error) {
 	log := ImageLog{user: host.user}
 	if log.Path, err = l.pathFor(host, before); err == nil {
 		log.Mark, err = l.markAt(log.Path, host, domain, before)
+	}
+	if nvram := before.nvramPath(); err == nil {
+		if nvram != "" && host.IsShared(nvram) {
+			nvram = ""
+		}
+		log.Revision, err = host.user.writeRevision(log.Path, domain.Name, nvram)
 	}
 	after, errAfter := c.Definition(domain) // which also shows that the daemon has not gone
 	if errAfter != nil {
@@ -230,15 +244,28 @@ func writeNewFile(path, text string) error {
 	return errors.Join(err, file.Close())
 }
 
-// removeImageLog acts as the log's owner if the storage squashes root. So does the hook.
+// removeImageLog also removes the Revision beside the log.
 func removeImageLog(path string) error {
-	var stat unix.Stat_t
-	for at := path; errors.Is(unix.Lstat(at, &stat), os.ErrPermission); { // or as a closed directory's
-		at = filepath.Dir(at)
+	if path == "" {
+		return nil
 	}
-	err := User{int(stat.Uid), int(stat.Gid)}.look(func() error { return os.Remove(path) })
+	return errors.Join(removeAsOwner(path), removeAsOwner(path+revisionSuffix))
+}
+
+// removeAsOwner acts as the file's owner if the storage squashes root. So does the hook.
+func removeAsOwner(path string) error {
+	err := ownerOfPath(path).look(func() error { return os.Remove(path) })
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
 	return err
+}
+
+// ownerOfPath returns the owner of a file, or of the closed directory that hides it.
+func ownerOfPath(path string) User {
+	var stat unix.Stat_t
+	for errors.Is(unix.Lstat(path, &stat), os.ErrPermission) {
+		path = filepath.Dir(path)
+	}
+	return User{int(stat.Uid), int(stat.Gid)}
 }

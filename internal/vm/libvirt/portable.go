@@ -237,6 +237,11 @@ func (r *Reception) AdmitPortable(c *Conn, p Portable) (string, error) {
 			return "", err
 		}
 	}
+	if r.MustBeUnedited {
+		if err := host.checkUnedited(p.Log, definition.Name()); err != nil {
+			return "", err
+		}
+	}
 	if _, err := c.CheckFiles(p.Files); err != nil {
 		return "", err
 	}

@@ -30,6 +30,9 @@ type Reception struct {
 	// SavedAtShutdown means that a reboot has just saved them, so one that has no ImageLog will do.
 	MayBeOutdated, FromEarlierHost, SavedAtShutdown bool
 
+	// MustBeUnedited refuses a saved definition whose Revision is no longer the latest.
+	MustBeUnedited bool
+
 	planned []claims // of the domains that have passed so far
 }
 

@@ -1,0 +1,113 @@
+package power
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
+	"github.com/tallowmere/ferry/internal/controller/leader"
+	"github.com/tallowmere/ferry/internal/fleet"
+	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
+	"github.com/tallowmere/ferry/internal/system/wait"
+)
+
+// This file keeps the ledger's copy of each domain's definition, and decides when a domain may boot from it.
+//
+// A copy counts only if the domain's present host has saved it, or is an heir: a host that was given
+// the domain in order to boot it from that very copy. Any other host may have changed the definition
+// unseen, and may not hold the domain back when it next boots.
+
+// storeDefinition writes a domain's definition to the ledger, unless a later request has been
+// answered or the domain has changed hosts.
+func (d *Driver) storeDefinition(ctx context.Context, vm fleet.VM, definition *agentv1.Definition, request int64) error {
+	d.shown.Lock()
+	d.shown.latest[vm.Name] = max(d.shown.latest[vm.Name], request)
+	d.shown.Unlock()
+	return d.Ledger.UpdateDocument(ctx, ledgerv1.DefinitionPrefix+vm.Name, func(old []byte) ([]byte, error) {
+		d.shown.Lock()
+		defer d.shown.Unlock()
+		if now, _ := d.Fleet.VM(vm.Name); now.Host != vm.Host || d.shown.latest[vm.Name] != request {
+			return old, nil
+		}
+		return proto.Marshal(definition)
+	})
+}
+
+// storedDefinition is nil if the ledger has none.
+func (d *Driver) storedDefinition(ctx context.Context, vm fleet.VM) (*agentv1.Definition, error) {
+	document, err := d.Ledger.Document(ctx, ledgerv1.DefinitionPrefix+vm.Name)
+	definition := new(agentv1.Definition)
+	if err != nil || proto.Unmarshal(document, definition) != nil || definition.GetDomain().GetUuid() != vm.Domain.UUID {
+		return nil, err
+	}
+	return definition, nil
+}
+
+// addHeir must succeed before a domain's record goes to the host that is to boot it from a definition.
+func (d *Driver) addHeir(ctx context.Context, vm fleet.VM, definition *agentv1.Definition, host string) error {
+	if definition == nil || host == vm.Host || slices.Contains(definition.Heirs, host) {
+		return nil
+	}
+	definition.Heirs = append(definition.Heirs, host)
+	return d.storeDefinition(ctx, vm, definition, d.Fleet.Term().GetRequest())
+}
+
+// fallBackOnStored is definitionOf for a domain whose host is gone, or has no definition. loss is what the ledger's copy lacks.
+func (d *Driver) fallBackOnStored(ctx context.Context, p *pursuit, isGone bool) (definition *agentv1.Definition, loss, mustStay string, err error) {
+	vm := p.vm.VM
+	if definition, err = d.storedDefinition(ctx, vm); definition == nil {
+		return nil, "", "Ferry has no copy of its definition", err
+	}
+	if definition.Host != vm.Host && !slices.Contains(definition.Heirs, vm.Host) {
+		mustStay = fmt.Sprintf("Ferry's copy of its definition is from before it came to its last host, %s, which may also start it again by itself; "+
+			"start it on %[1]s, or keep %[1]s off until the domain is undefined there, and define and adopt it elsewhere by hand", vm.Host)
+		if isGone || !p.goal.NewDisk {
+			return nil, "", mustStay, nil
+		}
+		definition.Host = vm.Host // so the host prefers any definition that it has and does not show
+	}
+	p.mayBeOutdated = !p.goal.NewDisk
+	p.fromEarlierHost = definition.Host != vm.Host && (isGone || !vm.Stopped && !p.assigned)
+	switch loss = definition.Loss; {
+	case definition.LocalTpm && !definition.TpmIsPacked:
+		loss = "the state of its TPM"
+	case definition.LocalTpm && isGone:
+		loss = "any change to the state of its TPM since it was last seen shut off"
+	case isGone && d.Fleet.Recovery().Forgot && p.vm.Stale:
+		loss = "any change to its definition since the store's backup"
+	}
+	return definition, loss, mustStay, nil
+}
+
+// keepFindingUnsaved saves the definitions that their hosts do not offer, until the term ends. An agent
+// knows nothing of a domain that has been shut off since a release that kept no definitions.
+func (d *Driver) keepFindingUnsaved() {
+	savedBy := map[string]string{} // by UUID
+	mayBeUnsaved := func(vm fleet.VM) bool {
+		return vm.Hypervisor == fleet.Libvirt && !vm.Move.UnderWay() && savedBy[vm.Domain.UUID] != vm.Host
+	}
+	for wait.For(d.Ctx, findUnsavedInterval) {
+		for _, vm := range d.Fleet.VMs(mayBeUnsaved) {
+			if host, _ := d.Fleet.Host(vm.Host); host.Report.Answered() && host.Report.CopyOf(vm.Name) == nil && len(d.goals.pursuitsOf(vm.Name)) == 0 {
+				savedBy[vm.Domain.UUID] = d.saveUnlessStored(vm).GetHost()
+			}
+		}
+	}
+}
+
+func (d *Driver) saveUnlessStored(vm fleet.VM) *agentv1.Definition {
+	ctx, cancel := context.WithTimeout(d.Ctx, leader.ReassertTimeout)
+	defer cancel()
+	definition, err := d.storedDefinition(ctx, vm)
+	if err == nil && definition.GetHost() != vm.Host {
+		definition, err = d.saveDefinition(ctx, vm, false)
+	}
+	if err != nil {
+		slog.Debug("cannot yet save the definition of a domain that is shut off", "vm", vm.Name, "error", err)
+	}
+	return definition
+}

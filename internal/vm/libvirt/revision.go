@@ -1,0 +1,137 @@
+package libvirt
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// This file shows whether a dead host's domain was edited after its definition was last saved. The
+// ledger may be out of the host's reach, so its agent describes the domain's files beside the
+// ImageLog, on shared storage. See journal/bug-641-an-unsaved-edit.md.
+
+// A Revision changes with each edit of a domain's definition, autostart flags or UEFI variables. It reveals none of them.
+type Revision struct {
+	Digest        string    `json:"digest,omitzero"`
+	Autostart     Autostart `json:"autostart,omitzero"`
+	NVRAMPath     string    `json:"nvram_path,omitzero"` // if that is local
+	NVRAMModified int64     `json:"nvram_modified,omitzero"`
+}
+
+const (
+	revisionSuffix   = ".revision" // follows the log's path
+	maxRevisionBytes = 16 << 10
+)
+
+func currentRevision(name, nvramPath string) (e Revision, err error) {
+	modified := func(path string) int64 {
+		file, errFile := os.Lstat(path)
+		if errFile == nil {
+			return file.ModTime().UnixNano()
+		} else if !errors.Is(errFile, os.ErrNotExist) {
+			err = errFile
+		}
+		return 0
+	}
+	text, errText := os.ReadFile(definitionFile(name))
+	if errText != nil && !errors.Is(errText, os.ErrNotExist) { // a transient domain has no file
+		return e, errText
+	}
+	flags := Autostart{Always: modified(always.link(name)) != 0, Once: modified(once.link(name)) != 0}
+	e = Revision{fmt.Sprintf("%x", sha256.Sum256(text)), flags, nvramPath, modified(nvramPath)}
+	return e, err
+}
+
+func (u User) readRevision(log string) (e Revision, err error) {
+	path := log + revisionSuffix
+	if stat, err := u.stat(path); err != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		return e, cmp.Or(err, fmt.Errorf("%s is no file", path))
+	}
+	file, err := u.open(path)
+	if err != nil {
+		return e, err
+	}
+	defer file.Close()
+	err = json.NewDecoder(io.LimitReader(file, maxRevisionBytes)).Decode(&e)
+	return e, err
+}
+
+// writeRevision brings the file beside a log up to date. The caller holds the domain's lockLog.
+func (u User) writeRevision(log, name, nvramPath string) (Revision, error) {
+	now, err := currentRevision(name, nvramPath)
+	if written, _ := u.readRevision(log); err != nil || written == now { // there may be no file yet
+		return now, err
+	}
+	text, _ := json.Marshal(now) // of plain fields, so it cannot fail
+	if err := removeAsOwner(log + revisionSuffix); err != nil {
+		return now, err
+	}
+	return now, u.look(func() error { return writeNewFile(log+revisionSuffix, string(text)) })
+}
+
+// NoteEdits writes a domain's Revision beside its log, if it has one, and returns it. It asks shared
+// storage only if the Revision is no longer last, which is what the previous call returned.
+func (a Adoptions) NoteEdits(domain Marker, last Revision) (Revision, error) {
+	log := a.imageLog(domain.UUID)
+	if now, err := currentRevision(domain.Name, last.NVRAMPath); err != nil || log == "" || now == last {
+		return last, err
+	}
+	defer lockLog(domain.UUID)()
+	owner := ownerOfPath(log + revisionSuffix)
+	written, err := owner.readRevision(log)
+	if err != nil { // then nothing vouches for the saved definition
+		return Revision{}, err
+	}
+	if written, err = owner.writeRevision(log, domain.Name, written.NVRAMPath); err != nil {
+		return Revision{}, err
+	}
+	return written, nil
+}
+
+// checkUnedited fails if the domain's host has noted an edit since the definition was saved.
+func (h thisHost) checkUnedited(log ImageLog, name string) error {
+	if log.Revision == (Revision{}) {
+		return nil
+	}
+	doubt := "its definition, autostart flag or UEFI variables have been changed since Ferry saved them"
+	switch now, err := h.user.readRevision(log.Path); {
+	case err != nil:
+		doubt = err.Error()
+	case now == log.Revision:
+		return nil
+	}
+	return fmt.Errorf("the domain would lose its last edit: %s; bring its host back, or accept that with `ferry vm start %s --fenced --lose-state`", doubt, name)
+}
+
+// WatchDefinitions calls changed whenever libvirt has written a definition or an autostart link, and
+// at least once in each interval. It returns when ctx ends.
+func WatchDefinitions(ctx context.Context, interval time.Duration, changed func()) error {
+	fd, err := unix.InotifyInit1(unix.IN_NONBLOCK | unix.IN_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("inotify_init1", err)
+	}
+	events := os.NewFile(uintptr(fd), "inotify")
+	defer events.Close()
+	for buffer := make([]byte, 4096); ctx.Err() == nil; {
+		for _, dir := range []string{definitions, filepath.Dir(always.link(""))} {
+			_, _ = unix.InotifyAddWatch(fd, dir, unix.IN_MOVED_TO|unix.IN_CREATE|unix.IN_DELETE) // libvirt may have yet to make it
+		}
+		changed()
+		if err := events.SetReadDeadline(time.Now().Add(interval)); err != nil {
+			return err
+		}
+		if _, err := events.Read(buffer); err != nil && !os.IsTimeout(err) {
+			return err
+		}
+	}
+	return nil
+}
