@@ -415,6 +415,10 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 412: a move blocks the labels that it waits for](bug-412-a-move-blocks-what-it-waits-for.md) | Fixed. |
 | [Bug 489: a VM cannot move on, and is not told why](bug-489-a-disk-whose-source-is-lost.md) | Fixed. |
 | [Bug 640: `--fenced` is believed while the host's kernel answers](bug-640-a-false-fence.md) | Fixed. |
+| [Bug 514: a domain boots from an earlier owner's definition](bug-514-an-earlier-owners-definition.md) | Fixed. |
+| [Bug 515: a wipe loses domains, and a restore sends them back](bug-515-nobody-keeps-a-domains-record.md) | Fixed. |
+| [Bug 516: a boot that is refused leaves its guest running](bug-516-a-failed-boot-runs-on.md) | Fixed. |
+| [Bug 641: an evacuated domain lacks a confirmed edit](bug-641-an-unsaved-edit.md) | Open, in part. |
 | [Bug 494: the judge expects a VM that has made room to go back](bug-494-the-judge-expects-a-first-home.md) | Fixed. |
 | [Bug 350: the case `tiny` gave Ferry a Linux guest](bug-350-the-wrong-guest.md) | Fixed. |
 | [Bug 360: a copy takes its time by a disk's virtual size](bug-360-holes-cost-time.md) | Fixed. |
