@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/system/must"
 	"github.com/tallowmere/ferry/internal/vm/ipc"
 )
@@ -106,4 +107,28 @@ func TestAnAgentAdoptsOnlyTheLaterOfTwoCopies(t *testing.T) {
 	must.Do(t, syscall.Kill(olderGuest, syscall.SIGKILL))
 	l.expect(0, "drain r0h0", "safe to power off")
 	l.expect(0, "vm list stuck-0", "running")
+}
+
+// Bug 664. The disk is read-only, so no lock would stop a second copy.
+func TestNoHostKeepsADomainThatHasBootedElsewhere(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adopt(diskXML(l.image("db.raw", 'A'), "raw", "vda", "<readonly/>"))
+	here.sh("virsh managedsave db")
+	l.eventuallySays("vm list db", "stopped")
+	l.expect(0, "vm start db --at r1h0 --lose-state")
+	l.eventually("the first host has given the domain up", func() bool { return here.state("db") == "" })
+
+	// This time the host is still holding the definition when a move back begins.
+	l.expect(0, "vm stop db --force")
+	there.sh("mount --bind /etc/libvirt/qemu/db.xml /etc/libvirt/qemu/db.xml; nsenter -t $(cat /run/libvirt/qemu/driver.pid) -m mountpoint /etc/libvirt/qemu/db.xml")
+	l.expect(0, "vm start db --at r0h0")
+	there.sh("virsh dominfo db; umount /etc/libvirt/qemu/db.xml")
+	struck := make(chan struct{})
+	l.at(trace.Copying, func() { l.try("cancel", "struck"); close(struck) })
+	l.moveUntil(struck)
+	l.try("attach", "struck")
+	l.eventually("the move has left nothing", func() bool { return there.succeeds(`[ -z "$(ls %s/moving)" ]`, there.data) })
+	if l.vm("db").Host != here.name || there.succeeds("virsh start db") {
+		t.Errorf("the domain is %s's, and libvirt has it on %s as %q", l.vm("db").Host, there.name, there.state("db"))
+	}
 }

@@ -30,13 +30,17 @@ func (a *api) ShowDefinition(ctx context.Context, req *connect.Request[agentv1.S
 	p, about, version, err := a.vms.DescribeDomain(ctx, record.VM.Spec)
 	answer := &agentv1.ShowDefinitionResponse{Version: version}
 	if errors.Is(err, domain.ErrNoDefinition) {
-		return reply(answer, nil)
+		if err = nil; len(req.Msg.Saved) > 0 {
+			answer.Refreshed, err = a.domains.RefreshFirmware(ctx, record.VM.Spec, req.Msg.Saved)
+		}
+		return reply(answer, err)
 	} else if err != nil {
 		return reply(answer, err)
 	}
 	d := &agentv1.Definition{
 		Domain: describeDomain(libvirt.Description{Definition: about.Definition, Status: libvirt.Running}), Packed: p.Pack(),
 		Obstacle: about.Obstacle, Loss: about.Loss, LocalDisks: len(p.LocalFiles) > 0, LocalTpm: about.LocalTPM, TpmIsPacked: about.PackedTPM,
+		TpmIsTransient: about.TransientTPM,
 	}
 	if len(d.Packed) > libvirt.MaxPortableBytes {
 		d.Packed, d.Obstacle = nil, fmt.Sprintf("the domain's definition and firmware state take over %d bytes", libvirt.MaxPortableBytes)

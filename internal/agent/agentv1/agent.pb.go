@@ -4611,7 +4611,9 @@ type ShowDefinitionRequest struct {
 	HoldBack bool  `protobuf:"varint,2,opt,name=hold_back,json=holdBack,proto3" json:"hold_back,omitempty"`
 	Term     *Term `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The domain last ran on this host, so libvirt's definition there is the true one, even if no agent has noted that.
-	Adopt         bool `protobuf:"varint,4,opt,name=adopt,proto3" json:"adopt,omitempty"`
+	Adopt bool `protobuf:"varint,4,opt,name=adopt,proto3" json:"adopt,omitempty"`
+	// The ledger's Definition.packed, from this host. It is for a host that no longer has the definition.
+	Saved         []byte `protobuf:"bytes,5,opt,name=saved,proto3" json:"saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4674,11 +4676,20 @@ func (x *ShowDefinitionRequest) GetAdopt() bool {
 	return false
 }
 
+func (x *ShowDefinitionRequest) GetSaved() []byte {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
 type ShowDefinitionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Left out: the host has none.
-	Definition    *Definition `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
-	Version       uint64      `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Definition *Definition `protobuf:"bytes,1,opt,name=definition,proto3" json:"definition,omitempty"`
+	Version    uint64      `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The request's `saved`, with the UEFI variables and the TPM that the host has now.
+	Refreshed     []byte `protobuf:"bytes,3,opt,name=refreshed,proto3" json:"refreshed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4727,6 +4738,13 @@ func (x *ShowDefinitionResponse) GetVersion() uint64 {
 	return 0
 }
 
+func (x *ShowDefinitionResponse) GetRefreshed() []byte {
+	if x != nil {
+		return x.Refreshed
+	}
+	return nil
+}
+
 // A Definition is a domain as it would next boot. The ledger keeps one for each.
 type Definition struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -4743,9 +4761,11 @@ type Definition struct {
 	// The host from which the definition came. The controller fills this in.
 	Host string `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
 	// The hosts that have since been given the domain, to boot it from this definition. The controller fills this in too.
-	Heirs         []string `protobuf:"bytes,9,rep,name=heirs,proto3" json:"heirs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Heirs []string `protobuf:"bytes,9,rep,name=heirs,proto3" json:"heirs,omitempty"`
+	// libvirt deletes the state of the domain's TPM when the domain ends.
+	TpmIsTransient bool `protobuf:"varint,10,opt,name=tpm_is_transient,json=tpmIsTransient,proto3" json:"tpm_is_transient,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Definition) Reset() {
@@ -4839,6 +4859,13 @@ func (x *Definition) GetHeirs() []string {
 		return x.Heirs
 	}
 	return nil
+}
+
+func (x *Definition) GetTpmIsTransient() bool {
+	if x != nil {
+		return x.TpmIsTransient
+	}
+	return false
 }
 
 type NoteDefinitionSavedRequest struct {
@@ -7156,17 +7183,19 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\twithin_ns\x18\x01 \x01(\x03B\x0f\xbaH\f\"\n" +
 	"\x18\x80\x80\xbc\x8a\xc9\xd2\x13 \x00R\bwithinNs\x12%\n" +
 	"\x05bytes\x18\x02 \x01(\x03B\x0f\xbaH\f\"\n" +
-	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\x84\x01\n" +
+	"\x18\x80\x80\x80\x80\x80\x80\x10(\x00R\x05bytes\"\x9a\x01\n" +
 	"\x15ShowDefinitionRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x1b\n" +
 	"\thold_back\x18\x02 \x01(\bR\bholdBack\x12(\n" +
 	"\x04term\x18\x03 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\x12\x14\n" +
-	"\x05adopt\x18\x04 \x01(\bR\x05adopt\"w\n" +
+	"\x05adopt\x18\x04 \x01(\bR\x05adopt\x12\x14\n" +
+	"\x05saved\x18\x05 \x01(\fR\x05saved\"\xa0\x01\n" +
 	"\x16ShowDefinitionResponse\x12:\n" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1a.ferry.agent.v1.DefinitionR\n" +
 	"definition\x12!\n" +
-	"\aversion\x18\x02 \x01(\x04B\a\xbaH\x042\x02(\x00R\aversion\"\xd2\x02\n" +
+	"\aversion\x18\x02 \x01(\x04B\a\xbaH\x042\x02(\x00R\aversion\x12'\n" +
+	"\trefreshed\x18\x03 \x01(\fB\t\xbaH\x06z\x04\x18\x80\x80 R\trefreshed\"\xfc\x02\n" +
 	"\n" +
 	"Definition\x126\n" +
 	"\x06domain\x18\x01 \x01(\v2\x16.ferry.agent.v1.DomainB\x06\xbaH\x03\xc8\x01\x01R\x06domain\x12!\n" +
@@ -7178,7 +7207,9 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\tlocal_tpm\x18\x06 \x01(\bR\blocalTpm\x12\"\n" +
 	"\rtpm_is_packed\x18\a \x01(\bR\vtpmIsPacked\x12\x1b\n" +
 	"\x04host\x18\b \x01(\tB\a\xbaH\x04r\x02(@R\x04host\x12%\n" +
-	"\x05heirs\x18\t \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80 \"\x04r\x02(@R\x05heirs\"h\n" +
+	"\x05heirs\x18\t \x03(\tB\x0f\xbaH\f\x92\x01\t\x10\x80 \"\x04r\x02(@R\x05heirs\x12(\n" +
+	"\x10tpm_is_transient\x18\n" +
+	" \x01(\bR\x0etpmIsTransient\"h\n" +
 	"\x1aNoteDefinitionSavedRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12 \n" +

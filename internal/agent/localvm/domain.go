@@ -44,6 +44,9 @@ func (h *Host) launchDomain(ctx context.Context, spec fleet.Spec, gate fleet.Gat
 	var kept *domain.Copy
 	var err error
 	if gate == fleet.Staged {
+		if err := h.undefineIfLeftBehind(ctx, spec); err != nil {
+			return nil, err
+		}
 		kept, err = domain.Stage(ctx, h.config.Domains, spec, label.bytes(), spare)
 	} else {
 		kept, err = domain.Take(ctx, h.config.Domains, spec, label.bytes())

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -256,6 +257,27 @@ func (h *Host) checkAdoption(m libvirt.Marker, undefine bool) error {
 		}
 		return domains.Adoptions().Remove(m.UUID)
 	})
+}
+
+// undefineIfLeftBehind comes before a domain's move to this host. A move that is aborted puts back the
+// definition that it has found, as an operator's own. One that Ferry is holding back could then be started.
+func (h *Host) undefineIfLeftBehind(ctx context.Context, vm fleet.Spec) error {
+	domains, self := h.config.Domains, h.config.Self.Name
+	_, adopted := domains.Adoptions().Find(vm.Domain.UUID)
+	if _, moving := domains.Markers.Read(vm.Domain.UUID); !adopted || moving || domains.Adoptions().IsConfirmed(vm.Domain.UUID) || h.RunsUnmanaged(vm.Name) {
+		return nil
+	}
+	record, err := h.config.Records.Read(ctx, vm.Name)
+	if err == nil && record.VM.Host == self {
+		err = errors.New("the ledger gives the domain to this host")
+	}
+	if err == nil {
+		err = domains.Undefine(ctx, vm, fleet.Move{From: self, To: record.VM.Host})
+	}
+	if err != nil {
+		return fmt.Errorf("remove the definition that %s has left here: %w", vm.Name, err)
+	}
+	return nil
 }
 
 // shutDownDomain presses the power button, and cuts the power after grace unless the agent stops first.

@@ -191,6 +191,9 @@ func (d *Driver) locateDomain(ctx context.Context, p *pursuit) (err error) {
 	if p.definition, why, err = d.definitionOf(ctx, p, false); err != nil {
 		return err
 	}
+	if err := checkKeepsTPM(p); err != nil {
+		return err
+	}
 	if why == "" && p.definition.LocalDisks {
 		why = "its disks are on the drives of " + vm.Host
 	}

@@ -161,6 +161,9 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 		if p.definition = definition; err != nil || definition == nil || why != "" && (!stays || p.goal.Job != "") {
 			return cmp.Or(err, errors.New(why))
 		}
+		if err := checkKeepsTPM(p); err != nil {
+			return err
+		}
 		if _, err := adoption.Refresh(vm.Spec, definition.Domain); err != nil {
 			return err
 		}

@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"slices"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/leader"
+	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger/ledgerv1"
 	"github.com/tallowmere/ferry/internal/system/wait"
@@ -70,6 +72,11 @@ func (d *Driver) fallBackOnStored(ctx context.Context, p *pursuit, isGone bool) 
 		}
 		definition.Host = vm.Host // so the host prefers any definition that it has and does not show
 	}
+	if !isGone && definition.Host == vm.Host {
+		if err := d.refreshFirmware(ctx, vm, definition); err != nil {
+			return nil, "", "", err
+		}
+	}
 	p.mayBeOutdated = !p.goal.NewDisk
 	p.fromEarlierHost = definition.Host != vm.Host && (isGone || !vm.Stopped && !p.assigned)
 	switch loss = definition.Loss; {
@@ -81,6 +88,27 @@ func (d *Driver) fallBackOnStored(ctx context.Context, p *pursuit, isGone bool) 
 		loss = "any change to its definition since the store's backup"
 	}
 	return definition, loss, mustStay, nil
+}
+
+// refreshFirmware gives the ledger's copy the UEFI variables and the TPM that the domain has left on its host.
+func (d *Driver) refreshFirmware(ctx context.Context, vm fleet.VM, definition *agentv1.Definition) error {
+	shown, err := d.Fleet.AgentOf(vm.Host).ShowDefinition(ctx, connect.NewRequest(&agentv1.ShowDefinitionRequest{Vm: vm.Name, Saved: definition.Packed}))
+	if err != nil {
+		return outcome.FromAgent("read the UEFI variables and the TPM of "+vm.Name, vm.Host, err)
+	}
+	if len(shown.Msg.Refreshed) > 0 { // or else the agent is of an earlier release
+		definition.Packed = shown.Msg.Refreshed
+	}
+	return nil
+}
+
+// checkKeepsTPM fails if a domain would boot with an empty TPM, and its operator has not accepted that.
+func checkKeepsTPM(p *pursuit) error {
+	if !p.definition.GetTpmIsTransient() || p.goal.LoseState {
+		return nil
+	}
+	return outcome.Refusef("%s is transient, so libvirt deletes the state of its TPM when it ends\n"+
+		"  try: while it runs, make it persistent with virsh define; once it has ended, ferry vm start %[1]s --lose-state boots it with an empty TPM", p.vm.Name)
 }
 
 // keepFindingUnsaved saves the definitions that their hosts do not offer, until the term ends. An agent

@@ -78,6 +78,17 @@ func (c Config) Describe(ctx context.Context, vm fleet.Spec) (p libvirt.Portable
 	return p, about, err
 }
 
+// RefreshFirmware returns a packed Portable with the UEFI variables and the TPM that the domain has
+// left on this host. They outlast its definition, and may be newer than the packed ones.
+func (c Config) RefreshFirmware(ctx context.Context, vm fleet.Spec, packed []byte) ([]byte, error) {
+	p, err := libvirt.Unpack(packed)
+	if err != nil {
+		return nil, err
+	}
+	err = c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, _ virt.Domain) error { return daemon.RefreshFirmware(&p.ShutOff) })
+	return p.Pack(), err
+}
+
 // HoldBack keeps libvirt from starting a domain on this host. It fails if the domain is running
 // already.
 func (c Config) HoldBack(ctx context.Context, vm fleet.Spec) error {

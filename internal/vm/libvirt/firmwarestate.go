@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,6 +51,11 @@ func (d *Definition) stateFiles() (paths []string) {
 	return paths
 }
 
+// dropTPM is for a domain that runs, whose TPM may change at any time.
+func (s FirmwareState) dropTPM(d *Definition) {
+	maps.DeleteFunc(s, func(path string, _ []byte) bool { return strings.HasPrefix(path, TPMState(d.UUID())+"/") })
+}
+
 // root is that of the daemon's mount namespace, in which its paths hold.
 func (d Daemon) root() (string, error) {
 	pid, err := os.ReadFile(filepath.Join(d.pidFiles(), "driver.pid"))
@@ -84,6 +90,23 @@ func (c *Conn) firmwareState(d *Definition) (FirmwareState, error) {
 		}
 	}
 	return state, nil
+}
+
+// RefreshFirmware replaces each file of s that this host has.
+func (c *Conn) RefreshFirmware(s *ShutOff) error {
+	d, err := Parse(s.Definition)
+	if err != nil {
+		return err
+	}
+	state, err := c.firmwareState(d)
+	if err != nil {
+		return err
+	}
+	if s.Firmware == nil {
+		s.Firmware = FirmwareState{}
+	}
+	maps.Copy(s.Firmware, state)
+	return nil
 }
 
 // unpack takes a definition that has been vetted, and returns paths that this process can open. It fails if a file could be another domain's.

@@ -188,7 +188,8 @@ func (c *Conn) IsSending(domain virt.Domain) (bool, error) {
 	return virt.DomainJobType(kind) != virt.DomainJobNone, err
 }
 
-// Undefine removes a domain's definition, if it has one, and keeps all its files.
+// Undefine removes the definition, if there is one, of a domain that is to run on another host. It keeps
+// all its files but any saved memory, which would be older than the disks.
 func (c *Conn) Undefine(domain virt.Domain) error {
 	persistent, err := c.DomainIsPersistent(domain)
 	if virt.IsNotFound(err) || err == nil && persistent == 0 {
@@ -197,7 +198,8 @@ func (c *Conn) Undefine(domain virt.Domain) error {
 	if err != nil {
 		return err
 	}
-	const flags = virt.DomainUndefineKeepNvram | virt.DomainUndefineKeepTpm | virt.DomainUndefineSnapshotsMetadata | virt.DomainUndefineCheckpointsMetadata
+	const flags = virt.DomainUndefineKeepNvram | virt.DomainUndefineKeepTpm | virt.DomainUndefineManagedSave |
+		virt.DomainUndefineSnapshotsMetadata | virt.DomainUndefineCheckpointsMetadata
 	if err := c.DomainUndefineFlags(domain, flags); err != nil {
 		return err
 	}

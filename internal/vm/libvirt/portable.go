@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"hash/fnv"
 	"io"
-	"maps"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -18,6 +17,7 @@ import (
 	"strings"
 
 	virt "github.com/digitalocean/go-libvirt"
+	"libvirt.org/go/libvirtxml"
 )
 
 // This file takes a domain whose disks are shared to another host, without its memory.
@@ -47,6 +47,8 @@ type Portability struct {
 	LocalTPM  bool
 	PackedTPM bool   // which it is only while the domain is shut off
 	NVRAMPath string // if that is local
+
+	TransientTPM bool // libvirt deletes its state when the domain ends
 }
 
 // DescribePortable returns what another host needs in order to boot the domain, and what stands in
@@ -155,6 +157,12 @@ func addTPM(user User, p *Portable, about *Portability, active bool) (err error)
 	if len(about.xml.Devices.TPMs) == 0 {
 		return nil
 	}
+	if active {
+		p.Firmware.dropTPM(about.Definition)
+	}
+	about.TransientTPM = p.Transient && slices.ContainsFunc(about.xml.Devices.TPMs, func(tpm libvirtxml.DomainTPM) bool {
+		return tpm.Backend != nil && tpm.Backend.Emulator != nil && tpm.Backend.Emulator.PersistentState != "yes"
+	})
 	dir := TPMState(about.UUID())
 	states, _ := filepath.Glob(filepath.Join(dir, "*", "*.permall")) // the pattern is well formed
 	if len(states) == 0 || p.Transient {
@@ -162,7 +170,6 @@ func addTPM(user User, p *Portable, about *Portability, active bool) (err error)
 	}
 	p.SharedTPM, err = user.isShared(dir)
 	about.LocalTPM, about.PackedTPM = !p.SharedTPM, !p.SharedTPM && !active
-	maps.DeleteFunc(p.Firmware, func(path string, _ []byte) bool { return active && strings.HasPrefix(path, dir+"/") })
 	return err
 }
 
