@@ -18,8 +18,9 @@ SITE=%[1]s %[1]s/example $1
 [ ! -f /var/lib/$1 ] || . /var/lib/$1
 `
 
-func TestTheExampleMoveHookFollowsADomainThroughRefusalsAndCrashes(t *testing.T) {
-	l, here, there := newLibvirtLab(t)
+// newLabWithExampleHook has the volume db.raw attached to its first host.
+func newLabWithExampleHook(t *testing.T) (l *libvirtLab, here, there *libvirtHost) {
+	l, here, there = newLibvirtLab(t)
 	must.Do(t, os.WriteFile(filepath.Join(l.behind, "example"), must.Get(os.ReadFile("../deploy/examples/move-hook")), 0o755))
 	must.Do(t, os.WriteFile(filepath.Join(l.behind, "hook"), fmt.Appendf(nil, wrappedHook, l.shared), 0o755))
 	for _, h := range l.hosts {
@@ -28,6 +29,26 @@ func TestTheExampleMoveHookFollowsADomainThroughRefusalsAndCrashes(t *testing.T)
 	}
 	here.sh("mkdir -p %s/volumes %[1]s/records /var/lib/volumes/r0h0 /var/log/instance", l.shared)
 	here.sh("ln -s %s /var/lib/volumes/r0h0/", l.image("volumes/db.raw", 'A'))
+	return l, here, there
+}
+
+// Bug 554.
+func TestTheExampleMoveHookDetachesAVolumeOnlyAfterItsLastDomain(t *testing.T) {
+	l, here, there := newLabWithExampleHook(t)
+	const volume = "/var/lib/volumes/r0h0/db.raw"
+	for _, name := range []string{"one", "two"} {
+		here.adoptOther(name, diskXML(volume, "raw", "vda", "<readonly/>"), "/var/log/"+name+".console", "/var/log/instance/"+name)
+	}
+	l.expect(0, "move one --to r1h0")
+	l.eventually("leave has ended", func() bool { return here.succeeds("grep leave /var/lib/calls; ! ls -d %s/move-hook/*-*", here.data) })
+	here.sh("[ -e %s ]", volume)
+	l.expect(0, "drain r0h0", "safe to power off")
+	here.sh("[ ! -L %s ]", volume)
+	there.sh("[ -e /var/lib/volumes/r1h0/db.raw ]")
+}
+
+func TestTheExampleMoveHookFollowsADomainThroughRefusalsAndCrashes(t *testing.T) {
+	l, here, there := newLabWithExampleHook(t)
 	here.adopt(diskXML("/var/lib/volumes/r0h0/db.raw", "raw", "vda", "") + "<parallel type='pty'><log file='/var/log/instance/console.log'/></parallel>")
 
 	awaitCalls := func(h *libvirtHost, want string) {
