@@ -134,3 +134,38 @@ func TestTheExampleMoveHookFollowsADomainThroughRefusalsAndCrashes(t *testing.T)
 	awaitCalls(here, "leave")
 	there.sh("virsh start cold; [ -e /var/log/instance/edited.console ]")
 }
+
+// Bug 553.
+func TestNoLateCommitFollowsABootOnAnotherHost(t *testing.T) {
+	l, here, there := newLabWithExampleHook(t)
+	here.adopt(diskXML("/var/lib/volumes/r0h0/db.raw", "raw", "vda", ""))
+	there.sh("echo 'echo the database is down >&2; exit 1' >/var/lib/commit")
+	l.expect(0, "vm stop db --force")
+	l.expect(0, "vm start db --at r1h0")
+	l.eventuallySays("audit", "the database is down")
+	l.expect(0, "vm stop db --force")
+	l.expect(3, "vm start db --at r0h0", "the database is down")
+
+	l.expect(0, "vm start db --at r1h0")
+	there.powerOff()
+	l.expect(0, "host evacuate r1h0 --fenced")
+	record := func() string { return here.sh("cat %s/records/*", l.shared) }
+	l.eventually("the first host has committed", func() bool { return record() == here.name })
+	there.sh("rm /var/lib/commit")
+	there.startLibvirt()
+	there.daemon("agent", there.agent...)
+	l.eventually("no call is owed", func() bool { return !there.succeeds("ls -d %s/move-hook/*-*", there.data) })
+	if record() != here.name {
+		t.Error("the outside record names", record())
+	}
+}
+
+// Bug 553.
+func TestALeaveFollowsTheBootOfATransientDomainOnAnotherHost(t *testing.T) {
+	l, here, there := newLabWithExampleHook(t)
+	here.adopt(diskXML("/var/lib/volumes/r0h0/db.raw", "raw", "vda", ""))
+	here.endUnseen(func() { here.sh("virsh destroy db") })
+	l.expect(0, "vm start db --at r1h0")
+	there.awaitTicks("db")
+	l.eventually("the volume is detached", func() bool { return here.succeeds("[ ! -L /var/lib/volumes/r0h0/db.raw ]") })
+}

@@ -24,7 +24,14 @@ func JudgeMoves(self string, records Records, domains domain.Config, findDisks f
 		if record.VM.Move.ID != debt.ID {
 			record.VM.Move = fleet.Move{} // a later move to or from this host waits for this verdict
 		}
-		return domains.PlaceOf(ctx, debt, ownerOf(record, debt.UUID, self), record.Exists && record.VM.Domain.UUID == debt.UUID)
+		isRecorded := record.Exists && record.VM.Domain.UUID == debt.UUID
+		if debt.Defined {
+			// The ledger may have yet to follow the domain's local disks here.
+			if disks, found := findDisks(record.VM.DisksID()); !isRecorded || record.VM.Host == self || found && disks.Label.MayBoot() {
+				return movehook.Here
+			}
+		}
+		return domains.PlaceOf(ctx, debt, ownerOf(record, debt.UUID, self), isRecorded)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -163,6 +164,9 @@ func (d *Driver) definitionOf(ctx context.Context, p *pursuit, holdBack bool) (d
 	if err == nil && definition == nil {
 		definition, loss, mustStay, err = d.fallBackOnStored(ctx, p, isGone)
 	}
+	if err == nil && !isGone && mustStay == "" {
+		mustStay = d.findOwedCall(ctx, vm, holdBack)
+	}
 	switch {
 	case err != nil:
 		return nil, "", err
@@ -174,6 +178,25 @@ func (d *Driver) definitionOf(ctx context.Context, p *pursuit, holdBack bool) (d
 		return definition, fmt.Sprintf("it would lose %s, which only %s has; `ferry vm start %s --lose-state` accepts that", loss, vm.Host, vm.Name), nil
 	}
 	return definition, "", nil
+}
+
+// findOwedCall says why a domain must stay, if its host's move hook has yet to succeed for its last move.
+// A late commit could overwrite the next host's. Without finally, only a call that has failed counts.
+func (d *Driver) findOwedCall(ctx context.Context, vm fleet.VM, finally bool) (mustStay string) {
+	for until := time.Now().Add(fitHostsTimeout); ; {
+		if finally {
+			d.Fleet.Ask(ctx, vm.Host)
+		}
+		host, _ := d.Fleet.Host(vm.Host)
+		i := slices.IndexFunc(host.Report.Leftovers, func(l *agentv1.Leftover) bool { return l.Uuid == vm.Domain.UUID && l.Hook != "" })
+		if i < 0 || host.Report.Leftovers[i].Ending && !finally {
+			return ""
+		}
+		if owed := host.Report.Leftovers[i]; !owed.Ending || time.Now().After(until) || !wait.For(ctx, definitionsInterval) {
+			blocker := inventory.LeftoverBlocker(vm.Host, owed)
+			return blocker.Reason + "; " + blocker.Cure
+		}
+	}
 }
 
 func (d *Driver) isGone(name string) bool {

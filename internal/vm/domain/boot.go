@@ -66,7 +66,11 @@ func (c Config) Describe(ctx context.Context, vm fleet.Spec) (p libvirt.Portable
 		if p, about, err = daemon.DescribePortable(domain, c.Addr); err != nil {
 			return err
 		}
-		p.Log = log
+		if p.Log = log; p.Transient && c.Hook.IsSet() { // for its leave
+			if err := c.Adoptions().KeepTransient(vm.Domain.UUID, p.Definition); err != nil {
+				return err
+			}
+		}
 		if err = daemon.CheckHookHolds(c.Markers); err != nil && !errors.Is(err, libvirt.ErrNoAnswer) {
 			about.Obstacle, err = err.Error(), nil
 		}

@@ -246,8 +246,14 @@ func (c Config) restoreFirmware(daemon *libvirt.Conn, a Arrival, definition stri
 func (c Config) Undefine(ctx context.Context, vm fleet.Spec, move fleet.Move) error {
 	return c.withDaemon(ctx, vm, func(daemon *libvirt.Conn, domain virt.Domain) error {
 		text, err := daemon.DomainGetXMLDesc(domain, virt.DomainXMLInactive)
-		if err == nil {
+		if virt.IsNotFound(err) {
+			text, err = c.Adoptions().Transient(vm.Domain.UUID)
+		}
+		if err == nil && text != "" {
 			err = c.Hook.ExpectLeave(ctx, hookMove(vm, move), movehook.Definitions{Persistent: text})
+		}
+		if err == nil {
+			err = c.Adoptions().KeepTransient(vm.Domain.UUID, "")
 		}
 		if err := cmp.Or(c.keepDeparted(daemon, vm), err); err != nil && !virt.IsNotFound(err) {
 			return err

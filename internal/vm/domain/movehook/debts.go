@@ -27,8 +27,8 @@ type Debt struct {
 	Move
 	Leaving bool `json:"leaving,omitzero"` // this host is the source
 
-	// ShutOff means that the domain has changed hands already, so no Judge is asked. A prepare is
-	// then undone unless the domain has been Defined.
+	// ShutOff means that the domain has changed hands already. A prepare is then undone unless the
+	// domain has been Defined, and the Judge is asked only whether it has gone on since.
 	ShutOff bool `json:"shut_off,omitzero"`
 	Defined bool `json:"defined,omitzero"`
 
@@ -49,10 +49,7 @@ const (
 type Judge func(context.Context, Debt) Place
 
 func (d Debt) place(ctx context.Context, judge Judge) Place {
-	switch {
-	case d.Defined:
-		return Here
-	case d.ShutOff:
+	if d.ShutOff && !d.Defined {
 		return Elsewhere
 	}
 	ctx, cancel := context.WithTimeout(ctx, judgeTimeout)
