@@ -34,6 +34,7 @@ func (a *api) ShutDown(ctx context.Context, req *connect.Request[agentv1.ShutDow
 }
 
 func (a *api) ConfirmAbsent(ctx context.Context, req *connect.Request[agentv1.ConfirmAbsentRequest]) (*connect.Response[agentv1.ConfirmAbsentResponse], error) {
+	a.receiver.GiveUpSource(req.Msg.Vm, req.Msg.DeadMove)
 	return reply(&agentv1.ConfirmAbsentResponse{}, a.vms.ConfirmAbsent(ctx, req.Msg.Vm))
 }
 

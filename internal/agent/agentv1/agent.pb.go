@@ -522,8 +522,10 @@ func (*ShutDownResponse) Descriptor() ([]byte, []int) {
 }
 
 type ConfirmAbsentRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Vm            string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Vm    string                 `protobuf:"bytes,1,opt,name=vm,proto3" json:"vm,omitempty"`
+	// A move to this host whose source is dead. The host first acts as if that move's link had timed out.
+	DeadMove      string `protobuf:"bytes,2,opt,name=dead_move,json=deadMove,proto3" json:"dead_move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,6 +563,13 @@ func (*ConfirmAbsentRequest) Descriptor() ([]byte, []int) {
 func (x *ConfirmAbsentRequest) GetVm() string {
 	if x != nil {
 		return x.Vm
+	}
+	return ""
+}
+
+func (x *ConfirmAbsentRequest) GetDeadMove() string {
+	if x != nil {
+		return x.DeadMove
 	}
 	return ""
 }
@@ -6842,9 +6851,10 @@ const file_internal_agent_agentv1_agent_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x19\n" +
 	"\bgrace_ns\x18\x03 \x01(\x03R\agraceNs\x12(\n" +
 	"\x04term\x18\x04 \x01(\v2\x14.ferry.agent.v1.TermR\x04term\"\x12\n" +
-	"\x10ShutDownResponse\"&\n" +
+	"\x10ShutDownResponse\"C\n" +
 	"\x14ConfirmAbsentRequest\x12\x0e\n" +
-	"\x02vm\x18\x01 \x01(\tR\x02vm\"\x17\n" +
+	"\x02vm\x18\x01 \x01(\tR\x02vm\x12\x1b\n" +
+	"\tdead_move\x18\x02 \x01(\tR\bdeadMove\"\x17\n" +
 	"\x15ConfirmAbsentResponse\"%\n" +
 	"\x13IdentifyDiskRequest\x12\x0e\n" +
 	"\x02vm\x18\x01 \x01(\tR\x02vm\"D\n" +

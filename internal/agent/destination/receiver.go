@@ -261,9 +261,18 @@ func (r *Receiver) stage(ctx context.Context, offer stream.Hello, from string, f
 
 // endEarlierMove gives up the VM's move before this one, whose link may not have timed out yet.
 func (r *Receiver) endEarlierMove(offer stream.Hello) {
+	r.hangUpIf(offer.VM, func(id string) bool { return id != offer.Move })
+}
+
+// GiveUpSource stops waiting for the source of a move. A copy that has committed is not affected.
+func (r *Receiver) GiveUpSource(vm, move string) {
+	r.hangUpIf(vm, func(id string) bool { return id == move })
+}
+
+func (r *Receiver) hangUpIf(vm string, isMeant func(move string) bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if m := r.moves[offer.VM]; m != nil && m.move.ID != offer.Move && m.transfer != nil {
+	if m := r.moves[vm]; m != nil && isMeant(m.move.ID) && m.transfer != nil {
 		go m.sourceHungUp()
 	}
 }

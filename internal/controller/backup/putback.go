@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallowmere/ferry/internal/controller/lifecycle"
 	"github.com/tallowmere/ferry/internal/controller/recovery"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/ledger"
@@ -96,6 +98,9 @@ func (b *Backup) putBackVMs(ctx context.Context) error {
 	if err == nil {
 		err = b.ledger.RegisterHost(ctx, verdict.Speakers...)
 	}
+	if err == nil {
+		err = b.oweBoots(ctx, state.Incarnation, verdict.Interrupted)
+	}
 	if err != nil {
 		return err
 	}
@@ -113,6 +118,25 @@ func (b *Backup) putBackVMs(ctx context.Context) error {
 		}
 	})
 	return err
+}
+
+// oweBoots has the evacuations of their hosts boot some VMs, although their records will say stopped.
+func (b *Backup) oweBoots(ctx context.Context, incarnation string, vms []fleet.VM) error {
+	byHost := map[string]map[string]lifecycle.OwedBoot{}
+	for _, vm := range vms {
+		if byHost[vm.Host] == nil {
+			byHost[vm.Host] = map[string]lifecycle.OwedBoot{}
+		}
+		byHost[vm.Host][vm.Name] = lifecycle.OwedBoot{MAC: vm.MAC, Sequence: vm.Sequence}
+	}
+	for host, owed := range fleet.InOrder(byHost) {
+		if err := b.ledger.UpdateDocumentUnder(ctx, incarnation, lifecycle.EvacuationPrefix+host, func(old []byte) ([]byte, error) {
+			return lifecycle.EditEvacuation(old, func(e *lifecycle.Evacuation) { maps.Copy(e.VMs, owed) })
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // reconcile returns the writes that the register calls for, and the last deletion that it reflects.

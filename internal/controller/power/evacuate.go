@@ -1,17 +1,24 @@
 package power
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"github.com/tallowmere/ferry/internal/agent/agentv1"
 	"github.com/tallowmere/ferry/internal/controller/events"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
 	"github.com/tallowmere/ferry/internal/controller/leader"
@@ -19,23 +26,6 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/outcome"
 	"github.com/tallowmere/ferry/internal/fleet"
 )
-
-// evacuationPrefix is followed by the dead host's name.
-const evacuationPrefix = "evacuation/"
-
-// An evacuation lists the VMs that ran on a dead host, and have yet to be booted elsewhere. A
-// failed boot can leave its VM stopped, so only this list distinguishes such a VM from a VM that
-// its operator has stopped.
-type evacuation struct {
-	VMs         map[string]owedBoot `json:"vms"`
-	Incarnation string              `json:"incarnation"`
-	UnderWay    bool                `json:"under_way,omitzero"` // the next leader goes on with it
-}
-
-type owedBoot struct {
-	MAC      fleet.MAC `json:"mac"`
-	Sequence uint32    `json:"sequence"` // of the record that the last try has left
-}
 
 // Evacuate boots a fenced host's VMs on other hosts. It continues if the caller gives up.
 func (d *Driver) Evacuate(call context.Context, host string) (*ferryv1.EvacuateHostResponse, error) {
@@ -49,14 +39,14 @@ func (d *Driver) Evacuate(call context.Context, host string) (*ferryv1.EvacuateH
 }
 
 func (d *Driver) resumeEvacuations(background *sync.WaitGroup) error {
-	documents, err := d.Ledger.Documents(d.Ctx, evacuationPrefix)
+	documents, err := d.Ledger.Documents(d.Ctx, lifecycle.EvacuationPrefix)
 	for _, document := range documents {
-		var e evacuation
+		var e lifecycle.Evacuation
 		if json.Unmarshal(document.Value, &e) != nil || !e.UnderWay || e.Incarnation != d.Fleet.Incarnation() {
 			continue // a fence holds under one incarnation, so the operator has to repeat it
 		}
 		background.Go(func() {
-			host := strings.TrimPrefix(document.Key, evacuationPrefix)
+			host := strings.TrimPrefix(document.Key, lifecycle.EvacuationPrefix)
 			if _, err := d.Evacuate(d.Ctx, host); err != nil && d.Ctx.Err() == nil {
 				slog.Warn("cannot finish an evacuation that an earlier leader began", "host", host, "error", err)
 			}
@@ -66,8 +56,11 @@ func (d *Driver) resumeEvacuations(background *sync.WaitGroup) error {
 }
 
 func (d *Driver) evacuate(ctx context.Context, host string) (*ferryv1.EvacuateHostResponse, error) {
-	var earlier evacuation
-	document, err := d.Ledger.Document(ctx, evacuationPrefix+host)
+	if err := d.proof.CheckNothingIsForgotten(ctx, "the host "+host); err != nil {
+		return nil, err
+	}
+	var earlier lifecycle.Evacuation
+	document, err := d.Ledger.Document(ctx, lifecycle.EvacuationPrefix+host)
 	if err != nil {
 		return nil, err
 	}
@@ -75,26 +68,23 @@ func (d *Driver) evacuate(ctx context.Context, host string) (*ferryv1.EvacuateHo
 	for name := range earlier.VMs {        // any order
 		_ = awaitEnds(ctx, d.goals.pursuitsOf(name)) // of an earlier leader; the VM's state says how they ended
 	}
-
-	response := &ferryv1.EvacuateHostResponse{}
-	e := evacuation{VMs: map[string]owedBoot{}, Incarnation: d.Fleet.Incarnation(), UnderWay: true}
-	var vms []fleet.VM
-	for _, vm := range d.Fleet.VMs(func(vm fleet.VM) bool {
-		return vm.Host == host || vm.Move.UnderWay() && vm.Move.To == host || earlier.VMs[vm.Name].MAC == vm.MAC
-	}) {
-		owed := earlier.VMs[vm.Name]
-		switch isOwed := owed.MAC == vm.MAC && (earlier.UnderWay || owed.Sequence == vm.Sequence); {
-		case vm.Hypervisor == fleet.External:
-		case isOwed || slices.Contains(inventory.Holders(vm), host) && !vm.IsShutDown():
-			vms, e.VMs[vm.Name] = append(vms, vm), owedBoot{vm.MAC, vm.Sequence}
-		case vm.Host == host:
-			response.Stopped = append(response.Stopped, vm.Name)
-		}
-	}
-	if err := d.saveEvacuation(ctx, host, e); err != nil {
+	if err := d.Fleet.Sync(ctx); err != nil {
 		return nil, err
 	}
 
+	response := &ferryv1.EvacuateHostResponse{}
+	var vms []fleet.VM
+	if err := d.editEvacuation(ctx, host, func(e *lifecycle.Evacuation) {
+		earlier, *e = *e, lifecycle.Evacuation{VMs: map[string]lifecycle.OwedBoot{}, Incarnation: d.Fleet.Incarnation(), UnderWay: true}
+		vms, response.Stopped = d.listToEvacuate(host, earlier)
+		for _, vm := range vms {
+			e.VMs[vm.Name] = lifecycle.OwedBoot{MAC: vm.MAC, Sequence: vm.Sequence}
+		}
+	}); err != nil {
+		return nil, err
+	}
+
+	left := map[string]lifecycle.OwedBoot{}
 	slices.SortStableFunc(vms, func(a, b fleet.VM) int { // those for which the fewest hosts will do come first
 		return cmp.Or(cmp.Compare(len(b.Policy.Require), len(a.Policy.Require)), cmp.Compare(b.Memory, a.Memory))
 	})
@@ -109,10 +99,10 @@ func (d *Driver) evacuate(ctx context.Context, host string) (*ferryv1.EvacuateHo
 		now, err := d.evacuateVM(ctx, vm, host, mayBoot, turn{placed[i], sync.OnceFunc(func() { close(placed[i+1]) })})
 		mu.Lock()
 		defer mu.Unlock()
-		if delete(e.VMs, vm.Name); err == nil {
+		if err == nil {
 			response.Vms = append(response.Vms, ferryv1.VMOf(now.VM, now.State))
 		} else if now, exists := d.Fleet.VM(vm.Name); exists {
-			e.VMs[vm.Name] = owedBoot{vm.MAC, now.Sequence}
+			left[vm.Name] = lifecycle.OwedBoot{MAC: vm.MAC, Sequence: now.Sequence}
 			reason, cure, _ := strings.Cut(outcome.MessageOf(err), "\n  try: ")
 			reason, detail, _ := strings.Cut(reason, "\n  ")
 			response.Left = append(response.Left, &ferryv1.Blocker{Kind: ferryv1.BlockedByHost, Subject: vm.Name, Reason: reason, Detail: detail, Cure: cure})
@@ -121,8 +111,52 @@ func (d *Driver) evacuate(ctx context.Context, host string) (*ferryv1.EvacuateHo
 	})
 	slices.SortFunc(response.Vms, func(a, b *ferryv1.VM) int { return cmp.Compare(a.Spec.Name, b.Spec.Name) })
 	slices.SortFunc(response.Left, func(a, b *ferryv1.Blocker) int { return cmp.Compare(a.Subject, b.Subject) })
-	e.UnderWay = false
-	return response, d.saveEvacuation(ctx, host, e)
+	return response, d.editEvacuation(ctx, host, func(e *lifecycle.Evacuation) {
+		maps.DeleteFunc(left, func(name string, owed lifecycle.OwedBoot) bool { return e.VMs[name].MAC != owed.MAC }) // it was stopped meanwhile
+		e.VMs, e.UnderWay = left, false
+	})
+}
+
+// listToEvacuate returns the VMs that a dead host ran or is owed a boot of, and names its others.
+func (d *Driver) listToEvacuate(host string, earlier lifecycle.Evacuation) (vms []fleet.VM, stopped []string) {
+	// A backup does not show which VMs have been booted and stopped again since.
+	wasCutShort := earlier.UnderWay && (earlier.Incarnation == d.Fleet.Incarnation() || !d.Fleet.Recovery().Forgot)
+	for _, vm := range d.Fleet.VMs(func(vm fleet.VM) bool {
+		return vm.Host == host || vm.Move.UnderWay() && vm.Move.To == host || earlier.VMs[vm.Name].MAC == vm.MAC
+	}) {
+		owed := earlier.VMs[vm.Name]
+		switch isOwed := owed.MAC == vm.MAC && (wasCutShort || owed.Sequence == vm.Sequence); {
+		case vm.Hypervisor == fleet.External:
+		case isOwed || slices.Contains(inventory.Holders(vm), host) && !vm.IsShutDown():
+			vms = append(vms, vm)
+		case vm.Host == host:
+			stopped = append(stopped, vm.Name)
+		}
+	}
+	return vms, stopped
+}
+
+// oweNoBoot must succeed before a stop is confirmed. The stop of a stopped VM leaves its record as it is.
+func (d *Driver) oweNoBoot(ctx context.Context, vm string) error {
+	documents, err := d.Ledger.Documents(ctx, lifecycle.EvacuationPrefix)
+	for _, document := range documents {
+		if bytes.Contains(document.Value, []byte(strconv.Quote(vm))) {
+			host := strings.TrimPrefix(document.Key, lifecycle.EvacuationPrefix)
+			err = errors.Join(err, d.editEvacuation(ctx, host, func(e *lifecycle.Evacuation) { delete(e.VMs, vm) }))
+		}
+	}
+	return err
+}
+
+// giveUpStagedCopy has the destination of a dead host's move give up its copy. After a preparation, it
+// would wait a minute for its source.
+func (d *Driver) giveUpStagedCopy(ctx context.Context, vm fleet.VM) {
+	if vm.Move.UnderWay() && d.isGone(vm.Move.From) && !d.isGone(vm.Move.To) {
+		ctx, cancel := context.WithTimeout(ctx, leader.ReassertTimeout)
+		defer cancel()
+		request := &agentv1.ConfirmAbsentRequest{Vm: vm.Name, DeadMove: vm.Move.ID}
+		_, _ = d.Fleet.AgentOf(vm.Move.To).ConfirmAbsent(ctx, connect.NewRequest(request)) // the boot's own checks go by its next report
+	}
 }
 
 // A turn makes concurrent boots choose their hosts in a fixed order.
@@ -180,12 +214,10 @@ func bootEvent(kind string, vm fleet.VM, from, to string, err error) *ferryv1.Ev
 	return event
 }
 
-func (d *Driver) saveEvacuation(ctx context.Context, host string, e evacuation) error {
-	var document []byte
-	if len(e.VMs) > 0 {
-		document, _ = json.Marshal(e) // of plain fields, so it cannot fail
-	}
-	if err := d.Ledger.PutDocument(ctx, evacuationPrefix+host, document); err != nil {
+// editEvacuation may call edit more than once.
+func (d *Driver) editEvacuation(ctx context.Context, host string, edit func(*lifecycle.Evacuation)) error {
+	err := d.Ledger.UpdateDocument(ctx, lifecycle.EvacuationPrefix+host, func(old []byte) ([]byte, error) { return lifecycle.EditEvacuation(old, edit) })
+	if err != nil {
 		return fmt.Errorf("record the evacuation of %s: %w", host, err)
 	}
 	return nil

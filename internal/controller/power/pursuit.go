@@ -162,7 +162,11 @@ func (d *Driver) try(ctx context.Context, p *pursuit) (err error) {
 // locate observes the VM. If the VM is to boot, locate also gives it to the host that has the true
 // copy of its local disks, and limits the hosts that may boot it.
 func (d *Driver) locate(ctx context.Context, p *pursuit) error {
-	if vm, _ := d.Fleet.VM(p.goal.VM); p.goal.Running && vm.Hypervisor == fleet.Libvirt {
+	vm, _ := d.Fleet.VM(p.goal.VM)
+	if p.goal.Running {
+		d.giveUpStagedCopy(ctx, vm)
+	}
+	if p.goal.Running && vm.Hypervisor == fleet.Libvirt {
 		if err := d.proof.CheckHostIsLatest(ctx, vm); err != nil {
 			return err
 		}

@@ -47,6 +47,9 @@ type Verdict struct {
 	PutBack  []handover.Swap
 	Speakers []fleet.Host
 
+	// Interrupted has those of the new records whose VMs were running on a host that is now down.
+	Interrupted []fleet.VM
+
 	// LaterSettings has the writes that give records the backup's settings, where those are later
 	// than the ones that the hosts have put back.
 	LaterSettings []handover.Swap
@@ -70,7 +73,10 @@ func Reconcile(e Evidence) Verdict {
 			continue
 		}
 		v.PutBack = append(v.PutBack, swap)
-		_, recorded := e.Hosts[kept.Host]
+		h, recorded := e.Hosts[kept.Host]
+		if swap.New.Stopped && !kept.IsShutDown() && h.Down {
+			v.Interrupted = append(v.Interrupted, swap.New)
+		}
 		if isListed := func(h fleet.Host) bool { return h.Name == kept.Host }; kept.Hypervisor == fleet.External && !recorded && !slices.ContainsFunc(v.Speakers, isListed) {
 			v.Speakers = append(v.Speakers, e.Backup.Speakers[kept.Host])
 		}
