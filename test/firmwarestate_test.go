@@ -83,3 +83,24 @@ func TestATransientDomainBootsWithItsLatestVariablesAndImage(t *testing.T) {
 	})
 	l.expect(3, "vm start db", "switched to another image")
 }
+
+// Bug 663.
+func TestNoArrivalOverwritesTheVariablesOfARenamedDomain(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	older := strings.NewReplacer("</os>", flashXML, "<name>older", "<name>db").Replace(domainXML("older", ""))
+	there.sh("virsh define /dev/stdin <<'END'\n%s\nEND\nvirsh start db; virsh destroy db; virsh domrename db renamed", older)
+	there.writeVariable("its-own")
+	here.adoptOther("db", "", "</os>", flashXML)
+
+	const reason = "its domain renamed keeps its UEFI variables in"
+	if moved := l.try("move", "db", "--to", there.name, "--deadline", "1m"); moved.code == 0 || !strings.Contains(moved.String(), reason) {
+		t.Error("the live move said:", moved)
+	}
+	l.expect(0, "vm stop db --force")
+	l.expect(3, "vm start db --at r1h0", reason)
+	if !there.hasVariable("its-own") {
+		t.Fatal("the other domain has lost its variables")
+	}
+	there.sh("virsh dumpxml renamed | sed s/db_VARS/renamed_VARS/ | virsh define /dev/stdin; mv %s $(dirname %[1]s)/renamed_VARS.fd", dbVariables)
+	l.expect(0, "vm start db --at r1h0")
+}

@@ -36,19 +36,19 @@ func (d *Definition) stateFiles() (paths []string) {
 	if len(d.xml.Devices.TPMs) > 0 {
 		paths = []string{TPMState(d.UUID()) + "/tpm2/tpm2-00.permall", TPMState(d.UUID()) + "/tpm1.2/tpm-00.permall"}
 	}
-	usual := filepath.Join(variablesDir, d.Name()+"_VARS.fd")
-	switch boot := d.xml.OS; {
-	case boot == nil:
-	case boot.NVRam != nil && boot.NVRam.Source != nil:
-		if file := boot.NVRam.Source.File; file != nil {
-			paths = append(paths, file.File)
-		}
-	case boot.NVRam != nil:
-		paths = append(paths, cmp.Or(strings.TrimSpace(boot.NVRam.NVRam), usual))
-	case boot.Firmware == "efi":
-		paths = append(paths, usual)
+	if path := d.variablesFile(); path != "" {
+		paths = append(paths, path)
 	}
 	return paths
+}
+
+// variablesFile is nvramPath, or the path that libvirt will choose.
+func (d *Definition) variablesFile() string {
+	boot := d.xml.OS
+	if boot != nil && (boot.NVRam != nil && boot.NVRam.Source == nil || boot.NVRam == nil && boot.Firmware == "efi") {
+		return cmp.Or(d.nvramPath(), filepath.Join(variablesDir, d.Name()+"_VARS.fd"))
+	}
+	return d.nvramPath()
 }
 
 // dropTPM is for a domain that runs, whose TPM may change at any time.

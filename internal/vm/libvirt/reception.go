@@ -87,6 +87,9 @@ func (r *Reception) check(c *Conn, offer Offer, platform Needs) (_ Offer, disks 
 	if err := cmp.Or(runningErr, persistentErr, c.checkCPU(platform), c.checkAutostartOnce(offer.Origin), checkNoSavedMemory(offer)); err != nil {
 		return offer, disks, err
 	}
+	if err := c.checkOwnsVariables(offer.Running, offer.Persistent); err != nil {
+		return offer, disks, err
+	}
 	for i, f := range offer.Files {
 		offer.Files[i].Local = slices.Contains(offer.Copied, LocalFile{Path: filepath.Clean(f.Path)})
 	}
