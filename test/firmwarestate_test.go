@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallowmere/ferry/internal/move/trace"
 	"github.com/tallowmere/ferry/internal/vm/libvirt"
 )
 
@@ -103,4 +104,27 @@ func TestNoArrivalOverwritesTheVariablesOfARenamedDomain(t *testing.T) {
 	}
 	there.sh("virsh dumpxml renamed | sed s/db_VARS/renamed_VARS/ | virsh define /dev/stdin; mv %s $(dirname %[1]s)/renamed_VARS.fd", dbVariables)
 	l.expect(0, "vm start db --at r1h0")
+}
+
+// Bug 662.
+func TestVariablesThatChangeDuringACopyOfLocalDisksArriveBeforeTheGuestRuns(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	here.adoptOther("db", diskXML(l.localImage(here), "raw", "vda", ""), "</os>", flashXML)
+	l.at(trace.Paused, func() { here.writeVariable("newer") }) // as QEMU does for a guest, at any time until the pause
+	l.at(trace.Committed, func() {
+		if !there.hasVariable("newer") {
+			t.Error("the disk has changed hands, and the destination lacks the latest variables")
+		}
+	})
+	l.expect(0, "move db --to r1h0")
+}
+
+// localImage makes a disk on a host's own drive.
+func (l *libvirtLab) localImage(owner *libvirtHost) (path string) {
+	path = libvirt.ImagesDir + "/db.raw"
+	for _, h := range l.hosts {
+		h.sh("mkdir -p %s", libvirt.ImagesDir)
+	}
+	owner.sh("cp %s %s", l.image("template.raw", 'A'), path)
+	return path
 }

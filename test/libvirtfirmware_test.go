@@ -1,6 +1,7 @@
 package test
 
 import (
+	"strings"
 	"testing"
 
 	"libvirt.org/go/libvirtxml"
@@ -8,10 +9,10 @@ import (
 	"github.com/tallowmere/ferry/internal/system/must"
 )
 
-// A lab's power cut drops whatever has not been flushed.
-func TestUEFIVariablesAndATPMOutlastAPowerCutAfterALiveMove(t *testing.T) {
-	l := newLab(t, fleetWithLocalDisk("libvirt")).up()
-	order := func(host, command, state string) {
+// newLabWithVariable has the domain db-0, with a local disk, a TPM, and "a variable".
+func newLabWithVariable(t *testing.T) (l *lab, uuid string, order func(host, command, state string)) {
+	l = newLab(t, fleetWithLocalDisk("libvirt")).up()
+	order = func(host, command, state string) {
 		l.eventually("libvirt obeys "+command, func() bool {
 			_, err := l.virshOn(host, command, "db-0")
 			return err == nil
@@ -19,17 +20,22 @@ func TestUEFIVariablesAndATPMOutlastAPowerCutAfterALiveMove(t *testing.T) {
 		l.eventually("the domain is "+state, func() bool { return l.vm("db-0").State == state })
 	}
 	order("r0h0", "destroy", "stopped")
-	l.editDomain("r0h0", func(d *libvirtxml.Domain) {
+	uuid = l.editDomain("r0h0", func(d *libvirtxml.Domain) {
 		d.OS.Loader = &libvirtxml.DomainLoader{Path: "/usr/share/seabios/bios-256k.bin", Readonly: "yes", Type: "pflash"}
 		d.OS.NVRam = &libvirtxml.DomainNVRam{Template: "/usr/share/seabios/bios.bin"}
 		d.Devices.TPMs = make([]libvirtxml.DomainTPM, 1)
 		must.Do(t, d.Devices.TPMs[0].Unmarshal(tpmXML))
-	})
+	}).UUID
 	order("r0h0", "start", "running") // which makes the files
 	order("r0h0", "destroy", "stopped")
 	l.firmwareOn("r0h0", "a variable")
 	order("r0h0", "start", "running")
+	return l, uuid, order
+}
 
+// A lab's power cut drops whatever has not been flushed.
+func TestUEFIVariablesAndATPMOutlastAPowerCutAfterALiveMove(t *testing.T) {
+	l, _, order := newLabWithVariable(t)
 	l.ferry("move", "db-0", "--to", "r1h0", "--max-silence", "10s", "--reason", "test")
 	arrived := l.firmwareOn("r1h0", "")
 	l.ferry("lab", "power", "cycle", "r1h0")
@@ -37,4 +43,18 @@ func TestUEFIVariablesAndATPMOutlastAPowerCutAfterALiveMove(t *testing.T) {
 		t.Fatalf("%d bytes had arrived, from %.10q on; the power cut has left %d, from %.10q on", len(arrived), arrived, len(kept), kept)
 	}
 	order("r1h0", "start", "running")
+}
+
+// Bug 662.
+func TestADomainThatDiesAsItsLocalDiskArrivesKeepsItsUEFIVariables(t *testing.T) {
+	l, uuid, order := newLabWithVariable(t)
+	l.ferry("vm", "policy", "db-0", "--max-silence", "10s")
+	moved := (&flushingGuest{lab: l, image: uuid}).cutDestinationAsTheDiskArrives("db-0")
+	l.ferry("lab", "power", "on", "r1h0")
+	l.awaitLabelOf(uuid, "r1h0", "live")
+	order("r1h0", "start", "running")
+	if kept := l.firmwareOn("r1h0", ""); !strings.HasPrefix(kept, "a variable") {
+		t.Errorf("the domain has booted with variables from %.10q on", kept)
+	}
+	t.Log(<-moved)
 }

@@ -110,3 +110,20 @@ func TestARestartWaitsForItsSourcesAgent(t *testing.T) {
 	here.startAgent()
 	there.awaitTicks("db")
 }
+
+// Bug 667.
+func TestNoDomainIsShutDownForARestartIfItsDiskCannotFollow(t *testing.T) {
+	l, here, there := newLibvirtLab(t)
+	image := l.localImage(here)
+	here.adopt(diskXML(image, "raw", "vda", ""), "--max-silence", "1ms", "--if-stuck", "restart")
+	here.sh("virsh define /dev/stdin <<'END'\n%s\nEND", domainXML("clone", diskXML(image, "raw", "vda", "<readonly/>")))
+	if r := l.try("drain", "r0h0", "--deadline", "35s"); r.code == 0 || !strings.Contains(r.String(), "the domain clone uses") {
+		t.Error("the drain said:", r)
+	}
+	if l.countInLogs("r0h0*", "has been told to shut down") > 0 {
+		t.Fatal("the guest has been shut down in vain")
+	}
+	here.sh("virsh undefine clone")
+	l.expect(0, "drain r0h0 --deadline 35s", "RESTARTED db on r1h0")
+	there.awaitTicks("db")
+}
