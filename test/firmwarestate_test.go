@@ -110,7 +110,7 @@ func TestNoArrivalOverwritesTheVariablesOfARenamedDomain(t *testing.T) {
 func TestVariablesThatChangeDuringACopyOfLocalDisksArriveBeforeTheGuestRuns(t *testing.T) {
 	l, here, there := newLibvirtLab(t)
 	here.adoptOther("db", diskXML(l.localImage(here), "raw", "vda", ""), "</os>", flashXML)
-	l.at(trace.Paused, func() { here.writeVariable("newer") }) // as QEMU does for a guest, at any time until the pause
+	l.at(trace.Pausing, func() { here.writeVariable("newer") }) // as QEMU does for its guest
 	l.at(trace.Committed, func() {
 		if !there.hasVariable("newer") {
 			t.Error("the disk has changed hands, and the destination lacks the latest variables")

@@ -440,6 +440,9 @@ func (k *domainKeeper) notePause(s *sending) {
 		})
 	})
 	k.tell(s, News{PausedAt: now})
+	if err := s.offered.CheckVariables(); err != nil {
+		k.abortSending(err)
+	}
 	for _, device := range k.note.TAPs {
 		_ = device.FeedDecoys() // without them, one frame may be lost
 	}

@@ -152,8 +152,11 @@ func (c *Conn) RestoreFirmware(definition string, state FirmwareState) error {
 	}
 	files, err := state.unpack(c.daemon, d)
 	for path, contents := range fleet.InOrder(files) {
-		// libvirt gives a TPM's files to their own user at each start.
-		err = errors.Join(err, durable.MkdirAll(filepath.Dir(path), 0o711), durable.WriteFile(path, contents), os.Lchown(path, user.UID, user.GID), durable.SyncDirOf(path))
+		err = errors.Join(err, user.writeStateFile(path, contents)) // libvirt gives a TPM's files to their own user at each start
 	}
 	return err
+}
+
+func (u User) writeStateFile(path string, contents []byte) error {
+	return errors.Join(durable.MkdirAll(filepath.Dir(path), 0o711), durable.WriteFile(path, contents), os.Lchown(path, u.UID, u.GID), durable.SyncDirOf(path))
 }

@@ -1,6 +1,7 @@
 package libvirt
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -51,6 +52,10 @@ type Offer struct {
 	// ReadOnlyFiles are the other disks. Each host may have its own copy of those.
 	ReadOnlyFiles []File `json:"read_only_files,omitzero"`
 
+	// Variables are the UEFI variables of a domain whose local disks move. VariablesPath is for the source alone.
+	Variables     []byte `json:"variables,omitzero"`
+	VariablesPath string `json:"-"`
+
 	// Copied are the files that the move has brought. The destination's own agent sets this.
 	Copied []LocalFile `json:"copied,omitzero"`
 }
@@ -62,7 +67,7 @@ func (o Offer) DescribesSame(other Offer) bool {
 	}
 	return withoutGuestsState(o.Live) == withoutGuestsState(other.Live) && o.Persistent == other.Persistent &&
 		slices.Equal(o.Capacities, other.Capacities) && slices.EqualFunc(o.AllFiles(), other.AllFiles(), sameFile) &&
-		o.Autostart == other.Autostart && o.Origin.AutostartOnce == other.Origin.AutostartOnce && o.OwesReboot == other.OwesReboot
+		bytes.Equal(o.Variables, other.Variables) && o.Autostart == other.Autostart && o.Origin.AutostartOnce == other.Origin.AutostartOnce && o.OwesReboot == other.OwesReboot
 }
 
 // guestsState matches the parts of a live definition that the guest can change, and that its device state carries.
@@ -153,6 +158,9 @@ func (c *Conn) describe(domain virt.Domain, agent netip.Addr, offer Offer) (_ Of
 	offer.WritesElsewhere = c.writesElsewhere(live)
 	files, err := c.identifyFiles(live)
 	offer.Files, offer.ReadOnlyFiles = divide(files)
+	if err == nil && slices.ContainsFunc(offer.Files, live.isLocal) {
+		err = c.addVariables(&offer, live)
+	}
 	if err == nil {
 		err = c.addImages(&offer.Origin, offer.Persistent, files)
 	}

@@ -60,8 +60,8 @@ func (r *Reception) Admit(c *Conn, needs Needs) error {
 	return err
 }
 
-// Receive checks a real move's offer. It returns the offer with the definitions that this host is
-// to use.
+// Receive checks a real move's offer, and writes the UEFI variables that come with local disks. It
+// returns the offer with the definitions that this host is to use.
 func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
 	for _, f := range offer.Copied {
 		offer.Origin.forget([]string{f.Path})
@@ -76,7 +76,11 @@ func (r *Reception) Receive(c *Conn, offer Offer) (Offer, Disks, error) {
 	}
 	platform := running.platform()
 	platform.CPU = offer.CPU
-	return r.check(c, offer, platform)
+	offer, disks, err := r.check(c, offer, platform)
+	if err == nil && len(offer.Copied) > 0 {
+		err = c.takeVariables(offer, running)
+	}
+	return offer, disks, err
 }
 
 // check is for an offer that has been vetted.
