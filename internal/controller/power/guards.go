@@ -10,6 +10,7 @@ import (
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/adoption"
 	"github.com/tallowmere/ferry/internal/controller/inventory"
+	"github.com/tallowmere/ferry/internal/controller/jobs"
 	"github.com/tallowmere/ferry/internal/controller/leader"
 	"github.com/tallowmere/ferry/internal/controller/lifecycle"
 	"github.com/tallowmere/ferry/internal/controller/outcome"
@@ -179,10 +180,23 @@ func (d *Driver) checkMayStartAgain(ctx context.Context, p *pursuit) error {
 	if err != nil && at == "" && label == "" {
 		return fmt.Errorf("%s is cordoned, and %s", vm.Host, outcome.MessageOf(err))
 	}
+	if err == nil && p.goal.Job != "" && p.definition.GetLocalDisks() {
+		err = d.checkDisksCouldFollow(ctx, vm.VM, next)
+	}
 	if other, _ := d.Fleet.Host(next); err != nil || !hasCopy || !other.HasAgent() || p.goal.Job != "" && p.definition == nil && d.Disks.MustCopy(ctx, vm.VM, next) {
 		return err
 	}
 	return d.checkHostWouldBoot(ctx, next, p)
+}
+
+// checkDisksCouldFollow fails if either host would refuse the copy of a running domain's local disks once it is shut off.
+func (d *Driver) checkDisksCouldFollow(ctx context.Context, vm fleet.VM, to string) error {
+	err := d.Disks.Reassign(ctx, vm, to, jobs.Terms{DryRun: true})
+	isRefusal := errors.Is(err, jobs.ErrMustStay) || errors.Is(err, jobs.ErrUnfitHost)
+	if !isRefusal || strings.HasSuffix(err.Error(), "the domain has been started") { // an older agent can say no more
+		return nil
+	}
+	return err
 }
 
 // checkSourceHasLetGo fails if the copy that the VM's last move left behind may still lock the

@@ -53,6 +53,9 @@ func (d *Definition) shares(path string) bool {
 	return false
 }
 
+// ErrStarted comes with the description that a running domain would have if it were shut off now.
+var ErrStarted = errors.New("the domain has been started")
+
 // DescribeShutOff describes a shut-off domain for a move with its local files. It fails if the
 // domain would leave some of its state behind, or take another domain's file with it.
 func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []File) (s ShutOff, err error) {
@@ -64,8 +67,6 @@ func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []Fil
 	switch err := cmp.Or(err, errActive, errSaved, errSnapshots, errCheckpoints); {
 	case err != nil:
 		return s, err
-	case active != 0:
-		return s, errors.New("the domain has been started")
 	case saved != 0 || snapshots > 0 || len(checkpoints) > 0:
 		return s, errors.New("the domain has saved memory, snapshots or checkpoints, which Ferry does not copy")
 	}
@@ -83,6 +84,9 @@ func (c *Conn) DescribeShutOff(domain virt.Domain, agent netip.Addr, files []Fil
 	}
 	if err = c.addImages(&s.Origin, s.Definition, files); err == nil {
 		s.Firmware, err = c.firmwareState(definition)
+	}
+	if err == nil && active != 0 {
+		err = ErrStarted
 	}
 	return s, err
 }
