@@ -1,0 +1,15 @@
+# Bug 667: a domain is shut down for a restart that its disk cannot follow
+
+**Found by** an independent review of libvirt's connector.
+
+**How it showed.** `--if-stuck restart` shut a domain down, found that its local disk could not be copied, and booted it on its old host.
+
+**Cause.** The checks before the shutdown took the copy for granted.
+
+**Fix.** They now make the dry run of a stopped domain's copy, on both hosts. A host describes a running domain for that as if it were shut off.
+
+**What stays.** The drain's own dry run still plans the restart. An agent of 8d6a4501 cannot be asked.
+
+**Cost.** Two more calls before such a restart.
+
+**Test.** `TestNoDomainIsShutDownForARestartIfItsDiskCannotFollow`.
