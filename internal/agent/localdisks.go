@@ -72,6 +72,9 @@ func (a *api) ShowDisks(ctx context.Context, req *connect.Request[agentv1.ShowDi
 	}
 	if err == nil && req.Msg.Inspect {
 		set, visible, obstacle := a.describeDisks(ctx, record.VM)
+		if req.Msg.DryRun && errors.Is(obstacle, libvirt.ErrStarted) { // a restart asks before it shuts the domain down
+			obstacle = nil
+		}
 		answer.Visible, answer.Local = visible, len(set.Files) > 0
 		answer.LocalBytes = int64(set.Allocated())
 		answer.UsedByOthers = visible && answer.Local && disk.IsUsedByOthers(record.VM.Guest.Disk, a.self)
