@@ -10,4 +10,4 @@
 
 **Cost.** A domain's boot asks its host for one more report, and waits up to 10 s for a call that is under way.
 
-**Tests.** `TestNoLateCommitFollowsABootOnAnotherHost` and `TestALeaveFollowsTheBootOfATransientDomainOnAnotherHost`.
+**Tests.** `TestNoLateCommitFollowsABootOnAnotherHost` and `TestALeaveFollowsTheBootOfATransientDomainOnAnotherHost`. `TestADomainThatIsShutOffIsCommittedOnceItIsDefined` required a `commit` without the ledger's word, which is the fault. It now gives that word, and has the other case too.

@@ -160,13 +160,14 @@ func TestACallThatTakesTooLongIsKilledWithItsChildren(t *testing.T) {
 
 func TestADomainThatIsShutOffIsCommittedOnceItIsDefined(t *testing.T) {
 	s := newSite(t)
-	for _, failure := range []error{os.ErrInvalid, nil} {
+	for _, place := range []Place{Undecided, Here, Elsewhere} { // the last domain has gone on before its commit
+		failure := map[Place]error{Undecided: os.ErrInvalid}[place]
 		if err := s.open(time.Minute).Prepare(t.Context(), first, Definitions{Persistent: "<p/>"}, func(Definitions) error { return failure }); err != failure {
 			t.Fatal(err)
 		}
-		s.runUntilPaid(s.open(time.Minute), Undecided)
+		s.runUntilPaid(s.open(time.Minute), place)
 	}
-	if s.calls() != "check prepare undo check prepare commit" {
+	if s.calls() != "check prepare undo check prepare commit check prepare undo" {
 		t.Error("the calls are", s.calls())
 	}
 }
