@@ -419,6 +419,15 @@ how it was fixed, what that cost, and which test shows it. [The known issues](..
 | [Bug 515: a wipe loses domains, and a restore sends them back](bug-515-nobody-keeps-a-domains-record.md) | Fixed. |
 | [Bug 516: a boot that is refused leaves its guest running](bug-516-a-failed-boot-runs-on.md) | Fixed. |
 | [Bug 641: an evacuated domain lacks a confirmed edit](bug-641-an-unsaved-edit.md) | Open, in part. |
+| [Bug 541: an evacuation misses VMs, boots stopped ones, or fails for a prepared host](bug-541-the-wrong-vms-are-evacuated.md) | Fixed. |
+| [Bug 553: a boot on another host breaks the move hook's contract](bug-553-a-boot-skips-the-move-hook.md) | Fixed. |
+| [Bug 554: the example hook detaches a volume that another domain uses](bug-554-a-shared-volume-is-detached.md) | Fixed. |
+| [Bug 660: a transient domain boots with an older TPM](bug-660-an-older-tpm.md) | Fixed. |
+| [Bug 661: a transient domain boots with older UEFI variables](bug-661-older-variables.md) | Fixed. |
+| [Bug 662: a domain that dies as its local disk arrives loses its UEFI variables](bug-662-the-templates-variables.md) | Fixed. |
+| [Bug 663: an arrival overwrites a renamed domain's UEFI variables](bug-663-a-renamed-domains-variables.md) | Fixed. |
+| [Bug 664: a definition that is left behind can be started](bug-664-a-definition-left-behind.md) | Fixed. |
+| [Bug 667: a domain is shut down for a restart that its disk cannot follow](bug-667-a-restart-in-vain.md) | Fixed. |
 | [Bug 494: the judge expects a VM that has made room to go back](bug-494-the-judge-expects-a-first-home.md) | Fixed. |
 | [Bug 350: the case `tiny` gave Ferry a Linux guest](bug-350-the-wrong-guest.md) | Fixed. |
 | [Bug 360: a copy takes its time by a disk's virtual size](bug-360-holes-cost-time.md) | Fixed. |
