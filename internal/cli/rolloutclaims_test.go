@@ -10,6 +10,8 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/must"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
 // Bug 680.
@@ -61,4 +63,21 @@ func TestTheCommandItselfAsksForReboots(t *testing.T) {
 
 func (r *rig) stageInRollout(id, rack string) string {
 	return must.Get(r.api(pki.Viewer).GetRollout(r.Context(), &ferryv1.GetRolloutRequest{Id: id})).Rollout.Rack(rack).Stage
+}
+
+// Bug 692. The backup is from the middle of the first rollout, and a terminal has the second.
+func TestAnEarlierRolloutDoesNotKeepThePresentOneFromBeingPutBack(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRig(t), t.Context()
+	r.expect(0, "rollout r1 --id first --detach")
+	r.await("r1 is safe", func() bool { return r.stageInRollout("first", "r1") == ferryv1.RackSafe })
+	api := r.api(pki.Operator)
+	second := must.Get(api.GetRollout(ctx, &ferryv1.GetRolloutRequest{Id: "first"})).Rollout
+	second.Order.Id, second.Started, second.Racks[0].Stage, second.Racks[0].Job = "second", timestamppb.Now(), ferryv1.RackWaiting, ""
+	r.restoreWithRoutes()
+	restored := must.Get(api.RestoreRollout(ctx, &ferryv1.RestoreRolloutRequest{Id: "second", Record: must.Get(proto.Marshal(second))})).Rollout
+	if first := must.Get(api.GetRollout(ctx, &ferryv1.GetRolloutRequest{Id: "first"})).Rollout; !first.Over() || restored.Stage != ferryv1.RolloutPaused {
+		t.Errorf("the first rollout is %s, and the second %s", first.Stage, restored.Stage)
+	}
+	r.expect(0, "host list r1", "cordoned")
 }

@@ -194,7 +194,14 @@ func (r *Roller) RestoreRollout(ctx context.Context, req *ferryv1.RestoreRollout
 		return nil, outcome.Errorf(connect.CodeInvalidArgument, "the record of rollout %q is too large", req.Id)
 	}
 	err = r.change(ctx, func() error {
-		known, isIdle := r.find(req.Id), r.current == nil || r.current.Over()
+		known := r.find(req.Id)
+		if isFromBefore && known == nil && r.current != nil {
+			r.current.EndIfEarlierThan(record, r.Fleet.Incarnation(), r.now())
+			if err := r.save(); err != nil {
+				return err
+			}
+		}
+		isIdle := r.current == nil || r.current.Over()
 		isOutdated := r.isCurrent(req.Id) && !isIdle && known.Incarnation != r.Fleet.Incarnation() && known.Revision < saved.Revision
 		if isFromBefore && (isOutdated || known == nil && isIdle) {
 			r.current = rollout.Resume(record, r.now())

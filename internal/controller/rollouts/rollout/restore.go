@@ -5,8 +5,10 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
+	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
 // This file is for a store that has begun again, and so may have forgotten a claim, a pause or a cancellation.
@@ -110,6 +112,16 @@ func ShowsEveryClaim(record *ferryv1.Rollout, rack, incarnation string) bool {
 func DoubtSafety(shown *ferryv1.Rollout) {
 	for _, rack := range shown.RacksIn(ferryv1.RackSafe) {
 		rack.Stage, rack.Reason = ferryv1.RackDraining, "it was empty before the store began again; see ferry host check "+rack.Name
+	}
+}
+
+// EndIfEarlierThan ends a rollout that a restore has brought back, if a caller has the record of a later
+// one. Only one rollout runs at a time, so this one had ended. Its holds stay for an operator.
+func (s *State) EndIfEarlierThan(later *ferryv1.Rollout, incarnation string, now time.Time) {
+	if !s.Over() && s.Incarnation != incarnation && s.Started.AsTime().Before(later.Started.AsTime()) {
+		DoubtSafety(s.Rollout)
+		s.Stage, s.Ended, s.Estimate = ferryv1.Cancelled, timestamppb.New(now), nil
+		s.Reason = "it had ended before rollout " + later.Order.Id + " began, and the store has forgotten how"
 	}
 }
 
