@@ -7,6 +7,7 @@ It has three ways round that: for a VM that has left it within 30 s; for an addr
 A container or a guest outside Ferry can do the last to its own host's VMs, if that host does not check the source of its packets.
 
 **What is fixed.** Such a guest could reach every host. A host's firewall now drops VXLAN that it would route, unless its route to the source leads back the same way (`TestARoutedGuestCannotPoseAsAnotherHost`).
+The first form of that rule also dropped the VXLAN that guests exchange over the operator's own bridge, as an independent review of the fix showed. So it spares what leaves through a bridge, and a host whose uplink is a bridge still needs `rp_filter`.
 The same check on what a host receives would drop true frames wherever routes are asymmetric.
 
 **Cause.** A receiver does not compare a frame's outer source with the route of its inner source.

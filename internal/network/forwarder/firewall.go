@@ -17,7 +17,8 @@ import (
 // Other hosts take VXLAN from this host's address. Any process here could send that from an ordinary
 // socket, and so could a guest whose packets this host masquerades. The first rule below stops both.
 // Any process could also bind a socket to a VM's port, or to its guest's TAP, and broadcast into it. The second stops that.
-// A guest or a container whose packets this host routes could pose as another host. The third stops that.
+// A guest or a container whose packets this host routes could pose as another host. The third stops that. It spares
+// what a bridge passes on, which br_netfilter shows to the same hook.
 //
 //	table inet ferry {
 //		chain tunnel_only {
@@ -27,7 +28,7 @@ import (
 //		}
 //		chain routed {
 //			type filter hook forward priority 300
-//			udp dport 4789 fib saddr . iif oif 0 counter drop
+//			udp dport 4789 meta oifkind != "bridge" fib saddr . iif oif 0 counter drop
 //		}
 //	}
 //
@@ -77,6 +78,7 @@ func (w *firewall) keep() error {
 // install replaces the table in one step.
 func (w *firewall) install() error {
 	const udpDestination, ipSource = 2, 12
+	const metaOutputKind = 27 // NFT_META_OIFKIND
 	device := make([]byte, unix.IFNAMSIZ) // by name, or a saved copy of the rules could not be loaded at boot
 	copy(device, tunnelName)
 	table := text(unix.NFTA_TABLE_NAME, firewallTable)
@@ -93,7 +95,7 @@ func (w *firewall) install() error {
 		loadMeta(unix.NFT_META_L4PROTO), compare(unix.NFT_CMP_EQ, []byte{unix.IPPROTO_UDP}),
 		loadPayload(unix.NFT_PAYLOAD_TRANSPORT_HEADER, udpDestination, 2), compare(unix.NFT_CMP_EQ, binary.BigEndian.AppendUint16(nil, vxlanPort)),
 	)
-	forgedSource := rule(routedChain, isVXLAN, loadWayBack(), compare(unix.NFT_CMP_EQ, make([]byte, 4)))
+	forgedSource := rule(routedChain, isVXLAN, loadMeta(metaOutputKind), compare(unix.NFT_CMP_NEQ, []byte("bridge\x00")), loadWayBack(), compare(unix.NFT_CMP_EQ, make([]byte, 4)))
 	forgedTunnel := rule(firewallChain, isVXLAN,
 		loadPayload(unix.NFT_PAYLOAD_NETWORK_HEADER, ipSource, 4), compare(unix.NFT_CMP_EQ, w.self.AsSlice()),
 		loadMeta(unix.NFT_META_IIFNAME), compare(unix.NFT_CMP_NEQ, device),
