@@ -19,13 +19,14 @@ type fitness struct {
 	broken error
 }
 
-// CheckMTUs fails if the host could not carry the packets of a VM's ports. It waits for the kernel
-// only if the host was unfit when it last looked.
-func (f *Forwarder) CheckMTUs(nics []fleet.NIC) error {
-	if last := f.fitness.Load(); last != nil && f.checkFor(last, nics...) == nil {
-		return nil
+// CheckMTUs fails if the host could not carry the packets of new ports, because of its MTU or its
+// tunnel. It is not for a port that exists, so that a running VM is never cut off by a check.
+func (f *Forwarder) CheckMTUs(nics []fleet.NIC) (err error) {
+	now := f.becomeFit()
+	for _, nic := range nics {
+		err = cmp.Or(err, now.broken, f.checkMTU(now.way, nic))
 	}
-	return f.checkNewPorts(nics...)
+	return err
 }
 
 // CheckTunnel fails if the tunnel was out of order when the host last looked, and could not be mended.
@@ -34,18 +35,6 @@ func (f *Forwarder) CheckTunnel() error {
 		return last.broken
 	}
 	return nil
-}
-
-// checkNewPorts is not for a port that exists, so that a running VM is never cut off by a check.
-func (f *Forwarder) checkNewPorts(nics ...fleet.NIC) error {
-	return f.checkFor(f.becomeFit(), nics...)
-}
-
-func (f *Forwarder) checkFor(now *fitness, nics ...fleet.NIC) (err error) {
-	for _, nic := range nics {
-		err = cmp.Or(err, now.broken, f.checkMTU(now.way, nic))
-	}
-	return err
 }
 
 // becomeFit mends the tunnel, and notes whether the host is then fit.
