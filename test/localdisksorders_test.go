@@ -51,20 +51,20 @@ func TestNoEditOfAStoppedDomainIsLostInItsMove(t *testing.T) {
 	l.ferry("attach", "away")
 	wantEdits("r1h0")
 
-	// Nobody carries the source's label to the destination, so the disks are long in changing hands.
-	uuid := strings.TrimSpace(must.Get(l.virshOn("r1h0", "domuuid", "db-0")))
-	edit := []string{"attach-disk", "db-0", l.localPath("later.raw"), "vdc", "--sourcetype", "file", "--config"}
-	stallReturn := func(job string) {
-		must.Do(t, os.Remove(l.onDrive("r0h0", ".ferry-copy.db-0.raw")))
+	beginReturn := func(job string) {
+		must.Do(t, os.Remove(l.onDrive("r0h0", ".ferry-copy.db-0.raw"))) // so that the copy takes a while
 		l.ferry("undrain", "r0", "--return", "--detach", "--id", job)
 		l.eventually("the return has begun", func() bool { return allocatedBytes(l.onDrive("r0h0", ".ferry-copy.db-0.raw")) > 0 })
-		l.signalControllers(syscall.SIGSTOP)
-		l.awaitLabelOf(uuid, "r1h0", "leaving")
-		if _, err := l.virshOn("r1h0", edit...); err == nil {
-			t.Error("virsh has confirmed an edit that the destination will never hear of")
-		}
 	}
-	stallReturn("refused")
+
+	// Nobody carries the source's label to the destination, so the disks are long in changing hands.
+	uuid := strings.TrimSpace(must.Get(l.virshOn("r1h0", "domuuid", "db-0")))
+	beginReturn("refused")
+	l.signalControllers(syscall.SIGSTOP)
+	l.awaitLabelOf(uuid, "r1h0", "leaving")
+	if _, err := l.virshOn("r1h0", "attach-disk", "db-0", l.localPath("later.raw"), "vdc", "--sourcetype", "file", "--config"); err == nil {
+		t.Error("virsh has confirmed an edit that the destination will never hear of")
+	}
 	l.installImage("r0h0", "db-0.raw", 'x') // so that the domain stays
 	l.signalControllers(syscall.SIGCONT)
 	l.try("attach", "refused")
@@ -74,15 +74,38 @@ func TestNoEditOfAStoppedDomainIsLostInItsMove(t *testing.T) {
 	})
 	wantEdits("r1h0")
 
+	// A change of this flag restarts no copy.
 	must.Do(t, os.Remove(l.onDrive("r0h0", "db-0.raw")))
-	stallReturn("home")
+	beginReturn("home")
 	must.Get(l.virshOn("r1h0", "autostart", "db-0", "--disable"))
-	l.signalControllers(syscall.SIGCONT)
 	l.ferry("attach", "home")
 	if found := must.Get(l.virshOn("r0h0", "dominfo", "db-0")); !regexp.MustCompile(`Autostart: +disable`).MatchString(found) {
 		t.Errorf("the domain has come home with its old flag:\n%s", found)
 	}
 	must.Get(l.virshOn("r0h0", "desc", "db-0", "--config", "home again"))
+}
+
+func TestADrainEndsOnlyOnceAStoppedVMsDisksHaveChangedHands(t *testing.T) {
+	l := newLab(t, strings.Replace(fleetWithLocalDisk("libvirt"), "200Mbit", "50Mbit", 1)).up()
+	l.shutOffDomain("r0h0")
+	uuid, libvirtd := strings.TrimSpace(must.Get(l.virshOn("r0h0", "domuuid", "db-0"))), l.processOn("r0h0", "libvirtd\x00")
+	drained := make(chan result, 1)
+	go func() { drained <- l.try("drain", "r0") }()
+	l.awaitCopyTo("r1h0")
+	l.awaitLabelOf(uuid, "r0h0", "leaving|spare")
+	must.Do(t, syscall.Kill(libvirtd, syscall.SIGSTOP)) // so that the source is slow to let the domain go
+	l.awaitLabelOf(uuid, "r1h0", "arrived|live")
+	time.Sleep(3 * time.Second)
+	if len(drained) > 0 && !strings.Contains(string(must.Get(os.ReadFile(l.onDrive("r1h0", ".ferry-label."+uuid)))), `"live"`) {
+		t.Error("the drain has ended while the destination still waits for r0h0")
+	}
+	must.Do(t, syscall.Kill(libvirtd, syscall.SIGCONT))
+	if r := <-drained; r.code != 0 {
+		t.Fatal(r)
+	}
+	if _, err := l.virshOn("r1h0", "start", "db-0"); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestTheCopyOfAStoppedVMObeysOrders(t *testing.T) {

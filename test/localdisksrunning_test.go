@@ -313,19 +313,19 @@ func (g *flushingGuest) keeperOn(host string) int {
 	})
 }
 
-func (g *flushingGuest) processOn(host, argument string) int {
-	return g.findProcess(host, func(command string) bool { return strings.Contains(command, argument) })
+func (l *lab) processOn(host, argument string) int {
+	return l.findProcess(host, func(command string) bool { return strings.Contains(command, argument) })
 }
 
-func (g *flushingGuest) findProcess(host string, matches func(command string) bool) int {
-	network := must.Get(os.Readlink(fmt.Sprintf("/proc/%d/ns/net", g.pid(host))))
+func (l *lab) findProcess(host string, matches func(command string) bool) int {
+	network := must.Get(os.Readlink(fmt.Sprintf("/proc/%d/ns/net", l.pid(host))))
 	for _, process := range must.Get(filepath.Glob("/proc/[0-9]*")) { // libvirt gives QEMU an environment of its own
 		command, _ := os.ReadFile(process + "/cmdline") // the process may have ended
 		if found, _ := os.Readlink(process + "/ns/net"); found == network && matches(string(command)) {
 			return must.Get(strconv.Atoi(filepath.Base(process)))
 		}
 	}
-	g.t.Fatal("no such process runs on", host)
+	l.t.Fatal("no such process runs on", host)
 	return 0
 }
 

@@ -267,6 +267,7 @@ func (m *Mover) attempt(ctx context.Context, vm fleet.VM, to string, rate fleet.
 	if err := m.settle(ctx, d, vm.Host); err != nil {
 		return err
 	}
+	m.Fleet.Ask(ctx, to) // for which the job is waiting
 	if now, _ := m.Fleet.VM(vm.Name); now.Host != to {
 		return fmt.Errorf("the disks of %s were copied, but %s did not take the VM", vm.Name, to)
 	}

@@ -72,6 +72,7 @@ func (m *Mover) withheldUntilRecorded(ctx context.Context, d disks, host string,
 	}
 	source, err := m.labelOn(ctx, d, label.Peer)
 	if err == nil && source.Peer == host && source.Move == label.Move && source.Settle(label).State == handover.DiskSpare {
+		m.Fleet.Ask(ctx, host) // so that whoever sees the new record also sees that the move has not ended
 		// The record of a running VM follows its handover, or an operator.
 		if err = m.Fleet.Sync(ctx); err == nil && !m.isMoveOfRunningVM(d, host, label) {
 			err = m.follow(ctx, d, label.Peer, host)

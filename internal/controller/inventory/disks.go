@@ -33,6 +33,10 @@ func (inv *Inventory) UnsettledDisks() (all []UnsettledDisks) {
 	return all
 }
 
+func (h *host) hasUnsettledDisks(vm string) bool {
+	return h != nil && slices.ContainsFunc(h.report.UnsettledDisks, func(disks *agentv1.UnsettledDisks) bool { return disks.Vm == vm })
+}
+
 func sourceOfArrivedDisks(unsettled []*agentv1.UnsettledDisks, vm string) string {
 	for _, disks := range unsettled {
 		if label := disks.Label.Handover(); disks.Vm == vm && label.State == handover.DiskArrived {

@@ -2,6 +2,7 @@ package job
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -68,6 +69,20 @@ func (j *Job) AllowsCopy(vm string) bool { return j.Outcome == "" && j.copies[vm
 
 // EndCopy frees what the VM's copy has booked, if anything.
 func (j *Job) EndCopy(vm string) { delete(j.copies, vm) }
+
+// awaitDisksChangingHands holds a job up for a stopped VM whose record has moved, and whose disks have yet to
+// follow it. Until then the VM cannot start, and its old host must keep its power.
+func (j *Job) awaitDisksChangingHands(v *View) *ferryv1.Blocker {
+	for _, t := range j.Tasks {
+		if vm := v.VMs[t.VM.Name]; (t.Reason == ferryv1.Reassigned || t.Reason == ferryv1.HomeAgain) && vm.DisksUnsettled && j.Cancellation() == nil {
+			return &ferryv1.Blocker{
+				Kind: ferryv1.BlockedByHost, Reason: fmt.Sprintf("the local disks of %s have reached %s, and their move has not ended", vm.Name, vm.Host),
+				Cure: "see that both hosts' agents and libvirt answer; ferry host check " + vm.Host + " says more",
+			}
+		}
+	}
+	return nil
+}
 
 // OffersToTry is for a dry run, and takes stopped VMs that have local disks. It returns the next offer for
 // some of them, and the VMs that it has left for later. A VM that no host is left for gets a task, which says why.

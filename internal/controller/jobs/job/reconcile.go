@@ -156,7 +156,9 @@ func (s *State) endIfDone(j *Job, t turn) bool {
 		j.Holdup = s.findHoldup(j, t.view)
 	}
 	if j.Holdup == nil && !j.Ahead {
-		j.Holdup = s.reassignStoppedVMs(j, t.view)
+		if j.Holdup = s.reassignStoppedVMs(j, t.view); j.Holdup == nil {
+			j.Holdup = j.awaitDisksChangingHands(t.view)
+		}
 	}
 	if j.Holdup != nil {
 		if t.now.Before(j.Cutoff()) && j.Cancellation() == nil {

@@ -107,6 +107,9 @@ type VM struct {
 	// DisksCameFrom names a host that has sent the VM's local disks to Host, and has yet to confirm that.
 	DisksCameFrom string
 
+	// DisksUnsettled means that Host last said that a move of the VM's local disks has not ended there.
+	DisksUnsettled bool
+
 	SpareAt string // the host that has kept the memory of its last move, if one has
 }
 
