@@ -112,6 +112,7 @@ func (m *Outbound) run() (trace.Outcome, error) {
 	if err := transfer.copyColdPages(); err != nil {
 		return m.abort(err)
 	}
+	m.peer.link.RideOutCuts(false) // from here on the VM may be throttled
 	for {
 		last, err := transfer.convergeAndPause()
 		if err == nil {
@@ -218,6 +219,7 @@ func (m *Outbound) connect() ([]*stream.Conn, error) {
 	if err := m.peer.awaitStaged(m.copying); err != nil {
 		return nil, destinationError{err}
 	}
+	m.peer.link.RideOutCuts(m.peer.reused)
 	conns, err := m.peer.dialPageConns(m.copying, m.peer.hello.Channels)
 	if err != nil {
 		return nil, destinationError{err}

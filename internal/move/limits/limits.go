@@ -36,6 +36,11 @@ const (
 	// DiskCheck is how long a source waits to hear whether the destination can use the VM's disk.
 	DiskCheck = 2 * Storage
 
+	// Cut is how long a move that adds to an earlier one's copy waits for its path to work again, until
+	// its hot passes. Starting over takes a new hypervisor and a comparison of both memories, for which
+	// a path that flaps may never work long enough.
+	Cut = 8 * time.Second
+
 	// StalledPass is how long a hot pass may send nothing. Its VM may be throttled meanwhile.
 	StalledPass = 20 * time.Second
 

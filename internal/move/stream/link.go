@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/system/peerclock"
 	"github.com/tallowmere/ferry/internal/system/wait"
 	"github.com/tallowmere/ferry/internal/vm/hypervisor"
@@ -66,6 +67,9 @@ type Message struct {
 
 	// Patient, unless nil, tells the other host what SetPatient was told.
 	Patient *bool `json:"patient,omitzero"`
+
+	// RidesOutCuts, unless nil, tells the other host what RideOutCuts was told.
+	RidesOutCuts *bool `json:"rides_out_cuts,omitzero"`
 
 	// PauseIsNear means that the source's last pass was so short that its pause may come next.
 	PauseIsNear bool `json:"pause_is_near,omitzero"`
@@ -119,6 +123,7 @@ type Link struct {
 	retimed chan struct{} // the heartbeats' timing has changed
 	mu      sync.Mutex
 	patient bool
+	rides   bool // see RideOutCuts
 }
 
 // NewLink returns at once, with a link over whatever connect returns.
@@ -152,15 +157,29 @@ func (l *Link) Send(m Message) {
 // SetPatient says whether the link should outlast a long silence, at both its ends. That
 // is for a move that waits for its drain, which has hours of work to lose and no hurry.
 func (l *Link) SetPatient(patient bool) {
-	if l.retime(patient) {
+	if l.retime(&l.patient, patient) {
 		l.Send(Message{Patient: &patient})
 	}
 }
 
-func (l *Link) retime(patient bool) (changed bool) {
+// RideOutCuts says whether the link should outlast a silence of limits.Cut, at both its ends.
+func (l *Link) RideOutCuts(rides bool) {
+	if l.retime(&l.rides, rides) {
+		l.Send(Message{RidesOutCuts: &rides})
+	}
+}
+
+// RidesOutCuts returns what RideOutCuts was last told.
+func (l *Link) RidesOutCuts() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if changed, l.patient = l.patient != patient, patient; changed {
+	return l.rides
+}
+
+func (l *Link) retime(setting *bool, to bool) (changed bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if changed, *setting = *setting != to, to; changed {
 		wait.Wake(l.retimed)
 	}
 	return changed
@@ -174,6 +193,8 @@ func (l *Link) expectHeartbeat(c *Conn) (timeout, interval time.Duration) {
 	timeout, interval = heartbeatTimeout, heartbeatInterval
 	if l.patient {
 		timeout, interval = patientTimeout, patientInterval
+	} else if l.rides {
+		timeout = limits.Cut
 	}
 	c.socket.SetReadDeadline(time.Now().Add(timeout))
 	return timeout, interval
@@ -238,7 +259,10 @@ func (l *Link) read(c *Conn, in chan<- Message) error {
 			}
 			continue
 		case m.Patient != nil:
-			l.retime(*m.Patient)
+			l.retime(&l.patient, *m.Patient)
+			continue
+		case m.RidesOutCuts != nil:
+			l.retime(&l.rides, *m.RidesOutCuts)
 			continue
 		case m.Frames != nil:
 			l.peerCPU.Store(int64(min(max(m.CPU, 0), 24*time.Hour)))

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/format"
 	"github.com/tallowmere/ferry/internal/move/handover"
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/pki"
 	"github.com/tallowmere/ferry/internal/system/must"
 )
@@ -127,6 +128,25 @@ func TestAPatientLinkOutlastsALongSilenceAtBothEnds(t *testing.T) {
 		link.SetPatient(false)
 		if time.Sleep(2 * heartbeatTimeout); link.Broken().Err() == nil {
 			t.Error("the link is still patient")
+		}
+	})
+}
+
+// Bug 674.
+func TestALinkRidesOutACutOnlyWhileItIsToldTo(t *testing.T) {
+	onOwnClock(t, func(t *testing.T) {
+		near, far, err := call(t, pki.Host, "r1h0")
+		must.Do(t, errors.Join(err, far.err))
+		link := NewLink(t.Context(), func(context.Context) (*Conn, error) { return far.conn, nil })
+		go io.Copy(io.Discard, near)
+		defer near.Close()
+		must.Do(t, near.send(Message{RidesOutCuts: new(true)}, nil))
+		if time.Sleep(limits.Cut - time.Second); link.Broken().Err() != nil {
+			t.Fatalf("the link ended with %v", context.Cause(link.Broken()))
+		}
+		must.Do(t, near.send(Message{RidesOutCuts: new(false)}, nil))
+		if time.Sleep(2 * heartbeatTimeout); link.Broken().Err() == nil {
+			t.Error("the link still rides out cuts")
 		}
 	})
 }

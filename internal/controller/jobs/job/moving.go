@@ -11,6 +11,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -162,7 +163,7 @@ func (s *State) reviewAttempt(task *Task, t turn) {
 
 	if reason := s.cancelReason(task, s.next(name), t); reason != "" {
 		s.out.cancel(a, reason)
-	} else if !a.SourceIsDone() && a.WorthRestarting(task.Cost().Path, t.now) {
+	} else if !a.SourceIsDone() && a.WorthRestarting(task.Cost().Path, t.now) && !task.mayRideOutACut(t.now) {
 		s.restartElsewhere(task, t)
 	} else if task.Displaced && !task.Converged {
 		a.Postponed = true
@@ -399,12 +400,20 @@ func (s *State) retry(t *Task, a *attempt.Attempt, report trace.Report, now time
 func (s *State) excuseDestination(t *Task, a *attempt.Attempt, report trace.Report) bool {
 	// The report can come before the news of the source's latest failure, so the one before the attempt counts too.
 	sourceFlaps := s.health.FailedSince(a.From, a.Started.Add(-maxRetryDelay))
-	pathFlaps := t.Failures > 0 && t.Cost().Path.Time(report.Sent) > worthKeeping
-	if !report.DestinationFailed || !sourceFlaps && !pathFlaps || s.health.FailedSince(a.To, a.Started) {
+	if t.Failures > 0 && report.DestinationFailed && t.Cost().Path.Time(report.Sent) > worthKeeping {
+		t.flapsTo = a.To // so a later attempt that falls wholly into a cut is excused too
+	}
+	if !report.DestinationFailed || !sourceFlaps && t.flapsTo != a.To || s.health.FailedSince(a.To, a.Started) {
 		return false
 	}
 	t.excused += cmp.Or(report.Sent, t.VM.Memory)
 	return t.excused <= maxExcusedCopies*t.VM.Memory
+}
+
+// mayRideOutACut reports whether a crawling attempt is too young to be given up. It adds to an earlier
+// attempt's copy, which a restart elsewhere would throw away.
+func (t *Task) mayRideOutACut(now time.Time) bool {
+	return t.To == t.SpareAt && t.Attempt.CrawlTime(now) < limits.Cut
 }
 
 // retryDelay doubles with each failure. A job that copies ahead may last for days, and should

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
 	"github.com/tallowmere/ferry/internal/move/control"
+	"github.com/tallowmere/ferry/internal/move/limits"
 	"github.com/tallowmere/ferry/internal/move/trace"
 )
 
@@ -177,6 +178,9 @@ func TestStories(t *testing.T) {
 		breaksLate = func(s *story) {
 			s.ends(trace.Report{Outcome: trace.Aborted, DestinationFailed: true, Sent: 8 * fleet.GiB})
 		}
+		breaksMidway = func(s *story) {
+			s.ends(trace.Report{Outcome: trace.Aborted, DestinationFailed: true, Sent: 800 * fleet.MiB})
+		}
 		flaps = func(s *story) {
 			s.health.NotePoll(health.Poll{Host: "r0h0", IsGap: true, Asked: s.now.Add(-2 * time.Second), Ended: s.now})
 			s.ends(trace.Report{Outcome: trace.Aborted, DestinationFailed: true, Sent: 200 * fleet.MiB})
@@ -234,6 +238,15 @@ func TestStories(t *testing.T) {
 			starts, {change: flaps}, {after: firstRetryDelay, want: "start to r1h0"}, {change: flaps}, {after: firstRetryDelay, want: "start to r1h0"},
 			{change: flaps}, {after: firstRetryDelay, want: "start to r1h0"}, {change: breaksLate}, {after: secondChanceDelay, want: "start to r1h0"},
 			{change: breaksLate, want: "start to r2h0"},
+		}},
+		{"a path that flaps keeps its copy through a retry that sends nothing", drain(), []step{
+			starts, {change: breaksLate}, {after: secondChanceDelay, want: "start to r1h0"}, {change: breaksMidway}, {after: firstRetryDelay, want: "start to r1h0"},
+			{change: breaks}, {after: firstRetryDelay, want: "start to r1h0"}, {change: breaks}, {after: firstRetryDelay, want: "start to r1h0"},
+			{change: breaks}, {after: firstRetryDelay, want: "start to r1h0"}, {change: breaks, want: "start to r2h0"},
+		}},
+		{"a retry that adds to a copy rides out a cut, but not a lasting crawl", drain(), []step{
+			starts, {change: breaksLate}, {after: secondChanceDelay, want: "start to r1h0"},
+			{change: func(s *story) { s.sends(0, 4*time.Second) }}, {change: func(s *story) { s.sends(0, limits.Cut) }, want: "cancel"},
 		}},
 		{"a move that failed for its VM's sake returns to its copy", drain(), []step{
 			starts, {change: func(s *story) { s.hosts["r2h0"].Memory *= 8 }}, {change: aborts}, {after: firstRetryDelay, want: "start to r1h0"},

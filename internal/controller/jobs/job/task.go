@@ -45,7 +45,9 @@ type Task struct {
 	lastObstacle string // why the latest attempt that met an incompatible host failed
 	wastedCopies int    // how many such attempts had sent memory
 
-	excused fleet.Bytes // see excuseDestination
+	// See excuseDestination.
+	excused fleet.Bytes
+	flapsTo string // the host whose path has carried part of a retry, and then failed again
 
 	awaitsPlacement bool // a placement has wanted to give it another destination
 
