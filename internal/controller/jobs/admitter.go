@@ -150,6 +150,8 @@ func (r *Runner) repeat(ctx context.Context, j *entry, draft *job.Job) (describe
 		switch {
 		case !job.SameGoal(j.Order, order) || otherTime && !reschedules:
 			err = fmt.Errorf("job %s already exists with a different order; choose another id, or see `ferry explain %[1]s`", j.ID())
+		case !reschedules && job.AddsTerms(j.Order, order):
+			err = fmt.Errorf("job %s already exists, and its flags cannot change; if it is still running, run `ferry cancel %[1]s`, and then repeat this command with another id", j.ID())
 		case reschedules && order.At == nil && !order.Now:
 			err = fmt.Errorf("job %s is scheduled; add --at to change its time or --now to begin at once, or follow it with `ferry attach %[1]s`", j.ID())
 		}

@@ -12,6 +12,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -77,16 +78,21 @@ func (h *Host) CanSend() bool { return !h.Silent || h.LacksRoutes }
 func (h *Host) Open() bool { return !h.Cordoned && !h.Down && !h.Silent }
 
 // MayGoTo reports whether the operator lets a move that has been admitted go to the host. A
-// later cordon does not undo an order that named the place: the VM still goes there, and the
-// drain then moves it on.
+// later drain does not undo an order that named the place: the VM still goes there, and the
+// drain then moves it on. Nothing would move it on from a host that has been cordoned.
 func (f Fleet) MayGoTo(m *Transfer, host string) bool {
 	switch h := f[host]; {
-	case h == nil || h.Down || h.DrainPrepared && m.Job.Ahead || !h.Labels.Has(m.VM.Policy.Require):
+	case h == nil || h.Down || h.DrainPrepared && m.Job.Ahead || !h.Labels.Has(m.VM.Policy.Require) || h.cordonBars(m):
 		return false
 	case !h.Cordoned || host == m.Within:
 		return true
 	}
 	return m.Within != "" && f.Closed(m.Within)
+}
+
+// cordonBars leaves out returns, which package job ends if their homes are held.
+func (h *Host) cordonBars(m *Transfer) bool {
+	return h.Cordoned && !m.Job.Homeward && slices.ContainsFunc(h.Holds, fleet.Hold.IsCordon)
 }
 
 // Closed reports whether the operator has closed every host of the place.

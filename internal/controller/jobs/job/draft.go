@@ -41,6 +41,9 @@ func (s *State) Assign(draft *Job, hostsOf map[string][]string, v *View) {
 			draft.excluded = append(draft.excluded, m.Excluded()...)
 		}
 	}
+	if draft.Order.Drain != "" {
+		s.inheritExclusions(draft)
+	}
 	for _, earlier := range s.Live() {
 		if !slices.ContainsFunc(all, earlier.serves) {
 			continue
@@ -50,6 +53,23 @@ func (s *State) Assign(draft *Job, hostsOf map[string][]string, v *View) {
 			draft.replaces = append(draft.replaces, earlier.ID())
 		}
 	}
+}
+
+// inheritExclusions keeps a drain from taking VMs to where another has been told not to. That is a drain
+// under way of some of the same hosts, or a maintenance that holds all of them, as a rack's does its host.
+func (s *State) inheritExclusions(draft *Job) {
+	for _, other := range s.running {
+		if other.IsDrain() && other.Outcome == "" && other.Cancellation() == nil && slices.ContainsFunc(draft.hosts, other.Has) {
+			draft.excluded = append(draft.excluded, other.excluded...)
+		}
+	}
+	for _, m := range s.book.Live() {
+		if len(draft.Order.Exclude) == 0 && m.Held() && len(draft.hosts) > 0 && containsAll(m.Hosts(), draft.hosts) {
+			draft.excluded = append(draft.excluded, m.Excluded()...)
+		}
+	}
+	slices.Sort(draft.excluded)
+	draft.excluded = slices.Compact(draft.excluded)
 }
 
 // freeName names a new maintenance after its first job.

@@ -13,6 +13,8 @@ import (
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
+	"google.golang.org/protobuf/proto"
+
 	ferryv1 "github.com/tallowmere/ferry/api/ferry/v1"
 	"github.com/tallowmere/ferry/internal/controller/plan"
 	"github.com/tallowmere/ferry/internal/fleet"
@@ -116,4 +118,16 @@ func SameGoal(a, b *ferryv1.Order) bool {
 	onlyPrepares := func(o *ferryv1.Order) bool { return o.Prepare && o.At == nil }
 	return a.Drain == b.Drain && a.To == b.To && a.ReturnTo == b.ReturnTo && onlyPrepares(a) == onlyPrepares(b) &&
 		slices.Equal(a.Move, b.Move) && slices.Equal(a.Also, b.Also)
+}
+
+// AddsTerms reports whether a repeated order limits or allows something that the first did not. To leave
+// a term out is no change, so that a job can be followed by its id alone.
+func AddsTerms(first, repeated *ferryv1.Order) bool {
+	return !containsAll(first.Exclude, repeated.Exclude) || !containsAll(first.Prefer, repeated.Prefer) || !containsAll(first.Avoid, repeated.Avoid) ||
+		proto.Size(repeated.Policy) > 0 && !proto.Equal(first.Policy, repeated.Policy) || repeated.IfStuck != "" && repeated.IfStuck != first.IfStuck ||
+		repeated.IgnoreSpread && !first.IgnoreSpread || repeated.Partial && !first.Partial
+}
+
+func containsAll(whole, part []string) bool {
+	return !slices.ContainsFunc(part, func(name string) bool { return !slices.Contains(whole, name) })
 }

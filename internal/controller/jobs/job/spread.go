@@ -15,10 +15,16 @@ import (
 // the labels that its VM requires now.
 func (t *Task) adoptSpread(vm VM) {
 	if vm.Name != "" {
-		t.VM.Policy.Require = vm.Policy.Require
-		t.VM.Policy.Spread = vm.Policy.Spread || vm.GroupSpread
-		t.VM.Policy.SpreadRacks = vm.Policy.SpreadRacks || vm.GroupSpreadRacks
+		now := vm.withGroupSpread().Policy
+		t.VM.Policy.Require, t.VM.Policy.Spread, t.VM.Policy.SpreadRacks = now.Require, now.Spread, now.SpreadRacks
 	}
+}
+
+// withGroupSpread is the VM with the strictest spread that any VM of its group has.
+func (vm VM) withGroupSpread() fleet.Spec {
+	vm.Policy.Spread = vm.Policy.Spread || vm.GroupSpread
+	vm.Policy.SpreadRacks = vm.Policy.SpreadRacks || vm.GroupSpreadRacks
+	return vm.Spec
 }
 
 // joinsItsGroup reports whether the task's move would now end too near another VM of its group.

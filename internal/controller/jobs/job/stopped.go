@@ -146,40 +146,65 @@ func (j *Job) accountForStoppedVMs(v *View) {
 	}
 }
 
-// reassignments deals the stopped VMs of a drain's place out among the open hosts, the emptiest
-// first. Room does not matter, since a VM takes none until it starts, and is then placed again
-// if need be. If no host is open or will do, the VMs stay: they do not mind a power cut.
+// reassignments gives the next of a drain's stopped VMs to hosts that could start them, each beside those
+// that have gone before it. A VM with a disk chooses first, since that may tie it to its host. If no
+// host is open or will do, the VMs stay: they do not mind a power cut.
 func (j *Job) reassignments(v *View) (all []Reassign) {
-	var stopped []fleet.VM
+	var stopped []VM
 	for _, vm := range v.VMs { // any order
 		if (j.takesStopped(vm) || j.mustInspect(vm)) && j.Has(vm.Host) {
-			stopped = append(stopped, vm.VM)
+			stopped = append(stopped, vm)
 		}
 	}
 	if len(stopped) == 0 {
 		return nil
 	}
+	slices.SortFunc(stopped, func(a, b VM) int {
+		if a.MayHaveDisk() == b.MayHaveDisk() {
+			return cmp.Compare(a.Name, b.Name)
+		} else if a.MayHaveDisk() {
+			return -1
+		}
+		return 1
+	})
 	var open []*plan.Host
 	for _, h := range fleet.InOrder(v.Fleet) {
 		if j.mayReassignTo(h) {
 			open = append(open, h)
 		}
 	}
-	slices.SortStableFunc(open, func(a, b *plan.Host) int { return cmp.Compare(b.Memory-b.Used, a.Memory-a.Used) })
-	slices.SortFunc(stopped, func(a, b fleet.VM) int { return cmp.Compare(a.Name, b.Name) })
-	for i, vm := range stopped {
-		if j.mustInspect(v.VMs[vm.Name]) {
-			all = append(all, Reassign{Job: j, VM: vm})
-			continue
+	site := v.Fleet.Site()
+	for _, t := range j.Tasks {
+		if vm := v.VMs[t.VM.Name]; t.Reason == ferryv1.Reassigned && vm.Stopped && vm.MayHaveDisk() {
+			site.Book(vm.withGroupSpread(), vm.Host)
 		}
-		for k := range open {
-			if to := open[(i+k)%len(open)]; j.mayOffer(vm, to) {
-				all = append(all, Reassign{Job: j, VM: vm, To: to.Name, Ask: hasLargeMTU(vm.Spec)})
-				break
-			}
+	}
+	for _, vm := range stopped {
+		if len(all) == reassignmentsAtOnce {
+			break
+		}
+		if j.mustInspect(vm) {
+			all = append(all, Reassign{Job: j, VM: vm.VM})
+		} else if to := j.hostForStopped(vm, site, open); to != "" {
+			all = append(all, Reassign{Job: j, VM: vm.VM, To: to, Ask: hasLargeMTU(vm.Spec)})
 		}
 	}
 	return all
+}
+
+// hostForStopped chooses as for a boot. A stopped VM takes no room, so if no host could start it now, it
+// goes to the one that is nearest to that.
+func (j *Job) hostForStopped(vm VM, site plan.Site, open []*plan.Host) string {
+	var offered []string
+	for _, h := range open {
+		if j.mayOffer(vm.VM, h) {
+			offered = append(offered, h.Name)
+		}
+	}
+	if len(offered) == 0 {
+		return ""
+	}
+	return site.Park(vm.withGroupSpread(), offered)
 }
 
 // homecomings gives a return's stopped VMs back to their homes. It also corrects what the tasks
